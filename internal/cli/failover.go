@@ -68,7 +68,7 @@ func prepareAttachment(ctx context.Context, p *procedureCommand, _ []string) (st
 	if !exists {
 		return "", fmt.Errorf("the configuration has no site other than %q: add the standby site and its nodes to it first", primary)
 	}
-	p.request.Nodes = adminclient.DescribeNodes(cfg.InitialMembersOf(standby.Name))
+	p.request.Nodes = adminclient.DescribeNodes(cfg.NodesOf(standby.Name))
 	return primary, nil
 }
 

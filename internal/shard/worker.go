@@ -133,6 +133,9 @@ func (w *Worker) Close() error { return w.replicas.closeStores() }
 
 // Receive implements actor.Actor.
 func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
+	if w.site.isRequestFromNonMember(from, message) {
+		return
+	}
 	switch message := message.(type) {
 	case *wire.SiteState:
 		w.setSiteState(message)

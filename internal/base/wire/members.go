@@ -78,3 +78,8 @@ func (state *SiteState) GetEnforcedLagLimit(configured time.Duration) time.Durat
 	}
 	return configured
 }
+
+// IsReplaced reports whether node belongs to a standby that `standby attach` has replaced.
+func (state *SiteState) IsReplaced(node kv.NodeID) bool {
+	return slices.Contains(state.Attachment.GetReplacedNodes(), uint32(node)) && state.FindMember(uint32(node)) == nil
+}

@@ -162,8 +162,12 @@ func (t *Transport) acceptHandshake(socket net.Conn) (inboundKey, io.ReadWriter,
 	}
 	key := inboundKey{request.From, request.Lane, request.Index}
 	t.compatibility.recordHandshake(socketKey{inboundKey: key}, socket, request.BinaryVersion)
-	if peer := t.findPeer(request.From); peer != nil && request.Address != "" {
-		peer.announcedAddress.Store(&request.Address)
+	if request.Address != "" {
+		if t.findPeer(request.From) == nil {
+			// A node that has been removed or replaced must be told so, and one that has joined may have a newer state.
+			t.SetPeer(request.From, request.Address, request.IsCrossSite)
+		}
+		t.findPeer(request.From).announcedAddress.Store(&request.Address)
 	}
 	return key, stream, socket.SetDeadline(time.Time{})
 }

@@ -11,6 +11,7 @@
 //   - Within a timeline, no timestamp in a node's SiteProgress decreases.
 //   - A recovered standby group's term, and its site's state version, exceed those
 //     of every earlier formation. No clock is involved.
+//   - Only the attached standby's heartbeats confirm a cut.
 //   - Only committed states are published, and a node's state version only rises.
 package control
 
@@ -149,7 +150,9 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.CrossSiteHeartbeat:
 		a.receiveCrossSiteHeartbeat(from, message)
 	case *wire.StandbyOutage:
-		a.outages.last, a.outages.receivedAt = message, a.env.Now()
+		if !a.state.IsReplaced(from) {
+			a.outages.last, a.outages.receivedAt = message, a.env.Now()
+		}
 	case *wire.ControlSnapshotRequest:
 		a.lifecycle.sendSnapshot(from)
 	case *wire.ControlSnapshot:
@@ -230,6 +233,7 @@ func (a *Agent) adoptState(state *wire.SiteState) {
 	}
 	a.state, a.hasState, a.localNodes = state, true, state.ListLocalNodes()
 	a.changedMember = a.findChangedMember()
+	a.dropDetachedLink()
 	a.host.SetSiteState(a.state)
 	a.log.Append(wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(knownStateKey, &wire.ControlSnapshot{State: state})}}, nil)
 	a.detector.setPeers(a.localNodes)

@@ -176,6 +176,9 @@ func (l *leader) proposeState(next *wire.SiteState) {
 	if next == nil {
 		return
 	}
+	if next.InstanceId == 0 {
+		next.InstanceId = l.env.Random() | 1
+	}
 	failover.StampSummary(l.state, next)
 	l.isProposingState = l.group.propose(&wire.ControlRecord{State: next, MinStateVersion: getMinStateVersion(l.state, next)})
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -27,7 +26,7 @@ type link struct {
 	olderSince time.Duration
 	// isReset means that heartbeat is valid although the replicated summary has a higher version.
 	isReset bool
-	// unknownSite is the name in the last cross-site heartbeat that came from no site of the state.
+	// unknownSite is the name in the last cross-site heartbeat that came from a site that is not attached.
 	unknownSite        string
 	unknownSiteHeardAt time.Duration
 }
@@ -41,6 +40,8 @@ type crossSiteHeartbeatSchedule struct {
 	// membersVersion is the version of the state whose members were sent last.
 	membersVersion uint64
 }
+
+func (k *link) reset() { *k = link{epochCeiling: k.epochCeiling} }
 
 func (k *link) getSilence(now time.Duration) time.Duration {
 	if k.heartbeat == nil {
@@ -57,6 +58,8 @@ func (k *link) describeConflict(state *wire.SiteState, now time.Duration) string
 		return fmt.Sprintf("a site with sites.name %q is sending to it, and is not attached", k.unknownSite)
 	case k.getSilence(now) < timing.LinkTimeout && remote.Role == state.Mode.Role && len(remote.Timelines) == 1 && len(state.Timelines) == 1:
 		return fmt.Sprintf("site %q was initialized with the same sites.role", k.heartbeat.Site)
+	case k.getSilence(now) < timing.LinkTimeout && remote.Detachment != nil:
+		return fmt.Sprintf("it is not attached to site %q", k.heartbeat.Site)
 	}
 	return ""
 }
@@ -82,11 +85,13 @@ func (k *link) restoreSummary(heartbeat *wire.CrossSiteHeartbeat) *wire.CrossSit
 	if len(heartbeat.Summary.GetTimelines()) > 0 {
 		return heartbeat
 	}
-	if k.heartbeat == nil || k.heartbeat.Site != heartbeat.Site || k.heartbeat.Summary.Version != heartbeat.Summary.GetVersion() {
+	known := k.heartbeat.GetSummary()
+	if known == nil || known.Detachment != nil || k.heartbeat.Site != heartbeat.Site ||
+		known.Version != heartbeat.Summary.GetVersion() || known.InstanceId != heartbeat.Summary.GetInstanceId() {
 		return nil
 	}
 	restored := heartbeat.CloneVT()
-	restored.Summary = k.heartbeat.Summary
+	restored.Summary, restored.Sender = known, k.heartbeat.Sender
 	return restored
 }
 
@@ -119,13 +124,13 @@ func (a *Agent) receiveCrossSiteHeartbeat(from kv.NodeID, heartbeat *wire.CrossS
 		a.maybeRestartAsStandby(from, heartbeat)
 		return
 	}
-	isOtherSite := func(member *wire.Member) bool { return member.Site == heartbeat.Site }
-	if heartbeat.Site == a.state.Site || !slices.ContainsFunc(a.state.Members, isOtherSite) {
-		a.link.unknownSite, a.link.unknownSiteHeardAt = strings.Clone(heartbeat.Site), a.env.Now()
+	if heartbeat = a.admitCrossSiteHeartbeat(from, heartbeat); heartbeat == nil {
 		return
 	}
-	if heartbeat = a.link.restoreSummary(heartbeat); heartbeat == nil {
-		return
+	if !failover.IsAttached(a.state, heartbeat) {
+		// The sender supersedes this site. Its versions are unrelated to those of the standby.
+		a.link.reset()
+		a.link.isReset = true
 	}
 	isFromOtherSite := a.detector.findPeer(from) == nil
 	if isFromOtherSite {
@@ -157,7 +162,7 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 	}
 	heartbeat := &wire.CrossSiteHeartbeat{
 		Site: l.state.Site, Summary: failover.Summarize(l.state), KnownSummaryVersion: l.link.heartbeat.GetSummary().GetVersion(),
-		EpochCeiling: l.group.machine.EpochCeiling, LinkSilent: isSilent,
+		EpochCeiling: l.group.machine.EpochCeiling, LinkSilent: isSilent, Sender: l.describeSender(),
 	}
 	if p := l.progress; l.state.Mode.Role.IsStandby() {
 		heartbeat.Progress = &wire.SiteProgress{
@@ -182,7 +187,7 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 		recipients, schedule.nextProbe = l.state.ListRemoteNodes(), now+timing.CrossSiteProbeInterval
 	} else if !isSilent && l.link.heartbeat.KnownSummaryVersion == heartbeat.Summary.Version {
 		// The summary grows with every timeline. A replica that lacks it gets it with the next probe.
-		heartbeat.Summary = &wire.SiteSummary{Version: heartbeat.Summary.Version}
+		heartbeat.Summary, heartbeat.Sender = &wire.SiteSummary{Version: heartbeat.Summary.Version, InstanceId: l.state.InstanceId}, nil
 	}
 	for _, node := range recipients {
 		l.env.Send(node, heartbeat)

@@ -47,6 +47,9 @@ func (m *shardMonitor) findPin() *wire.CutPin {
 	if silence := m.link.getSilence(m.env.Now()); silence >= timing.LinkTimeout {
 		return &wire.CutPin{Cause: fmt.Sprintf("the link from site %q has been silent for %v", m.link.heartbeat.Site, silence.Round(100*time.Millisecond))}
 	}
+	if m.link.heartbeat.Summary.Detachment != nil {
+		return &wire.CutPin{Cause: fmt.Sprintf("site %q is not attached to site %q", m.state.Site, m.link.heartbeat.Site)}
+	}
 	if m.link.heartbeat.LinkSilent {
 		return &wire.CutPin{Cause: fmt.Sprintf("the link to site %q is silent, although the link from it works", m.link.heartbeat.Site)}
 	}

@@ -140,7 +140,7 @@ func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 		l.env.Logger().Info("starting a procedure", "kind", request.Kind, "plan", procedure.Message)
 		l.reply = &deferredReply{from, reply}
 		if request.Kind == pb.ProcedureKind_ATTACH_STANDBY {
-			l.link = link{epochCeiling: l.link.epochCeiling}
+			l.link.reset()
 		}
 	}
 }

@@ -37,7 +37,8 @@ type termRequest struct {
 }
 
 func (l *leader) queueTermRequest(from kv.NodeID, request *wire.QuorumRecoveryTermRequest) {
-	if l.state.Mode.Role.IsPrimary() && len(l.termRequests) < maxTermRequestCount {
+	// A standby without a control leader cannot announce the nodes that have joined it, so from may be unknown.
+	if l.state.Mode.Role.IsPrimary() && !l.state.IsReplaced(from) && len(l.termRequests) < maxTermRequestCount {
 		l.termRequests = append(l.termRequests, termRequest{request, from, l.group.replica.ConfirmLeadership()})
 	}
 }

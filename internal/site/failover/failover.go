@@ -177,6 +177,9 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 	if t.isRunning(request.Kind) && (len(request.Nodes) == 0 || !t.getRole().IsPrimary()) {
 		return nil, state.SiteProcedure, nil
 	}
+	if err := t.requireAttachment(request.Kind); err != nil {
+		return nil, nil, err
+	}
 	var start func(*pb.ProcedureRequest) (*pb.Procedure, error)
 	switch request.Kind {
 	case pb.ProcedureKind_SUSPEND_STANDBY:
@@ -211,6 +214,7 @@ func Summarize(state *wire.SiteState) *wire.SiteSummary {
 		Control: state.Control, ReplicaCount: state.GetEffectiveReplicaCount(), LimitState: state.LimitState,
 		Fence: state.Fence, DeclinedHandover: state.DeclinedHandover, KnownRejoinId: state.Remote.GetRejoinId(),
 		DeploymentVersion: state.DeploymentVersion, LagLimit: state.LagLimit,
+		InstanceId: state.InstanceId, RemovedNodes: state.RemovedNodes,
 		KnownLagLimitAnnouncement: state.Remote.GetLagLimit().GetAnnouncement(),
 	}
 	switch t := (&transition{state: state}); {
@@ -297,11 +301,12 @@ func newSuccess(format string, arguments ...any) *pb.Procedure {
 
 // recordRemote replicates the other site's summary and members.
 func (t *transition) recordRemote() {
-	if t.Remote != nil && (t.state.Remote == nil || t.Remote.Version != t.state.Remote.Version) {
+	if t.Remote != nil && !isSameSummary(t.Remote, t.state.Remote) {
 		t.edit().Remote = t.Remote
 	}
+	t.recordInstance()
 	isEqual := func(left, right *wire.Member) bool {
-		return left.Id == right.Id && left.PeerAddress == right.PeerAddress &&
+		return left.Id == right.Id && left.Site == right.Site && left.PeerAddress == right.PeerAddress &&
 			left.RemotePeerAddress == right.RemotePeerAddress && left.ClientAddress == right.ClientAddress
 	}
 	if len(t.RemoteMembers) > 0 && !slices.EqualFunc(t.RemoteMembers, t.state.ListMembers(false), isEqual) {

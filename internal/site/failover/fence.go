@@ -36,7 +36,7 @@ func (t *transition) reactToRemote() {
 		t.reactToStandby()
 	case t.getRole().IsPrimary() && isRemoteAhead:
 		t.fenceForTimeline(relation)
-	case t.getRole() != wire.Role_ROLE_STANDBY || t.isRunning(pb.ProcedureKind_PROMOTE):
+	case t.getRole() != wire.Role_ROLE_STANDBY || t.isRunning(pb.ProcedureKind_PROMOTE) || t.isDetached():
 	case relation == same:
 		t.maybeAcceptHandover()
 	case isRemoteAhead && (t.state.Remote.Role == wire.Role_ROLE_PRIMARY || t.state.Remote.Fence.GetCause() == wire.Fence_SIBLING):

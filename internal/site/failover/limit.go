@@ -3,7 +3,6 @@ package failover
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -115,8 +114,7 @@ func (t *transition) attachStandby(request *pb.ProcedureRequest) (*pb.Procedure,
 	if t.state.LimitLiftedReason == "" {
 		return nil, errors.New("a standby is attached and the lag limit is in force: to replace it, run `plimsoll standby suspend` first")
 	}
-	state := t.edit()
-	state.Members, state.Remote, state.RejectedTimeline = slices.Concat(state.ListMembers(true), members), nil, 0
+	t.replaceRemoteSite(members)
 	t.setLimit(wire.LimitState_LIMIT_FIRST_COPY, "the standby is taking its first copy")
 	return newSuccess("site %q is the standby; the lag limit applies once it has taken its first copy", site), nil
 }
