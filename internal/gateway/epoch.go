@@ -55,6 +55,7 @@ type epochFetcher struct {
 	site *wire.SiteState
 	// sequenceBase is random, which keeps answers to an earlier process from matching.
 	sequenceBase uint64
+	clock        siteClock
 
 	// The fetches in (finished, started] are in flight. One that another timeline's sequencer answers finishes unserved.
 	requested, started, finished, served fetchNumber
@@ -233,7 +234,7 @@ func (f *epochFetcher) maybeStartFetch(callCount int) bool {
 	f.sharedStarted.Store(uint64(f.started))
 	fetch := f.getFetch(f.started)
 	fetch.requestTimes, f.requestTimes = f.requestTimes, fetch.requestTimes[:0]
-	fetch.startTime, fetch.startWallTime, fetch.responses = f.env.Now(), f.env.WallTime().UnixNano(), fetch.responses[:0]
+	fetch.startTime, fetch.startWallTime, fetch.responses = f.env.Now(), f.env.WallTime().UnixNano()+f.clock.correction, fetch.responses[:0]
 	f.assignDueWorkers(fetch)
 	// Under load, the data connections send a packet per flush interval anyway.
 	fetch.usesDataLane = f.env.GetFlushIntervals().FetchesShareWrites && f.env.Now() >= f.dataLaneRetryTime
@@ -250,7 +251,7 @@ func (f *epochFetcher) isFetchDue(callCount int) bool {
 
 func (f *epochFetcher) sendRequest(usesDataLane bool) {
 	f.sendTime = f.env.Now()
-	request := &wire.EpochRequest{Sequence: f.getSequence(f.started), UsesDataLane: usesDataLane}
+	request := &wire.EpochRequest{Sequence: f.getSequence(f.started), UsesDataLane: usesDataLane, SendWallTime: f.env.WallTime().UnixNano()}
 	for _, node := range f.site.GetControl().GetNodes() {
 		f.env.Send(kv.NodeID(node), request)
 	}
@@ -266,6 +267,15 @@ func (f *epochFetcher) tick() {
 		}
 	case now.Truncate(timing.IdleFetchInterval) > f.sendTime || f.newest == 0:
 		f.isIdleFetchDue = true
+	}
+}
+
+// compareClock takes any response of the control replica on node, also one to a finished fetch.
+func (f *epochFetcher) compareClock(node kv.NodeID, response *wire.EpochResponse) {
+	isOwnFetch := fetchNumber(response.Sequence-f.sequenceBase) <= f.started
+	if isOwnFetch && node != f.self && response.RequestWallTime != 0 {
+		offset := clockOffset{node, response.WallTime - f.env.WallTime().UnixNano(), response.WallTime - response.RequestWallTime}
+		f.clock.addOffset(offset, f.site.GetControl().GetNodes())
 	}
 }
 
@@ -314,6 +324,7 @@ func (f *epochFetcher) answerWorkers(fetch *epochFetch, leader *wire.EpochRespon
 	for _, request := range fetch.workers {
 		f.env.Send(f.self, &wire.FreshEpoch{
 			Worker: request.Worker, Sequence: request.Sequence, Epoch: leader.Epoch, Timeline: leader.Timeline, FetchWallTime: wallTime,
+			ClockCorrection: f.clock.correction,
 		})
 	}
 	fetch.workers = fetch.workers[:0]

@@ -98,6 +98,7 @@ func (g *Gateway) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.InDoubt:
 		g.coordinator.receiveInDoubt(message)
 	case *wire.EpochResponse:
+		g.epochs.compareClock(from, message)
 		g.handleEpochResponse(message)
 	case *wire.FreshEpochRequest:
 		g.epochs.addWorkerRequest(message)

@@ -1,9 +1,12 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
 // maxUnusedCloseCount bounds the close records that nothing has used, which no checkpoint
@@ -17,14 +20,24 @@ func (w *Worker) receiveFreshEpoch(fresh *wire.FreshEpoch) {
 	for _, r := range w.replicas.running {
 		if l := r.primary; l != nil && l.isCurrent() && l.isPrimaryOf(fresh.Timeline) && fresh.Sequence >= l.firstEpochSequence {
 			l.epochSequence = max(l.epochSequence, fresh.Sequence)
-			l.raiseToEpoch(kv.Epoch(fresh.Epoch).Timestamp(), fresh.FetchWallTime)
+			l.raiseToEpoch(kv.Epoch(fresh.Epoch).Timestamp(), fresh.FetchWallTime, fresh.ClockCorrection)
 		}
 	}
+}
+
+// closeRecord is a timestamp, and the site's wall times from before and after its issue.
+type closeRecord struct {
+	timestamp                  kv.Timestamp
+	earliestWallTime, wallTime int64
 }
 
 // closingState remembers the records that a leader has appended last.
 type closingState struct {
 	closed kv.Timestamp
+	// closeTime is when the record of closed was appended.
+	closeTime time.Duration
+	// newest is the record of the last fresh epoch, which may not have been appended.
+	newest closeRecord
 	// unusedCount counts the close records since the last vote, change of the
 	// site's state, or change of frontier.
 	unusedCount int
@@ -58,18 +71,31 @@ func (l *primaryLeader) isCloseNeeded() bool {
 }
 
 // raiseToEpoch raises maxTimestamp to a fresh epoch and closes that timestamp.
-func (l *primaryLeader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime int64) {
+func (l *primaryLeader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime, clockCorrection int64) {
 	l.maxTimestamp, l.hasFreshEpoch = max(l.maxTimestamp, timestamp), true
+	l.closing.newest = closeRecord{timestamp, fetchWallTime, l.env.WallTime().UnixNano() + clockCorrection}
 	// One close record at a time keeps a stalled log from growing.
 	if closed := l.state.Closed(); l.isCloseNeeded() && l.closing.closed <= closed && timestamp > closed {
-		l.closing.closed = timestamp
-		l.closing.unusedCount++
-		l.appendRecords().AddClose(timestamp, fetchWallTime, l.env.WallTime().UnixNano())
+		l.appendClose()
 	}
 	waiting := l.awaitingEpoch
 	l.awaitingEpoch = nil
 	for _, t := range waiting {
 		l.tryVote(t, nil)
+	}
+}
+
+func (l *primaryLeader) appendClose() {
+	record := l.closing.newest
+	l.closing.closed, l.closing.closeTime = record.timestamp, l.env.Now()
+	l.closing.unusedCount++
+	l.appendRecords().AddClose(record.timestamp, record.earliestWallTime, record.wallTime)
+}
+
+// closeBeforeVote appends the close record that a stalled log has held back, because the record before a vote dates its commit.
+func (l *primaryLeader) closeBeforeVote() {
+	if l.env.Now()-l.closing.closeTime >= shardstate.MaxCloseGap && l.closing.newest.timestamp > max(l.closing.closed, l.state.Closed()) {
+		l.appendClose()
 	}
 }
 

@@ -144,6 +144,7 @@ func (l *primaryLeader) voteYes(t *transaction, vote kv.Timestamp) {
 	l.intents.remove(t)
 	t.grant = l.locks.Acquire(t)
 	t.stageStart, l.unproposed, l.hasUnproposedVotes = l.env.Now(), append(l.unproposed, t), true
+	l.closeBeforeVote()
 	l.closing.unusedCount = 0
 	l.expediteGrant(t)
 	participants := encodeParticipants(make([]byte, 0, 16), t.request, l.site.SiteState)

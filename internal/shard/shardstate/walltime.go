@@ -76,12 +76,14 @@ func (w *wallTimeIndex) GetWallTime(timestamp kv.Timestamp) int64 {
 // or zero. One that it had before a lost disk can be above ResolvedTimestamp, but precedes the refill.
 func (s *State) GetLatestWallTime() int64 { return max(s.GetWallTime(s.resolved), s.refillWallTime) }
 
+// MaxCloseGap is how long after the preceding close record a commit is dated at most.
+const MaxCloseGap = 100 * time.Millisecond
+
 // estimateCommitTime returns the wall time of a commit. The next close record can be
 // from after a crash, but a leader that resumes appends one before it votes again.
 func (w *wallTimeIndex) estimateCommitTime(timestamp kv.Timestamp) int64 {
-	const maxCloseGap = 100 * time.Millisecond
 	if index := w.findWallTimeIndex(timestamp); index > 0 && w.wallTimes[index].timestamp >= timestamp {
-		return min(w.wallTimes[index].wallTime, w.wallTimes[index-1].wallTime+int64(maxCloseGap))
+		return min(w.wallTimes[index].wallTime, w.wallTimes[index-1].wallTime+int64(MaxCloseGap))
 	}
 	return w.GetWallTime(timestamp)
 }

@@ -18,6 +18,7 @@ type epochRequest struct {
 	from         kv.NodeID
 	sequence     uint64
 	usesDataLane bool
+	sendWallTime int64
 }
 
 // sequencer issues the epochs in [next, limit], which its leader has reserved.
@@ -41,7 +42,7 @@ func (a *Agent) queueEpochRequest(from kv.NodeID, request *wire.EpochRequest) {
 		a.answerEpochRequests()
 		a.epochRequests = a.epochRequests[:0]
 	}
-	a.epochRequests = append(a.epochRequests, epochRequest{from, request.Sequence, request.UsesDataLane})
+	a.epochRequests = append(a.epochRequests, epochRequest{from, request.Sequence, request.UsesDataLane, request.SendWallTime})
 }
 
 // answerEpochRequests reports this replica's term and, on a primary's leader, a
@@ -53,9 +54,12 @@ func (a *Agent) answerEpochRequests() {
 	}
 	replica, mode := a.lifecycle.group.replica, a.lifecycle.group.machine.State.Mode
 	isIssuing := a.leader != nil && replica.IsLeading() && mode.Role.IsPrimary()
-	voters := replica.AppliedPosition().Voters
+	voters, wallTime := replica.AppliedPosition().Voters, a.env.WallTime().UnixNano()
 	a.epochRequests = slices.DeleteFunc(a.epochRequests, func(request epochRequest) bool {
-		response := &wire.EpochResponse{Sequence: request.sequence, UsesDataLane: request.usesDataLane, ReplicaId: replica.ID(), Term: replica.Term()}
+		response := &wire.EpochResponse{
+			Sequence: request.sequence, UsesDataLane: request.usesDataLane, ReplicaId: replica.ID(), Term: replica.Term(),
+			RequestWallTime: request.sendWallTime, WallTime: wallTime,
+		}
 		if isIssuing {
 			s := &a.leader.sequencer
 			if s.next > s.limit {
