@@ -37,8 +37,8 @@ func (a *app) withReconciliationLog(ctx context.Context, action func(*adminclien
 		return err
 	}
 	defer connection.Close()
-	if batchCount := connection.Status.UnmergedLostBatchCount; batchCount > 0 {
-		a.reportProgress("Warning: %d batches of lost commits are not in the log yet; see `plimsoll status`.", batchCount)
+	if cause := adminclient.DescribeMissingEntries(connection.Status); cause != "" {
+		a.reportProgress("Warning: %s; see `plimsoll status`.", cause)
 	}
 	err = action(connection)
 	if rpcStatus, isRPCError := status.FromError(err); err != nil && isRPCError {
@@ -51,7 +51,11 @@ func (a *app) withReconciliationLog(ctx context.Context, action func(*adminclien
 func (a *app) reportLostTransactions(ctx context.Context) {
 	err := a.withReconciliationLog(ctx, func(connection *adminclient.Connection) error {
 		summary, err := connection.SummarizeLostTransactions(ctx, &pb.SummarizeLostTransactionsRequest{})
-		if err == nil {
+		switch {
+		case err != nil:
+		case adminclient.DescribeMissingEntries(connection.Status) != "":
+			a.reportProgress("The reconciliation log is incomplete, with %d pending entries so far. Run `plimsoll reconcile list` later.", summary.PendingCount)
+		default:
 			a.reportProgress("%s", describeLostSummary(summary))
 		}
 		return err

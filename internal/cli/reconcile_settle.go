@@ -34,6 +34,7 @@ applied in commit order. These are refused and listed:
 
   - an incomplete entry;
   - an entry behind a pending one on the same key, unless both add to it;
+  - likewise, an entry that reached the log after a later one was applied;
   - without --overwrite, an entry that would undo a client's write or deletion
     since the fork.
 
@@ -46,7 +47,7 @@ still refuses a conflicting entry that had any, or may have: name it by its ID.`
 
 func newReconcileDismissCommand(a *app) *cobra.Command {
 	s := &settleCommand{app: a, state: pb.LostTransaction_DISMISSED}
-	return s.bind(&cobra.Command{Use: "dismiss ID... | --all", Short: "Mark lost transactions as never to be applied"})
+	return s.bind(&cobra.Command{Use: "dismiss ID... | --all", Short: "Mark lost transactions as never to be applied, and wait for the standby"})
 }
 
 // settleCommand applies or dismisses entries.
@@ -113,20 +114,34 @@ func (s *settleCommand) settleAll(ctx context.Context, connection *adminclient.C
 	listing := &pb.ListLostTransactionsRequest{Limit: reconcile.MaxPageSize, PendingOnly: true, OmitValues: true, OmitChangedKeys: true}
 	request := &pb.SettleLostTransactionsRequest{State: s.state, OverwriteUnconditional: s.overwrite}
 	blockers, lastProgress := reconcile.Blockers{}, time.Now()
+	// Until the standby has caught up, entries can still be merged into the pages that have been passed.
+	isLogComplete := connection.Status.GetStandby().GetLimitLiftedReason() == "" && adminclient.DescribeMissingEntries(connection.Status) == ""
+	var sorter reconcile.Sorter
 	for page, err := range connection.ListLostPages(ctx, listing) {
 		if err != nil {
 			return err
 		}
-		if len(page) == 0 {
-			continue
+		for entries := range slices.Chunk(sorter.AddPage(page), reconcile.MaxPageSize) {
+			if err := s.settlePage(ctx, connection, request, entries, blockers); err != nil {
+				return err
+			}
 		}
-		if err := s.settlePage(ctx, connection, request, page, blockers); err != nil {
-			return err
+		if isLogComplete && len(page) > 0 {
+			request.CheckedUpTo = page[len(page)-1].Id
 		}
-		if request.CheckedUpTo = page[len(page)-1].Id; time.Since(lastProgress) >= time.Second {
+		if time.Since(lastProgress) >= time.Second {
 			lastProgress = time.Now()
 			s.reportProgress("%d entries done, %d refused", s.result.SettledCount, s.result.FailedCount)
 		}
+	}
+	for entries := range slices.Chunk(sorter.Flush(), reconcile.MaxPageSize) {
+		if err := s.settlePage(ctx, connection, request, entries, blockers); err != nil {
+			return err
+		}
+	}
+	if s.result.SettledCount == 0 && s.state == pb.LostTransaction_DISMISSED {
+		// Even an empty request waits for the standby, which may lack the dismissals of an earlier run.
+		return s.settlePage(ctx, connection, request, nil, blockers)
 	}
 	return nil
 }

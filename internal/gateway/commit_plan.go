@@ -14,7 +14,7 @@ import (
 const maxRangeCopyCount = 1 << 20
 
 func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
-	if err := cmp.Or(checkCommit(request), checkRepeatable(request)); err != nil {
+	if err := cmp.Or(p.checkCommit(request), checkRepeatable(request)); err != nil {
 		return err
 	}
 	writes := make([]write, 0, 8)
@@ -75,7 +75,7 @@ func hasReads(request *pb.CommitRequest) bool {
 	return len(request.ReadKeys)+len(request.ReadRanges) > 0
 }
 
-func checkCommit(request *pb.CommitRequest) *pb.Error {
+func (p planner) checkCommit(request *pb.CommitRequest) *pb.Error {
 	id, hasID := kv.DecodeTxnID(request.TransactionId)
 	readTimestamp := kv.Timestamp(request.ReadPoint.GetTimestamp())
 	switch {
@@ -83,6 +83,8 @@ func checkCommit(request *pb.CommitRequest) *pb.Error {
 		return newMalformedIDError(request.TransactionId)
 	case hasID && id.Epoch() == 0:
 		return newError(pb.Error_INVALID_ARGUMENT, "transaction_id %v has the epoch 0; use the ID or epoch from Begin or GetTopology", id)
+	case id.IsReserved() && !p.isInternal:
+		return newError(pb.Error_INVALID_ARGUMENT, `transaction_id %v is reserved, because the bytes after its epoch start with "reconc"`, id)
 	case request.ReadPoint.GetStandby():
 		return newError(pb.Error_INVALID_ARGUMENT, "a commit cannot use read_point.standby")
 	case hasReads(request) && readTimestamp == 0:
@@ -106,6 +108,10 @@ func checkCommit(request *pb.CommitRequest) *pb.Error {
 	}
 	for _, mutation := range request.Mutations {
 		byteCount += len(mutation.GetKey()) + len(mutation.GetValue())
+	}
+	if p.isInternal {
+		// An apply adds conditions and receipts to a transaction within the limits, and stays below kv.MaxMessageBytes.
+		return nil
 	}
 	return checkRequestSize(countKeys(request), byteCount)
 }

@@ -1,13 +1,17 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
@@ -18,6 +22,7 @@ func (a adminService) getReconciliationLog() reconcile.Log {
 		Call: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 			return a.server.frontend.callGateway(ctx, request, true)
 		},
+		Gate: a.server.directory.gate,
 		GetTimelines: func(ctx context.Context) ([]*wire.Timeline, error) {
 			return queryAgent(ctx, a.server, func(agent *control.Agent) []*wire.Timeline { return agent.GetState().GetTimelines() })
 		},
@@ -41,7 +46,14 @@ func (a adminService) SummarizeLostTransactions(ctx context.Context, _ *pb.Summa
 }
 
 func (a adminService) SettleLostTransactions(ctx context.Context, request *pb.SettleLostTransactionsRequest) (*pb.SettleLostTransactionsResponse, error) {
+	before, err := queryAgent(ctx, a.server, (*control.Agent).GetStatus)
+	if err != nil {
+		return nil, err
+	}
 	response, err := a.getReconciliationLog().Settle(ctx, request)
+	if err == nil && request.State == pb.LostTransaction_DISMISSED {
+		err = a.waitForStandby(ctx, before.Timeline)
+	}
 	return response, convertLogError(err)
 }
 
@@ -51,6 +63,36 @@ func (a adminService) RestoreLostTransactions(ctx context.Context, request *pb.R
 }
 
 func (a adminService) PurgeLostTransactions(ctx context.Context, request *pb.PurgeLostTransactionsRequest) (*pb.PurgeLostTransactionsResponse, error) {
+	before, err := queryAgent(ctx, a.server, (*control.Agent).GetStatus)
+	if err != nil {
+		return nil, err
+	}
 	response, err := a.getReconciliationLog().Purge(ctx, request)
+	if err == nil && !request.DryRun && response.Next == "" {
+		err = a.waitForStandby(ctx, before.Timeline)
+	}
 	return response, convertLogError(err)
+}
+
+// waitForStandby returns nil once no promotion can lose what timeline has committed so far, or if the lag limit is lifted.
+func (a adminService) waitForStandby(ctx context.Context, timeline uint64) error {
+	newError := func(cause string) error {
+		return status.Errorf(codes.Unavailable, "the standby has not confirmed the changes to the reconciliation log, so a failover may undo them; repeat the request: %s", cause)
+	}
+	begin, err := a.getReconciliationLog().Call(ctx, &pb.Request{Begin: &pb.BeginRequest{}})
+	if err != nil {
+		return newError(status.Convert(err).Message())
+	}
+	for deadline := time.Now().Add(timing.DismissalConfirmationTimeout); ; time.Sleep(timing.CollectorRetryDelay) {
+		switch site, err := queryAgent(ctx, a.server, (*control.Agent).GetStatus); {
+		case err != nil:
+			return err
+		case site.Timeline != timeline || site.Role != pb.SiteRole_PRIMARY:
+			return newError(fmt.Sprintf("site %q is no longer the primary of timeline %016x", site.Site, timeline))
+		case site.Standby.Cut >= begin.Begin.ReadPoint.Timestamp || site.Standby.LimitLiftedReason != "":
+			return nil
+		case time.Now().After(deadline):
+			return newError(cmp.Or(site.Standby.PinningCause, fmt.Sprintf("timed out after %v", timing.DismissalConfirmationTimeout)))
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
@@ -145,12 +146,13 @@ func (l *leader) fetchLostRows(from kv.NodeID, request *wire.FetchLost) {
 	l.env.Send(from, &wire.FetchLostResult{Shard: request.Shard, RequestId: request.RequestId})
 }
 
-// encodeLostChanges leaves out system keys, except those of the reconciliation log if includesEntries is set.
+// encodeLostChanges leaves out system keys, except the dismissals in the reconciliation log, or all of its rows if includesEntries is set.
 func encodeLostChanges(changes []storage.Change, includesEntries bool) (commits []byte) {
 	// No shard reports for this participant, which marks an entry as incomplete.
 	participants := kv.ShardList(nil).Append(kv.ControlGroup)
 	for _, change := range changes {
-		if !kv.IsSystemKey(change.Key) || includesEntries && bytes.HasPrefix(change.Key, []byte(kv.ReconciliationKeyPrefix)) && change.Kind == kv.Put {
+		isLogRow := bytes.HasPrefix(change.Key, []byte(kv.ReconciliationKeyPrefix)) && change.Kind == kv.Put
+		if !kv.IsSystemKey(change.Key) || isLogRow && (includesEntries || bytes.Equal(change.Value, []byte{byte(plimsollv1.LostTransaction_DISMISSED)})) {
 			commits = kv.AppendCommit(commits, kv.Commit{
 				Timestamp: change.Version, ID: kv.TxnID{High: uint64(change.Version), Low: xxhash.Sum64(change.Key)}, Participants: participants,
 				Mutations: kv.Mutations(nil).Append(kv.Mutation{Kind: change.Kind, Key: change.Key, Payload: change.Value}),

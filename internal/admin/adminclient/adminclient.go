@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -43,6 +44,8 @@ func Dial(config client.Config, endpoint string) (*Connection, error) {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(transport),
 		grpc.WithNoProxy(),
+		// Many calls have no deadline, so this is what ends them if the node becomes silent.
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: timing.KeepAliveInterval, Timeout: timing.KeepAliveTimeout}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(kv.MaxMessageBytes)),
 	}
 	if config.Token != "" {

@@ -14,7 +14,7 @@ import (
 // ConnectToReconciliationLog connects to the primary and waits until its
 // reconciliation log has every lost commit that the reachable shards hold.
 // onProgress, which may be nil, gets the number of batches that remain. If
-// merging stalls, it returns the connection with that number in its Status.
+// merging stalls, it returns a connection for whose Status DescribeMissingEntries is not empty.
 func ConnectToReconciliationLog(ctx context.Context, config client.Config, onProgress func(batchCount uint64)) (*Connection, error) {
 	connection, err := ConnectToSite(ctx, config, SiteSelector{Role: plimsollv1.SiteRole_PRIMARY})
 	if err != nil {
@@ -22,7 +22,7 @@ func ConnectToReconciliationLog(ctx context.Context, config client.Config, onPro
 	}
 	for lastProgress := time.Now(); time.Since(lastProgress) < timing.MergeStallTimeout; {
 		remaining := connection.Status.UnmergedLostBatchCount
-		if remaining == 0 && connection.Status.Available {
+		if DescribeMissingEntries(connection.Status) == "" {
 			break
 		}
 		if onProgress != nil {
@@ -38,6 +38,20 @@ func ConnectToReconciliationLog(ctx context.Context, config client.Config, onPro
 		}
 	}
 	return connection, nil
+}
+
+// DescribeMissingEntries returns why the primary's log may lack lost commits that its site or its standby holds, or "".
+func DescribeMissingEntries(status *plimsollv1.SiteStatus) string {
+	switch {
+	case status.UnmergedLostBatchCount > 0:
+		return fmt.Sprintf("%d batches of lost commits are not in the log yet", status.UnmergedLostBatchCount)
+	case status.UnreportedShardCount > 0:
+		return fmt.Sprintf("%d shards have not reported whether they hold lost commits", status.UnreportedShardCount)
+	case !status.Available:
+		return "the primary is unavailable, so it may hold lost commits that are not in the log yet"
+	default:
+		return ""
+	}
 }
 
 // ListLostPages iterates over the pages of the reconciliation log, from request.After to its end.

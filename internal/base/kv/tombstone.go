@@ -42,9 +42,15 @@ func (list Mutations) WithTombstones() Mutations {
 	return extended
 }
 
-// AppendReceiptKey appends the key of the system row that records the writes to key by lost transactions
-// of the given fork. It has the form of a tombstone's key, so it is on key's shard and is swept with the tombstones.
-func AppendReceiptKey(buffer, key []byte, fork Timestamp) []byte {
+// AppendReceiptKey appends the key of the system row that records the writes to key by lost transactions.
+// It has the form of a tombstone's key, so it is on key's shard and is swept with the tombstones.
+func AppendReceiptKey(buffer, key []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, tombstonePrefix...), hashTag(key))
+	return binary.BigEndian.AppendUint64(buffer, xxhash.Sum64(key)-1)
+}
+
+// AppendForkReceiptKey is like AppendReceiptKey for the receipts of deployment version 2, which cover one fork.
+func AppendForkReceiptKey(buffer, key []byte, fork Timestamp) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, tombstonePrefix...), hashTag(key))
 	return binary.BigEndian.AppendUint64(buffer, xxhash.Sum64(key)+uint64(fork)+1)
 }

@@ -20,4 +20,6 @@ const (
 	MergePollInterval      = 100 * time.Millisecond
 	// MergeStallTimeout is how long merging may make no progress.
 	MergeStallTimeout = 15 * time.Second
+	// DismissalConfirmationTimeout is how long a dismissal or a purge waits for the standby.
+	DismissalConfirmationTimeout = 15 * time.Second
 )

@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -19,6 +20,39 @@ func (m *shardMonitor) listLostSources() []*wire.LostSource {
 		}
 	}
 	return sources
+}
+
+// countUnreportedShards returns how many shards of this site may hold lost commits that its table lacks.
+func (m *shardMonitor) countUnreportedShards() (count uint32) {
+	for index := range m.table {
+		if !m.table[index].hasApplied(m.state.Mode) && !m.state.IsDestroyed(kv.ShardID(index)) {
+			count++
+		}
+	}
+	return count
+}
+
+// countUnreportedStandbyShards is like countUnreportedShards for the standby of this timeline.
+func (m *shardMonitor) countUnreportedStandbyShards() uint32 {
+	timeline, details, remote := m.state.Mode.Timeline, m.link.details, m.state.Remote
+	if m.link.getStandbyProgress(timeline) == nil {
+		// After a restart, only the replicated summary shows that the other site has rejoined.
+		hasRejoined := remote.GetRole().IsStandby() && len(remote.Timelines) > 0 && remote.Timelines[len(remote.Timelines)-1].Id == timeline
+		if !hasRejoined || m.state.GetTombstoneState() != wire.Timeline_RECORDING {
+			return 0
+		}
+	} else if details != nil && (details.Timeline == timeline || details.Timeline == 0) {
+		return details.UnreportedShardCount
+	}
+	return uint32(len(m.table))
+}
+
+// countAllUnreportedShards returns how many shards listLostSources may omit, or zero on a standby.
+func (m *shardMonitor) countAllUnreportedShards() uint32 {
+	if m.state.Mode.Role != wire.Role_ROLE_PRIMARY {
+		return 0
+	}
+	return m.countUnreportedShards() + m.countUnreportedStandbyShards()
 }
 
 // mergeSupervisor assigns lost commits to this node's collector, and follows its progress.
@@ -48,7 +82,7 @@ func (s *mergeSupervisor) sendLostSources() {
 // timeline, and neither site holds lost commits.
 func (m *shardMonitor) isReconciliationLogComplete() bool {
 	return m.state.LimitState == wire.LimitState_LIMIT_ENFORCED && m.link.getStandbyProgress(m.state.Mode.Timeline) != nil &&
-		m.shards.PendingCount == 0 && len(m.listLostSources()) == 0
+		m.countAllUnreportedShards() == 0 && len(m.listLostSources()) == 0
 }
 
 func (s *mergeSupervisor) getFinishedTombstones() wire.Timeline_TombstoneState {

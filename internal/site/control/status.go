@@ -147,6 +147,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 		status.Shards[shard] = newShardStatus(shard, entry.getLeader(l.detector, l.env.Now()), entry.ShardReport)
 	}
 	status.LostBatchCount, status.UnmergedLostBatchCount = l.merges.countLostBatches()
+	status.UnreportedShardCount = l.monitor.countAllUnreportedShards()
 	status.PendingLostTransactionCount, status.LinkSilent = l.merges.getPendingEntryCount(), l.isLinkSilent()
 	if isRunning(l.state.SiteProcedure) {
 		status.SiteProcedure = withMessage(l.state.SiteProcedure, failover.DescribeStep(l.state, l.observe()))

@@ -5,7 +5,32 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
+
+// restoredPosition is the position of every entry from a backup. Those precede this
+// deployment's entries, although their timestamps may be higher.
+const restoredPosition = 1
+
+// getPosition returns the position of entry in the commit order, as receipts record it.
+func getPosition(entry *pb.LostTransaction) uint64 {
+	if entry.ForkTimestamp == 0 {
+		return restoredPosition
+	}
+	return entry.CommitTimestamp
+}
+
+// checkOrder returns an error if an entry above position has written the key of mutation, unless both writes are Adds.
+func checkOrder(mutation *pb.Mutation, position uint64, receipt *wire.ApplyReceipt) error {
+	latest := receipt.ReplacementPosition
+	if mutation.Kind != pb.Mutation_ADD {
+		latest = max(latest, receipt.AddPosition)
+	}
+	if latest > position {
+		return fmt.Errorf("a later entry, with the commit timestamp %d, has already been applied to key %q; dismiss this one", latest, mutation.Key)
+	}
+	return nil
+}
 
 // findConflict returns an error if mutation would undo a client's write or deletion.
 func findConflict(mutation *pb.Mutation, state keyState) error {
@@ -46,50 +71,74 @@ func checkOverwrite(conflict error, entry *pb.LostTransaction, request *pb.Settl
 // conditions that fail if states, which has one element per mutation, is outdated.
 func planApply(commit *pb.CommitRequest, entry *pb.LostTransaction, states []keyState, request *pb.SettleLostTransactionsRequest) error {
 	commit.Mutations = append(commit.Mutations, entry.Mutations...)
-	// Without its receipt, a key merely counts as changed.
-	hasRoomForReceipts := len(commit.Mutations)+len(entry.Mutations) <= kv.MaxTransactionKeys
 	for index, mutation := range entry.Mutations {
 		state := states[index]
-		if conflict := findConflict(mutation, state); conflict != nil {
+		if err := checkOrder(mutation, getPosition(entry), state.receipt); err != nil {
+			return err
+		}
+		conflict := findConflict(mutation, state)
+		if conflict != nil {
 			if err := checkOverwrite(conflict, entry, request); err != nil {
 				return err
 			}
-			continue
 		}
-		requireNoNewConflict(commit, mutation, state)
-		if hasRoomForReceipts && state.getChange() == keyUnchanged {
-			addReceipt(commit, mutation, state)
+		// Once a key has changed for every entry, further writes by clients do not matter, so they cannot starve the apply.
+		isVersionExact := state.getClientVersion() <= state.highestFork && state.getChange() != keyPossiblyDeleted
+		addReceipt(commit, mutation, getPosition(entry), state, isVersionExact)
+		switch {
+		case isVersionExact:
+			requireUnchangedKey(commit, mutation.Key, state)
+		case conflict == nil:
+			requireNoNewConflict(commit, mutation, state)
 		}
 	}
 	return nil
 }
 
-func requireNoNewConflict(commit *pb.CommitRequest, mutation *pb.Mutation, state keyState) {
-	isAdd := mutation.Kind == pb.Mutation_ADD
-	if !isAdd {
-		requireVersion(commit, mutation.Key, state.row.version)
-	}
-	switch {
-	case isAdd && !state.hasTombstones:
-		commit.Conditions = append(commit.Conditions, &pb.Condition{Kind: pb.Condition_PRESENT, Key: mutation.Key})
-	case isAdd || state.row.version == 0 && mutation.Kind == pb.Mutation_PUT:
-		requireVersion(commit, kv.AppendTombstoneKey(nil, mutation.Key), state.tombstone.version)
+func requireUnchangedKey(commit *pb.CommitRequest, key []byte, state keyState) {
+	if requireVersion(commit, key, state.row.version); state.row.version == 0 {
+		requireVersion(commit, kv.AppendTombstoneKey(nil, key), state.tombstone.version)
 	}
 }
 
-// addReceipt keeps the Adds of several entries to one key commutative, once the first has created the receipt.
-func addReceipt(commit *pb.CommitRequest, mutation *pb.Mutation, state keyState) {
-	receipt := &pb.Mutation{Kind: pb.Mutation_PUT, Key: kv.AppendReceiptKey(nil, mutation.Key, kv.Timestamp(state.fork))}
+// requireNoNewConflict is for a changed key, so mutation either deletes an absent row or adds to a present one.
+func requireNoNewConflict(commit *pb.CommitRequest, mutation *pb.Mutation, state keyState) {
 	switch {
-	case mutation.Kind != pb.Mutation_ADD:
-		receipt.Value = kv.FormatInteger(parseIntegerOrZero(mutation.Value))
-	case state.receipt.version == 0:
-		receipt.Value = kv.FormatInteger(state.row.integer + mutation.Amount)
-		requireVersion(commit, receipt.Key, 0)
+	case mutation.Kind == pb.Mutation_DELETE:
+		requireVersion(commit, mutation.Key, 0)
+	case state.hasTombstones:
+		requireVersion(commit, kv.AppendTombstoneKey(nil, mutation.Key), state.tombstone.version)
 	default:
-		receipt.Kind, receipt.Amount = pb.Mutation_ADD, mutation.Amount
+		commit.Conditions = append(commit.Conditions, &pb.Condition{Kind: pb.Condition_PRESENT, Key: mutation.Key})
 	}
-	commit.Mutations = append(commit.Mutations, receipt)
+}
+
+// addReceipt records the write of an entry at position. Its condition serializes the applies to one key.
+func addReceipt(commit *pb.CommitRequest, mutation *pb.Mutation, position uint64, state keyState, isVersionExact bool) {
+	receipt := &wire.ApplyReceipt{ClientVersionUnknown: !isVersionExact, ReplacementPosition: position}
+	if isVersionExact {
+		receipt.ClientVersion = state.getClientVersion()
+	}
+	if mutation.Kind == pb.Mutation_ADD {
+		receipt.ReplacementPosition, receipt.AddPosition = state.receipt.ReplacementPosition, max(state.receipt.AddPosition, position)
+	}
+	key := kv.AppendReceiptKey(nil, mutation.Key)
+	requireVersion(commit, key, state.receiptVersion)
+	commit.Mutations = append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: wire.Marshal(receipt)})
+}
+
+// addForkReceipts keeps a binary of deployment version 2 from taking the writes of entry for those of clients.
+func addForkReceipts(commit *pb.CommitRequest, entry *pb.LostTransaction, states []keyState) {
+	for index, mutation := range entry.Mutations {
+		if state := states[index]; state.getChange() == keyUnchanged {
+			integer := parseIntegerOrZero(mutation.Value)
+			if mutation.Kind == pb.Mutation_ADD {
+				integer = state.row.integer + mutation.Amount
+			}
+			key := kv.AppendForkReceiptKey(nil, mutation.Key, kv.Timestamp(state.fork))
+			commit.Mutations = append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: kv.FormatInteger(integer)})
+		}
+	}
 }
 
 func requireVersion(commit *pb.CommitRequest, key []byte, version uint64) {

@@ -2,17 +2,19 @@ package reconcile
 
 import (
 	"context"
+	"fmt"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
 const (
-	// rowsPerKey counts the rows that make up a keyState: the tombstone, the receipt and the key itself.
-	rowsPerKey = 3
+	// rowsPerKey counts the rows that make up a keyState: the tombstone, the two receipts and the key itself.
+	rowsPerKey = 4
 	// rowsPerRead bounds one Get request.
-	rowsPerRead = 333 * rowsPerKey
+	rowsPerRead = 250 * rowsPerKey
 )
 
 // keyChange is what clients have done to a key since an entry's fork.
@@ -36,18 +38,36 @@ type rowSummary struct {
 // keyState is the current state of a key that an entry writes.
 type keyState struct {
 	row, tombstone rowSummary
-	// receipt tells the writes of earlier entries from those of clients. Each apply to an
-	// unchanged key also gives the receipt the key's version and integer. The integer exposes
-	// a client's write that raced with an Add, which has no condition on its key.
-	receipt rowSummary
-	fork    uint64
+	// receipt tells the writes of entries from those of clients, because each apply gives it the key's version.
+	receipt        *wire.ApplyReceipt
+	receiptVersion uint64
+	// forkReceipt is the receipt of deployment version 2 for the entry's fork. It has
+	// the key's version and integer while only entries have written the key since that fork.
+	forkReceipt rowSummary
+	// fork is the entry's, and highestFork is at or above that of every entry.
+	fork, highestFork uint64
 	// hasTombstones means that every deletion since the fork raises the tombstone's version.
 	hasTombstones bool
 }
 
+// getClientVersion returns an upper bound of the version at which a client has last written or deleted the key.
+func (state keyState) getClientVersion() uint64 {
+	recorded := state.receipt.ClientVersion
+	if state.receipt.ClientVersionUnknown {
+		recorded = state.receiptVersion
+	}
+	switch lastWrite := (rowSummary{max(state.row.version, state.tombstone.version), state.row.integer}); {
+	case lastWrite.version <= state.receiptVersion:
+		return recorded
+	case lastWrite == state.forkReceipt:
+		return max(recorded, state.fork)
+	default:
+		return lastWrite.version
+	}
+}
+
 func (state keyState) getChange() keyChange {
-	lastWrite := rowSummary{max(state.row.version, state.tombstone.version), state.row.integer}
-	switch isPresent, isChanged := state.row.version != 0, lastWrite.version > state.fork && lastWrite != state.receipt; {
+	switch isPresent, isChanged := state.row.version != 0, state.getClientVersion() > state.fork; {
 	case isChanged && isPresent:
 		return keyWritten
 	case isChanged:
@@ -64,12 +84,30 @@ func (log Log) readKeyStates(ctx context.Context, entries ...*pb.LostTransaction
 	var keys [][]byte
 	for _, entry := range entries {
 		for _, mutation := range entry.Mutations {
-			keys = append(keys, kv.AppendTombstoneKey(nil, mutation.Key), kv.AppendReceiptKey(nil, mutation.Key, kv.Timestamp(entry.ForkTimestamp)), mutation.Key)
+			key, fork := mutation.Key, kv.Timestamp(entry.ForkTimestamp)
+			keys = append(keys, kv.AppendTombstoneKey(nil, key), kv.AppendReceiptKey(nil, key), kv.AppendForkReceiptKey(nil, key, fork), key)
 		}
 	}
 	// The order matters. A condition on a tombstone then covers every deletion after the
 	// read of its key, and a timeline that still records has had no tombstone swept.
-	rows, err := log.readRows(ctx, keys)
+	states := make([]keyState, len(keys)/rowsPerKey)
+	err := log.readRows(ctx, keys, func(index int, value *pb.Value) error {
+		state, summary := &states[index/rowsPerKey], rowSummary{value.Version, parseIntegerOrZero(value.Value)}
+		switch index % rowsPerKey {
+		case 0:
+			state.tombstone = summary
+		case 1:
+			state.receipt, state.receiptVersion = &wire.ApplyReceipt{}, value.Version
+			if err := state.receipt.UnmarshalVT(value.Value); err != nil {
+				return fmt.Errorf("the receipt %q is malformed: %w", keys[index], err)
+			}
+		case 2:
+			state.forkReceipt = summary
+		default:
+			state.row = summary
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -77,31 +115,37 @@ func (log Log) readKeyStates(ctx context.Context, entries ...*pb.LostTransaction
 	if err != nil {
 		return nil, err
 	}
-	states := make([]keyState, 0, len(keys)/rowsPerKey)
+	var highestFork uint64
+	for _, timeline := range timelines {
+		highestFork = max(highestFork, timeline.ForkTimestamp)
+	}
+	rest := states
 	for _, entry := range entries {
 		hasTombstones := failover.HasTombstonesSince(timelines, kv.Timestamp(entry.ForkTimestamp))
-		for range entry.Mutations {
-			states = append(states, keyState{tombstone: rows[0], receipt: rows[1], row: rows[2], fork: entry.ForkTimestamp, hasTombstones: hasTombstones})
-			rows = rows[rowsPerKey:]
+		for index := range entry.Mutations {
+			state := &rest[index]
+			state.fork, state.highestFork, state.hasTombstones = entry.ForkTimestamp, max(highestFork, entry.ForkTimestamp), hasTombstones
 		}
+		rest = rest[len(entry.Mutations):]
 	}
 	return states, nil
 }
 
-// readRows returns the latest state of each key.
-func (log Log) readRows(ctx context.Context, keys [][]byte) ([]rowSummary, error) {
-	rows := make([]rowSummary, 0, len(keys))
-	for len(rows) < len(keys) {
-		rest := keys[len(rows):]
-		response, err := log.Call(ctx, &pb.Request{Get: &pb.GetRequest{Keys: rest[:min(len(rest), rowsPerRead)]}})
+// readRows passes the latest value of each key to visit, in order.
+func (log Log) readRows(ctx context.Context, keys [][]byte, visit func(index int, value *pb.Value) error) error {
+	for index := 0; index < len(keys); {
+		response, err := log.Call(ctx, &pb.Request{Get: &pb.GetRequest{Keys: keys[index:min(len(keys), index+rowsPerRead)]}})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, value := range response.Get.Values {
-			rows = append(rows, rowSummary{value.Version, parseIntegerOrZero(value.Value)})
+			if err := visit(index, value); err != nil {
+				return err
+			}
+			index++
 		}
 	}
-	return rows, nil
+	return nil
 }
 
 func parseIntegerOrZero(value []byte) int64 {

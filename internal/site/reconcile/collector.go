@@ -1,7 +1,6 @@
 package reconcile
 
 import (
-	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -39,6 +38,8 @@ type Collector struct {
 	visibleCut kv.Timestamp
 
 	sources []*source
+	// nextSourceIndex is the source that gets the next free fetch slot, so that each has its turn.
+	nextSourceIndex int
 	// mergedDigests names the batches that have been merged in the current Mode. It outlives a
 	// source's position, so that no batch crosses the link again after a shard's leader has changed.
 	mergedDigests map[wire.LostSourceID][]uint64
@@ -83,15 +84,18 @@ type source struct {
 	requestTime time.Duration
 	// maxLatency bounds what that fetch can make of fetchLatency. One outage would otherwise delay the next retry by minutes.
 	maxLatency time.Duration
-	// lateRequestID is the first fetch that has timed out since the last result. On a slow link its batches still arrive.
-	lateRequestID uint64
-	backoff       time.Duration
+	// firstRequestID is the first of attemptCount fetches since the last result, whose IDs are consecutive.
+	// They ask for the same batches, which on a slow link arrive after the fetch has timed out.
+	firstRequestID, attemptCount uint64
+	backoff                      time.Duration
 	// sequence is the last of batchCount batches that are being merged, or zero.
 	// rows are their uncommitted writes, and digests names those that have commits.
 	sequence   uint64
 	batchCount uint32
 	rows       []*pb.Mutation
 	digests    []uint64
+	// settled is nil until a commit of the next rows has failed a condition.
+	settled settledEntries
 }
 
 // NewCollector returns an actor that commits through target, the gateway of node self.
@@ -169,30 +173,36 @@ func (c *Collector) advanceSources() {
 	for _, s := range c.sources {
 		if s.requestID != 0 && now >= s.nextStep+2*c.fetchLatency {
 			// Continue with the other sources.
-			s.lateRequestID, s.backoff = cmp.Or(s.lateRequestID, s.requestID), min(max(4*s.backoff, timing.CollectorRetryDelay), maxFetchBackoff)
+			s.backoff = min(max(4*s.backoff, timing.CollectorRetryDelay), maxFetchBackoff)
 			s.requestID, s.nextStep = 0, now+s.backoff
 		}
 		if s.requestID != 0 || s.sequence != 0 {
 			activeCount++
 		}
 	}
-	for _, s := range c.sources {
-		switch {
+	firstIndex := c.nextSourceIndex
+	for offset := range c.sources {
+		index := (firstIndex + offset) % len(c.sources)
+		switch s := c.sources[index]; {
 		case s.isBusy || s.requestID != 0 || now < s.nextStep:
+		case s.sequence != 0 && len(s.rows) == 0:
+			c.finishBatches(s)
 		case s.sequence != 0 && c.commitCount < maxCommitsInFlight:
 			c.commitRows(s)
 		case s.sequence == 0 && activeCount < maxActiveSources:
-			activeCount++
+			activeCount, c.nextSourceIndex = activeCount+1, index+1
 			c.fetchBatch(s)
 		}
 	}
 }
 
 func (c *Collector) fetchBatch(s *source) {
-	s.requestID, s.requestedCount, s.nextStep = c.env.Random()|1, s.BatchCount, c.env.Now()+timing.LostFetchTimeout
-	if s.lateRequestID == 0 {
+	if s.attemptCount == 0 {
+		s.firstRequestID = c.env.Random()>>1 + 1
 		s.requestTime, s.maxLatency = c.getActiveTime(), min(4*(timing.LostFetchTimeout+c.fetchLatency), timing.MaxLostFetchLatency)
 	}
+	s.requestID, s.requestedCount, s.nextStep = s.firstRequestID+s.attemptCount, s.BatchCount, c.env.Now()+timing.LostFetchTimeout
+	s.attemptCount++
 	request := &wire.FetchLost{
 		Shard: s.Shard, RequestId: s.requestID, AfterSequence: s.mergedSequence, BaseStale: s.BaseStale,
 		MergedDigests: s.skippedDigests, Timeline: c.state.Mode.Timeline,
@@ -208,14 +218,17 @@ func (c *Collector) fetchBatch(s *source) {
 
 func (c *Collector) receiveBatches(result *wire.FetchLostResult) {
 	for _, s := range c.sources {
-		isLate := result.RequestId == s.lateRequestID && len(result.Lost) > 0
-		if result.RequestId == 0 || result.RequestId != s.requestID && !isLate {
+		// An empty result counts only for the fetch in flight, because requestedCount is that fetch's.
+		if result.RequestId-s.firstRequestID >= s.attemptCount || len(result.Lost) == 0 && result.RequestId != s.requestID {
 			continue
 		}
-		if len(result.Lost) > 0 && (isLate || s.lateRequestID == 0) {
+		if len(result.Lost) > 0 && result.RequestId == s.firstRequestID {
 			c.fetchLatency = min(c.getActiveTime()-s.requestTime, s.maxLatency)
+		} else if len(result.Lost) > 0 && result.RequestId != s.requestID {
+			// The time of this fetch is unknown, but it has exceeded the timeout.
+			c.fetchLatency = min(max(2*c.fetchLatency, timing.LostFetchTimeout), s.maxLatency)
 		}
-		s.requestID, s.lateRequestID, s.backoff, s.nextStep = 0, 0, 0, 0
+		s.requestID, s.attemptCount, s.backoff, s.nextStep = 0, 0, 0, 0
 		if len(result.Lost) > 0 {
 			c.decodeBatches(s, result.Lost)
 			return
@@ -268,43 +281,39 @@ func convertBatches(shard uint32, batches []*wire.LostBatch, timelines []*wire.T
 		}
 		for _, commit := range commits {
 			isLive := commit.Timestamp <= kv.Timestamp(lost.ForkTimestamp) || !lost.Diverged && failover.IsInHistory(timelines, lost.Batch.Timeline, commit.Timestamp)
-			switch isOwn := IsOwnTransaction(commit.ID) || writesLog(commit); {
-			case isOwn && lost.Diverged:
-				rows = appendMergedRows(rows, commit)
-			case !isOwn && !isLive:
-				rows = appendRows(rows, shard, lost, commit)
+			switch isOwn := commit.ID.IsReserved() || writesLog(commit); {
+			case isOwn:
+				// The chunks of another timeline may be from commits that this one contains.
+				rows = appendMergedRows(rows, commit, lost.Diverged)
+			case isLive:
+			case lost.Diverged:
+				rows = appendRows(rows, shard, lost, lost.Batch.Timeline, commit)
+			default:
+				origin := failover.FindOriginTimeline(timelines, lost.Batch.Timeline, kv.Timestamp(lost.ForkTimestamp), commit.Timestamp)
+				rows = appendRows(rows, shard, lost, origin, commit)
 			}
 		}
 	}
 	return rows, nil
 }
 
-// commitRows writes the next rows of s. It repeats them after any error, even an unknown outcome.
-func (c *Collector) commitRows(s *source) {
-	if len(s.rows) == 0 {
-		s.mergedSequence, s.sequence, s.rows = s.sequence, 0, nil
-		s.mergedCount += s.batchCount
-		merged := append(c.mergedDigests[s.ID()], s.digests...)
-		c.mergedDigests[s.ID()] = merged[:min(len(merged), maxMergedDigestCount)]
-		c.fetchBatch(s)
-		return
-	}
-	rowCount := 0
-	for byteCount := 0; rowCount < min(len(s.rows), maxCommitRows) && byteCount < maxCommitBytes; rowCount++ {
-		byteCount += len(s.rows[rowCount].Value)
-	}
-	c.commitCount++
-	c.callGateway(&s.task, c.newCommitRequest(s.rows[:rowCount]), func(response *pb.Response) {
-		if c.commitCount--; response.Error == nil {
-			s.rows = s.rows[rowCount:]
-		}
-	})
+// finishBatches moves s past the batches whose rows are committed.
+func (c *Collector) finishBatches(s *source) {
+	s.mergedSequence, s.sequence, s.rows = s.sequence, 0, nil
+	s.mergedCount += s.batchCount
+	merged := append(c.mergedDigests[s.ID()], s.digests...)
+	c.mergedDigests[s.ID()] = merged[:min(len(merged), maxMergedDigestCount)]
+	c.fetchBatch(s)
+}
+
+func (c *Collector) newReadPoint() *pb.ReadPoint {
+	return &pb.ReadPoint{Timeline: c.state.Mode.Timeline}
 }
 
 func (c *Collector) newCommitRequest(mutations []*pb.Mutation) *pb.Request {
 	return &pb.Request{Commit: &pb.CommitRequest{
 		TransactionId: newTransactionID(c.gateway.GetEpoch(), c.env.Random()),
-		ReadPoint:     &pb.ReadPoint{Timeline: c.state.Mode.Timeline}, Mutations: mutations,
+		ReadPoint:     c.newReadPoint(), Mutations: mutations,
 	}}
 }
 
@@ -312,7 +321,7 @@ func (c *Collector) newCommitRequest(mutations []*pb.Mutation) *pb.Request {
 // so that a primary that has been replaced unawares never discards anything.
 func (c *Collector) placeBarrier(s *source) {
 	sequence := s.mergedSequence
-	request := &pb.BeginRequest{ReadPoint: &pb.ReadPoint{Timeline: c.state.Mode.Timeline}}
+	request := &pb.BeginRequest{ReadPoint: c.newReadPoint()}
 	c.callGateway(&s.task, &pb.Request{Begin: request}, func(response *pb.Response) {
 		if response.Error == nil {
 			s.barrier, s.barrierSequence = kv.Timestamp(response.Begin.ReadPoint.Timestamp), sequence

@@ -91,7 +91,7 @@ func (c *Collector) advanceCount() {
 		return
 	}
 	if scan := counter.getNextScan(c.env.Now()); scan != nil {
-		scan.ReadPoint = &pb.ReadPoint{Timeline: c.state.Mode.Timeline}
+		scan.ReadPoint = c.newReadPoint()
 		c.callGateway(&counter.task, &pb.Request{Scan: scan}, func(response *pb.Response) { counter.handleScan(response.Scan, c.env.Now()) })
 	}
 }

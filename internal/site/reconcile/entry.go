@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -11,6 +12,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
 // DecodeEntries assembles the rows of KeyRange, in key order, into transactions.
@@ -54,7 +56,9 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	var participants kv.ShardList
 	var completeShards []kv.ShardID
 	var dependencies []kv.Dependency
-	for _, row := range rows {
+	var votes []uint64
+	hasDecidedPart := false
+	for index, row := range rows {
 		if isMark(row) {
 			entry.State = pb.LostTransaction_State(row.Value[0])
 			continue
@@ -63,7 +67,12 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 		if err != nil {
 			return nil, err
 		}
-		entry.Timeline, entry.ForkTimestamp, participants = chunk.Timeline, chunk.ForkTimestamp, chunk.Participants
+		// Shards that have rolled back can differ in their forks. The lowest hides no client's write.
+		if index == 0 || chunk.ForkTimestamp < entry.ForkTimestamp {
+			entry.Timeline, entry.ForkTimestamp = chunk.Timeline, chunk.ForkTimestamp
+		}
+		participants, votes = chunk.Participants, append(votes, getVoteBound(id, chunk))
+		hasDecidedPart = hasDecidedPart || !chunk.OutcomeUnknown
 		entry.CommitUnixMs, entry.OutcomeUnknown = time.Unix(0, chunk.WallTime).UnixMilli(), entry.OutcomeUnknown || chunk.OutcomeUnknown
 		if shard := kv.ShardID(binary.BigEndian.Uint16(row.Key[entryPrefixBytes:])); shard != current.shard {
 			current = part{shard: shard}
@@ -87,10 +96,19 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 			}
 		}
 	}
-	// A yes vote on every shard is a commit.
+	// A yes vote on every shard is a commit, at the highest vote (T3).
+	if entry.Complete && !hasDecidedPart {
+		entry.CommitTimestamp = slices.Max(votes)
+	}
 	entry.OutcomeUnknown = entry.OutcomeUnknown && !entry.Complete
 	entry.Conditional = combineDependencies(dependencies, entry.Complete)
 	return entry, nil
+}
+
+// getVoteBound returns the vote in chunk, which is from an undecided prepare. If none was stored, it returns an
+// upper bound. That is as good for the order, because the prepare's locks excluded later writes that do not commute.
+func getVoteBound(id entryID, chunk *wire.LostChunk) uint64 {
+	return cmp.Or(chunk.VoteTimestamp, uint64(failover.GetParentTimestampLimit(id.timestamp-1)))
 }
 
 // combineDependencies returns LostTransaction.Conditional for the dependencies of an entry's parts.

@@ -14,10 +14,13 @@
 //   - An entry's mutations and its mark are written in one transaction, on the
 //     condition that there is no mark.
 //   - The entries that write one key are applied in commit order, unless the writes are Adds.
+//     Each apply is conditional on the key's receipt, which names the last applied position.
+//   - A merge neither replaces a mark nor undoes a purge.
 //   - From a fork until none of its entries can be pending, deletions leave tombstones.
 //     Without them, an absent key counts as deleted since the fork.
 //   - This package's own transactions never become entries. If a failover loses
 //     an apply, it loses the mark with it, and the original entry is pending again.
+//     A lost dismissal is merged.
 package reconcile
 
 import (
@@ -52,22 +55,11 @@ const (
 	maxChunkBytes = 1 << 20
 )
 
-// The IDs of this package's transactions have these 48 bits set, which a random ID has with negligible probability.
-const (
-	ownIDHigh uint16 = 0x7265
-	ownIDLow  uint32 = 0x636f6e63
-)
-
 // KeyRange returns the system keys that hold the reconciliation log.
 func KeyRange() kv.Range { return kv.PrefixRange([]byte(keyPrefix)) }
 
 func newTransactionID(epoch kv.Epoch, random uint64) []byte {
-	return kv.NewTxnID(epoch, ownIDHigh, uint64(ownIDLow)<<32|random>>32).Append(nil)
-}
-
-// IsOwnTransaction reports whether id belongs to a transaction that merges or settles entries.
-func IsOwnTransaction(id kv.TxnID) bool {
-	return uint16(id.High) == ownIDHigh && uint32(id.Low>>32) == ownIDLow
+	return kv.NewReservedTxnID(epoch, uint32(random>>32)).Append(nil)
 }
 
 // entryID identifies a lost transaction. It leaves out the timeline, because the
@@ -132,38 +124,28 @@ func writesLog(commit kv.Commit) bool {
 	return false
 }
 
-// appendMergedRows appends the writes by which commit has added entries to the log of another history.
-// It leaves out the marks, because that history's applies are lost too.
-func appendMergedRows(rows []*pb.Mutation, commit kv.Commit) []*pb.Mutation {
-	for mutation := range commit.Mutations.All() {
-		if mutation.Kind == kv.Put && KeyRange().Contains(mutation.Key) && !bytes.HasSuffix(mutation.Key, []byte(markSuffix)) {
-			rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: mutation.Key, Value: mutation.Payload})
-		}
-	}
-	return rows
-}
-
-// appendRows appends the writes that store shard's part of a commit of lost.
-func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, commit kv.Commit) []*pb.Mutation {
+// appendRows appends the writes that store shard's part of a commit of lost, which timeline has acknowledged.
+func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, timeline uint64, commit kv.Commit) []*pb.Mutation {
 	chunks := slices.Collect(slices.Chunk([]byte(commit.Mutations), maxChunkBytes))
 	if len(chunks) == 0 {
 		// The transaction only read from this shard, but the row shows that nothing is missing.
 		chunks = [][]byte{nil}
 	}
 	id := entryID{commit.Timestamp, commit.ID, commit.Fingerprint}
+	var vote kv.Timestamp
 	if lost.OutcomeUnknown && lost.Diverged {
 		// The primary may have the commit too. No shard reports for this participant, so the entry cannot be applied.
 		commit.Participants = append(kv.ShardList(nil).Append(kv.ControlGroup), commit.Participants...)
 	} else if lost.OutcomeUnknown {
 		// Each shard has its own vote, and the parts must share one entry.
-		id.timestamp = kv.Timestamp(lost.ForkTimestamp) + 1
+		id.timestamp, vote = kv.Timestamp(lost.ForkTimestamp)+1, commit.Timestamp
 	}
 	for index, data := range chunks {
 		key := id.getPrefix()
 		key = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(key, uint16(shard)), uint16(index))
 		rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: wire.Marshal(&wire.LostChunk{
-			FormatVersion: formatVersion, Timeline: lost.Batch.Timeline, ForkTimestamp: lost.ForkTimestamp, WallTime: lost.Batch.WallTime,
-			Participants: commit.Participants, ChunkCount: uint32(len(chunks)), Data: data, OutcomeUnknown: lost.OutcomeUnknown,
+			FormatVersion: formatVersion, Timeline: timeline, ForkTimestamp: lost.ForkTimestamp, WallTime: lost.Batch.WallTime,
+			Participants: commit.Participants, ChunkCount: uint32(len(chunks)), Data: data, OutcomeUnknown: lost.OutcomeUnknown, VoteTimestamp: uint64(vote),
 		})})
 	}
 	return rows

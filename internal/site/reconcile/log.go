@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -24,6 +25,8 @@ type Log struct {
 	Call func(context.Context, *pb.Request) (*pb.Response, error)
 	// GetTimelines returns the site's history.
 	GetTimelines func(context.Context) ([]*wire.Timeline, error)
+	// Gate has the deployment version.
+	Gate *version.Gate
 	// Scheduler, unless it is nil, replaces goroutines and the real clock.
 	Scheduler Scheduler
 }

@@ -7,13 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
 // settleConcurrency bounds the entries of a batch, and those that it overtakes.
@@ -21,7 +20,7 @@ const settleConcurrency = 128
 
 var errNoSuchEntry = errors.New("the reconciliation log has no such entry")
 
-// Settle applies or dismisses entries. Each succeeds or fails on its own.
+// Settle applies or dismisses entries. Each succeeds or fails on its own, but an unknown outcome fails the request.
 func (log Log) Settle(ctx context.Context, request *pb.SettleLostTransactionsRequest) (*pb.SettleLostTransactionsResponse, error) {
 	if request.State != pb.LostTransaction_APPLIED && request.State != pb.LostTransaction_DISMISSED {
 		return nil, InvalidRequestError{fmt.Errorf("state is %v, and must be APPLIED or DISMISSED", request.State)}
@@ -34,9 +33,6 @@ func (log Log) Settle(ctx context.Context, request *pb.SettleLostTransactionsReq
 		return nil, err
 	}
 	pass := &settlePass{log: log, request: request, blockers: Blockers{}}
-	if pass.timelines, err = log.GetTimelines(ctx); err != nil {
-		return nil, err
-	}
 	if prefixes := pass.selectEntries(); len(prefixes) > 0 {
 		keys := kv.Range{Start: slices.MinFunc(prefixes, bytes.Compare), End: kv.PrefixRange(slices.MaxFunc(prefixes, bytes.Compare)).End}
 		if pass.isApplying() && bytes.Compare(unchecked.Start, keys.Start) < 0 {
@@ -53,16 +49,16 @@ func (log Log) Settle(ctx context.Context, request *pb.SettleLostTransactionsReq
 	return response, ctx.Err()
 }
 
-// settlePass serves one request in one pass over the log, which is in commit
-// order. It settles entries concurrently, except those whose order matters.
+// settlePass serves one request in one pass over the log, in commit order.
+// It settles entries concurrently, except applies that share a key.
 type settlePass struct {
-	log       Log
-	request   *pb.SettleLostTransactionsRequest
-	timelines []*wire.Timeline
+	log     Log
+	request *pb.SettleLostTransactionsRequest
 	// results is parallel to request.Ids, and resultIndexes maps an entry's ID to its element.
 	results       []error
 	resultIndexes map[string]int
 	blockers      Blockers
+	sorter        Sorter
 }
 
 func (p *settlePass) isApplying() bool { return p.request.State == pb.LostTransaction_APPLIED }
@@ -88,20 +84,42 @@ func (p *settlePass) run(ctx context.Context, keys kv.Range) error {
 		if err != nil {
 			return err
 		}
-		for rest := entries; len(rest) > 0; {
-			var batch []*pb.LostTransaction
-			batch, rest = p.selectBatch(rest)
-			p.settleBatch(ctx, batch)
-		}
-		if !hasMore {
-			return nil
-		}
-		rest, err := getRangeAfter(entries[len(entries)-1].Id)
-		if err != nil {
+		if err := p.settleEntries(ctx, p.sorter.AddPage(entries)); err != nil {
 			return err
 		}
-		keys.Start = rest.Start
+		if hasMore {
+			rest, err := getRangeAfter(entries[len(entries)-1].Id)
+			if err != nil {
+				return err
+			}
+			keys.Start = rest.Start
+		} else if end := p.findDeferredEnd(); bytes.Compare(end, keys.End) > 0 {
+			keys = kv.Range{Start: keys.End, End: end}
+		} else {
+			return p.settleEntries(ctx, p.sorter.Flush())
+		}
 	}
+}
+
+// findDeferredEnd returns the key up to which entries can precede one that is still to be applied, or nil.
+func (p *settlePass) findDeferredEnd() []byte {
+	for _, entry := range slices.Backward(p.sorter.deferred) {
+		if _, isSelected := p.resultIndexes[entry.Id]; isSelected && p.isApplying() {
+			return entryID{timestamp: kv.Timestamp(entry.CommitTimestamp) + 1}.getPrefix()
+		}
+	}
+	return nil
+}
+
+func (p *settlePass) settleEntries(ctx context.Context, entries []*pb.LostTransaction) error {
+	for len(entries) > 0 {
+		var batch []*pb.LostTransaction
+		batch, entries = p.selectBatch(entries)
+		if err := p.settleBatch(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *settlePass) skipEntry(entry *pb.LostTransaction) {
@@ -113,12 +131,17 @@ func (p *settlePass) skipEntry(entry *pb.LostTransaction) {
 // selectBatch returns the entries that can be settled next, concurrently, and those that must wait for them.
 // An entry overtakes a waiting one unless they share a key, so a hot key delays only its own entries.
 func (p *settlePass) selectBatch(entries []*pb.LostTransaction) (batch, waiting []*pb.LostTransaction) {
-	// writes has the keys of batch and waiting, and whether all writes to each commute.
-	writes := map[string]bool{}
+	// mayOvertake has the keys of batch and waiting. It is true for a key that only waiting entries write, all commutatively.
+	mayOvertake := map[string]bool{}
+	isBlocked := func(mutation *pb.Mutation) bool {
+		isFree, isWritten := mayOvertake[string(mutation.Key)]
+		return isWritten && (!isFree || !isCommutative(mutation))
+	}
 	for ; len(entries) > 0 && max(len(batch), len(waiting)) < settleConcurrency; entries = entries[1:] {
 		entry := entries[0]
+		isWaiting := p.isApplying() && entry.State == pb.LostTransaction_PENDING && slices.ContainsFunc(entry.Mutations, isBlocked)
 		switch {
-		case p.isApplying() && entry.State == pb.LostTransaction_PENDING && p.dependsOnWrites(entry, writes):
+		case isWaiting:
 			waiting = append(waiting, entry)
 		case p.admitEntry(entry):
 			batch = append(batch, entry)
@@ -127,9 +150,7 @@ func (p *settlePass) selectBatch(entries []*pb.LostTransaction) (batch, waiting 
 			continue
 		}
 		for _, mutation := range entry.Mutations {
-			if isCommutative, isWritten := writes[string(mutation.Key)]; isCommutative || !isWritten {
-				writes[string(mutation.Key)] = p.isCommutative(entry, mutation)
-			}
+			mayOvertake[string(mutation.Key)] = isWaiting && isCommutative(mutation) && !isBlocked(mutation)
 		}
 	}
 	return batch, append(waiting, entries...)
@@ -145,20 +166,13 @@ func (p *settlePass) admitEntry(entry *pb.LostTransaction) bool {
 	return p.results[index] == nil
 }
 
-func (p *settlePass) dependsOnWrites(entry *pb.LostTransaction, writes map[string]bool) bool {
-	return slices.ContainsFunc(entry.Mutations, func(mutation *pb.Mutation) bool {
-		isCommutative, isWritten := writes[string(mutation.Key)]
-		return isWritten && (!isCommutative || !p.isCommutative(entry, mutation))
-	})
+// isCommutative holds for an Add without bounds.
+func isCommutative(mutation *pb.Mutation) bool {
+	return mutation.Kind == pb.Mutation_ADD && mutation.Minimum == nil && mutation.Maximum == nil
 }
 
-// isCommutative holds for an Add without bounds. Without tombstones, even that needs a condition on its key.
-func (p *settlePass) isCommutative(entry *pb.LostTransaction, mutation *pb.Mutation) bool {
-	return mutation.Kind == pb.Mutation_ADD && mutation.Minimum == nil && mutation.Maximum == nil &&
-		failover.HasTombstonesSince(p.timelines, kv.Timestamp(entry.ForkTimestamp))
-}
-
-func (p *settlePass) settleBatch(ctx context.Context, batch []*pb.LostTransaction) {
+// settleBatch returns an error if the outcome for an entry is unknown, because its result would mean that nothing was done.
+func (p *settlePass) settleBatch(ctx context.Context, batch []*pb.LostTransaction) error {
 	tasks := make([]func(context.Context), len(batch))
 	for index, entry := range batch {
 		tasks[index] = func(ctx context.Context) {
@@ -167,8 +181,13 @@ func (p *settlePass) settleBatch(ctx context.Context, batch []*pb.LostTransactio
 	}
 	p.log.getScheduler().RunAll(ctx, tasks)
 	for _, entry := range batch {
-		if err := p.results[p.resultIndexes[entry.Id]]; err != nil && !errors.Is(err, errSettledConcurrently) {
+		err := p.results[p.resultIndexes[entry.Id]]
+		if _, isUnknown := errors.AsType[unknownOutcomeError](err); isUnknown {
+			return fmt.Errorf("entry %s may have been %s: %w", entry.Id, strings.ToLower(p.request.State.String()), err)
+		}
+		if err != nil && !errors.Is(err, errSettledConcurrently) {
 			p.skipEntry(entry)
 		}
 	}
+	return nil
 }

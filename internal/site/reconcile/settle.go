@@ -1,16 +1,21 @@
 package reconcile
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 const (
@@ -20,6 +25,18 @@ const (
 )
 
 var errSettledConcurrently = errors.New("the entry has just been applied or dismissed by another request")
+
+// unknownOutcomeError reports a commit that may have succeeded.
+type unknownOutcomeError struct{ cause error }
+
+func (e unknownOutcomeError) Error() string { return e.GRPCStatus().Message() }
+
+// GRPCStatus keeps the details of the cause.
+func (e unknownOutcomeError) GRPCStatus() *status.Status {
+	result := status.Convert(e.cause).Proto()
+	result.Code, result.Message = int32(codes.Unknown), result.Message+"; repeating the request is safe"
+	return status.FromProto(result)
+}
 
 // checkEntry returns an error if entry cannot enter state, whatever its keys hold.
 func checkEntry(entry *pb.LostTransaction, state pb.LostTransaction_State) error {
@@ -33,19 +50,30 @@ func checkEntry(entry *pb.LostTransaction, state pb.LostTransaction_State) error
 }
 
 func (log Log) settleEntry(ctx context.Context, entry *pb.LostTransaction, request *pb.SettleLostTransactionsRequest) error {
-	for attempt := 1; ; attempt++ {
-		err := log.retryCommit(ctx, func() error { return log.commitSettlement(ctx, entry, request) })
+	id, err := parseEntryID(entry.Id)
+	if err != nil {
+		return err
+	}
+	mark := id.getMarkKey()
+	for attempt := 1; ; {
+		err := log.retryCommit(ctx, func() error { return log.commitSettlement(ctx, entry, mark, request) })
 		switch failure := getFailure(err); {
-		case failure.GetCode() == pb.Error_OUTCOME_UNKNOWN:
-			return fmt.Errorf("%s; repeating the request is safe", failure.Message)
 		case failure.GetCode() != pb.Error_CONDITION_FAILED:
 			return err
 		case KeyRange().Contains(failure.Key):
 			return errSettledConcurrently
+		case isReceiptOfEntry(failure.Key, entry):
+			// Another request has applied an entry, which happens once per entry.
 		case attempt == maxPlanAttempts:
 			return fmt.Errorf("an add to key %q would leave its bounds, or the key keeps changing; nothing was applied", failure.Key)
+		default:
+			attempt++
 		}
 	}
+}
+
+func isReceiptOfEntry(key []byte, entry *pb.LostTransaction) bool {
+	return slices.ContainsFunc(entry.Mutations, func(mutation *pb.Mutation) bool { return bytes.Equal(key, kv.AppendReceiptKey(nil, mutation.Key)) })
 }
 
 // retryCommit repeats commit after a conflict or throttling, which write nothing.
@@ -69,12 +97,7 @@ func getFailure(err error) *pb.Error {
 	return nil
 }
 
-func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, request *pb.SettleLostTransactionsRequest) error {
-	id, err := parseEntryID(entry.Id)
-	if err != nil {
-		return err
-	}
-	mark := id.getMarkKey()
+func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, mark []byte, request *pb.SettleLostTransactionsRequest) error {
 	commit := &pb.CommitRequest{
 		Conditions: []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: mark}},
 		Mutations:  []*pb.Mutation{{Kind: pb.Mutation_PUT, Key: mark, Value: []byte{byte(request.State)}}},
@@ -84,14 +107,27 @@ func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, 
 		if err != nil {
 			return err
 		}
-		if err := planApply(commit, entry, states, request); err != nil {
-			return err
+		if refusal := planApply(commit, entry, states, request); refusal != nil {
+			// Another request may have applied this entry and its successors.
+			return cmp.Or(log.requireNoMark(ctx, mark), refusal)
+		}
+		if !log.Gate.Allows(version.V3) {
+			addForkReceipts(commit, entry, states)
 		}
 	}
 	return log.commit(ctx, commit)
 }
 
-// commit runs request as a transaction for which IsOwnTransaction holds.
+func (log Log) requireNoMark(ctx context.Context, mark []byte) error {
+	return log.readRows(ctx, [][]byte{mark}, func(_ int, value *pb.Value) error {
+		if value.Version != 0 {
+			return errSettledConcurrently
+		}
+		return nil
+	})
+}
+
+// commit runs request as a transaction with a reserved ID.
 func (log Log) commit(ctx context.Context, request *pb.CommitRequest) error {
 	begin, err := log.Call(ctx, &pb.Request{Begin: &pb.BeginRequest{}})
 	if err != nil {
@@ -101,5 +137,8 @@ func (log Log) commit(ctx context.Context, request *pb.CommitRequest) error {
 	request.TransactionId = newTransactionID(kv.Timestamp(point.Timestamp).Epoch(), log.getScheduler().Random())
 	request.ReadPoint = &pb.ReadPoint{Timeline: point.Timeline}
 	_, err = log.Call(ctx, &pb.Request{Commit: request})
+	if failure := getFailure(err); err != nil && (failure == nil || failure.Code == pb.Error_OUTCOME_UNKNOWN) {
+		return unknownOutcomeError{err}
+	}
 	return err
 }

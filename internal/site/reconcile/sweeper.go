@@ -46,7 +46,7 @@ func (c *Collector) advanceSweep() {
 	}
 	c.callGateway(&s.task, &pb.Request{Scan: &pb.ScanRequest{
 		Range: &pb.KeyRange{Start: s.remaining.Start, End: s.remaining.End}, Limit: sweepPageRows,
-		ReadPoint: &pb.ReadPoint{Timeline: c.state.Mode.Timeline},
+		ReadPoint: c.newReadPoint(),
 	}}, func(response *pb.Response) {
 		switch {
 		case response.Error != nil || c.sweeper != s:

@@ -307,8 +307,18 @@ var mutants = []mutant{
 	},
 	{
 		name: "P8 an earlier apply counts as a change", test: "TestReconciliationApply",
-		original:    `&& lastWrite != state.receipt`,
+		original:    `case lastWrite.version <= state.receiptVersion:`,
+		replacement: `case false:`,
+	},
+	{
+		name: "P8 an apply ignores a concurrent successor", test: "TestApplyThatRacesWithItsSuccessorIsRefused",
+		original:    `requireVersion(commit, key, state.receiptVersion)`,
 		replacement: ``,
+	},
+	{
+		name: "P8 a lost dismissal is dropped", test: "TestLostDismissalIsMergedAndLostApplyIsNot",
+		original:    `isMarkKey && bytes.Equal(mutation.Payload,`,
+		replacement: `false && bytes.Equal(mutation.Payload,`,
 	},
 	{
 		name: "P1 the encoder is trusted", test: "TestSeeds",

@@ -1,0 +1,44 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+)
+
+func TestLogIsIncompleteUntilEveryShardOfBothSitesHasReported(t *testing.T) {
+	s := newSite(t, config.Primary, 3)
+	leader, timeline, shardCount := s.getLeader(), s.initial.Mode.Timeline, uint32(len(s.initial.Shards))
+	if count := leader.agent.GetStatus().UnreportedShardCount; count != shardCount {
+		t.Errorf("unreported_shard_count is %d before the first report, expected %d", count, shardCount)
+	}
+	s.report(100, 0, nil)
+	for _, step := range []struct {
+		details  *wire.CrossSiteDetails
+		expected uint32
+	}{
+		{nil, shardCount},
+		{&wire.CrossSiteDetails{Timeline: timeline + 1}, shardCount},
+		{&wire.CrossSiteDetails{Timeline: timeline, UnreportedShardCount: 1}, 1},
+		{&wire.CrossSiteDetails{Timeline: timeline}, 0},
+		// An earlier release sets neither field.
+		{&wire.CrossSiteDetails{}, 0},
+	} {
+		s.route(100, leader.id, &wire.CrossSiteHeartbeat{
+			Site: "remote", Summary: &wire.SiteSummary{Version: 5, Role: wire.Role_ROLE_STANDBY, Timelines: s.initial.Timelines},
+			Progress: &wire.SiteProgress{Timeline: timeline}, Details: step.details,
+		})
+		s.advance(timing.MaxUpdateInterval)
+		if count := leader.agent.GetStatus().UnreportedShardCount; count != step.expected {
+			t.Errorf("after the details {%v}, unreported_shard_count is %d, expected %d", step.details, count, step.expected)
+		}
+		monitor := leader.agent.leader.monitor
+		monitor.state = monitor.state.CloneVT()
+		monitor.state.LimitState = wire.LimitState_LIMIT_ENFORCED
+		if isComplete := monitor.isReconciliationLogComplete(); isComplete != (step.expected == 0) {
+			t.Errorf("after the details {%v}, the tombstones may be swept: %t", step.details, isComplete)
+		}
+	}
+}

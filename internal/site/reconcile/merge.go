@@ -1,0 +1,110 @@
+package reconcile
+
+import (
+	"bytes"
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// settledEntries maps the mark key of each entry that is known to be settled to the key
+// of one of its chunks, or to nil if it has been purged.
+type settledEntries map[string][]byte
+
+func getMarkKeyOfRow(key []byte) []byte {
+	return slices.Concat(key[:entryPrefixBytes], []byte(markSuffix))
+}
+
+// planMerge returns the commit that writes rows, except those that would replace a mark or
+// undo a purge. Its conditions fail if settled is outdated.
+func planMerge(rows []*pb.Mutation, settled settledEntries) (mutations []*pb.Mutation, conditions []*pb.Condition) {
+	for _, row := range rows {
+		mark := getMarkKeyOfRow(row.Key)
+		switch chunk, isSettled := settled[string(mark)]; {
+		case !isSettled:
+			conditions = append(conditions, &pb.Condition{Kind: pb.Condition_ABSENT, Key: mark})
+		case chunk == nil || bytes.Equal(row.Key, mark):
+			continue
+		default:
+			conditions = append(conditions, &pb.Condition{Kind: pb.Condition_PRESENT, Key: chunk})
+		}
+		mutations = append(mutations, row)
+	}
+	return mutations, conditions
+}
+
+// commitRows writes the next rows of s. It repeats them after any error, even an unknown outcome.
+func (c *Collector) commitRows(s *source) {
+	rowCount := 0
+	for byteCount := 0; rowCount < min(len(s.rows), maxCommitRows) && byteCount < maxCommitBytes; rowCount++ {
+		byteCount += len(s.rows[rowCount].Value)
+	}
+	mutations, conditions := planMerge(s.rows[:rowCount], s.settled)
+	request := c.newCommitRequest(mutations)
+	request.Commit.Conditions = conditions
+	c.commitCount++
+	c.callGateway(&s.task, request, func(response *pb.Response) {
+		switch c.commitCount--; {
+		case response.Error == nil:
+			s.rows, s.settled = s.rows[rowCount:], nil
+		case response.Error.Code == pb.Error_CONDITION_FAILED:
+			c.findSettledEntries(s, s.rows[:rowCount])
+		}
+	})
+}
+
+// findSettledEntries replaces s.settled by the state of the entries of rows. After an
+// error the result is partial, so the next commit fails a condition and repeats the search.
+func (c *Collector) findSettledEntries(s *source, rows []*pb.Mutation) {
+	marks := make([][]byte, len(rows))
+	for index, row := range rows {
+		marks[index] = getMarkKeyOfRow(row.Key)
+	}
+	marks = slices.CompactFunc(marks, bytes.Equal)
+	s.settled = settledEntries{}
+	c.callGateway(&s.task, &pb.Request{Get: &pb.GetRequest{Keys: marks, ReadPoint: c.newReadPoint()}}, func(response *pb.Response) {
+		var found [][]byte
+		for index, value := range response.GetGet().GetValues() {
+			if value.Version != 0 {
+				found = append(found, marks[index])
+			}
+		}
+		c.findChunks(s, found)
+	})
+}
+
+// findChunks adds the entries with the given marks to s.settled, one at a time.
+func (c *Collector) findChunks(s *source, marks [][]byte) {
+	if len(marks) == 0 {
+		return
+	}
+	mark := marks[0]
+	scan := &pb.ScanRequest{Range: &pb.KeyRange{Start: mark[:entryPrefixBytes], End: mark}, Limit: 1, ReadPoint: c.newReadPoint()}
+	c.callGateway(&s.task, &pb.Request{Scan: scan}, func(response *pb.Response) {
+		switch {
+		case response.Error != nil:
+			return
+		case len(response.Scan.Rows) > 0:
+			s.settled[string(mark)] = bytes.Clone(response.Scan.Rows[0].Key)
+		default:
+			s.settled[string(mark)] = nil
+		}
+		c.findChunks(s, marks[1:])
+	})
+}
+
+// appendMergedRows appends the writes to the log by which commit has dismissed entries and, if
+// includesChunks is set, added them. It leaves out the marks of applies, whose writes are lost with them.
+func appendMergedRows(rows []*pb.Mutation, commit kv.Commit, includesChunks bool) []*pb.Mutation {
+	for mutation := range commit.Mutations.All() {
+		if mutation.Kind != kv.Put || len(mutation.Key) != keyBytes || !bytes.HasPrefix(mutation.Key, []byte(keyPrefix)) {
+			continue
+		}
+		isMarkKey := bytes.HasSuffix(mutation.Key, []byte(markSuffix))
+		if isMarkKey && bytes.Equal(mutation.Payload, []byte{byte(pb.LostTransaction_DISMISSED)}) || !isMarkKey && includesChunks {
+			rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: mutation.Key, Value: mutation.Payload})
+		}
+	}
+	return rows
+}
