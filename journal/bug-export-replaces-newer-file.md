@@ -1,6 +1,6 @@
 # `export FILE` replaced a file that appeared while it ran
 
-**Found by** an independent tester (a model), on users' reports of other systems.
+**Found by** an independent tester (a model), on reports.
 
 **Symptom.** Two overlapping exports to one path both succeeded, and the slower one replaced the other's file.
 
