@@ -866,7 +866,9 @@ type CrossSiteHeartbeat struct {
 	// From a standby: every shard has reported, and none has received anything.
 	Empty bool `protobuf:"varint,8,opt,name=empty,proto3" json:"empty,omitempty"`
 	// With a whole summary: the ID and remote_peer_address of the control leader.
-	Sender        *Member `protobuf:"bytes,110,opt,name=sender,proto3" json:"sender,omitempty"`
+	Sender *Member `protobuf:"bytes,110,opt,name=sender,proto3" json:"sender,omitempty"`
+	// From a primary: the standby's lag is unknown, or above that at which a lifted limit returns.
+	StandbyBehind bool `protobuf:"varint,11,opt,name=standby_behind,json=standbyBehind,proto3" json:"standby_behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +971,13 @@ func (x *CrossSiteHeartbeat) GetSender() *Member {
 		return x.Sender
 	}
 	return nil
+}
+
+func (x *CrossSiteHeartbeat) GetStandbyBehind() bool {
+	if x != nil {
+		return x.StandbyBehind
+	}
+	return false
 }
 
 // CrossSiteDetails is the large, slowly changing part of a CrossSiteHeartbeat.
@@ -1838,7 +1847,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12\x16\n" +
 	"\x06status\x18\x04 \x01(\fR\x06status\x12#\n" +
 	"\rstate_version\x18\x05 \x01(\x04R\fstateVersion\x12!\n" +
-	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\xc7\x03\n" +
+	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\xee\x03\n" +
 	"\x12CrossSiteHeartbeat\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
 	"\asummary\x18\x02 \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\asummary\x122\n" +
@@ -1851,7 +1860,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\vlink_silent\x18\a \x01(\bR\n" +
 	"linkSilent\x12\x14\n" +
 	"\x05empty\x18\b \x01(\bR\x05empty\x12-\n" +
-	"\x06sender\x18n \x01(\v2\x15.plimsoll.wire.MemberR\x06senderJ\x04\b\x14\x10\x15\"\xff\x02\n" +
+	"\x06sender\x18n \x01(\v2\x15.plimsoll.wire.MemberR\x06sender\x12%\n" +
+	"\x0estandby_behind\x18\v \x01(\bR\rstandbyBehindJ\x04\b\x14\x10\x15\"\xff\x02\n" +
 	"\x10CrossSiteDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
 	"\x03pin\x18\x02 \x01(\v2\x15.plimsoll.wire.CutPinR\x03pin\x12<\n" +

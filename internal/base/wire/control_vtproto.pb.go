@@ -254,6 +254,7 @@ func (m *CrossSiteHeartbeat) CloneVT() *CrossSiteHeartbeat {
 	r.LinkSilent = m.LinkSilent
 	r.Empty = m.Empty
 	r.Sender = m.Sender.CloneVT()
+	r.StandbyBehind = m.StandbyBehind
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1314,6 +1315,16 @@ func (m *CrossSiteHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.StandbyBehind {
+		i--
+		if m.StandbyBehind {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.KnownSummaryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownSummaryVersion))
@@ -2452,6 +2463,9 @@ func (m *CrossSiteHeartbeat) SizeVT() (n int) {
 	}
 	if m.KnownSummaryVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownSummaryVersion))
+	}
+	if m.StandbyBehind {
+		n += 2
 	}
 	if m.Sender != nil {
 		l = m.Sender.SizeVT()
@@ -4744,6 +4758,26 @@ func (m *CrossSiteHeartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyBehind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StandbyBehind = bool(v != 0)
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sender", wireType)
@@ -8507,6 +8541,26 @@ func (m *CrossSiteHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyBehind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StandbyBehind = bool(v != 0)
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sender", wireType)

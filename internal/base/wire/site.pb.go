@@ -408,8 +408,10 @@ type Timeline struct {
 	Tombstones Timeline_TombstoneState `protobuf:"varint,4,opt,name=tombstones,proto3,enum=plimsoll.wire.Timeline_TombstoneState" json:"tombstones,omitempty"`
 	// A primary had lost history, so the sites are not assumed to agree up to the fork, even at deployment version 1.
 	FollowsLostHistory bool `protobuf:"varint,100,opt,name=follows_lost_history,json=followsLostHistory,proto3" json:"follows_lost_history,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Precedes its commits, in Unix nanoseconds. Zero if a binary below version 3 has started it.
+	StartWallTime int64 `protobuf:"varint,5,opt,name=start_wall_time,json=startWallTime,proto3" json:"start_wall_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Timeline) Reset() {
@@ -475,6 +477,13 @@ func (x *Timeline) GetFollowsLostHistory() bool {
 		return x.FollowsLostHistory
 	}
 	return false
+}
+
+func (x *Timeline) GetStartWallTime() int64 {
+	if x != nil {
+		return x.StartWallTime
+	}
+	return 0
 }
 
 type Member struct {
@@ -2620,7 +2629,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x12\x1a\n" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12%\n" +
 	"\x0efork_timestamp\x18\x04 \x01(\x04R\rforkTimestamp\x12)\n" +
-	"\x10exports_prepares\x18\x05 \x01(\bR\x0fexportsPrepares\"\x90\x02\n" +
+	"\x10exports_prepares\x18\x05 \x01(\bR\x0fexportsPrepares\"\xb8\x02\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x12\x1a\n" +
@@ -2628,7 +2637,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x04 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\n" +
 	"tombstones\x120\n" +
-	"\x14follows_lost_history\x18d \x01(\bR\x12followsLostHistory\"7\n" +
+	"\x14follows_lost_history\x18d \x01(\bR\x12followsLostHistory\x12&\n" +
+	"\x0fstart_wall_time\x18\x05 \x01(\x03R\rstartWallTime\"7\n" +
 	"\x0eTombstoneState\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bOBSOLETE\x10\x01\x12\r\n" +

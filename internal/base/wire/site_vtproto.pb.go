@@ -53,6 +53,7 @@ func (m *Timeline) CloneVT() *Timeline {
 	r.Lossless = m.Lossless
 	r.Tombstones = m.Tombstones
 	r.FollowsLostHistory = m.FollowsLostHistory
+	r.StartWallTime = m.StartWallTime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -813,6 +814,11 @@ func (m *Timeline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.StartWallTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartWallTime))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Tombstones != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tombstones))
@@ -3021,6 +3027,9 @@ func (m *Timeline) SizeVT() (n int) {
 	if m.Tombstones != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tombstones))
 	}
+	if m.StartWallTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartWallTime))
+	}
 	if m.FollowsLostHistory {
 		n += 3
 	}
@@ -4063,6 +4072,25 @@ func (m *Timeline) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Tombstones |= Timeline_TombstoneState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartWallTime", wireType)
+			}
+			m.StartWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9816,6 +9844,25 @@ func (m *Timeline) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Tombstones |= Timeline_TombstoneState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartWallTime", wireType)
+			}
+			m.StartWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
