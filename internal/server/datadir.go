@@ -182,12 +182,15 @@ func (d *dataDirectory) writeIdentity(value identity) error {
 }
 
 // openLog opens the write-ahead log. A damaged log is replaced by an empty one,
-// so the node's replicas rejoin as learners under new IDs.
+// so the node's replicas rejoin as learners under new IDs, unless one of them is the only copy.
 func (d *dataDirectory) openLog(options wal.Options) (*wal.FileLog, error) {
 	path, damagedPath := d.joinPath(logDirectoryName), d.joinPath(damagedLogDirectoryName)
 	log, err := wal.Open(vfs.Default, path, options)
 	if _, isCorrupt := errors.AsType[*wal.CorruptionError](err); !isCorrupt {
 		return log, err
+	}
+	if err := d.requireOtherCopies(err); err != nil {
+		return nil, err
 	}
 	options.Logger.Error("the write-ahead log is damaged; starting without it to catch up from the peers", "error", err, "moved_to", damagedPath)
 	if err := replaceDirectory(path, damagedPath); err != nil {

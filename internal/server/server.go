@@ -205,6 +205,9 @@ func (s *server) observeSiteState(state *wire.SiteState) {
 	if err := s.directory.raiseVersion(wire.ToDeploymentVersion(state.DeploymentVersion)); err != nil {
 		s.runtime.GetLoop(actor.Agent).Fail(err)
 	}
+	if err := s.directory.setOnlyCopy(holdsOnlyCopy(state, s.self.ID)); err != nil {
+		s.logger.Error("cannot record whether the node has the only replica of a shard", "error", err)
+	}
 	s.transport.DisconnectOlderPeers()
 	s.addMemberAddresses(state)
 }

@@ -185,8 +185,37 @@ func TestMissingFileIsCorruption(t *testing.T) {
 func TestSegmentOfAnotherLogIsCorruption(t *testing.T) {
 	t.Parallel()
 	fs := createSegmentedLog(t)
-	writeFile(t, fs, formatSegmentPath(2), readFile(t, createSegmentedLog(t), formatSegmentPath(2)))
-	requireOpenCorruption(t, fs, formatSegmentPath(2), 0)
+	other := createSegmentedLog(t)
+	writeFile(t, fs, formatSegmentPath(2), readFile(t, other, formatSegmentPath(2)))
+	log := openLog(t, fs, "wal", wal.Options{})
+	for index, offset := range []int{0, 0, 0, blockSize, 3 * blockSize, 5 * blockSize} {
+		_, err := log.ReadEntries(testGroup, uint64(index+1), uint64(index+1), math.MaxInt)
+		requireCorruption(t, err, formatSegmentPath(2), offset)
+	}
+	require.NoError(t, log.Close())
+	writeFile(t, fs, formatSegmentPath(4), readFile(t, other, formatSegmentPath(4)))
+	requireOpenCorruption(t, fs, formatSegmentPath(4), 0)
+}
+
+func TestDamagedDirectoryFailsOnlyReadsOfEarlierSegments(t *testing.T) {
+	t.Parallel()
+	for sequence := 1; sequence <= 3; sequence++ {
+		fs := createSegmentedLog(t)
+		content := readFile(t, fs, formatSegmentPath(sequence))
+		content[100] ^= 1
+		writeFile(t, fs, formatSegmentPath(sequence), content)
+		firstReadable := uint64(3*sequence - 2)
+		for last := uint64(12); last <= 13; last++ {
+			log := openLog(t, fs, "wal", wal.Options{})
+			for index := uint64(1); index < firstReadable; index++ {
+				_, err := log.ReadEntries(testGroup, index, last, math.MaxInt)
+				requireCorruption(t, err, formatSegmentPath(sequence), 0)
+			}
+			checkRange(t, log, firstReadable, last, twoBlockEntrySize)
+			appendRange(t, log, last+1, last+1, twoBlockEntrySize)
+			require.NoError(t, log.Close())
+		}
+	}
 }
 
 func TestOutdatedManifestIsCorruption(t *testing.T) {

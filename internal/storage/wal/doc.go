@@ -41,7 +41,8 @@
 // directory item per group and segment, and run lists only for the last segment.
 // Open reads every directory but scans only the last segment; all other sectors are
 // verified when they are read. The checkpoint makes hard states, terms and metadata
-// independent of older segments.
+// independent of older segments. A damaged directory before the last segment therefore
+// fails only the reads of entries in earlier segments.
 //
 // # Torn writes and corruption
 //

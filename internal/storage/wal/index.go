@@ -32,6 +32,8 @@ type span struct {
 	// runs in the first frame of the segment after it.
 	runs    []run
 	runList extent
+	// damage is the error for entries whose directory is unreadable. Their sequence is a lower bound.
+	damage error
 }
 
 // entryIndex locates entries. A group's spans are ascending and without gaps.
@@ -159,6 +161,19 @@ func (x entryIndex) limitToTable(table *Table) {
 		}
 	}
 	maps.DeleteFunc(x, func(_ kv.ShardID, spans []span) bool { return len(spans) == 0 })
+}
+
+// addDamagedSpans adds a copy of damaged for the entries of each group that precede its spans.
+func (x entryIndex) addDamagedSpans(table *Table, damaged span) {
+	for group, state := range table.groups {
+		damaged.firstIndex, damaged.lastIndex = state.FirstIndex, state.LastIndex
+		if spans := x[group]; len(spans) > 0 {
+			damaged.lastIndex = spans[0].firstIndex - 1
+		}
+		if damaged.firstIndex <= damaged.lastIndex {
+			x[group] = slices.Insert(x[group], 0, damaged)
+		}
+	}
 }
 
 // findFirstNeeded returns the first segment with an entry above its group's released

@@ -125,6 +125,9 @@ func (l *FileLog) readSpans(spans []span, maxBytes int) ([]Entry, error) {
 }
 
 func (l *FileLog) readSpan(read *entryRead, item span) error {
+	if item.damage != nil {
+		return item.damage
+	}
 	runs, err := l.loadRuns(item)
 	if err != nil {
 		return err

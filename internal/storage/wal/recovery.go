@@ -19,7 +19,7 @@ type logTail struct {
 }
 
 // recoverState loads the log from disk, and returns its last segment, ready for
-// appends. It modifies no segment unless the log is intact.
+// appends. It modifies no segment unless the last one is intact.
 func (l *FileLog) recoverState() (*segmentWriter, error) {
 	sequences, err := l.directory.listSegments()
 	if err != nil {
@@ -94,14 +94,24 @@ func (l *FileLog) createFirstSegment() (*segmentWriter, error) {
 
 // loadSegments fills l.table, l.index and l.segments.
 func (l *FileLog) loadSegments(record manifestRecord) (tail logTail, err error) {
+	// damage stands for the entries that no intact directory locates.
+	var damage *span
 	for sequence := record.FirstSequence; sequence <= record.LastSequence; sequence++ {
 		reader, err := l.openReader(sequence)
 		if err != nil {
 			return tail, err
 		}
 		checkpointOffset, err := l.loadSummary(reader)
-		if err == nil && sequence == record.LastSequence {
-			tail, err = l.replaySegment(reader, checkpointOffset, record.SyncedSize)
+		switch corruption, isCorrupt := errors.AsType[*CorruptionError](err); {
+		case isCorrupt && sequence < record.LastSequence:
+			l.options.Logger.Warn("the start of a log segment is damaged; the entries of all earlier segments are unreadable", "error", err)
+			// The previous segment may have replaced any earlier entry. That of the first segment is deleted already.
+			if clear(l.index); sequence > record.FirstSequence {
+				damage = &span{sequence: record.FirstSequence, damage: corruption}
+			}
+			err = nil
+		case err == nil && sequence == record.LastSequence:
+			tail, err = l.replaySegment(reader, checkpointOffset, record.SyncedSize, damage)
 		}
 		reader.close()
 		if err != nil {
@@ -131,8 +141,8 @@ func (l *FileLog) loadSummary(reader *segmentReader) (int64, error) {
 	return lengthSize + int64(len(directory)) + runListsLength, nil
 }
 
-// replaySegment loads the checkpoint of the last segment and applies its batches.
-func (l *FileLog) replaySegment(reader *segmentReader, checkpointOffset, syncedSize int64) (logTail, error) {
+// replaySegment loads the checkpoint of the last segment and applies its batches. damage may be nil.
+func (l *FileLog) replaySegment(reader *segmentReader, checkpointOffset, syncedSize int64, damage *span) (logTail, error) {
 	content, err := reader.loadContent()
 	if err != nil {
 		return logTail{}, err
@@ -145,7 +155,9 @@ func (l *FileLog) replaySegment(reader *segmentReader, checkpointOffset, syncedS
 	if l.table = input.readCheckpoint(); input.err != nil {
 		return logTail{}, reader.newCorruptionError(0, input.err.Error())
 	}
-	l.index.limitToTable(l.table)
+	if l.index.limitToTable(l.table); damage != nil {
+		l.index.addDamagedSpans(l.table, *damage)
+	}
 	validator := NewQueue(l.table)
 	tail := logTail{endOffset: computeFrameSize(len(body))}
 	for {
