@@ -31,7 +31,9 @@ waits until the replicas are balanced; interrupting it does not stop the moves.`
 		Long: `Move all replicas off nodes, which may be down, and remove them from their site.
 
 If the standby cannot follow without the nodes, the command first lifts the lag
-limit, which returns once the other nodes have been refilled from the primary.`,
+limit, which returns once the other nodes have been refilled from the primary.
+It gives up the disks only of nodes that are down when it starts and stay down for
+5 s. If a node fails for good during its removal, repeat the command.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	p := newProcedureCommand(a, pb.ProcedureKind_REMOVE_NODES, remove, prepareNodeRemoval)

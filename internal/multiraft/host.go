@@ -171,7 +171,7 @@ func (h *Host) AddRemoteNode(node kv.NodeID) {
 	}
 }
 
-// SetLeavingNodes sets the nodes that an operator is removing from the site.
+// SetLeavingNodes sets the nodes whose disks an operator has given up by removing them while they were down.
 func (h *Host) SetLeavingNodes(nodes []uint32) { h.site.LeavingNodes = nodes }
 
 // IsDead reports whether the failure detector considers node dead.

@@ -172,7 +172,7 @@ func (w *Worker) setSiteState(site *wire.SiteState) {
 	w.scratch.Version = wire.ToDeploymentVersion(site.DeploymentVersion)
 	w.host.SetSiteState(site)
 	w.updateInitialHold()
-	w.host.SetLeavingNodes(site.MembershipTarget.GetLeaving())
+	w.host.SetLeavingNodes(site.MembershipTarget.GetLost())
 	for _, r := range w.replicas.running {
 		r.followSiteState()
 	}

@@ -74,18 +74,17 @@ func RecoverQuorums(ctx context.Context, config client.Config, lostNodes []uint3
 }
 
 // PrepareRemoval precedes a REMOVE_NODES request. If that names dead nodes without which the standby cannot follow,
-// it lifts the lag limit until they are gone, and recovers the standby's control group. report gets each step.
+// it lifts the lag limit until they are gone, waits for those that are only restarting, and recovers the standby's
+// control group without the others. report gets each step.
 func PrepareRemoval(ctx context.Context, config client.Config, request *plimsollv1.ProcedureRequest, report func(step string)) error {
 	replies := FetchAllStatuses(ctx, config)
 	suspension := &plimsollv1.ProcedureRequest{Kind: plimsollv1.ProcedureKind_SUSPEND_STANDBY, DryRun: request.DryRun}
-	var silentNodes []uint32
-	for _, node := range request.Nodes {
-		if !slices.ContainsFunc(replies, func(reply Reply) bool { return reply.Status.GetNodeId() == node.Id }) {
-			silentNodes, suspension.Nodes = append(silentNodes, node.Id), append(suspension.Nodes, node)
-		}
-	}
+	silentNodes := listSilentNodes(replies, request.Nodes)
 	if len(silentNodes) == 0 {
 		return nil
+	}
+	for _, node := range silentNodes {
+		suspension.Nodes = append(suspension.Nodes, &plimsollv1.NodeDescription{Id: node})
 	}
 	if slices.ContainsFunc(selectSurvivors(replies, silentNodes), isStandbyWithAvailability(true)) {
 		time.Sleep(timing.FailureDetectionTime)
@@ -105,7 +104,24 @@ func PrepareRemoval(ctx context.Context, config client.Config, request *plimsoll
 	if report(procedure.Message); request.DryRun {
 		return nil
 	}
+	for deadline := time.Now().Add(timing.NodeRestartTimeout); time.Now().Before(deadline); {
+		time.Sleep(timing.NodeRecoveryPollInterval)
+		if silentNodes = listSilentNodes(FetchAllStatuses(ctx, config), suspension.Nodes); len(silentNodes) == 0 {
+			// The control leader must have heard from them too.
+			time.Sleep(timing.FailureDetectionTime)
+			return nil
+		}
+	}
 	return RecoverQuorums(ctx, config, silentNodes, func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
+}
+
+func listSilentNodes(replies []Reply, nodes []*plimsollv1.NodeDescription) (silentNodes []uint32) {
+	for _, node := range nodes {
+		if !slices.ContainsFunc(replies, func(reply Reply) bool { return reply.Status.GetNodeId() == node.Id }) {
+			silentNodes = append(silentNodes, node.Id)
+		}
+	}
+	return silentNodes
 }
 
 func isStandbyWithAvailability(isAvailable bool) func(Reply) bool {

@@ -14,6 +14,8 @@ const (
 	ProcedureReconnectInterval = 100 * time.Millisecond
 	NodeRecoveryTimeout        = 30 * time.Second
 	NodeRecoveryPollInterval   = 500 * time.Millisecond
+	// NodeRestartTimeout is how long the removal of a silent standby node waits for it, before its disk counts as lost.
+	NodeRestartTimeout = 5 * time.Second
 	// FailureDetectionTime is enough for a site to notice that a node has gone silent.
 	FailureDetectionTime = time.Second
 	// VerificationPinTTL covers the time until every replica has taken its own pin.

@@ -27,7 +27,7 @@ type Site struct {
 	StartedAt time.Duration
 	// Nodes are this site's, and RemoteNodes the other site's.
 	Nodes, RemoteNodes []kv.NodeID
-	// LeavingNodes are being removed by an operator.
+	// LeavingNodes were down when an operator removed them, and have not answered since.
 	LeavingNodes []uint32
 	Liveness     *wire.Liveness
 	// StateVersion is the version of the site's state.

@@ -21,13 +21,13 @@ const (
 // the target of a running change, so that an operator can get past a node that failed meanwhile.
 func startMembershipChange(state *wire.SiteState, request *pb.ProcedureRequest, deadNodes []uint32) (*wire.SiteState, *pb.Procedure, error) {
 	next := state.CloneSuccessor()
-	target := &wire.MembershipTarget{Leaving: next.MembershipTarget.GetLeaving()}
+	target := &wire.MembershipTarget{Leaving: next.MembershipTarget.GetLeaving(), Lost: next.MembershipTarget.GetLost()}
 	var err error
 	switch request.Kind {
 	case pb.ProcedureKind_ADD_NODES:
 		err = addMembers(next, target, request.Nodes)
 	case pb.ProcedureKind_REMOVE_NODES:
-		err = markLeaving(next, target, request.Nodes)
+		err = markLeaving(next, target, request.Nodes, deadNodes)
 	default:
 		next.ReplicaCount = request.ReplicaCount
 	}
@@ -85,13 +85,14 @@ func addMembers(state *wire.SiteState, target *wire.MembershipTarget, nodes []*p
 			existing.PeerAddress, existing.RemotePeerAddress, existing.ClientAddress = member.PeerAddress, member.RemotePeerAddress, member.ClientAddress
 			existing.FailureDomain = member.FailureDomain
 		}
-		target.Leaving = slices.DeleteFunc(target.Leaving, func(node uint32) bool { return node == member.Id })
+		target.Leaving, target.Lost = placement.Subtract(target.Leaving, []uint32{member.Id}), placement.Subtract(target.Lost, []uint32{member.Id})
 	}
 	return nil
 }
 
 // markLeaving ignores a node that is no member, so that a finished removal can be repeated.
-func markLeaving(state *wire.SiteState, target *wire.MembershipTarget, nodes []*pb.NodeDescription) error {
+// Naming a dead node gives up its disk. The later silence of a node that was running does not.
+func markLeaving(state *wire.SiteState, target *wire.MembershipTarget, nodes []*pb.NodeDescription, deadNodes []uint32) error {
 	if len(nodes) == 0 {
 		return errors.New("the request names no node")
 	}
@@ -102,6 +103,9 @@ func markLeaving(state *wire.SiteState, target *wire.MembershipTarget, nodes []*
 		}
 		if member != nil && !slices.Contains(target.Leaving, node.Id) {
 			target.Leaving = append(target.Leaving, node.Id)
+		}
+		if member != nil && slices.Contains(deadNodes, node.Id) && !slices.Contains(target.Lost, node.Id) {
+			target.Lost = append(target.Lost, node.Id)
 		}
 	}
 	return nil
@@ -142,6 +146,13 @@ func (m *shardMonitor) listMoves() []groupMove {
 // caught up with its placement. The groups' leaders carry the changes out.
 func (l *leader) advanceMembership() {
 	if l.state.MembershipTarget == nil {
+		return
+	}
+	hasReturned := func(node uint32) bool { return l.hasAnswered(kv.NodeID(node)) }
+	if slices.ContainsFunc(l.state.MembershipTarget.Lost, hasReturned) {
+		next := l.state.CloneSuccessor()
+		next.MembershipTarget.Lost = slices.DeleteFunc(next.MembershipTarget.Lost, hasReturned)
+		l.proposeState(next)
 		return
 	}
 	moves := l.monitor.listMoves()
@@ -219,6 +230,11 @@ func (m *shardMonitor) describeMembershipStep() string {
 			if !m.hasAnswered(kv.NodeID(node)) {
 				waiting = fmt.Sprintf("; waiting for node %d, which does not answer", node)
 			}
+		}
+	}
+	for _, node := range placement.Subtract(m.state.MembershipTarget.Leaving, m.state.MembershipTarget.Lost) {
+		if m.state.Mode.Role.IsStandby() && len(m.shards.Leaderless) > 0 && !m.hasAnswered(kv.NodeID(node)) {
+			waiting = fmt.Sprintf("; waiting for node %d, which does not answer: start it, or repeat `plimsoll node remove %[1]d` to give up its disk", node)
 		}
 	}
 	return fmt.Sprintf("%d of %d groups have their final replicas%s", doneCount, len(moves), waiting)
