@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/admin/health"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
@@ -99,7 +101,31 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 	if err := adminclient.RecoverQuorums(ctx, r.clientConfig, r.lostNodes, r.isRecovered); err != nil {
 		return err
 	}
+	if site.Role == pb.SiteRole_STANDBY {
+		if err := r.waitForCut(ctx, site.Site); err != nil && !r.hasPrimaryReplied(ctx) {
+			return fmt.Errorf("the groups have leaders again, but the surviving replicas cannot be promoted, and no primary has replied: %w", err)
+		} else if err != nil {
+			outcome = fmt.Sprintf("the groups of site %q have leaders, and it can be promoted once the primary has refilled it. Wipe or remove node %s",
+				site.Site, health.FormatIDs(r.lostNodes))
+		}
+	}
 	return r.printLine(plan, "Done: %s.", outcome)
+}
+
+// waitForCut returns the reason why the standby site cannot be promoted, or nil.
+func (r *recoverCommand) waitForCut(ctx context.Context, site string) error {
+	for deadline := time.Now().Add(timing.ProcedureReadinessTimeout); ; time.Sleep(timing.NodeRecoveryPollInterval) {
+		_, err := adminclient.RunProcedure(ctx, r.clientConfig, site, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, DryRun: true}, nil)
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func (r *recoverCommand) hasPrimaryReplied(ctx context.Context) bool {
+	return slices.ContainsFunc(adminclient.FetchAllStatuses(ctx, r.clientConfig), func(reply adminclient.Reply) bool {
+		return reply.Status.GetRole() == pb.SiteRole_PRIMARY
+	})
 }
 
 // isSuperseded reports whether the other site is the primary of a timeline that site does not have.

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -31,6 +32,27 @@ func MarkRestored(log wal.Log) wal.Batch {
 	}
 	return batch
 }
+
+// HasSuspectReplica reports whether some replica in log distrusts its disk, and has not caught up yet.
+func HasSuspectReplica(log wal.Log) bool {
+	return slices.ContainsFunc(log.GetGroups(), func(group wal.GroupState) bool { return log.GetMetadata(formatSuspectKey(group.Group)) != nil })
+}
+
+// CheckRestoredLog returns an UnusableLogError if the log of group is on a restored disk and lacks applied, the
+// position of its state machine's snapshot. The files were then copied at different times, and the snapshot is
+// from another moment than the other groups of the disk. It must precede OpenReplica at startup.
+func (h *Host) CheckRestoredLog(group kv.ShardID, applied *wire.LogPosition) error {
+	state, _ := h.log.GetGroup(group)
+	if applied.GetIndex() <= state.LastIndex || h.log.GetMetadata(formatSuspectKey(group)) == nil {
+		return nil
+	}
+	cause := fmt.Errorf("the log of group %d ends at index %d, before its tables at index %d: the data directory was copied while its node was running",
+		group, state.LastIndex, applied.Index)
+	return UnusableLogError{cause, slices.Equal(applied.Voters, []uint64{state.ReplicaID})}
+}
+
+// HasUncheckedRestore returns wire.Liveness.HasUncheckedRestore.
+func (h *Host) HasUncheckedRestore() bool { return h.site.Liveness.HasUncheckedRestore }
 
 func (s *replicaState) getView() recovery.View {
 	return recovery.View{
@@ -104,6 +126,9 @@ func (r *Replica) ShouldRecoverQuorum(hasRemoteCopy bool) bool {
 	return shouldRecover
 }
 
+// IsRecoveryOrdered reports whether an operator's order to recover quorums is in force.
+func (h *Host) IsRecoveryOrdered() bool { return h.env.Now() < h.site.OrderExpiry }
+
 // GetQuorumRecoveryTerm returns the term in which RecoverQuorum restarts the group.
 func (s *replicaState) GetQuorumRecoveryTerm() uint64 {
 	term, _ := s.recovery.PlanQuorumRecovery(new(s.getView()))
@@ -114,7 +139,7 @@ func (s *replicaState) GetQuorumRecoveryTerm() uint64 {
 // of its group, and commits its whole log followed by firstEntry, which may be
 // nil. WaitForWrites must have finished. done is called when it can be opened.
 func (h *Host) RecoverQuorum(closed *Replica, firstEntry []byte, done func()) {
-	if h.env.Now() < h.site.OrderExpiry {
+	if h.IsRecoveryOrdered() {
 		h.site.RecoveredGroups[closed.group] = true
 	}
 	state, _ := h.log.GetGroup(closed.group)

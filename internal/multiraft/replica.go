@@ -22,7 +22,7 @@ const (
 	maxInflightBytes = 4 << 20
 )
 
-// UnusableLogError reports a log that is damaged, or starts after the state machine's snapshot.
+// UnusableLogError reports a log that is damaged, or does not contain the position of the state machine's snapshot.
 type UnusableLogError struct {
 	error
 	// IsSoleVoter holds as of that snapshot. The other nodes of the placement may then have no copy yet.

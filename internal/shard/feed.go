@@ -22,6 +22,10 @@ func (w *Worker) serveChanges(from kv.NodeID, request *wire.FetchChanges) {
 		w.replicas.receiveWithoutReplica(from, request)
 		return
 	}
+	if w.replicas.isUncheckedPrimary(r) || r.isAtUnconfirmedFork() {
+		w.env.Send(from, request.NewReply(wire.Changes_UNAVAILABLE))
+		return
+	}
 	// A feed of the other site must not use the link while commits wait for it. It asks again.
 	if w.site.progress.LagCause != "" && slices.Contains(w.site.remoteNodes, from) {
 		w.env.Send(from, request.NewReply(wire.Changes_PENDING))

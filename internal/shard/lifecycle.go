@@ -47,7 +47,7 @@ func (s *replicaSet) setRunning(replicas []*replica) {
 func (s *replicaSet) receive(from kv.NodeID, message wire.Message) {
 	if r := s.byShard[wire.GetShard(message)]; r == nil {
 		s.receiveWithoutReplica(from, message)
-	} else if !r.receive(from, message) {
+	} else if s.isUncheckedPrimary(r) && isClientRequest(message) || !r.receive(from, message) {
 		s.responder.reject(from, message, wire.Failure_FAILURE_NOT_LEADER)
 	}
 }
@@ -119,7 +119,11 @@ func (s *replicaSet) restoreReplica(shard kv.ShardID) error {
 	if err != nil {
 		return err
 	}
-	err = s.attachReplica(r, position)
+	if err = s.host.CheckRestoredLog(shard, position); err == nil {
+		err = s.attachReplica(r, position)
+	} else {
+		err = errors.Join(err, r.store.Close())
+	}
 	unusable, isUnusable := errors.AsType[multiraft.UnusableLogError](err)
 	if !isUnusable {
 		return err
@@ -219,7 +223,8 @@ func (s *replicaSet) deleteRemovedReplicas() {
 }
 
 // recoverLostQuorums recovers the groups that have lost their majority for good. A
-// standby does so by itself, and then refills the shard from the primary.
+// standby does so by itself, and then refills the shard from the primary. On an operator's
+// order it keeps the survivor's rows, which are a prefix of the primary's and may be their last copy.
 func (s *replicaSet) recoverLostQuorums() {
 	isStandby := s.site.GetMode().GetRole().IsStandby()
 	for _, r := range s.running {
@@ -233,8 +238,10 @@ func (s *replicaSet) recoverLostQuorums() {
 		}
 		var entry shardstate.EntryBuilder
 		if isStandby {
-			// The base stays stale, and so serves nothing, should the site have been promoted meanwhile.
-			entry.AddRefill(0)
+			if mode := r.state.Mode(); !s.host.IsRecoveryOrdered() || !mode.Role.IsStandby() || mode.Timeline != s.site.Mode.Timeline {
+				// The base stays stale, and so serves nothing, should the site have been promoted meanwhile.
+				entry.AddRefill(0)
+			}
 			entry.AddMode(s.site.GetModeAfter(r.state.Mode().Timeline))
 		} else {
 			recovered := r.newIncarnation()

@@ -54,7 +54,7 @@ const AwaitingStandbyReason = "the site is newly initialized and has not heard f
 	"start all of the standby's nodes or, if the deployment is new, run `plimsoll standby suspend`"
 
 // UncheckedRestoreReason explains Liveness.HasUncheckedRestore.
-const UncheckedRestoreReason = "its data directory is a copy or was restored, and the standby has not confirmed that it holds no later commits; " +
+const UncheckedRestoreReason = "its data directory, or that of a shard's majority, is a copy or was restored, and the standby has not confirmed that it holds no later commits; " +
 	"start all of the standby's nodes, or run `plimsoll standby suspend`"
 
 // ListLocalNodes returns the members of the state's own site.

@@ -21,6 +21,7 @@ const maxTickDelay = 2 * timing.TickInterval
 type detector struct {
 	// hasUncheckedRestore is as in wire.Liveness.
 	hasUncheckedRestore bool
+	restore             restoreCheck
 
 	env  actor.Env
 	log  wal.Log
@@ -180,7 +181,8 @@ func (d *detector) updateLiveness() bool {
 		}
 	}
 	isWithdrawn := ownRole == wire.PartitionRole_PARTITION_ROLE_WITHDRAW
-	isDraining := d.isStopping || d.isDiskSpaceLow || d.otherSite.isLostAlone || d.disk.isSlow(d.clock) || d.network.isSlow(d.clock) || isWithdrawn
+	isDraining := d.isStopping || d.isDiskSpaceLow || d.otherSite.isLostAlone || d.disk.isSlow(d.clock) || d.network.isSlow(d.clock) || isWithdrawn ||
+		d.restore.isCatchingUp
 	isControlDraining := isDraining || ownRole != wire.PartitionRole_PARTITION_ROLE_NONE
 	if d.liveness.Withdrawn == isWithdrawn && d.liveness.HasUncheckedRestore == d.hasUncheckedRestore &&
 		hasVerdict(d.liveness, dead, isDraining, draining) && hasVerdict(d.controlLiveness, dead, isControlDraining, controlDraining) {
@@ -260,6 +262,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 		Admission: counters.Admission, UptimeMs: uint64(a.env.Now().Milliseconds()),
 		SendTimeNs: int64(a.env.Now()), EchoTimeNs: int64(p.timer.getEchoTime(a.env.Now())),
 		RoundTripNs: int64(d.network.roundTrip), SlowNetwork: d.network.isSlow(d.clock), CheckedProcessId: a.getCheckedProcessID(p), IsProcessUnchecked: !a.isProcessChecked,
+		HasUncheckedRestore: d.restore.isMarked,
 	})
 }
 

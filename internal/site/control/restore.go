@@ -1,11 +1,15 @@
 package control
 
 import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
-// uncheckedRestoreKey is the log metadata that holds wire.Liveness.HasUncheckedRestore.
+// uncheckedRestoreKey is the log metadata that holds restoreCheck.isMarked.
 const uncheckedRestoreKey = "control/unchecked-restore"
 
 // MarkRestored returns the batch that makes a node distrust log, until its peers and the
@@ -18,16 +22,90 @@ func MarkRestored(log wal.Log) wal.Batch {
 
 func (a *Agent) loadRestoreMark() {
 	isMarked := a.log.GetMetadata(uncheckedRestoreKey) != nil
-	a.detector.hasUncheckedRestore, a.detector.liveness.HasUncheckedRestore = isMarked, isMarked
+	a.detector.restore.isMarked, a.detector.hasUncheckedRestore, a.detector.liveness.HasUncheckedRestore = isMarked, isMarked, isMarked
 }
 
-// maybeClearRestoreMark lets a restored node serve clients. If all nodes of a primary
-// were restored, only the standby knows that they would return outdated rows.
-func (a *Agent) maybeClearRestoreMark() {
-	isChecked := a.progress.Watermark != 0 && !a.progress.AwaitsHistoryCheck
-	if a.detector.hasUncheckedRestore && (isChecked || isStandby(a.state) || a.state.LimitLiftedReason != "") {
-		a.detector.hasUncheckedRestore = false
-		a.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: uncheckedRestoreKey}}}, nil)
-		a.publishLiveness()
+// restoreCheck is a node's knowledge of the restored disks of its site.
+type restoreCheck struct {
+	// isMarked means that this node's disk was restored, and has not been checked.
+	isMarked bool
+	// isCatchingUp means that its peers can check it, and it leaves the leaderships to them until they have.
+	isCatchingUp bool
+	// isSiteHeld means that the site is a primary with a restored shard, which only the standby can check.
+	isSiteHeld bool
+}
+
+// isRestoredShard reports whether most replicas of shard are on unchecked restored disks.
+// It may then lack commits that the other shards have.
+func (d *detector) isRestoredShard(shard *wire.Placement) bool {
+	return isMajority(shard, func(node kv.NodeID) bool {
+		p := d.findPeer(node)
+		return node == d.self && d.restore.isMarked || p != nil && p.last.GetHasUncheckedRestore()
+	})
+}
+
+// canPeersCheck reports whether every majority of each of this node's shards includes a live node whose disk is trusted.
+func (a *Agent) canPeersCheck() bool {
+	isUnproven := func(node kv.NodeID) bool {
+		p := a.detector.findPeer(node)
+		return p == nil || !a.hasAnswered(node) || p.last.HasUncheckedRestore
 	}
+	return !slices.ContainsFunc(a.state.Shards, func(shard *wire.Placement) bool {
+		return slices.Contains(shard.Nodes, uint32(a.config.Self)) && isMajority(shard, isUnproven)
+	})
+}
+
+func isMajority(shard *wire.Placement, matches func(kv.NodeID) bool) bool {
+	count := 0
+	for _, node := range shard.Nodes {
+		if matches(kv.NodeID(node)) {
+			count++
+		}
+	}
+	return count > len(shard.Nodes)/2
+}
+
+// isCheckedByOtherSite reports whether the other site has accepted the history of all shards, or an operator has waived that.
+func (a *Agent) isCheckedByOtherSite() bool {
+	if isStandby(a.state) {
+		// At a fork, a former primary's shard claims every commit up to it. Only a batch above the fork confirms that.
+		return a.progress.Watermark > a.state.Mode.ForkTimestamp
+	}
+	return a.isCheckWaived() || a.progress.Watermark != 0 && a.isCheckedByLeader()
+}
+
+func (a *Agent) isCheckWaived() bool {
+	return a.state.Mode.Role == wire.Role_ROLE_PRIMARY && a.state.LimitLiftedReason != ""
+}
+
+// maybeClearRestoreMark lets a restored node serve clients once it has caught up with trusted peers, or the other site has checked it.
+// The cut that a running node remembers proves nothing about a restored shard.
+func (a *Agent) maybeClearRestoreMark() {
+	check := &a.detector.restore
+	previous := *check
+	// The state on a restored disk may have an earlier role, or a limit that is no longer lifted.
+	if check.isMarked && a.isStateConfirmed {
+		canPeersCheck := a.canPeersCheck()
+		check.isMarked = !a.isCheckedByOtherSite() && (!canPeersCheck || multiraft.HasSuspectReplica(a.log))
+		if check.isCatchingUp = check.isMarked && canPeersCheck; !check.isMarked {
+			a.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: uncheckedRestoreKey}}}, nil)
+		}
+	}
+	check.isSiteHeld = !isStandby(a.state) && !a.isCheckWaived() && a.detector.countRestoredShards(a.state) > 0
+	if a.detector.hasUncheckedRestore = check.isMarked || check.isSiteHeld; *check != previous {
+		a.publishLiveness()
+		a.sendHeartbeats(true)
+	}
+}
+
+func (d *detector) countRestoredShards(state *wire.SiteState) (count int) {
+	if !d.restore.isMarked && !slices.ContainsFunc(d.peers, func(p *peer) bool { return p.last.GetHasUncheckedRestore() }) {
+		return 0
+	}
+	for _, shard := range state.Shards {
+		if d.isRestoredShard(shard) {
+			count++
+		}
+	}
+	return count
 }

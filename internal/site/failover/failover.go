@@ -50,6 +50,8 @@ type Shards struct {
 	LostBatchCount int
 	// HasStaleBase means that some shard resolves nothing until it is refilled.
 	HasStaleBase bool
+	// RestoredCount shards have most of their replicas on restored disks that nothing has checked.
+	RestoredCount int
 	// Histories is set on a primary.
 	Histories HistoryChecks
 	// FetchingCount standby shards need or are fetching a row diff, and StagedCount have one.

@@ -154,7 +154,7 @@ func TestPromotionWaitsForRefillThatIsBeingInstalled(t *testing.T) {
 func TestPromotionNeedsCompleteCut(t *testing.T) {
 	east, west := newSites(t)
 	east.state.LimitState = wire.LimitState_LIMIT_FIRST_COPY
-	west.state.Remote = Summarize(east.state)
+	west.state.Remote, west.resolved = Summarize(east.state), 0
 	west.requireRefusal(promote, "first copy")
 
 	_, west = newSites(t)

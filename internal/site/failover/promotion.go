@@ -53,9 +53,13 @@ func (t *transition) requirePromotable() error {
 		if t.requireLink() == nil && t.state.Remote.Role == wire.Role_ROLE_PRIMARY {
 			return errors.New("the other site is a working primary: run `plimsoll rejoin`, then `plimsoll switchover`")
 		}
+		// After lost history, the operator chooses between two known histories.
+		if count := t.Shards.RestoredCount; count > 0 && count < len(t.state.Shards) && t.state.Fence.GetCause() != wire.Fence_LOST_HISTORY {
+			return t.newRestoredShardsError()
+		}
 		return nil
 	}
-	if t.Cut == 0 || t.state.Remote.GetLimitState() == wire.LimitState_LIMIT_FIRST_COPY {
+	if t.Cut == 0 || !t.Shards.HasCut(t.Cut) && !t.IsInstallingRefills && t.state.Remote.GetLimitState() == wire.LimitState_LIMIT_FIRST_COPY {
 		return fmt.Errorf("site %q has no complete cut: it is still taking its first copy; %d of %d shards are fetching rows, and shard %d is at timestamp %v",
 			t.state.Site, t.Shards.FetchingCount, len(t.state.Shards), t.Shards.SlowestShard, t.Shards.ResolvedTimestamp)
 	}
@@ -70,7 +74,16 @@ func (t *transition) requireCompleteCut() error {
 		return fmt.Errorf("site %q has no complete cut: shard %d is at timestamp %v and must reach %v, which needs the primary",
 			t.state.Site, t.Shards.SlowestShard, t.Shards.ResolvedTimestamp, max(t.Cut, t.Shards.Floor))
 	}
+	// A former primary's shard claims every commit up to the fork, even if its disk has lost some. A later batch confirms the claim.
+	if t.getRole().IsStandby() && t.Shards.RestoredCount > 0 && uint64(t.Shards.ResolvedTimestamp) <= t.state.Mode.ForkTimestamp {
+		return t.newRestoredShardsError()
+	}
 	return nil
+}
+
+func (t *transition) newRestoredShardsError() error {
+	return fmt.Errorf("site %q has no complete cut: %d of its %d shards are on copied or restored disks and may lack commits that the others have, which needs the other site",
+		t.state.Site, t.Shards.RestoredCount, len(t.state.Shards))
 }
 
 func (t *transition) advancePromotion() {
@@ -149,7 +162,7 @@ func (t *transition) findRemoteFence() *wire.Fence {
 
 // computeLossWindow returns what a fork at the shards' resolved timestamp loses.
 func (t *transition) computeLossWindow() *pb.LossWindow {
-	if t.state.Fence.GetCause() == wire.Fence_LOST_HISTORY {
+	if t.state.Fence.GetCause() == wire.Fence_LOST_HISTORY || t.getRole().IsPrimary() && t.Shards.RestoredCount > 0 {
 		return &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED}
 	}
 	if t.getRole().IsPrimary() {

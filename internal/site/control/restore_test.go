@@ -1,0 +1,70 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+)
+
+func (s *testSite) restartRestored(nodes ...*testNode) {
+	for _, n := range nodes {
+		n.log.Append(MarkRestored(n.log), nil)
+		n.log.Sync()
+		s.restart(n)
+	}
+	s.advance(2 * time.Second)
+}
+
+func (s *testSite) requireRefusesClients(expected bool) {
+	s.t.Helper()
+	for _, n := range s.nodes {
+		if liveness := getLast[*wire.Liveness](n); liveness.HasUncheckedRestore != expected {
+			s.t.Fatalf("node %d has the liveness {%v}, expected has_unchecked_restore %t", n.id, liveness, expected)
+		}
+	}
+}
+
+// newPrimaryWithCut returns a primary whose nodes remember a confirmed cut.
+func newPrimaryWithCut(t *testing.T) *testSite {
+	s := newSite(t, config.Primary, 3)
+	s.requireShipping(s.nodes[0], s.nodes[0].agent.progress.HistoryChallenge, true)
+	s.route(100, s.getLeader().id, &wire.CrossSiteHeartbeat{
+		Site: "remote", Summary: &wire.SiteSummary{Version: 1, Role: wire.Role_ROLE_STANDBY, Timelines: s.initial.Timelines},
+		Progress: &wire.SiteProgress{Timeline: s.initial.Mode.Timeline, Cut: 3, VisibleCut: 3},
+	})
+	s.advance(200 * time.Millisecond)
+	s.requireCut(3, 3)
+	return s
+}
+
+func TestRememberedCutDoesNotCheckRestoredMajority(t *testing.T) {
+	s := newPrimaryWithCut(t)
+	s.restartRestored(s.nodes[1:]...)
+	s.report(20, 20, nil)
+	s.requireRefusesClients(true)
+	s.requireShipping(s.nodes[0], s.nodes[0].agent.progress.HistoryChallenge, true)
+	s.advance(time.Second)
+	s.requireRefusesClients(false)
+}
+
+func TestRestoredMinorityServesWithoutStandby(t *testing.T) {
+	s := newPrimaryWithCut(t)
+	for _, n := range s.nodes {
+		s.restartRestored(n)
+		s.requireRefusesClients(false)
+	}
+}
+
+func TestRestoredStandbyIsUncheckedUntilItHasAppliedAboveItsFork(t *testing.T) {
+	s := newSite(t, config.Standby, 3)
+	s.restartRestored(s.nodes...)
+	s.report(0, 0, nil)
+	if count := s.getLeader().agent.leader.observe().Shards.RestoredCount; count != testShardCount {
+		t.Fatalf("%d shards count as restored, expected %d", count, testShardCount)
+	}
+	s.report(10, 10, nil)
+	s.advance(time.Second)
+	s.requireRefusesClients(false)
+}

@@ -1,0 +1,58 @@
+package failover
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+func TestStandbyWithCutIsPromotedBeforeItHearsThatItsFirstCopyHasEnded(t *testing.T) {
+	east, west := newSites(t)
+	east.state.LimitState = wire.LimitState_LIMIT_FIRST_COPY
+	west.state.Remote, west.dropsInbound, west.silence = Summarize(east.state), true, time.Minute
+	west.start(promote)
+	for range 10 {
+		west.step()
+	}
+	west.requireResult(pb.Procedure_SUCCEEDED)
+	if window := west.state.SiteProcedure.LossWindow; window.Bound != pb.LossWindow_OPEN_ENDED {
+		t.Fatalf("the window is {%v}, expected no end while the lag limit was lifted", window)
+	}
+}
+
+func startPromotionWithRestoredShards(site *testSite, restoredCount int) (*pb.Procedure, error) {
+	observation := site.observe()
+	observation.Shards.RestoredCount, observation.LinkSilence = restoredCount, time.Minute
+	_, procedure, err := Start(site.state, &pb.ProcedureRequest{Kind: promote, Force: true}, observation)
+	return procedure, err
+}
+
+func TestStandbyWithRestoredShardIsPromotedOnlyAboveItsFork(t *testing.T) {
+	_, west := newSites(t)
+	west.state.Mode.ForkTimestamp = uint64(west.resolved)
+	if _, err := startPromotionWithRestoredShards(west, 1); err == nil || !strings.Contains(err.Error(), "restored disks") {
+		t.Fatalf("at the fork the error is %v, expected a refusal", err)
+	}
+	if _, err := startPromotionWithRestoredShards(west, 0); err != nil {
+		t.Fatalf("without a restored shard: %v", err)
+	}
+	west.resolved++
+	if _, err := startPromotionWithRestoredShards(west, 1); err != nil {
+		t.Fatalf("above the fork: %v", err)
+	}
+}
+
+func TestFencedPrimaryWithSomeRestoredShardsIsNotPromoted(t *testing.T) {
+	east, _ := newSites(t)
+	east.state.Shards = []*wire.Placement{{}, {}}
+	east.state.Mode.Role, east.state.Fence = fencedPrimaryRole, &wire.Fence{Cause: wire.Fence_SUPERSEDED, WallTime: int64(time.Hour)}
+	if _, err := startPromotionWithRestoredShards(east, 1); err == nil || !strings.Contains(err.Error(), "restored disks") {
+		t.Fatalf("the error is %v, expected a refusal", err)
+	}
+	if procedure, err := startPromotionWithRestoredShards(east, 2); err != nil || procedure.LossWindow.StartUnixMs != 0 {
+		t.Fatalf("got {%v} and error %v for a wholly restored site, expected a window without a start", procedure, err)
+	}
+}
