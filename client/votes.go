@@ -96,6 +96,7 @@ func summarizeFailures(calls []call) (conn *connection, failure *Error, isDefini
 }
 
 // rankFailure prefers the reason for a refusal, which a shard gives only to the prepares that arrive before it is replicated.
+// A conflict on a key goes first, because a gateway of an earlier release reports a failed condition without awaiting the validation of the reads.
 func rankFailure(failure *Error) int {
 	switch {
 	case failure == nil:
@@ -104,7 +105,9 @@ func rankFailure(failure *Error) int {
 		return 1
 	case failure.is(ErrConflict) && len(failure.Key) == 0:
 		return 2
-	default:
+	case !failure.is(ErrConflict):
 		return 3
+	default:
+		return 4
 	}
 }

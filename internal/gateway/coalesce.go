@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -19,6 +20,23 @@ type write struct {
 	kind       kv.MutationKind
 	key, value []byte
 	operand    kv.Operand
+	// readsValue means that an Add operates on the key's stored value. hasBound means that the caller has bounded an Add.
+	readsValue, hasBound bool
+}
+
+func (w write) isAdd() bool { return w.kind == kv.Add }
+
+func hasSameKey(a, b *write) bool { return bytes.Equal(a.key, b.key) }
+
+// writePlan holds the mutations of a request in the form that the shards get.
+type writePlan struct {
+	// writes has one element per key, sorted by shard and key.
+	writes []write
+	// steps is the result of listSteps.
+	steps []write
+	// stepsError is set if a write stands for Adds that only the steps can evaluate. It is
+	// the result before version.V3, because a leader that ignores the steps would commit that write.
+	stepsError *pb.Error
 }
 
 func (p planner) parseMutation(mutation *pb.Mutation) (write, *pb.Error) {
@@ -52,50 +70,72 @@ func (p planner) parseMutation(mutation *pb.Mutation) (write, *pb.Error) {
 			return write{}, newKeyError(pb.Error_INVALID_ARGUMENT, key,
 				"the ADD's minimum %d is above its maximum %d", result.operand.Minimum, result.operand.Maximum)
 		}
+		result.readsValue, result.hasBound = true, result.operand != kv.UnboundedOperand(mutation.Amount)
 	default:
 		return write{}, newKeyError(pb.Error_INVALID_ARGUMENT, key, "the mutation kind is %v, expected PUT, DELETE or ADD", mutation.Kind)
 	}
 	return result, nil
 }
 
-// coalesceWrites sorts writes by shard and key, and replaces the writes to each
-// key by one with the same effect as applying them in request order.
-func coalesceWrites(writes []write) ([]write, *pb.Error) {
+// coalesceWrites replaces the writes to each key by one with the same effect as applying them in request order.
+func coalesceWrites(writes []write) (writePlan, *pb.Error) {
+	sortWrites(writes)
+	plan := writePlan{writes: writes[:0], steps: listSteps(writes)}
+	for keyWrites := range splitRuns(writes, hasSameKey) {
+		combined := keyWrites[0]
+		for _, next := range keyWrites[1:] {
+			if combined.isAdd() && combined.hasBound && !next.isAdd() {
+				return writePlan{}, newKeyError(pb.Error_INVALID_ARGUMENT, next.key, "an ADD with a minimum or maximum is followed by a PUT or DELETE of the same key")
+			}
+			if failure := combined.absorb(next); failure != wire.Failure_FAILURE_NONE {
+				// The leader either refuses a step, or gives this Put its value.
+				combined.kind, combined.value, combined.hasBound = kv.Put, nil, combined.hasBound || next.hasBound
+				if plan.stepsError == nil {
+					plan.stepsError = convertFailure(failure, next.key)
+				}
+			}
+		}
+		plan.writes = append(plan.writes, combined)
+	}
+	return plan, nil
+}
+
+// sortWrites sorts by shard, key and request order.
+func sortWrites(writes []write) {
 	slices.SortFunc(writes, func(a, b write) int {
 		if a.shard != b.shard {
 			return cmp.Compare(a.shard, b.shard)
 		}
 		return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(a.index, b.index))
 	})
-	coalesced := writes[:0]
-	for _, next := range writes {
-		if len(coalesced) == 0 || !bytes.Equal(coalesced[len(coalesced)-1].key, next.key) {
-			coalesced = append(coalesced, next)
-		} else if err := coalesced[len(coalesced)-1].absorb(next); err != nil {
-			return nil, err
-		}
-	}
-	return coalesced, nil
 }
 
-// absorb changes w to the effect of w followed by next.
-func (w *write) absorb(next write) *pb.Error {
-	failure := wire.Failure_FAILURE_NONE
-	switch {
-	case next.kind != kv.Add:
-		if w.kind == kv.Add && w.operand != kv.UnboundedOperand(w.operand.Amount) {
-			return newKeyError(pb.Error_INVALID_ARGUMENT, w.key, "an ADD with a minimum or maximum is followed by a PUT or DELETE of the same key")
+// splitRuns iterates over the longest runs of writes whose elements are in the same group.
+func splitRuns(writes []write, isSameGroup func(a, b *write) bool) iter.Seq[[]write] {
+	return func(yield func([]write) bool) {
+		for start, end := 0, 1; start < len(writes); start, end = end, end+1 {
+			for end < len(writes) && isSameGroup(&writes[start], &writes[end]) {
+				end++
+			}
+			if !yield(writes[start:end]) {
+				return
+			}
 		}
-		*w = next
-	case w.kind == kv.Add:
+	}
+}
+
+// absorb changes w to the effect of w followed by next. It fails if no single mutation has that effect.
+func (w *write) absorb(next write) (failure wire.Failure) {
+	switch {
+	case !next.isAdd():
+		w.kind, w.value = next.kind, next.value
+	case w.isAdd():
 		w.operand, failure = combineOperands(w.operand, next.operand)
+		w.hasBound = w.hasBound || next.hasBound
 	default:
 		failure = w.addToKnownValue(next.operand)
 	}
-	if failure != wire.Failure_FAILURE_NONE {
-		return convertFailure(failure, w.key)
-	}
-	return nil
+	return failure
 }
 
 // addToKnownValue turns w, a Put or Delete, into a Put of the sum.
@@ -117,30 +157,38 @@ func (w *write) addToKnownValue(operand kv.Operand) wire.Failure {
 	return wire.Failure_FAILURE_NONE
 }
 
-// combineOperands returns one operand that holds exactly when first and then
-// second do. The bounds of first apply to the final result, shifted by second's amount.
+// combineOperands returns one operand that holds exactly when first and then second do. Its bounds
+// also keep the result of first from overflowing, so that they protect it from concurrent Adds.
 func combineOperands(first, second kv.Operand) (kv.Operand, wire.Failure) {
-	combined := second
-	var fits bool
-	if combined.Amount, fits = kv.AddIntegers(first.Amount, second.Amount); !fits {
-		return combined, wire.Failure_FAILURE_OVERFLOW
+	amount, fits := kv.AddIntegers(first.Amount, second.Amount)
+	lowest, highest, isPossible := shiftRange(first.Minimum, first.Maximum, second.Amount)
+	if !fits || !isPossible {
+		return kv.Operand{}, wire.Failure_FAILURE_OVERFLOW
 	}
-	if first.Minimum != math.MinInt64 {
-		if shifted, fits := kv.AddIntegers(first.Minimum, second.Amount); fits {
-			combined.Minimum = max(combined.Minimum, shifted)
-		} else if second.Amount > 0 {
-			return combined, wire.Failure_FAILURE_OVERFLOW
-		}
-	}
-	if first.Maximum != math.MaxInt64 {
-		if shifted, fits := kv.AddIntegers(first.Maximum, second.Amount); fits {
-			combined.Maximum = min(combined.Maximum, shifted)
-		} else if second.Amount < 0 {
-			return combined, wire.Failure_FAILURE_OVERFLOW
-		}
-	}
+	combined := kv.Operand{Amount: amount, Minimum: max(lowest, second.Minimum), Maximum: min(highest, second.Maximum)}
 	if combined.Minimum > combined.Maximum {
-		return combined, wire.Failure_FAILURE_OUT_OF_BOUNDS
+		return kv.Operand{}, wire.Failure_FAILURE_OUT_OF_BOUNDS
+	}
+	// A bound that every stored value satisfies is left out.
+	lowest, highest, _ = shiftRange(math.MinInt64, math.MaxInt64, amount)
+	if combined.Minimum <= lowest {
+		combined.Minimum = math.MinInt64
+	}
+	if combined.Maximum >= highest {
+		combined.Maximum = math.MaxInt64
 	}
 	return combined, wire.Failure_FAILURE_NONE
+}
+
+// shiftRange returns the range of the sums of amount and a value in [minimum, maximum], or false if all of them overflow.
+func shiftRange(minimum, maximum, amount int64) (lowest, highest int64, isPossible bool) {
+	lowest, lowestFits := kv.AddIntegers(minimum, amount)
+	highest, highestFits := kv.AddIntegers(maximum, amount)
+	if !lowestFits {
+		lowest = math.MinInt64
+	}
+	if !highestFits {
+		highest = math.MaxInt64
+	}
+	return lowest, highest, lowestFits || highestFits
 }

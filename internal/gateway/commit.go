@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -28,6 +29,8 @@ type commitOperation struct {
 	isEarly bool
 	// isBlind means that the commit has neither a condition nor a bound.
 	isBlind bool
+	// stepsError is writePlan.stepsError.
+	stepsError *pb.Error
 	// prepares is parallel to transaction.participants.
 	prepares   []wire.Prepare
 	voteShards []uint32
@@ -36,6 +39,10 @@ type commitOperation struct {
 }
 
 func (commit *commitOperation) start(s *services, call *Call) {
+	if commit.stepsError != nil && !s.site.Allows(version.V3) {
+		s.calls.finishCall(call, commit.stepsError)
+		return
+	}
 	if commit.isEarly = commit.canPrepareEarly(s, call); !commit.isEarly {
 		s.timestamps.acquireTimestamp(call)
 		return

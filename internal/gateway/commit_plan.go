@@ -30,10 +30,11 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 	if len(writes) > 0 {
 		firstShard = writes[0].shard
 	}
-	writes, err := coalesceWrites(writes)
+	plan, err := coalesceWrites(writes)
 	if err != nil {
 		return err
 	}
+	writes = plan.writes
 	shards, ranges, err := p.addReadShards(make(shardSet, 0, 8), request)
 	if err != nil {
 		return err
@@ -49,7 +50,7 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 		return newError(pb.Error_INVALID_ARGUMENT, "read_keys lacks the keys of shard %d, whose direct read returned read_point", binding.Shard)
 	}
 
-	commit := &commitOperation{prepares: make([]wire.Prepare, len(shards)), voteShards: request.VoteShards}
+	commit := &commitOperation{prepares: make([]wire.Prepare, len(shards)), voteShards: request.VoteShards, stepsError: plan.stepsError}
 	commit.transaction.setParticipants(shards)
 	commit.transaction.id, commit.hasID = kv.DecodeTxnID(request.TransactionId)
 	commit.transaction.fingerprint = computeFingerprint(request)
@@ -57,7 +58,11 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 		prepare := &commit.prepares[index]
 		prepare.Shard, prepare.Priority, prepare.LockOwner = uint32(shard), request.Priority, request.LockOwner
 	}
+	if len(shards) > 1 {
+		commit.transaction.elements = p.listElements(request)
+	}
 	packWrites(writes, shards, commit.prepares)
+	plan.packSteps(shards, commit.prepares)
 	p.splitReads(request, ranges, shards, commit.prepares)
 	commit.markLateParticipants(writes, shards, firstShard)
 

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -57,6 +56,7 @@ func (c *coordinator) startCommit(t *transaction, prepares []wire.Prepare, lateF
 		p, prepare := &t.participants[index], &prepares[index]
 		prepare.IdHigh, prepare.IdLow, prepare.Fingerprint = t.id.High, t.id.Low, uint64(t.fingerprint)
 		prepare.Timeline, prepare.Participants = t.timeline, participants
+		p.hasReads = len(prepare.ReadKeys)+len(prepare.ReadRanges) > 0
 		c.router.routes[p.shard].window.pendingCount++
 		p.message, p.isInWindow, p.isLarge = prepare, true, len(prepare.Mutations) > minLargePrepareBytes
 		if t.phase == phasePreparing || !p.isLate {
@@ -89,6 +89,11 @@ func (c *coordinator) startResolution(t *transaction, timeline uint64) {
 }
 
 func (c *coordinator) sendQueries(t *transaction) {
+	if t.failure != nil {
+		// The transaction has aborted, and no query could show that the failure is final.
+		c.abort(t, t.defaultFailure, nil)
+		return
+	}
 	t.phase = phaseQuerying
 	c.querying.schedule(&t.link, t, c.env.Now())
 	for index := range t.participants {
@@ -139,11 +144,7 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction 
 		p.state = vote.State
 		c.decide(t, outcome{commitTimestamp: kv.Timestamp(vote.Timestamp)})
 	case wire.TxnState_TXN_STATE_ABORTED:
-		p.state = vote.State
-		failure := cmp.Or(vote.Failure, t.defaultFailure)
-		err := convertFailure(failure, vote.Key)
-		err.Aborted = true
-		c.decide(t, outcome{err: err, isIDInUse: failure == wire.Failure_FAILURE_ID_IN_USE})
+		c.receiveRefusal(t, p, vote)
 	case wire.TxnState_TXN_STATE_PREPARED, wire.TxnState_TXN_STATE_FORGOTTEN:
 		p.state, p.vote = vote.State, kv.Timestamp(vote.Timestamp)
 		c.stopParticipant(t, p)
@@ -158,6 +159,8 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction 
 func (c *coordinator) countVotes(t *transaction) {
 	highestVote, counts := t.summarizeVotes()
 	switch {
+	case t.failure != nil:
+		c.maybeReportFailure(t)
 	case counts[wire.TxnState_TXN_STATE_UNKNOWN] > 0:
 		if len(c.site.GetDestroyedShards()) > 0 {
 			c.maybeReportUnresolvable(t)
@@ -215,7 +218,7 @@ func (c *coordinator) decide(t *transaction, result outcome) {
 		for index := range t.participants {
 			p, decision := &t.participants[index], &decisions[index]
 			if p.state == wire.TxnState_TXN_STATE_UNKNOWN || p.state == wire.TxnState_TXN_STATE_PREPARED {
-				decision.CommitTimestamp = uint64(result.commitTimestamp)
+				decision.CommitTimestamp, decision.RefusalTimestamp = uint64(result.commitTimestamp), uint64(t.refusalTimestamp)
 				c.sendDecision(t, p.shard, decision)
 			}
 		}

@@ -24,7 +24,7 @@ func (commit *commitOperation) markLateParticipants(writes []write, shards shard
 		participants[index].isLate = len(commit.prepares[index].Conditions) > 0
 	}
 	for index := range writes {
-		if w := &writes[index]; w.kind == kv.Add && w.operand != kv.UnboundedOperand(w.operand.Amount) {
+		if w := &writes[index]; w.readsValue && w.hasBound {
 			participants[shards.findIndex(w.shard)].isLate = true
 		}
 	}

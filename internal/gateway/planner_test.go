@@ -2,14 +2,17 @@ package gateway
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -18,7 +21,6 @@ func TestInvalidRequestsAreRefusedWithoutMessages(t *testing.T) {
 	newPut := func(key, value []byte) *pb.Mutation {
 		return &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: value}
 	}
-	newAdd := func(amount int64) *pb.Mutation { return &pb.Mutation{Kind: pb.Mutation_ADD, Key: key, Amount: amount} }
 	newRequest := func(mutations ...*pb.Mutation) *pb.Request {
 		return &pb.Request{Commit: &pb.CommitRequest{Mutations: mutations}}
 	}
@@ -44,8 +46,6 @@ func TestInvalidRequestsAreRefusedWithoutMessages(t *testing.T) {
 		{newRequest(&pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Minimum: new(int64(0))}), invalid, "only ADD takes amount"},
 		{newConditional(&pb.Condition{Kind: pb.Condition_PRESENT, Key: key, Value: key}), invalid, "only VALUE_EQUALS takes value"},
 		{newConditional(&pb.Condition{Kind: pb.Condition_PRESENT, Key: key, Version: 1}), invalid, "only VERSION_EQUALS takes version"},
-		{newRequest(newPut(key, []byte("text")), newAdd(1)), invalid, "integer"},
-		{newRequest(newAdd(1<<62), newAdd(1<<62)), invalid, "overflows"},
 		{newRequest(&pb.Mutation{Kind: pb.Mutation_ADD, Key: key, Minimum: new(int64(0))}, newPut(key, nil)), invalid, "followed by"},
 		{&pb.Request{Commit: &pb.CommitRequest{TransactionId: key}}, invalid, "expected 16"},
 		{&pb.Request{Commit: &pb.CommitRequest{ReadKeys: [][]byte{key}}}, invalid, "read_point.timestamp"},
@@ -58,6 +58,32 @@ func TestInvalidRequestsAreRefusedWithoutMessages(t *testing.T) {
 		h := newHarness(t)
 		h.requireError(h.submitWithoutEpoch(test.request), test.code, test.messagePart)
 		requireEqual(t, "message count", len(h.env.Sent), 0)
+	}
+}
+
+// A leader of an earlier release ignores the steps, and would commit the Put that stands for them.
+func TestAddsThatNeedStepsAreRefusedBeforeVersion3(t *testing.T) {
+	key := []byte("k")
+	add := &pb.Mutation{Kind: pb.Mutation_ADD, Key: key, Amount: 1 << 62}
+	for messagePart, first := range map[string]*pb.Mutation{"integer": {Kind: pb.Mutation_PUT, Key: key, Value: []byte("text")}, "overflows": add} {
+		h := newHarness(t, func(_ *Config, site *wire.SiteState) { site.DeploymentVersion = uint32(version.V2) })
+		h.requireError(h.submitWithoutEpoch(&pb.Request{Commit: &pb.CommitRequest{Mutations: []*pb.Mutation{first, add}}}), pb.Error_INVALID_ARGUMENT, messagePart)
+		requireEqual(t, "message count", len(h.env.Sent), 0)
+	}
+}
+
+func TestCombinedOperandBoundsOnlyIntermediateExtremes(t *testing.T) {
+	for _, test := range []struct {
+		first, second int64
+		expected      kv.Operand
+	}{
+		{1, 2, kv.UnboundedOperand(3)},
+		{-1, -2, kv.UnboundedOperand(-3)},
+		{5, -2, kv.Operand{Amount: 3, Minimum: math.MinInt64, Maximum: math.MaxInt64 - 2}},
+		{-5, 7, kv.Operand{Amount: 2, Minimum: math.MinInt64 + 7, Maximum: math.MaxInt64}},
+	} {
+		combined, _ := combineOperands(kv.UnboundedOperand(test.first), kv.UnboundedOperand(test.second))
+		requireEqual(t, "combined operand", combined, test.expected)
 	}
 }
 
@@ -83,13 +109,16 @@ func TestCoalescedMutationsMatchSequentialApplication(t *testing.T) {
 		request := &pb.CommitRequest{}
 		for range rapid.IntRange(1, 6).Draw(generator, "mutation count") {
 			mutation := &pb.Mutation{
-				Kind:   rapid.SampledFrom([]pb.Mutation_Kind{pb.Mutation_ADD, pb.Mutation_ADD, pb.Mutation_PUT, pb.Mutation_DELETE}).Draw(generator, "kind"),
-				Key:    []byte(rapid.SampledFrom([]string{"a", "a", "b", "c"}).Draw(generator, "key")),
-				Value:  strconv.AppendInt(nil, integers.Draw(generator, "value"), 10),
-				Amount: integers.Draw(generator, "amount"),
+				Kind: rapid.SampledFrom([]pb.Mutation_Kind{pb.Mutation_ADD, pb.Mutation_ADD, pb.Mutation_PUT, pb.Mutation_DELETE}).Draw(generator, "kind"),
+				Key:  []byte(rapid.SampledFrom([]string{"a", "a", "b", "c"}).Draw(generator, "key")),
+			}
+			if mutation.Kind == pb.Mutation_PUT {
+				mutation.Value = strconv.AppendInt(nil, integers.Draw(generator, "value"), 10)
+			} else if mutation.Kind == pb.Mutation_ADD {
+				mutation.Amount = integers.Draw(generator, "amount")
 			}
 			operand := kv.UnboundedOperand(mutation.Amount)
-			if rapid.Bool().Draw(generator, "is bounded") {
+			if mutation.Kind == pb.Mutation_ADD && rapid.Bool().Draw(generator, "is bounded") {
 				operand.Minimum, operand.Maximum = integers.Draw(generator, "minimum")-5, integers.Draw(generator, "maximum")+5
 				mutation.Minimum, mutation.Maximum = &operand.Minimum, &operand.Maximum
 			}
@@ -98,14 +127,14 @@ func TestCoalescedMutationsMatchSequentialApplication(t *testing.T) {
 		}
 		call := &Call{}
 		err := planner{shardCount: testShardCount}.planCommit(call, request)
-		if err.GetCode() == pb.Error_INVALID_ARGUMENT {
-			return // A bounded Add is overwritten.
+		if err != nil {
+			if !strings.Contains(err.Message, "followed by a PUT or DELETE") {
+				generator.Fatalf("the request was refused: %v", err)
+			}
+			return
 		}
-		var prepares []wire.Prepare
-		if err == nil {
-			prepares = call.operation.(*commitOperation).prepares
-		}
-		success, seen := err == nil, map[string]bool{}
+		commit := call.operation.(*commitOperation)
+		prepares, success, seen := commit.prepares, commit.stepsError == nil, map[string]bool{}
 		for index := range prepares {
 			for mutation := range kv.Mutations(prepares[index].Mutations).All() {
 				if seen[string(mutation.Key)] || kv.ShardOfKey(mutation.Key, testShardCount) != kv.ShardID(prepares[index].Shard) {

@@ -49,6 +49,11 @@ type transaction struct {
 	outcome outcome
 	// defaultFailure is reported for an abort whose vote names no reason.
 	defaultFailure wire.Failure
+	// elements orders the value failures of a cross-shard commit, and failure is the first one so far.
+	elements []requestElement
+	failure  *valueFailure
+	// refusalTimestamp is the highest timestamp of the no votes.
+	refusalTimestamp kv.Timestamp
 }
 
 type participant struct {
@@ -59,6 +64,8 @@ type participant struct {
 	isLate bool
 	// isInWindow means that the shard's prepareWindow counts this participant as pending.
 	isInWindow bool
+	// hasReads is set only if this gateway sends the prepare.
+	hasReads bool
 }
 
 // outcome has either a commit timestamp or an error. Any error but OUTCOME_UNKNOWN means aborted.

@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
 // receiveDecide appends a decision. It waits for neither admission nor the sequencer (C5).
@@ -27,6 +28,8 @@ func (l *primaryLeader) receiveDecide(request *wire.Decide) {
 		}
 		if t.phase != phaseDeciding {
 			t.phase, l.maxTimestamp = phaseDeciding, max(l.maxTimestamp, commitTimestamp)
+			// The failure on another shard is a read of t's keys here too (C9).
+			l.maxTimestamp = max(l.maxTimestamp, kv.Timestamp(request.RefusalTimestamp))
 			l.transactions.inDoubt.remove(t)
 			l.appendRecords().AddDecision(id, commitTimestamp)
 			l.expediteGrant(t)
@@ -47,12 +50,21 @@ func (l *primaryLeader) receiveQuery(from kv.NodeID, request *wire.Query) {
 	}
 	id, fingerprint := request.TxnID(), kv.Fingerprint(request.Fingerprint)
 	if status := l.state.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
-		l.env.Send(from, l.transactions.newVote(id, fingerprint, status))
+		l.repeatVote(from, id, fingerprint, status)
 		return
 	}
 	if !l.transactions.isLogSaturated() {
 		l.forceVote(id, fingerprint).addInquirer(from, fingerprint)
 	}
+}
+
+// repeatVote sends the applied status of id to node. The timestamp of a refusal is not stored, so it sends an upper bound (C9).
+func (l *primaryLeader) repeatVote(node kv.NodeID, id kv.TxnID, fingerprint kv.Fingerprint, status shardstate.Status) {
+	vote := l.transactions.newVote(id, fingerprint, status)
+	if vote.State == wire.TxnState_TXN_STATE_ABORTED {
+		vote.Timestamp = uint64(l.maxTimestamp)
+	}
+	l.env.Send(node, vote)
 }
 
 // forceVote aborts an ID that has no applied record, unless its vote is

@@ -49,6 +49,9 @@ type transaction struct {
 	// failure and failedKey explain a no vote.
 	failure   wire.Failure
 	failedKey []byte
+	// failedKeyOccurrence and failureTimestamp are set if a condition or an Add has failed.
+	failedKeyOccurrence uint32
+	failureTimestamp    kv.Timestamp
 
 	// These record a wait for rows, for any lock, and for an advisory lock.
 	hasLoaded, hasWaited, hasQueued bool

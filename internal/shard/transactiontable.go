@@ -49,6 +49,9 @@ func (table *transactionTable) observe(id kv.TxnID, status shardstate.Status) {
 	if t.phase == phaseVoting || len(t.inquirers) > 0 {
 		vote := table.newVote(id, t.fingerprint, status)
 		vote.Failure, vote.Key, vote.IsUrgent = t.failure, t.failedKey, t.request.GetLockOwner() != 0
+		if vote.State == wire.TxnState_TXN_STATE_ABORTED {
+			vote.KeyOccurrence, vote.Timestamp = t.failedKeyOccurrence, uint64(t.failureTimestamp)
+		}
 		if t.coordinator != 0 {
 			table.env.Send(t.coordinator, vote)
 		}

@@ -42,12 +42,16 @@ type evaluation struct {
 	blocker *transaction
 	failure wire.Failure
 	key     []byte
+	// keyOccurrence is wire.Vote.KeyOccurrence.
+	keyOccurrence uint32
+	// rows has the results of the request's steps, if they all hold.
+	rows stepRows
 }
 
 // evaluate checks t against the latest committed rows. No other transaction may hold a conflicting lock on them.
 func (v *validator) evaluate(t *transaction, loaded *storage.Load) evaluation {
 	var missingKeys [][]byte
-	for _, condition := range t.request.Conditions {
+	for index, condition := range t.request.Conditions {
 		value, version, result := v.store.Get(condition.Key, kv.MaxTimestamp, loaded)
 		holds := isSatisfied(condition, result == storage.Found, value, version)
 		if result == storage.NeedsLoad {
@@ -59,37 +63,64 @@ func (v *validator) evaluate(t *transaction, loaded *storage.Load) evaluation {
 			holds = condition.Kind != plimsollv1.Condition_VALUE_EQUALS && isSatisfied(condition, true, nil, row.Version)
 		}
 		if !holds {
-			return evaluation{missingKeys: missingKeys, failure: wire.Failure_FAILURE_CONDITION, key: condition.Key}
-		}
-	}
-	for mutation := range t.claim.Mutations.All() {
-		if mutation.Kind != kv.Add {
-			continue
-		}
-		value, result := v.store.GetInteger(mutation.Key, loaded)
-		if result == storage.NeedsLoad {
-			if _, isSkipped := v.store.FindSkippedRow(mutation.Key, loaded); !isSkipped {
-				missingKeys = append(missingKeys, mutation.Key)
-				continue
+			failed := evaluation{missingKeys: missingKeys, failure: wire.Failure_FAILURE_CONDITION, key: condition.Key}
+			for _, earlier := range t.request.Conditions[:index] {
+				if bytes.Equal(earlier.Key, condition.Key) {
+					failed.keyOccurrence++
+				}
 			}
-			result = storage.NotInteger
-		}
-		failed := evaluation{missingKeys: missingKeys, failure: wire.Failure_FAILURE_NOT_INTEGER, key: mutation.Key}
-		if result == storage.NotInteger {
 			return failed
 		}
-		var verdict locks.AddVerdict
-		switch verdict, failed.blocker = v.locks.CheckAdd(mutation.Key, value, mutation.Operand()); verdict {
-		case locks.AddSafe:
-			continue
-		case locks.AddOverflows:
-			failed.failure = wire.Failure_FAILURE_OVERFLOW
-		case locks.AddOutOfBounds, locks.AddUndecided:
-			failed.failure = wire.Failure_FAILURE_OUT_OF_BOUNDS
-		}
-		return failed
 	}
-	return evaluation{missingKeys: missingKeys}
+	return v.evaluateAdds(t, loaded, missingKeys)
+}
+
+// evaluateAdds checks the Adds of t in request order. missingKeys has those of the conditions.
+func (v *validator) evaluateAdds(t *transaction, loaded *storage.Load, missingKeys [][]byte) evaluation {
+	var rows stepRows
+	if len(t.request.Steps) > 0 {
+		rows = stepRows{}
+	}
+	for step := range listSteps(t).All() {
+		row := rows[string(step.Key)]
+		if step.Kind == kv.Add && row.stepCount == 0 {
+			if row = v.readInteger(step.Key, loaded); row.result == storage.NeedsLoad {
+				missingKeys = append(missingKeys, step.Key)
+			}
+		}
+		if step.Kind == kv.Add && row.result != storage.NeedsLoad {
+			if failure, blocker := v.checkAdd(step, row); failure != wire.Failure_FAILURE_NONE {
+				return evaluation{missingKeys: missingKeys, blocker: blocker, failure: failure, key: step.Key, keyOccurrence: row.stepCount}
+			}
+		}
+		rows.applyStep(step, row)
+	}
+	return evaluation{missingKeys: missingKeys, rows: rows}
+}
+
+func (v *validator) readInteger(key []byte, loaded *storage.Load) stepRow {
+	value, result := v.store.GetInteger(key, loaded)
+	if result == storage.NeedsLoad {
+		if _, isSkipped := v.store.FindSkippedRow(key, loaded); isSkipped {
+			result = storage.NotInteger
+		}
+	}
+	return stepRow{value: value, result: result}
+}
+
+// checkAdd returns the failure of add on row, and the undecided Add that it depends on, if any.
+func (v *validator) checkAdd(add kv.Mutation, row stepRow) (wire.Failure, *transaction) {
+	if row.result == storage.NotInteger {
+		return wire.Failure_FAILURE_NOT_INTEGER, nil
+	}
+	switch verdict, blocker := v.locks.CheckAdd(add.Key, row.value, add.Operand()); verdict {
+	case locks.AddSafe:
+		return wire.Failure_FAILURE_NONE, nil
+	case locks.AddOverflows:
+		return wire.Failure_FAILURE_OVERFLOW, nil
+	default:
+		return wire.Failure_FAILURE_OUT_OF_BOUNDS, blocker
+	}
 }
 
 func isSatisfied(condition *plimsollv1.Condition, exists bool, value []byte, version kv.Timestamp) bool {
@@ -119,7 +150,7 @@ func getMaxEvaluatedBytes(t *transaction) int {
 
 // listEvaluatedKeys returns the keys whose rows evaluate reads.
 func listEvaluatedKeys(t *transaction) [][]byte {
-	var keys [][]byte
+	keys := slices.Clone(t.request.CheckedKeys)
 	for _, condition := range t.request.Conditions {
 		keys = append(keys, condition.Key)
 	}

@@ -25,7 +25,7 @@ func (l *primaryLeader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 	}
 	id, fingerprint := request.TxnID(), kv.Fingerprint(request.Fingerprint)
 	if status := l.state.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
-		l.env.Send(from, l.transactions.newVote(id, fingerprint, status))
+		l.repeatVote(from, id, fingerprint, status)
 		return
 	}
 	if t, _ := l.transactions.byID.Get(id); t != nil {
@@ -57,6 +57,7 @@ func newClaim(request *wire.Prepare) locks.Claim {
 	for _, condition := range request.Conditions {
 		claim.ReadKeys = append(claim.ReadKeys, condition.Key)
 	}
+	claim.ReadKeys = append(claim.ReadKeys, request.CheckedKeys...)
 	for _, keyRange := range request.ReadRanges {
 		claim.ReadRanges = append(claim.ReadRanges, toRange(keyRange))
 	}
@@ -107,9 +108,10 @@ func (l *primaryLeader) tryVote(t *transaction, loaded *storage.Load) {
 	case l.needsEpochToReport(t, result.failure):
 		l.waitForEpoch(t)
 	case result.failure != wire.Failure_FAILURE_NONE:
-		l.maxTimestamp = vote
+		l.maxTimestamp, t.failureTimestamp, t.failedKeyOccurrence = vote, vote, result.keyOccurrence
 		l.voteNo(t, result.failure, result.key)
 	default:
+		t.claim.Mutations = result.rows.fillSums(t.claim.Mutations)
 		l.voteYes(t, vote)
 	}
 }

@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// A shard evaluates conditions and Adds on its latest rows, and validates only its own reads. Its
+// failure is the transaction's result only if the other shards' reads were valid, and no earlier
+// condition or Add fails there. The coordinator therefore sends no decision until it knows, because
+// that would release the read locks, and replace the missing votes by aborts without a reason (C9).
+
+// requestElement is a condition or a mutation.
+type requestElement struct {
+	// keyHash stands for the key, which would retain the whole request.
+	keyHash              uint64
+	shard                kv.ShardID
+	isCondition, mayFail bool
+}
+
+// listElements returns the conditions and then the mutations of request, or nil if none of them can fail.
+func (p planner) listElements(request *pb.CommitRequest) []requestElement {
+	isAdd := func(mutation *pb.Mutation) bool { return mutation.Kind == pb.Mutation_ADD }
+	if len(request.Conditions) == 0 && !slices.ContainsFunc(request.Mutations, isAdd) {
+		return nil
+	}
+	elements := make([]requestElement, 0, len(request.Conditions)+len(request.Mutations))
+	addElement := func(key []byte, isCondition, mayFail bool) {
+		elements = append(elements, requestElement{xxhash.Sum64(key), kv.ShardOfKey(key, p.shardCount), isCondition, mayFail})
+	}
+	for _, condition := range request.Conditions {
+		addElement(condition.Key, true, true)
+	}
+	for _, mutation := range request.Mutations {
+		addElement(mutation.Key, false, isAdd(mutation))
+	}
+	return elements
+}
+
+// valueFailure is a no vote for a condition or an Add.
+type valueFailure struct {
+	shard kv.ShardID
+	// index is the position in transaction.elements, or their count if that is unknown.
+	index int
+	err   *pb.Error
+}
+
+func isValueFailure(failure wire.Failure) bool {
+	return failure == wire.Failure_FAILURE_CONDITION || failure == wire.Failure_FAILURE_OUT_OF_BOUNDS ||
+		failure == wire.Failure_FAILURE_NOT_INTEGER || failure == wire.Failure_FAILURE_OVERFLOW
+}
+
+// recordValueFailure keeps the failure that comes first in the request.
+func (t *transaction) recordValueFailure(vote *wire.Vote) {
+	index, keyHash, earlierCount := 0, xxhash.Sum64(vote.Key), vote.KeyOccurrence
+	for ; index < len(t.elements); index++ {
+		if element := t.elements[index]; element.keyHash == keyHash && element.isCondition == (vote.Failure == wire.Failure_FAILURE_CONDITION) {
+			if earlierCount == 0 {
+				break
+			}
+			earlierCount--
+		}
+	}
+	if t.failure == nil || index < t.failure.index {
+		t.failure = &valueFailure{kv.ShardID(vote.Shard), index, convertFailure(vote.Failure, vote.Key)}
+	}
+}
+
+// isFailureSelfContained reports whether t.failure is the result whatever the other shards vote.
+func (t *transaction) isFailureSelfContained() bool {
+	return !slices.ContainsFunc(t.participants, func(p participant) bool { return p.hasReads && p.shard != t.failure.shard }) &&
+		!slices.ContainsFunc(t.elements[:t.failure.index], func(e requestElement) bool { return e.mayFail && e.shard != t.failure.shard })
+}
+
+// receiveRefusal handles the no vote of p.
+func (c *coordinator) receiveRefusal(t *transaction, p *participant, vote *wire.Vote) {
+	if p.state == wire.TxnState_TXN_STATE_ABORTED {
+		// The answer to a repeated prepare has no reason.
+		return
+	}
+	p.state, t.refusalTimestamp = vote.State, max(t.refusalTimestamp, kv.Timestamp(vote.Timestamp))
+	switch {
+	case !isValueFailure(vote.Failure):
+		c.abort(t, cmp.Or(vote.Failure, t.defaultFailure), vote.Key)
+	case len(t.participants) == 1:
+		c.abort(t, vote.Failure, vote.Key)
+	case t.phase == phaseQuerying:
+		// Queries abort the participants that have not voted, and a resolver does not know the reads.
+		c.abort(t, t.defaultFailure, nil)
+	default:
+		t.recordValueFailure(vote)
+		c.stopParticipant(t, p)
+		c.maybeReportFailure(t)
+	}
+}
+
+// maybeReportFailure finishes t, which has a value failure, once the other votes allow it. It awaits even the
+// shards without reads and checks: after a no vote of one, another gateway may have released the read locks too early.
+func (c *coordinator) maybeReportFailure(t *transaction) {
+	switch _, counts := t.summarizeVotes(); {
+	case counts[wire.TxnState_TXN_STATE_FORGOTTEN] > 0:
+		c.abort(t, t.defaultFailure, nil)
+	case counts[wire.TxnState_TXN_STATE_UNKNOWN] == 0 || t.isFailureSelfContained():
+		t.failure.err.Aborted = true
+		c.decide(t, outcome{err: t.failure.err})
+	}
+}
+
+// abort decides t, for which a participant has replicated an abort record.
+func (c *coordinator) abort(t *transaction, failure wire.Failure, key []byte) {
+	err := convertFailure(failure, key)
+	err.Aborted = true
+	c.decide(t, outcome{err: err, isIDInUse: failure == wire.Failure_FAILURE_ID_IN_USE})
+}

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// A prepare has one mutation per key, in key order. If its leader could not tell from those
+// which Add fails first, it also gets the original mutations as wire.Prepare.Steps.
+
+// listSteps returns the steps of all shards. writes is sorted by sortWrites.
+func listSteps(writes []write) (steps []write) {
+	for shardWrites := range splitRuns(writes, func(a, b *write) bool { return a.shard == b.shard }) {
+		if !needsSteps(shardWrites) {
+			continue
+		}
+		for keyWrites := range splitRuns(shardWrites, hasSameKey) {
+			if slices.ContainsFunc(keyWrites, write.isAdd) {
+				steps = append(steps, keyWrites...)
+			}
+		}
+	}
+	slices.SortFunc(steps, func(a, b write) int { return cmp.Compare(a.index, b.index) })
+	return steps
+}
+
+// needsSteps reports whether an Add among the writes of one shard shares its key, or is out of request order.
+func needsSteps(writes []write) bool {
+	var lastIndex int32
+	for keyWrites := range splitRuns(writes, hasSameKey) {
+		if slices.ContainsFunc(keyWrites, write.isAdd) {
+			if len(keyWrites) > 1 || keyWrites[0].index < lastIndex {
+				return true
+			}
+			lastIndex = keyWrites[0].index
+		}
+	}
+	return false
+}
+
+// packSteps adds the steps of plan to prepares, which is parallel to shards.
+func (plan *writePlan) packSteps(shards shardSet, prepares []wire.Prepare) {
+	for _, step := range plan.steps {
+		mutation := kv.Mutation{Kind: step.kind, Key: step.key}
+		if step.isAdd() {
+			mutation.Payload = step.operand.Append(nil)
+		} else if _, isInteger := kv.ParseInteger(step.value); isInteger {
+			mutation.Payload = step.value
+		}
+		prepare := &prepares[shards.findIndex(step.shard)]
+		prepare.Steps = kv.Mutations(prepare.Steps).Append(mutation)
+	}
+	for index := range plan.writes {
+		if w := &plan.writes[index]; w.readsValue && !w.isAdd() {
+			prepare := &prepares[shards.findIndex(w.shard)]
+			prepare.CheckedKeys = append(prepare.CheckedKeys, w.key)
+		}
+	}
+}
