@@ -13,6 +13,16 @@ type mutant struct {
 
 var mutants = []mutant{
 	{
+		name: "C9 a value failure is reported before the reads are validated", test: "TestValueFailureIsFinalOnlyAfterValidReads",
+		original:    `p.hasReads && p.shard != t.failure.shard`,
+		replacement: `false`,
+	},
+	{
+		name: "C9 a write votes below the refusal that has released its key", test: "TestWriteAfterAbortVotesAboveRefusalOfOtherShard",
+		original:    `l.maxTimestamp = max(l.maxTimestamp, kv.Timestamp(request.RefusalTimestamp))`,
+		replacement: ``,
+	},
+	{
 		name: "T1 join the fetch in flight", test: "TestSeeds",
 		original:    `f.requested = f.started + 1`,
 		replacement: `f.requested = f.finished + 1`,
