@@ -28,6 +28,7 @@ func TestAPI(t *testing.T) {
 		"half-closed stream": testHalfClosedStream, "slow reader": testSlowReader,
 		"decoding limits": testDecodingLimits, "reservations": testReservationsAreReleased, "anonymous limits": testAnonymousLimits,
 		"JSON": testJSON, "raw keys": testRawKeys, "closed by default": testClosedByDefault, "oversized upload": testOversizedUpload,
+		"content length": testResponsesHaveContentLength, "literal braces": testLiteralBracesKeepEscapes,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, connect(t, cluster, "")) })
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -91,9 +92,15 @@ func writeJSON(writer http.ResponseWriter, httpStatus int, message proto.Message
 		http.Error(writer, "encode the response: "+err.Error(), http.StatusInternalServerError)
 		return
 	}
-	writer.Header().Set("Content-Type", "application/json")
+	writeBody(writer, httpStatus, "application/json", append(body, '\n'))
+}
+
+// writeBody declares the length, without which an HTTP/1.0 caller would take a truncated body for the whole.
+func writeBody(writer http.ResponseWriter, httpStatus int, contentType string, body []byte) {
+	writer.Header().Set("Content-Type", contentType)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	writer.WriteHeader(httpStatus)
-	_, _ = writer.Write(append(body, '\n')) // A failure means that the client has gone.
+	_, _ = writer.Write(body) // A failure means that the client has gone.
 }
 
 // httpStatuses follows google.rpc.Code.

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"path"
 	"strconv"
 	"strings"
@@ -57,8 +58,7 @@ func (f *frontend) serveKeyGet(writer http.ResponseWriter, request *http.Request
 	case ifNoneMatchHeader:
 		writer.WriteHeader(http.StatusNotModified)
 	default:
-		writer.Header().Set("Content-Type", "application/octet-stream")
-		_, _ = writer.Write(value.Value) // A failure means that the client has gone.
+		writeBody(writer, http.StatusOK, "application/octet-stream", value.Value)
 	}
 }
 
@@ -146,6 +146,10 @@ func checkQueryIsEmpty(writer http.ResponseWriter, request *http.Request, messag
 // A redirect that only cleans the part before the key changes the key too, because it escapes the path a second time.
 func rejectUncleanKeyPaths(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.RawPath != "" {
+			request = request.Clone(request.Context())
+			request.URL.RawPath = completeEscaping(request.URL.RawPath)
+		}
 		escaped := request.URL.EscapedPath()
 		if strings.Contains(request.URL.Path, "/keys/") && path.Clean(escaped) != strings.TrimSuffix(escaped, "/") {
 			writeHTTPError(writer, convertError(&pb.Error{
@@ -156,4 +160,10 @@ func rejectUncleanKeyPaths(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(writer, request)
 	})
+}
+
+// completeEscaping escapes the bytes of rawPath that the caller has left literal, such as braces.
+// With one of those, url.URL.EscapedPath would discard rawPath, and turn "%2F" into a separator.
+func completeEscaping(rawPath string) string {
+	return strings.ReplaceAll((&url.URL{Path: rawPath}).EscapedPath(), "%25", "%")
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -57,7 +58,7 @@ type Script []statement
 func Parse(lines []string) (Script, error) {
 	var script Script
 	for index, line := range lines {
-		if trimmed := strings.TrimSpace(line); trimmed == "" || trimmed[0] == '#' {
+		if !slices.ContainsFunc(strings.FieldsFunc(line, isLineBreak), isStatement) {
 			continue
 		}
 		line = strings.TrimRight(strings.TrimLeftFunc(line, unicode.IsSpace), separators)
@@ -73,7 +74,18 @@ func Parse(lines []string) (Script, error) {
 	return script, nil
 }
 
+func isLineBreak(character rune) bool { return character == '\n' || character == '\r' }
+
+// isStatement reports whether line is neither blank nor a comment.
+func isStatement(line string) bool {
+	line = strings.TrimSpace(line)
+	return line != "" && line[0] != '#'
+}
+
 func parseStatement(line string) (statement, error) {
+	if !isStatement(line) {
+		return statement{}, errors.New("there is a statement after a comment: write each statement as one argument, or as one line that ends with a line feed")
+	}
 	tokens, err := splitTokens(line)
 	if err != nil {
 		return statement{}, err

@@ -31,6 +31,8 @@ func TestParseNamesStatementAndCause(t *testing.T) {
 		"if-version k -1": "not an unsigned",
 
 		"put \"M\xfcller GmbH\" v": "not UTF-8",
+		"# guard\nif-absent k":     "after a comment",
+		"# guard\rif-absent k":     "after a comment",
 		"put k v\u00a0":            "U+00A0",
 		"put k \u3000v":            "U+3000",
 	} {
@@ -42,7 +44,7 @@ func TestParseNamesStatementAndCause(t *testing.T) {
 }
 
 func TestParseKeepsExactBytes(t *testing.T) {
-	script, err := Parse([]string{"put M\xfcller \"\\xfc\ufffd\u00a0\""})
+	script, err := Parse([]string{"# one\r\n\n # two\n", "put M\xfcller \"\\xfc\ufffd\u00a0\""})
 	expected := Script{{verb: verbPut, key: []byte("M\xfcller"), value: []byte("\xfc\ufffd\u00a0")}}
 	if err != nil || !reflect.DeepEqual(script, expected) {
 		t.Fatalf("got %v and error %v, expected %v", script, err, expected)
