@@ -73,8 +73,9 @@ type Client struct {
 	standbyFloor standbyFloor
 }
 
-// Open connects to a deployment. It returns when one endpoint has answered, and
-// fails when all of them have failed. The context only bounds this call.
+// Open connects to a deployment. It fails when all endpoints have failed. After the first
+// answer it waits up to 2 seconds for the other site, which may have been promoted, unless
+// that site's nodes refuse the connection. The context only bounds this call.
 func Open(ctx context.Context, config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err

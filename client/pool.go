@@ -55,6 +55,7 @@ type pool struct {
 	members []*pb.NodeAddress
 	// superseded holds every timeline that is known to have a descendant.
 	superseded map[uint64]bool
+	discovery  discovery
 }
 
 func startPool(config Config) *pool {
@@ -216,7 +217,11 @@ func (p *pool) publishRoutes() {
 		nodes = append(nodes, p.nodes[address])
 	}
 	previous := p.routes.Load()
-	p.routes.Store(buildRoutingTable(nodes, p.superseded, previous))
+	table := buildRoutingTable(nodes, p.superseded, previous)
+	if table.isDiscovered = p.advanceDiscovery(nodes); !table.isDiscovered {
+		table.primary, table.standby = siteRoutes{}, siteRoutes{}
+	}
+	p.routes.Store(table)
 	close(previous.replaced)
 	p.routeWaiters.releaseAll(false)
 }
@@ -256,7 +261,7 @@ func (p *pool) appendConnections(connections []*connection) []*connection {
 	return connections
 }
 
-// waitForShardCount waits until a node has reported the shard count, or all have failed.
+// waitForShardCount waits until a node has reported the shard count and the discovery has finished, or all nodes have failed.
 func (p *pool) waitForShardCount(ctx context.Context) (int, error) {
 	p.routeWaiterCount.Add(1)
 	defer p.routeWaiterCount.Add(-1)
@@ -264,7 +269,7 @@ func (p *pool) waitForShardCount(ctx context.Context) (int, error) {
 	defer cancel()
 	for {
 		routes := p.routes.Load()
-		if routes.shardCount > 0 {
+		if routes.shardCount > 0 && routes.isDiscovered {
 			return routes.shardCount, nil
 		}
 		if routes.allFailed {
@@ -273,6 +278,10 @@ func (p *pool) waitForShardCount(ctx context.Context) (int, error) {
 		select {
 		case <-routes.replaced:
 		case <-ctx.Done():
+			if routes.shardCount > 0 {
+				// The first requests wait for the rest of the discovery.
+				return routes.shardCount, nil
+			}
 			failure := p.describeNodes("no endpoint is ready")
 			failure.Cause = ctx.Err()
 			return 0, failure

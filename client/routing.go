@@ -18,6 +18,8 @@ type routingTable struct {
 	shardCount       int
 	// allFailed means that every known node has failed and none has recovered.
 	allFailed bool
+	// isDiscovered is false, and both sites have no routes, until the pool's discovery has finished.
+	isDiscovered bool
 	// replaced is closed when a newer table is published.
 	replaced chan struct{}
 }

@@ -44,6 +44,7 @@ func newAuditCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			config = adminclient.AddMissingNodes(command.Context(), config)
 			records, failures := adminclient.ListAuditRecords(command.Context(), config, limit)
 			if err := a.reportSkippedNodes(config, failures, "audit log"); err != nil {
 				return err

@@ -73,6 +73,7 @@ func (a *app) listSnapshots(ctx context.Context) (client.Config, []*adminclient.
 	if err != nil {
 		return config, nil, err
 	}
+	config = adminclient.AddMissingNodes(ctx, config)
 	snapshots, failures := adminclient.ListSnapshots(ctx, config)
 	return config, snapshots, a.reportSkippedNodes(config, failures, "snapshots")
 }

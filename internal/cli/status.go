@@ -88,7 +88,7 @@ Warnings fail only --check --strict. Each finding is listed with its next step.`
 	return command
 }
 
-// combineReplies takes nodes, which is empty or parallel to replies, to name those that did not reply.
+// combineReplies takes nodes, which is parallel to the first replies, to name those that did not reply.
 func combineReplies(replies []adminclient.Reply, nodes []config.Node) deploymentStatus {
 	status := deploymentStatus{Findings: []health.Finding{}, Sites: []jsonMessage{}}
 	for index, reply := range replies {
@@ -99,7 +99,7 @@ func combineReplies(replies []adminclient.Reply, nodes []config.Node) deployment
 			status.addSite(reply.Status)
 		} else {
 			endpoint.Error = reply.Err.Error()
-			if len(nodes) > 0 {
+			if index < len(nodes) {
 				endpoint.Node, endpoint.Site = nodes[index].ID, nodes[index].Site
 			}
 		}

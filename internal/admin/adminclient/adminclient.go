@@ -122,84 +122,18 @@ func summarizeError(err error) string {
 }
 
 // FetchAllStatuses asks all endpoints of config concurrently, and returns their replies in order.
+// If those are from one site only, the replies of the other site's further nodes follow.
 func FetchAllStatuses(ctx context.Context, config client.Config) []Reply {
-	replies := make([]Reply, len(config.Endpoints))
+	replies := fetchStatuses(ctx, config, config.Endpoints)
+	return append(replies, fetchStatuses(ctx, config, listOtherSiteAddresses(ctx, config, replies))...)
+}
+
+func fetchStatuses(ctx context.Context, config client.Config, endpoints []string) []Reply {
+	replies := make([]Reply, len(endpoints))
 	var group sync.WaitGroup
-	for index, endpoint := range config.Endpoints {
+	for index, endpoint := range endpoints {
 		group.Go(func() { replies[index] = FetchStatus(ctx, config, endpoint) })
 	}
 	group.Wait()
 	return replies
-}
-
-// SiteSelector chooses a site. Zero fields match every site.
-type SiteSelector struct {
-	Name string
-	// Role is the site's current role.
-	Role plimsollv1.SiteRole
-}
-
-func (s SiteSelector) matches(siteStatus *plimsollv1.SiteStatus) bool {
-	return (s.Name == "" || s.Name == siteStatus.GetSite()) && (s.Role == 0 || s.Role == siteStatus.GetRole())
-}
-
-func (s SiteSelector) String() string {
-	text := "site"
-	if s.Name != "" {
-		text += fmt.Sprintf(" %q", s.Name)
-	}
-	if s.Role != 0 {
-		text += " with role " + FormatRole(s.Role)
-	}
-	return text
-}
-
-// ConnectToSite connects to a node of the selected site. It takes the first
-// available node that replies, so unreachable nodes add no delay; if there is
-// none, it takes the node with the best RankStatus. It returns the connection that
-// carried the reply, because another would cost three round trips with TLS.
-func ConnectToSite(ctx context.Context, config client.Config, selector SiteSelector) (*Connection, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	replies := make(chan Reply, len(config.Endpoints))
-	unused := make(map[string]*Connection)
-	defer func() {
-		for _, connection := range unused {
-			_ = connection.Close()
-		}
-	}()
-	for _, endpoint := range config.Endpoints {
-		if unused[endpoint] != nil {
-			continue
-		}
-		connection, err := Dial(config, endpoint)
-		if err != nil {
-			return nil, err
-		}
-		unused[endpoint] = connection
-		go func() { replies <- connection.fetchStatus(ctx, endpoint) }()
-	}
-	var best Reply
-	var rejections []error
-	for range len(unused) {
-		switch reply := <-replies; {
-		case reply.Err != nil:
-			rejections = append(rejections, fmt.Errorf("  %s: %w", reply.Endpoint, reply.Err))
-		case !selector.matches(reply.Status):
-			rejections = append(rejections, fmt.Errorf("  %s: is in site %q with role %s",
-				reply.Endpoint, reply.Status.GetSite(), FormatRole(reply.Status.GetRole())))
-		case best.Status == nil || RankStatus(reply.Status) > RankStatus(best.Status):
-			best = reply
-		}
-		if best.Status.GetAvailable() {
-			break
-		}
-	}
-	if best.Status == nil {
-		return nil, fmt.Errorf("no node of a %v replied:\n%w", selector, errors.Join(rejections...))
-	}
-	connection := unused[best.Endpoint]
-	delete(unused, best.Endpoint)
-	connection.Status = best.Status
-	return connection, nil
 }

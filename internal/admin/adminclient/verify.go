@@ -68,6 +68,9 @@ func VerifyReplicas(ctx context.Context, config client.Config, sites []string) (
 		}
 		connections[index] = connection
 	}
+	if err := requireOneTimeline(ctx, connections); err != nil {
+		return nil, err
+	}
 	first, store := connections[0].Status, plimsollv1.NewKeyValueClient(connections[0].ClientConn)
 	pin, err := store.PinSnapshot(ctx, &plimsollv1.PinSnapshotRequest{
 		ReadPoint: &plimsollv1.ReadPoint{Standby: first.Role == plimsollv1.SiteRole_STANDBY}, TtlMs: uint64(timing.VerificationPinTTL.Milliseconds()), Label: "verify",
@@ -87,6 +90,9 @@ func VerifyReplicas(ctx context.Context, config client.Config, sites []string) (
 		})
 	}
 	group.Wait()
+	if err := requireOneTimeline(ctx, connections); err != nil {
+		return nil, err
+	}
 	result := &Verification{Timestamp: pin.ReadPoint.Timestamp, Sites: sites, ShardCount: len(first.Shards), Problems: []string{}}
 	var digests []*plimsollv1.ReplicaDigest
 	for index, site := range sites {
@@ -101,6 +107,23 @@ func VerifyReplicas(ctx context.Context, config client.Config, sites []string) (
 	}
 	result.compareDigests(digests)
 	return result, nil
+}
+
+// requireOneTimeline fails unless the other connections are on the timeline that the first one had when it was opened.
+// On another timeline, the same timestamp selects another state.
+func requireOneTimeline(ctx context.Context, connections []*Connection) error {
+	expected := connections[0].Status
+	for _, connection := range connections[1:] {
+		reply := connection.fetchStatus(ctx, "")
+		if reply.Err != nil {
+			return fmt.Errorf("read the timeline of site %q: %w", connection.Status.Site, reply.Err)
+		}
+		if reply.Status.Timeline != expected.Timeline {
+			return fmt.Errorf("site %q is on timeline %016x, and site %q on %016x: see `plimsoll status`",
+				expected.Site, expected.Timeline, reply.Status.Site, reply.Status.Timeline)
+		}
+	}
+	return nil
 }
 
 func countDigestedShards(digests []*plimsollv1.ReplicaDigest) int {

@@ -68,14 +68,15 @@ func (t Target) waitForStandby(ctx context.Context, commit client.Result) error 
 }
 
 // CheckForFailover returns an error if a site has been promoted by force in place of the primary of timeline,
-// which may not know it yet. isUnprotected means that this primary runs with its lag limit lifted.
+// which may not know it yet. isUnprotected means that this primary runs with its lag limit lifted, and has no successor.
 func CheckForFailover(ctx context.Context, config client.Config, timeline client.TimelineID) (isUnprotected bool, err error) {
-	for _, reply := range adminclient.FetchAllStatuses(ctx, config) {
+	replies := adminclient.FetchAllStatuses(ctx, config)
+	for _, reply := range replies {
 		if reply.Status.GetRole() != pb.SiteRole_PRIMARY || reply.Status.GetStandby().GetLimitLiftedReason() == "" {
 			continue
 		}
 		if client.TimelineID(reply.Status.Timeline) == timeline {
-			isUnprotected = true
+			isUnprotected = !adminclient.IsSuperseded(reply.Status, replies)
 		} else if slices.Contains(reply.Status.Timelines, uint64(timeline)) {
 			return false, fmt.Errorf("a failover to site %s may have lost its last commits", reply.Status.Site)
 		}

@@ -9,6 +9,8 @@ const (
 	DefaultRetryTimeout = 30 * time.Second
 	// MaxEpochAge keeps transaction IDs well above the shards' GC threshold.
 	MaxEpochAge = 3 * time.Second
+	// SiteDiscoveryTimeout bounds a new client's wait for the second site. It covers a handshake with one lost packet.
+	SiteDiscoveryTimeout = 2 * time.Second
 	// ClientRouteTimeout bounds one attempt's wait for a site to appear.
 	ClientRouteTimeout   = time.Second
 	MinClientRedialDelay = 25 * time.Millisecond

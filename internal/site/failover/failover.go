@@ -107,6 +107,8 @@ type Observation struct {
 	LinkSilence   time.Duration
 	// RemoteUnreadyCount is the number of the standby's groups that could not take over now.
 	RemoteUnreadyCount int
+	// IsBehind means that the primary does not count this standby as caught up.
+	IsBehind bool
 	// IsStandbyEmpty means that no shard of the standby has received anything.
 	IsStandbyEmpty bool
 	Nodes          Nodes
@@ -175,6 +177,10 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 // or nil if nothing changes. An error is a refusal.
 func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Observation) (*wire.SiteState, *pb.Procedure, error) {
 	t := &transition{Observation: observation, state: state}
+	if request.Kind == pb.ProcedureKind_SWITCHOVER && t.isTakingOver() {
+		// The request is for the opposite direction, so it does not repeat the running procedure.
+		return nil, nil, TransientError{fmt.Errorf("site %q is still taking over in the previous switchover", state.Site)}
+	}
 	// A rejoin that still waits for its shards can be told that some are destroyed.
 	if t.isRunning(request.Kind) && (len(request.Nodes) == 0 || !t.getRole().IsPrimary()) {
 		return nil, state.SiteProcedure, nil

@@ -166,8 +166,11 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 		return &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED}
 	}
 	if t.getRole().IsPrimary() {
-		// The other site may have been the primary ever since this one was fenced.
-		return &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.state.Fence.WallTime).Add(-wallTimeMargin).UnixMilli()}
+		window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED}
+		if start := t.findEarliestRemoteTakeover(); start != 0 {
+			window.StartUnixMs = time.Unix(0, start).Add(-wallTimeMargin).UnixMilli()
+		}
+		return window
 	}
 	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.Shards.EarliestWallTime).Add(-wallTimeMargin).UnixMilli()}
 	relation, _ := t.compareWithRemote()
@@ -184,6 +187,20 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 		window.Bound, window.EndUnixMs = pb.LossWindow_LAG_LIMIT, time.Unix(0, cutWallTime).Add(t.getRemoteLagLimit()).UnixMilli()+1
 	}
 	return window
+}
+
+// findEarliestRemoteTakeover returns a wall time before which the other site has made no commit that this fenced
+// primary lacks, or zero if it knows none. The fence is no such time: the site may have been down or cut off before it.
+func (t *transition) findEarliestRemoteTakeover() int64 {
+	remote := t.state.Remote.GetTimelines()
+	if index := countCommonTimelines(t.state.Timelines, remote); index < len(remote) {
+		return remote[index].StartWallTime
+	}
+	if fence := t.state.Fence; fence.Cause == wire.Fence_HANDOVER && fence.PromotionId == 0 {
+		// The switchover began at most its timeout before the fence was drained, with recent news of a standby.
+		return fence.WallTime - int64(timing.SwitchoverTimeout+timing.LinkTimeout)
+	}
+	return 0
 }
 
 func describeLoss(window *pb.LossWindow) string {

@@ -75,6 +75,11 @@ func (t *transition) advanceSwitchover() {
 	}
 }
 
+// isTakingOver reports whether the site is the new primary of a running switchover.
+func (t *transition) isTakingOver() bool {
+	return t.isRunning(pb.ProcedureKind_SWITCHOVER) && (t.getRole() == wire.Role_ROLE_FENCED_STANDBY || t.getRole() == wire.Role_ROLE_PRIMARY)
+}
+
 // advanceHandover runs on the old primary.
 func (t *transition) advanceHandover() {
 	fence := t.state.Fence

@@ -10,8 +10,12 @@ import (
 
 // epochGap separates a new timeline's epochs from the highest known reservation.
 // An old primary that keeps running would need 1,024 elections or 17 billion
-// epochs to close it, and the 48-bit epochs allow 16,384 timelines.
+// epochs to close it, and the 48-bit epochs allow about 10,000 timelines.
 const epochGap kv.Epoch = 1 << 34
+
+// epochStripeSize divides the epochs into stripes that alternate between the sites. A timeline starts
+// with one of its site's, so sibling timelines issue different epochs, and an ID belongs to one of them.
+const epochStripeSize = epochGap / 2
 
 // relation is the position of the other site's timeline relative to this site's.
 type relation int
@@ -26,10 +30,7 @@ const (
 // compareHistories returns the relation of remote to local, and the timestamp up
 // to which they have the same commits.
 func compareHistories(local, remote []*wire.Timeline) (relation, kv.Timestamp) {
-	commonCount := 0
-	for commonCount < min(len(local), len(remote)) && local[commonCount].Id == remote[commonCount].Id {
-		commonCount++
-	}
+	commonCount := countCommonTimelines(local, remote)
 	divergence := min(wire.FindLowestFork(local[commonCount:]), wire.FindLowestFork(remote[commonCount:]))
 	switch {
 	case commonCount == len(local) && commonCount == len(remote):
@@ -41,6 +42,13 @@ func compareHistories(local, remote []*wire.Timeline) (relation, kv.Timestamp) {
 	default:
 		return sibling, divergence
 	}
+}
+
+func countCommonTimelines(local, remote []*wire.Timeline) (count int) {
+	for count < min(len(local), len(remote)) && local[count].Id == remote[count].Id {
+		count++
+	}
+	return count
 }
 
 // IsInHistory reports whether the last of timelines contains the commit that a
@@ -59,12 +67,23 @@ func (t *transition) compareWithRemote() (relation, kv.Timestamp) {
 func (t *transition) startTimeline(isLossless bool) {
 	fork := t.Shards.ResolvedTimestamp
 	timeline := &wire.Timeline{Id: max(t.Random(), 1), ForkTimestamp: uint64(fork), Lossless: isLossless, FollowsLostHistory: HasPrimaryLostHistory(t.state)}
+	timeline.StartWallTime = t.WallTime.UnixNano()
 	if !isLossless {
 		timeline.Tombstones = wire.Timeline_RECORDING
 	}
 	t.enterTimeline(wire.Role_ROLE_PRIMARY, append(slices.Clone(t.state.Timelines), timeline), fork)
 	highest := max(t.EpochCeiling, fork.Epoch(), t.Shards.LastCommit.Epoch(), kv.Epoch(t.state.EpochFloor))
-	t.edit().EpochFloor = uint64(highest + epochGap)
+	t.edit().EpochFloor = uint64(t.findOwnStripe(highest + epochGap))
+}
+
+// findOwnStripe returns the start of the site's first stripe above epoch. The site whose name sorts first has the even ones.
+func (t *transition) findOwnStripe(epoch kv.Epoch) kv.Epoch {
+	stripe := epoch/epochStripeSize + 1
+	hasOddStripes := slices.ContainsFunc(t.state.Members, func(member *wire.Member) bool { return member.Site < t.state.Site })
+	if hasOddStripes != (stripe%2 == 1) {
+		stripe++
+	}
+	return stripe * epochStripeSize
 }
 
 // followRemote makes a drained site the standby of the other site's timeline.

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+)
+
+// startReplacedPrimary returns a cluster whose node 3 has been promoted, and answers a connection only after delay.
+func startReplacedPrimary(t *testing.T, delay time.Duration) (cluster *fakeCluster) {
+	cluster = startFakeCluster(t, grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		var promotedAddress string
+		cluster.modify(func() { promotedAddress = cluster.nodes[2].address })
+		if strings.Join(metadata.ValueFromIncomingContext(stream.Context(), ":authority"), "") == promotedAddress {
+			sleep(stream.Context(), delay)
+		}
+		return handler(server, stream)
+	}))
+	cluster.modify(func() {
+		for index, site := range []string{"east", "east", "west"} {
+			topology := cluster.nodes[index].topology
+			topology.Site, topology.Nodes[index].Site = site, site
+		}
+		promoted := cluster.nodes[2].topology
+		promoted.Role, promoted.Timelines = pb.SiteRole_PRIMARY, []uint64{firstTimeline, secondTimeline}
+	})
+	return cluster
+}
+
+func TestNewClientDoesNotUseAReplacedPrimaryThatAnswersFirst(t *testing.T) {
+	const delay = timing.SiteDiscoveryTimeout / 5
+	for _, openTimeout := range []time.Duration{testTimeout, delay * 3 / 4} {
+		cluster := startReplacedPrimary(t, delay)
+		ctx, cancel := context.WithTimeout(t.Context(), openTimeout)
+		db, err := Open(ctx, Config{Endpoints: []string{cluster.nodes[0].address}})
+		cancel()
+		require.NoError(t, err)
+		_, err = db.Get(newTestContext(t), []byte("key"))
+		require.NoError(t, err)
+		require.NoError(t, db.Close())
+		for _, request := range cluster.listRequests(isGet) {
+			require.Same(t, cluster.nodes[2], request.node, "the read went to the replaced primary")
+		}
+	}
+}
+
+func TestNewClientWorksBesideASilentSite(t *testing.T) {
+	cluster := startReplacedPrimary(t, testTimeout)
+	db, err := Open(newTestContext(t), Config{Endpoints: []string{cluster.nodes[0].address}})
+	require.NoError(t, err)
+	defer db.Close()
+	_, err = db.Get(newTestContext(t), []byte("key"))
+	require.NoError(t, err)
+}
