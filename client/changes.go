@@ -50,6 +50,8 @@ type ChangeBatch struct {
 	Timeline TimelineID
 	// Token resumes the feed after this batch.
 	Token ResumeToken
+	// FromStandby means that the standby site has served this batch.
+	FromStandby bool
 }
 
 // TokenAfter returns the token that resumes the feed after Transactions[index].

@@ -43,6 +43,8 @@ type WatchOptions struct {
 
 	// Standby prefers the standby site. A feed uses the other site while the preferred one cannot serve it.
 	Standby bool
+	// DisableFallback keeps the feed on the site that Standby selects, for a caller that needs the history of that site.
+	DisableFallback bool
 	// Unconfirmed does not wait for the standby. A forced promotion can then lose what was delivered.
 	Unconfirmed bool
 }
@@ -79,7 +81,7 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[*Cha
 		request, failure := options.toProto()
 		if failure == nil {
 			w := &watcher{
-				client: c, request: request, prefersStandby: options.Standby, streamCount: max(options.StreamCount, 1),
+				client: c, request: request, prefersStandby: options.Standby, mayFallBack: !options.DisableFallback, streamCount: max(options.StreamCount, 1),
 				consume: func(batch *ChangeBatch) bool { return yield(batch, nil) },
 			}
 			failure = w.run(ctx)
@@ -96,6 +98,7 @@ type watcher struct {
 	// request starts after the last batch.
 	request        *pb.WatchRequest
 	prefersStandby bool
+	mayFallBack    bool
 	streamCount    int
 	consume        func(*ChangeBatch) bool
 
@@ -128,7 +131,7 @@ func (w *watcher) run(ctx context.Context) *Error {
 			return newClientClosedError()
 		case ctx.Err() != nil:
 			return newContextError(ctx)
-		case (failure.is(ErrHistoryExpired) || failure.is(ErrHistoryDiverged) && target.standby) && !w.wasRefused:
+		case (failure.is(ErrHistoryExpired) || failure.is(ErrHistoryDiverged) && target.standby) && !w.wasRefused && w.mayFallBack:
 			// The sites may not reach each other, and a standby may be about to roll back.
 			w.wasRefused, target.standby = true, !target.standby
 			continue
@@ -136,7 +139,7 @@ func (w *watcher) run(ctx context.Context) *Error {
 			return failure
 		}
 		// The preferred site gets two attempts of every three.
-		target.standby, target.excluded = w.prefersStandby != (w.failureCount%3 == 1), selected.conn
+		target.standby, target.excluded = w.prefersStandby != (w.mayFallBack && w.failureCount%3 == 1), selected.conn
 		sleep(ctx, computeBackoff(timing.MinClientRedialDelay, timing.MaxClientRedialDelay, w.failureCount))
 	}
 }
@@ -144,7 +147,7 @@ func (w *watcher) run(ctx context.Context) *Error {
 // selectRoute changes the site of target if no node of it is connected.
 func (w *watcher) selectRoute(ctx context.Context, target *destination) (route, *Error) {
 	routes, other := w.client.pool.routes.Load(), *target
-	if other.standby = !other.standby; routes.findRoute(*target).conn == nil && routes.findRoute(other).conn != nil {
+	if other.standby = !other.standby; w.mayFallBack && routes.findRoute(*target).conn == nil && routes.findRoute(other).conn != nil {
 		*target = other
 	}
 	return w.client.pool.selectRoute(ctx, *target)
@@ -187,7 +190,7 @@ func (w *watcher) receiveStreams(ctx context.Context, addresses []string, isStan
 		if response.Stalled {
 			return newError(ErrUnavailable, "the feed of the nodes %s has stalled", addresses)
 		}
-		if !w.deliver(response) {
+		if !w.deliver(response, isStandby) {
 			return nil
 		}
 		if time.Since(openedAt) >= timing.SiteFallbackDuration && w.hasBetterRoute(isStandby, len(addresses)) {
@@ -197,12 +200,13 @@ func (w *watcher) receiveStreams(ctx context.Context, addresses []string, isStan
 }
 
 // deliver passes response to the consumer unless it has nothing new, and returns false if the consumer has stopped.
-func (w *watcher) deliver(response *pb.WatchResponse) bool {
+func (w *watcher) deliver(response *pb.WatchResponse, isStandby bool) bool {
 	request := w.request
 	if len(response.ResumeToken) == 0 || w.hasStarted && bytes.Equal(response.ResumeToken, request.ResumeToken) {
 		return true
 	}
 	batch := convertWatchResponse(response, w.lastWallTime)
+	batch.FromStandby = isStandby
 	setResumeToken(request, batch.Token)
 	w.hasStarted, w.wasRefused, w.lastWallTime, w.failureCount = true, false, batch.ResolvedTime.UnixNano(), 0
 	return w.consume(batch)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -73,6 +74,9 @@ func (a *app) listWindows(ctx context.Context, store objectstore.Store) error {
 	windows, err := archive.ListWindows(ctx)
 	if err != nil {
 		return err
+	}
+	for _, base := range archive.UnreadableBases {
+		a.newLogger(slog.LevelWarn).Warn("a base cannot be restored", "error", base.Err)
 	}
 	return a.print(windows, func(w io.Writer) {
 		for _, window := range windows {

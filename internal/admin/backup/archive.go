@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
@@ -26,22 +24,23 @@ const (
 // and a subdirectory of base for each snapshot, named after its LogStart.
 type Archive struct {
 	Log changelog.Log
-	// Last is the newest segment at the last Refresh. It is zero if there was none.
+	// Last is the newest readable segment at the last Refresh. It is zero if there was none.
 	Last changelog.Header
 	// Bases holds the complete snapshots, oldest first.
 	Bases []*Snapshot
+	// UnreadableBases holds the others that have a manifest, oldest first.
+	UnreadableBases []UnreadableBase
 
 	store objectstore.Store
+	// runs has the present segments from listStart on.
+	runs      []changelog.Run
+	listStart uint64
 }
 
-// Window is a period to any point of which a backup can be restored.
-type Window struct {
-	Start changelog.Position `json:"start"`
-	End   changelog.Position `json:"end"`
-}
-
-func (w Window) String() string {
-	return fmt.Sprint(changelog.Point{Time: w.Start.Time}, " to ", changelog.Point{Time: w.End.Time})
+// UnreadableBase is a base whose manifest could not be read.
+type UnreadableBase struct {
+	Sequence uint64
+	Err      error
 }
 
 // OpenArchive reads the catalog in store, which may be empty.
@@ -51,36 +50,32 @@ func OpenArchive(ctx context.Context, store objectstore.Store) (*Archive, error)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	a := &Archive{Log: changelog.Log{Store: store.Join(logDirectoryName)}, store: store}
-	directories, err := a.listBaseDirectories(ctx)
+	a := &Archive{Log: changelog.Log{Store: store.Join(logDirectoryName)}, store: store, listStart: 1}
+	sequences, err := a.listBaseSequences(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, directory := range directories {
-		if base, err := openSnapshot(ctx, directory); err == nil {
-			a.Bases = append(a.Bases, base)
+	for _, sequence := range sequences {
+		base, err := openSnapshot(ctx, a.getBaseDirectory(sequence))
+		if err == nil && base.LogStart.Sequence != sequence {
+			err = fmt.Errorf("%s has the manifest of base %d", base.store, base.LogStart.Sequence)
+		}
+		if err == nil {
+			a.Bases, a.listStart = append(a.Bases, base), sequence
 		} else if !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+			a.UnreadableBases = append(a.UnreadableBases, UnreadableBase{sequence, err})
 		}
 	}
-	return a, a.Refresh(ctx)
+	return a, cmp.Or(ctx.Err(), a.Refresh(ctx))
 }
 
 func (a *Archive) getBaseDirectory(sequence uint64) objectstore.Store {
 	return a.store.Join(baseDirectoryName).Join(changelog.FormatName(sequence))
 }
 
-// listBaseDirectories returns those of incomplete bases too, oldest first.
-func (a *Archive) listBaseDirectories(ctx context.Context) (directories []objectstore.Store, err error) {
-	for entry, err := range a.store.Join(baseDirectoryName).List(ctx, "") {
-		if err != nil {
-			return nil, err
-		}
-		if sequence, err := strconv.ParseUint(entry.Name, 10, 64); err == nil {
-			directories = append(directories, a.getBaseDirectory(sequence))
-		}
-	}
-	return directories, nil
+// listBaseSequences returns those of incomplete bases too, in ascending order.
+func (a *Archive) listBaseSequences(ctx context.Context) ([]uint64, error) {
+	return changelog.ListSequences(ctx, a.store.Join(baseDirectoryName), "")
 }
 
 // GetNewestBase returns nil if there is none.
@@ -93,131 +88,115 @@ func (a *Archive) GetNewestBase() *Snapshot {
 
 // CheckDeployment returns an error if the archive has segments of another deployment than that of db.
 func (a *Archive) CheckDeployment(db *client.Client) error {
-	if a.Last.Sequence > 0 && a.Last.DeploymentID != db.DeploymentID() {
-		return fmt.Errorf("%s is the backup of deployment %s, not of %s", a.store, a.Last.DeploymentID, db.DeploymentID())
+	deploymentID := a.Last.DeploymentID
+	if base := a.GetNewestBase(); deploymentID == "" && base != nil {
+		deploymentID = base.DeploymentID
+	}
+	if deploymentID != "" && deploymentID != db.DeploymentID() {
+		return fmt.Errorf("%s is the backup of deployment %s, not of %s", a.store, deploymentID, db.DeploymentID())
 	}
 	return nil
 }
 
 // CheckOwnership returns an error if the archive is new and its location has other files, which Prune could remove.
 func (a *Archive) CheckOwnership(ctx context.Context) error {
-	if a.Last.Sequence > 0 {
+	if a.GetLastSequence() > 0 {
 		return nil
 	}
 	// A crash may have left a temporary file of the first segment.
 	return cmp.Or(checkEmpty(ctx, a.store, logDirectoryName), checkEmpty(ctx, a.Log.Store, changelog.FormatName(1)))
 }
 
+// GetLastSequence returns the highest sequence number in the log, or zero. The segments above Last are damaged.
+func (a *Archive) GetLastSequence() uint64 {
+	if len(a.runs) == 0 {
+		return 0
+	}
+	return a.runs[len(a.runs)-1].Last
+}
+
 // Refresh updates Last.
-func (a *Archive) Refresh(ctx context.Context) (err error) {
-	knownSequence := a.Last.Sequence
-	if base := a.GetNewestBase(); base != nil {
-		knownSequence = max(knownSequence, base.LogStart.Sequence)
-	}
-	if a.Last, err = a.Log.FindLast(ctx, max(knownSequence, 1)-1); err == nil && a.Last.Sequence < knownSequence {
-		return fmt.Errorf("%s is damaged: segment %d is missing", a.Log.Store, knownSequence)
-	}
-	return err
-}
-
-// AddBase stores source, whose commits must be those of the log up to its timestamp, with no time above snapshotTime.
-func (a *Archive) AddBase(ctx context.Context, source Source, start LogStart, snapshotTime time.Time) error {
-	base := &Snapshot{store: a.getBaseDirectory(start.Sequence)}
-	base.LogStart, base.SnapshotTime = start, snapshotTime
-	err := base.write(ctx, source, new(bulk.Progress))
-	if err == nil {
-		a.Bases = append(a.Bases, base)
-	}
-	return err
-}
-
-// Prune removes incomplete bases, and all that a restore to cutoff or later does not need.
-// The log goes last, so an interruption leaves no base without it.
-func (a *Archive) Prune(ctx context.Context, cutoff time.Time) error {
-	a.Bases = a.Bases[a.CountExpiredBases(cutoff):]
-	directories, err := a.listBaseDirectories(ctx)
+func (a *Archive) Refresh(ctx context.Context) error {
+	knownSequence := a.GetLastSequence()
+	runs, err := a.Log.ListRuns(ctx, max(a.listStart, knownSequence+1))
 	if err != nil {
 		return err
 	}
-	for _, directory := range directories {
-		if slices.ContainsFunc(a.Bases, func(base *Snapshot) bool { return base.store.String() == directory.String() }) {
-			continue
-		}
-		if err := directory.Delete(ctx, manifestName); err != nil {
-			return err
-		}
-		if err := objectstore.DeleteBefore(ctx, directory, ""); err != nil {
-			return err
-		}
+	for _, run := range runs {
+		a.runs = changelog.AppendRun(a.runs, run)
 	}
-	if len(a.Bases) == 0 {
-		return nil
+	if len(a.runs) == 0 && len(a.Bases) > 0 {
+		return fmt.Errorf("%s is damaged: segment %d is missing", a.Log.Store, a.listStart)
 	}
-	return a.Log.DeleteBefore(ctx, a.Bases[0].LogStart.Sequence)
+	if len(runs) > 0 {
+		a.Last, err = a.Log.FindLastReadable(ctx, a.runs[len(a.runs)-1])
+	}
+	return err
 }
 
-// CountExpiredBases returns how many bases have a successor from cutoff or earlier.
-func (a *Archive) CountExpiredBases(cutoff time.Time) (count int) {
-	for count+1 < len(a.Bases) && !a.Bases[count+1].SnapshotTime.After(cutoff) {
-		count++
-	}
-	return count
-}
-
-// FindLogEnd returns the last segment that continues base without a gap.
+// FindLogEnd returns the last segment that continues base without a gap or a missing segment. It is zero if the log does not reach base.
 func (a *Archive) FindLogEnd(ctx context.Context, base *Snapshot) (changelog.Header, error) {
-	return a.Log.FindChainEnd(ctx, base.LogStart.Chain, base.LogStart.Sequence, a.Last)
-}
-
-// ListWindows returns one Window for each chain that has a base, oldest first. Having none is an error.
-func (a *Archive) ListWindows(ctx context.Context) ([]Window, error) {
-	if len(a.Bases) == 0 {
-		return nil, fmt.Errorf("%s is not a complete backup: it has no %s and no complete base", a.store, manifestName)
-	}
-	var windows []Window
-	for index, base := range a.Bases {
-		if index == 0 || a.Bases[index-1].LogStart.Chain != base.LogStart.Chain {
-			last, err := a.FindLogEnd(ctx, base)
-			if err != nil {
-				return nil, err
+	start := base.LogStart
+	if start.Sequence < a.listStart {
+		// Only the segments of the newest base are listed at first, because a week has 200,000.
+		runs, err := a.Log.ListRuns(ctx, a.Bases[0].LogStart.Sequence)
+		if err != nil {
+			return changelog.Header{}, err
+		}
+		lastSequence := a.GetLastSequence()
+		a.runs, a.listStart = nil, a.Bases[0].LogStart.Sequence
+		for _, run := range runs {
+			if run.Last = min(run.Last, lastSequence); run.First <= run.Last {
+				a.runs = append(a.runs, run)
 			}
-			windows = append(windows, Window{base.getPosition(), last.End})
 		}
 	}
-	return windows, nil
+	index := slices.IndexFunc(a.runs, func(run changelog.Run) bool { return run.Contains(start.Sequence) })
+	if index < 0 {
+		return changelog.Header{}, nil
+	}
+	last, err := a.Log.FindChainEnd(ctx, start.Chain, changelog.Run{First: start.Sequence, Last: a.runs[index].Last}, a.Last)
+	if last.End.Timestamp < base.Timestamp {
+		return changelog.Header{}, err
+	}
+	return last, err
 }
 
-// FindState returns the state at point, or the latest one if point is zero, from the newest base that can provide it.
-func (a *Archive) FindState(ctx context.Context, point changelog.Point) (*State, error) {
-	for _, base := range slices.Backward(a.Bases) {
-		if state, err := a.findStateAfter(ctx, base, point); state != nil || err != nil {
-			return state, err
-		}
+// AddBase stores source, whose commits must be those of the log up to its timestamp, with no
+// time above snapshotTime. It must have every commit of the segment previous, and of all before it.
+func (a *Archive) AddBase(ctx context.Context, source Source, previous changelog.Header, snapshotTime time.Time) error {
+	start := LogStart{Chain: previous.Chain, Sequence: previous.Sequence + 1}
+	base := &Snapshot{store: a.getBaseDirectory(start.Sequence)}
+	base.DeploymentID, base.LogStart, base.LogDigest, base.SnapshotTime = previous.DeploymentID, start, previous.ComputeDigest(), snapshotTime
+	// The checks fail while the location's volume is not mounted.
+	if err := a.Log.CheckBaseLink(ctx, base.getLogLink()); err != nil {
+		return err
 	}
-	windows, err := a.ListWindows(ctx)
+	if err := base.store.Create(ctx, unfinishedMarkerName, []byte(unfinishedMarkerText)); err != nil {
+		return err
+	}
+	if err := base.write(ctx, source, new(bulk.Progress)); err != nil {
+		return err
+	}
+	if err := a.checkStored(ctx, base); err != nil {
+		return err
+	}
+	a.Bases = append(a.Bases, base)
+	_ = base.store.Delete(ctx, unfinishedMarkerName) // Prune repeats this.
+	return nil
+}
+
+// checkStored returns nil if the store has the manifest of base, all its files, and the segment that continues it.
+func (a *Archive) checkStored(ctx context.Context, base *Snapshot) error {
+	if err := a.Log.CheckBaseLink(ctx, base.getLogLink()); err != nil {
+		return err
+	}
+	stored, err := openSnapshot(ctx, base.store)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var periods []string
-	for _, window := range windows {
-		periods = append(periods, window.String())
+	if stored.SHA256 != base.SHA256 {
+		return fmt.Errorf("%s has been replaced", base.store.Join(manifestName))
 	}
-	return nil, fmt.Errorf("%s does not cover %s: it covers %s", a.store, point, strings.Join(periods, " and "))
-}
-
-// findStateAfter returns nil if point is before base or after the end of its chain.
-func (a *Archive) findStateAfter(ctx context.Context, base *Snapshot, point changelog.Point) (*State, error) {
-	if !point.IsZero() && point.Compare(base.getPosition()) < 0 {
-		return nil, nil
-	}
-	last, err := a.FindLogEnd(ctx, base)
-	if err != nil || point.Compare(last.End) > 0 {
-		return nil, err
-	}
-	position, sequence := last.End, last.Sequence
-	if !point.IsZero() {
-		position, sequence, err = a.Log.Resolve(ctx, base.LogStart.Sequence, last.Sequence, point)
-	}
-	span := changelog.Span{First: base.LogStart.Sequence, Last: sequence, After: base.Timestamp, UpTo: position.Timestamp}
-	return &State{Base: base, Position: position, Span: span, log: a.Log}, err
+	return base.checkFileSizes(ctx)
 }

@@ -58,6 +58,8 @@ type LogStart struct {
 type manifest struct {
 	Summary
 	LogStart LogStart `json:"log_start,omitzero"`
+	// LogDigest is that of the segment before LogStart. SHA256 omits it, because 148423d must reach the same checksum.
+	LogDigest string `json:"log_digest,omitempty"`
 	// Files is ordered by shard and key. An empty shard may have none.
 	Files               []dataFile `json:"files"`
 	ReconciliationFiles []dataFile `json:"reconciliation_files,omitempty"`
@@ -78,6 +80,10 @@ type dataFile struct {
 	SHA256 string `json:"sha256"`
 }
 
+func (m *manifest) getLogLink() changelog.BaseLink {
+	return changelog.BaseLink{DeploymentID: m.DeploymentID, Chain: m.LogStart.Chain, Sequence: m.LogStart.Sequence, PreviousDigest: m.LogDigest}
+}
+
 func (m *manifest) sumFiles() (counts bulk.Counts, compressedBytes int64) {
 	for _, file := range m.Files {
 		counts = counts.Add(file.Counts)
@@ -87,7 +93,7 @@ func (m *manifest) sumFiles() (counts bulk.Counts, compressedBytes int64) {
 }
 
 func (m manifest) computeChecksum() string {
-	m.SHA256 = ""
+	m.SHA256, m.LogDigest = "", ""
 	data, _ := json.Marshal(m) // Every field has an encoding.
 	return fmt.Sprintf("%x", sha256.Sum256(data))
 }

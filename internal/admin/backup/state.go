@@ -10,7 +10,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
-	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
 )
 
@@ -23,6 +22,8 @@ type State struct {
 	Base     *Snapshot
 	Span     changelog.Span
 	log      changelog.Log
+	// archive is nil for a single backup.
+	archive *Archive
 }
 
 // Result describes a State. The counts are those of its base.
@@ -93,18 +94,4 @@ func (s *State) Read(ctx context.Context, filter recordfile.Filter, consume func
 		return err
 	}
 	return s.log.Read(ctx, s.Span, filter, consume)
-}
-
-// Verify reads and checks all that a restore to point would load.
-func Verify(ctx context.Context, store objectstore.Store, point changelog.Point, progress *bulk.Progress) (Result, error) {
-	state, err := findState(ctx, store, point, "")
-	if err != nil {
-		return Result{}, err
-	}
-	if err := state.Base.verifyFiles(ctx, progress); err != nil {
-		return Result{}, err
-	}
-	return state.summarize(), state.log.Read(ctx, state.Span, recordfile.KeyRange{}, func(record recordfile.Record) {
-		progress.Add(bulk.CountRow(record.Key, record.Payload))
-	})
 }

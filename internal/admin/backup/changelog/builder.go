@@ -9,10 +9,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
-// maxClockOffset is how far the times of a log may be ahead of the local clock. One jump of a
-// node's clock would otherwise give all later commits its time, and make every base expire.
-const maxClockOffset = time.Minute
-
 // Builder divides one stream of the change feed into segments.
 type Builder struct {
 	segment *Segment
@@ -20,19 +16,27 @@ type Builder struct {
 	// batch, and unresolvedToken resumes after them.
 	unresolved      []client.Transaction
 	unresolvedToken client.ResumeToken
-	maxTime         time.Time
 }
 
 // NewBuilder returns a Builder for the feed after previous.Token. Without a token, it starts a new chain.
 func NewBuilder(previous Header) *Builder {
 	header := previous
 	header.Sequence++
-	header.TimeIndex = nil
+	header.TimeIndex, header.PreviousDigest = nil, previous.ComputeDigest()
+	builder := &Builder{segment: &Segment{Header: header}}
 	if header.Token == nil {
-		header.Chain, header.End = header.Sequence, Position{}
+		builder.StartChain()
 	}
-	return &Builder{segment: &Segment{Header: header}}
+	return builder
 }
+
+// StartChain makes the open segment, which must be empty, the first of a new chain.
+func (b *Builder) StartChain() {
+	b.segment.Chain, b.segment.End, b.segment.Token = b.segment.Sequence, Position{}, nil
+}
+
+// GetToken returns the token that resumes the feed after the open segment. It is nil before a chain's first batch.
+func (b *Builder) GetToken() client.ResumeToken { return b.segment.Token }
 
 // GetByteCount returns the size of the records of the open segment.
 func (b *Builder) GetByteCount() int { return len(b.segment.records) }
@@ -42,7 +46,6 @@ func (b *Builder) GetEnd() Position { return b.segment.End }
 
 // Add appends the next batch of the feed.
 func (b *Builder) Add(batch *client.ChangeBatch) {
-	b.maxTime = time.Now().Add(maxClockOffset)
 	resolved, resolvedCount := batch.Resolved, len(batch.Transactions)
 	if resolvedCount > 0 {
 		resolved = max(resolved, batch.Transactions[resolvedCount-1].Timestamp-1)
@@ -59,7 +62,7 @@ func (b *Builder) Add(batch *client.ChangeBatch) {
 	}
 	b.unresolved, b.unresolvedToken = append(b.unresolved, batch.Transactions[resolvedCount:]...), batch.Token
 	if end := &b.segment.End; resolved >= end.Timestamp {
-		end.Timeline, end.Timestamp = batch.Timeline, resolved
+		end.Timeline, end.Timestamp, b.segment.FromStandby = batch.Timeline, resolved, batch.FromStandby
 	}
 	if len(b.unresolved) == 0 {
 		b.segment.Token = batch.Token
@@ -69,9 +72,6 @@ func (b *Builder) Add(batch *client.ChangeBatch) {
 
 // advanceTime keeps the times of a chain from decreasing, also when the feed resumes on another node.
 func (b *Builder) advanceTime(wallTime time.Time) {
-	if wallTime.After(b.maxTime) {
-		wallTime = b.maxTime
-	}
 	if wallTime.After(b.segment.End.Time) {
 		b.segment.End.Time = wallTime.UTC()
 	}

@@ -120,11 +120,3 @@ func TestMergeKeepsAddsWhoseSumOverflows(t *testing.T) {
 		t.Errorf("Merge returned the amount %d and %t, expected the second Add and false", merged.Operand().Amount, isMerged)
 	}
 }
-
-func TestClockJumpDoesNotMoveTheLogIntoTheFuture(t *testing.T) {
-	builder := NewBuilder(Header{})
-	builder.Add(&client.ChangeBatch{Resolved: 1, ResolvedTime: time.Now().AddDate(1, 0, 0)})
-	if end := builder.GetEnd(); time.Until(end.Time) > maxClockOffset {
-		t.Errorf("the log ends at %s", end.Time)
-	}
-}

@@ -5,6 +5,7 @@
 //     records are ordered by key, and those of one key by the commit order.
 //   - Sequence numbers are consecutive. A segment is created after its predecessor and only
 //     if its number is free, so two writers cannot mix their segments.
+//   - A segment has the digest of its predecessor, so a reader notices one from another backup.
 //   - The segments of one chain continue each other without a gap. Their timestamps and times never decrease.
 package changelog
 
@@ -14,14 +15,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
+	"syscall"
 
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
 	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
 )
 
-// ErrOtherWriter reports that a segment's sequence number is taken.
-var ErrOtherWriter = errors.New("another process is writing a continuous backup to the same location")
+// ErrOtherWriter reports that the log no longer ends with the writer's last segment.
+var ErrOtherWriter = errors.New("another process is writing a continuous backup to the same location, or its files were replaced")
 
 // Log is the directory of the segments.
 type Log struct{ Store objectstore.Store }
@@ -30,22 +33,76 @@ type Log struct{ Store objectstore.Store }
 func FormatName(sequence uint64) string { return fmt.Sprintf("%012d", sequence) }
 
 // Stage sends the result of Segment.Encode to the store, and appendSegment adds it to the log. Both may be repeated after an error.
-func (log Log) Stage(ctx context.Context, sequence uint64, contents []byte) (appendSegment func() error) {
-	create := log.Store.Stage(ctx, FormatName(sequence), contents)
+//
+// A free sequence number does not prove that the log is still the writer's, because the retention frees numbers,
+// and a path can lead to another volume. So the predecessor must be there before and after the segment appears.
+func (log Log) Stage(ctx context.Context, header Header, contents []byte) (appendSegment func() error) {
+	ctx, cancel := context.WithCancel(ctx)
+	create := log.Store.Stage(ctx, FormatName(header.Sequence), contents)
 	return func() error {
-		err := create()
-		if errors.Is(err, fs.ErrExist) {
-			return ErrOtherWriter
+		defer cancel()
+		if err := log.checkPredecessor(ctx, header); err != nil {
+			return err
 		}
+		if err := create(); errors.Is(err, fs.ErrExist) {
+			return ErrOtherWriter
+		} else if err != nil {
+			return err
+		}
+		if err := log.checkPredecessor(ctx, header); err != nil {
+			return err
+		}
+		return log.checkStored(ctx, header.Sequence, header.ComputeDigest())
+	}
+}
+
+// checkPredecessor returns nil if the log has the segment that header continues, or is empty before the first one.
+func (log Log) checkPredecessor(ctx context.Context, header Header) (absentErr error) {
+	if header.Sequence > 1 {
+		absentErr = log.checkStored(ctx, header.Sequence-1, header.PreviousDigest)
+		if !errors.Is(absentErr, fs.ErrNotExist) {
+			return absentErr
+		}
+	}
+	runs, err := log.ListRuns(ctx, 1)
+	if err != nil {
 		return err
 	}
+	isForeign := slices.ContainsFunc(runs, func(run Run) bool { return run != Run{header.Sequence, header.Sequence} })
+	if isForeign && !slices.ContainsFunc(runs, func(run Run) bool { return run.Contains(header.Sequence - 1) }) {
+		return fmt.Errorf("%w: %s has segments up to %d, which segment %d does not continue", ErrOtherWriter, log.Store, runs[len(runs)-1].Last, header.Sequence)
+	}
+	return absentErr
+}
+
+// checkStored returns nil if a segment has digest, or is damaged and digest is empty.
+func (log Log) checkStored(ctx context.Context, sequence uint64, digest string) error {
+	stored, err := log.ReadHeader(ctx, sequence)
+	switch {
+	case err != nil && !isDamage(err):
+		return err
+	case stored.ComputeDigest() != digest:
+		return errors.Join(fmt.Errorf("%w: %s is not as this process has stored it", ErrOtherWriter, log.Store.Join(FormatName(sequence))), err)
+	}
+	return nil
+}
+
+// isDamage reports whether err shows that a file is present, and will stay unreadable.
+func isDamage(err error) bool {
+	return errors.Is(err, recordfile.ErrDamaged) || errors.Is(err, syscall.EIO)
+}
+
+// ParseName reverses FormatName.
+func ParseName(name string) (sequence uint64, isValid bool) {
+	sequence, err := strconv.ParseUint(name, 10, 64)
+	return sequence, err == nil && name == FormatName(sequence)
 }
 
 func (log Log) open(ctx context.Context, sequence uint64) (*recordfile.Reader, Header, error) {
 	var header Header
 	reader, err := recordfile.Open(ctx, log.Store, FormatName(sequence))
 	if err == nil && (json.Unmarshal(reader.Metadata(), &header) != nil || header.Sequence != sequence) {
-		err = fmt.Errorf("%s is damaged: its header is not that of segment %d", log.Store.Join(FormatName(sequence)), sequence)
+		return nil, Header{}, fmt.Errorf("%s is %w: its header is not that of segment %d", log.Store.Join(FormatName(sequence)), recordfile.ErrDamaged, sequence)
 	}
 	return reader, header, err
 }
@@ -54,63 +111,6 @@ func (log Log) open(ctx context.Context, sequence uint64) (*recordfile.Reader, H
 func (log Log) ReadHeader(ctx context.Context, sequence uint64) (Header, error) {
 	_, header, err := log.open(ctx, sequence)
 	return header, err
-}
-
-// FindLast returns the header of the last segment, or the zero Header if none is above the sequence number after.
-func (log Log) FindLast(ctx context.Context, after uint64) (Header, error) {
-	var last uint64
-	for entry, err := range log.Store.List(ctx, FormatName(after)) {
-		if err != nil {
-			return Header{}, err
-		}
-		if sequence, err := strconv.ParseUint(entry.Name, 10, 64); err == nil {
-			last = sequence
-		}
-	}
-	if last == 0 {
-		return Header{}, nil
-	}
-	return log.ReadHeader(ctx, last)
-}
-
-// search returns the first sequence number in [first, end) whose header satisfies isReached, or else end.
-func (log Log) search(ctx context.Context, first, end uint64, isReached func(Header) bool) (uint64, error) {
-	for first < end {
-		middle := first + (end-first)/2
-		header, err := log.ReadHeader(ctx, middle)
-		if err != nil {
-			return 0, err
-		}
-		if isReached(header) {
-			end = middle
-		} else {
-			first = middle + 1
-		}
-	}
-	return first, nil
-}
-
-// FindChainEnd returns the last segment of chain, which has the segment first. last is the log's last segment.
-func (log Log) FindChainEnd(ctx context.Context, chain, first uint64, last Header) (Header, error) {
-	if last.Chain == chain {
-		return last, nil
-	}
-	next, err := log.search(ctx, first, last.Chain, func(header Header) bool { return header.Chain != chain })
-	if err != nil {
-		return Header{}, err
-	}
-	return log.ReadHeader(ctx, max(first, next-1))
-}
-
-// Resolve returns the position that point selects and the segment that has it, among
-// the segments first to last of one chain. point must not be after their end.
-func (log Log) Resolve(ctx context.Context, first, last uint64, point Point) (Position, uint64, error) {
-	sequence, err := log.search(ctx, first, last, func(header Header) bool { return point.Compare(header.End) < 0 })
-	if err != nil {
-		return Position{}, 0, err
-	}
-	header, err := log.ReadHeader(ctx, sequence)
-	return header.resolve(point), sequence, err
 }
 
 // DeleteBefore removes the segments below sequence.

@@ -3,6 +3,7 @@ package changelog
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"iter"
 
 	"github.com/jinhai-freight/plimsoll/client"
@@ -17,6 +18,56 @@ const readAheadCount = 8
 type Span struct {
 	First, Last uint64
 	After, UpTo client.Timestamp
+	// Base is checked in place of the predecessor of its segment, which may have expired.
+	Base BaseLink
+}
+
+// BaseLink describes the segment that continues a base.
+type BaseLink struct {
+	DeploymentID    string
+	Chain, Sequence uint64
+	// PreviousDigest is empty if 148423d wrote the base.
+	PreviousDigest string
+}
+
+// CheckBaseLink returns an error unless the log has the segment that link describes.
+func (log Log) CheckBaseLink(ctx context.Context, link BaseLink) error {
+	header, err := log.ReadHeader(ctx, link.Sequence)
+	if err != nil {
+		return err
+	}
+	return log.checkFollowsBase(header, link)
+}
+
+func (log Log) checkFollowsBase(header Header, link BaseLink) error {
+	if header.DeploymentID != link.DeploymentID || header.Chain != link.Chain || link.PreviousDigest != "" && header.PreviousDigest != link.PreviousDigest {
+		return fmt.Errorf("%s does not continue base %d: one of them is from another backup", log.Store.Join(FormatName(header.Sequence)), link.Sequence)
+	}
+	return nil
+}
+
+// CheckFollows returns an error unless header is that of the successor of previous.
+func (log Log) CheckFollows(header, previous Header) error {
+	if !header.follows(previous) {
+		return fmt.Errorf("%s does not continue segment %d: one of them is from another backup", log.Store.Join(FormatName(header.Sequence)), previous.Sequence)
+	}
+	return nil
+}
+
+// checkLink checks a segment of span against what precedes it. previous is zero for the first one.
+func (log Log) checkLink(ctx context.Context, span Span, header, previous Header) (err error) {
+	if header.Sequence == span.Base.Sequence {
+		return log.checkFollowsBase(header, span.Base)
+	}
+	if previous.Sequence == 0 {
+		if header.StartsChain() {
+			return nil
+		}
+		if previous, err = log.ReadHeader(ctx, header.Sequence-1); err != nil {
+			return err
+		}
+	}
+	return log.CheckFollows(header, previous)
 }
 
 // recordSource passes the selected records of one segment to consume.
@@ -25,6 +76,7 @@ type recordSource func(consume func(recordfile.Record)) error
 // mapSegments converts the segments of span concurrently, and iterates over the results in order. An error is the last element.
 func mapSegments[Result []byte | []kv.Mutations](ctx context.Context, log Log, span Span, filter recordfile.Filter, convert func(recordSource) (Result, error)) iter.Seq2[Result, error] {
 	type outcome struct {
+		header Header
 		result Result
 		err    error
 	}
@@ -32,28 +84,33 @@ func mapSegments[Result []byte | []kv.Mutations](ctx context.Context, log Log, s
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var queue []chan outcome
+		var previous Header
 		for next := max(span.First, 1); next <= span.Last || len(queue) > 0; queue = queue[1:] {
 			for ; next <= span.Last && len(queue) < readAheadCount; next++ {
-				done, source := make(chan outcome, 1), log.selectRecords(ctx, next, span, filter)
+				done := make(chan outcome, 1)
 				queue = append(queue, done)
-				go func() {
-					result, err := convert(source)
-					done <- outcome{result, err}
-				}()
+				go func(sequence uint64) {
+					var result Result
+					reader, header, err := log.open(ctx, sequence)
+					if err == nil {
+						result, err = convert(selectRecords(ctx, reader, span, filter))
+					}
+					done <- outcome{header, result, err}
+				}(next)
 			}
-			if first := <-queue[0]; !yield(first.result, first.err) || first.err != nil {
+			first := <-queue[0]
+			if first.err == nil {
+				first.err = log.checkLink(ctx, span, first.header, previous)
+			}
+			if previous = first.header; !yield(first.result, first.err) || first.err != nil {
 				return
 			}
 		}
 	}
 }
 
-func (log Log) selectRecords(ctx context.Context, sequence uint64, span Span, filter recordfile.Filter) recordSource {
+func selectRecords(ctx context.Context, reader *recordfile.Reader, span Span, filter recordfile.Filter) recordSource {
 	return func(consume func(recordfile.Record)) error {
-		reader, _, err := log.open(ctx, sequence)
-		if err != nil {
-			return err
-		}
 		return reader.Read(ctx, filter, func(record recordfile.Record) error {
 			if timestamp := client.Timestamp(record.Timestamp); span.After < timestamp && timestamp <= span.UpTo {
 				consume(record)

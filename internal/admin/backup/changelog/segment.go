@@ -3,7 +3,9 @@ package changelog
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,8 +22,38 @@ type Header struct {
 	End   Position `json:"end"`
 	// Token resumes the change feed at End.
 	Token []byte `json:"token"`
+	// PreviousDigest is the digest of the preceding segment. It is empty if that is absent or damaged, or if 148423d wrote this one.
+	PreviousDigest string `json:"previous_digest,omitempty"`
+	// FromStandby means that the standby site has served the feed at End. It is not stored.
+	FromStandby bool `json:"-"`
 	// TimeIndex has the first commit with each wall time.
 	TimeIndex []timeIndexEntry `json:"time_index,omitempty"`
+}
+
+// ComputeDigest identifies the segment together with all its predecessors. It is empty for a Header without a chain.
+func (h Header) ComputeDigest() string {
+	if h.Chain == 0 {
+		return ""
+	}
+	fields := fmt.Appendf(nil, "%q %d %d %d %d %d %x %s", h.DeploymentID, h.Sequence, h.Chain, uint64(h.End.Timeline), uint64(h.End.Timestamp), h.End.Time.UnixNano(), h.Token, h.PreviousDigest)
+	return fmt.Sprintf("%.16x", sha256.Sum256(fields))
+}
+
+// StartsChain reports whether a gap precedes the segment.
+func (h Header) StartsChain() bool { return h.Chain == h.Sequence }
+
+// follows reports whether h was written as the successor of previous. Without a digest, it can only check that they fit.
+func (h Header) follows(previous Header) bool {
+	switch {
+	case h.PreviousDigest != "":
+		return h.PreviousDigest == previous.ComputeDigest()
+	case h.DeploymentID != previous.DeploymentID:
+		return false
+	case h.StartsChain():
+		return true
+	}
+	repeatsCommits := len(h.TimeIndex) > 0 && h.TimeIndex[0].Timestamp <= previous.End.Timestamp
+	return h.Chain == previous.Chain && h.End.Timestamp >= previous.End.Timestamp && !repeatsCommits
 }
 
 type timeIndexEntry struct {

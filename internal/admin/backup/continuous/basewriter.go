@@ -32,12 +32,17 @@ type baseWriter struct {
 }
 
 // maintainBases starts after this process's first segment, which a second writer does not get past.
-func (w *baseWriter) maintainBases(ctx context.Context) (err error) {
-	for last, delay := w.archive.Last, retryInterval; ; {
-		if last, err = w.status.waitForSegment(ctx, last.Sequence); err != nil {
+// It also prunes when a segment cannot be stored, because the store may be full.
+func (w *baseWriter) maintainBases(ctx context.Context) error {
+	for previous, delay := w.archive.Last, retryInterval; ; {
+		last, err := w.status.waitForSegmentOrSignal(ctx, previous.Sequence, w.status.storeFailures)
+		if err != nil {
 			return err
 		}
-		if err := errors.Join(w.pruneIfDue(ctx, last), w.addBaseIfDue(ctx, last)); err == nil {
+		if err = w.pruneIfDue(ctx, last); last.Sequence > previous.Sequence {
+			err = errors.Join(err, w.addBaseIfDue(ctx, last))
+		}
+		if previous = last; err == nil {
 			delay = retryInterval
 		} else if err := w.status.waitToRetry(ctx, "add or remove a base", err, delay); err != nil {
 			return err
@@ -47,36 +52,29 @@ func (w *baseWriter) maintainBases(ctx context.Context) (err error) {
 	}
 }
 
-// pruneIfDue measures the retention from the end of the log, so nothing expires while that stands still.
 func (w *baseWriter) pruneIfDue(ctx context.Context, last changelog.Header) error {
-	cutoff := last.End.Time.Add(-w.options.Retention)
-	if w.isPruned && w.archive.CountExpiredBases(cutoff) == 0 {
+	if w.isPruned && w.archive.CountExpiredBases(last, w.options.Retention) == 0 {
 		return nil
 	}
-	err := w.archive.Prune(ctx, cutoff)
+	err := w.archive.Prune(ctx, last, w.options.Retention)
 	w.isPruned = err == nil
 	return err
 }
 
 func (w *baseWriter) addBaseIfDue(ctx context.Context, last changelog.Header) error {
-	if base := w.archive.GetNewestBase(); base != nil && base.LogStart.Chain == last.Chain && last.End.Time.Sub(base.SnapshotTime) < w.options.BaseInterval {
+	if w.status.hasBase(last.Chain) && last.End.Time.Sub(w.archive.GetNewestBase().SnapshotTime) < w.options.BaseInterval {
 		return nil
 	}
-	source, err := w.pinSnapshot(ctx, w.options.Standby, last.End.Timestamp)
+	source, snapshotTime, err := w.openSource(ctx, w.options.Standby, last)
 	if err != nil && w.options.Standby && ctx.Err() == nil {
 		w.options.Logger.Warn("the standby has no current snapshot, so the base is read from the primary", "error", err)
-		source, err = w.pinSnapshot(ctx, false, last.End.Timestamp)
+		source, snapshotTime, err = w.openSource(ctx, false, last)
 	}
-	if err != nil {
-		return fmt.Errorf("pin a snapshot: %w", err)
-	}
-	defer source.Close()
-	snapshotTime, err := w.waitUntilCovered(ctx, source.ReadPoint(), last)
 	if err != nil {
 		return err
 	}
-	start := backup.LogStart{Chain: last.Chain, Sequence: last.Sequence + 1}
-	if err := w.archive.AddBase(ctx, w.addRetries(source, start), start, snapshotTime); err != nil {
+	defer source.Close()
+	if err := w.archive.AddBase(ctx, w.addRetries(source, last.Chain), last, snapshotTime); err != nil {
 		w.isPruned = false
 		return err
 	}
@@ -86,11 +84,43 @@ func (w *baseWriter) addBaseIfDue(ctx context.Context, last changelog.Header) er
 	return nil
 }
 
+// openSource returns a snapshot of one site that the log continues after start, and the log's time after it.
+func (w *baseWriter) openSource(ctx context.Context, isStandby bool, start changelog.Header) (*client.Snapshot, time.Time, error) {
+	source, err := w.pinSnapshot(ctx, isStandby, start.End.Timestamp)
+	if err != nil {
+		return nil, time.Time{}, fmt.Errorf("pin a snapshot: %w", err)
+	}
+	covering, err := w.waitUntilCovered(ctx, source.ReadPoint(), start)
+	if err == nil {
+		err = w.checkHistory(ctx, isStandby, covering)
+	}
+	if err != nil {
+		source.Close()
+		return nil, time.Time{}, err
+	}
+	return source, covering.End.Time, nil
+}
+
+// checkHistory returns nil if one site has the commits of the log up to last. The timeline
+// does not prove that, because a site with restored disks issues the same timestamps again.
+func (w *baseWriter) checkHistory(ctx context.Context, isStandby bool, last changelog.Header) error {
+	if last.FromStandby == isStandby {
+		// The log's own feed is the proof, and may leave no node of that site room for another.
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, pinTimeout)
+	defer cancel()
+	if _, err := backup.ProbeFeed(ctx, w.db, client.WatchOptions{Resume: last.Token, Standby: isStandby}); err != nil {
+		return fmt.Errorf("the site of the snapshot does not confirm the log's history: %w", err)
+	}
+	return nil
+}
+
 // addRetries keeps a short outage of the store or a node from discarding hours of copying.
-func (w *baseWriter) addRetries(source *client.Snapshot, start backup.LogStart) backup.Source {
+func (w *baseWriter) addRetries(source *client.Snapshot, chain uint64) backup.Source {
 	return backup.Source{DB: w.db, Snapshot: source, Throttle: w.status.throttle.pauseCopy, WaitToRetry: func(ctx context.Context, err error, failureDuration time.Duration) error {
 		last, _ := w.status.waitForSegment(ctx, 0) // There is a segment, so this returns at once.
-		if errors.Is(err, client.ErrSnapshotExpired) || failureDuration > copyRetryTimeout || last.Chain != start.Chain || last.End.Timeline != source.ReadPoint().Timeline {
+		if errors.Is(err, client.ErrSnapshotExpired) || failureDuration > copyRetryTimeout || last.Chain != chain || last.End.Timeline != source.ReadPoint().Timeline {
 			return err
 		}
 		return w.status.waitToRetry(ctx, "copy a shard", err, max(retryInterval, failureDuration/4))
@@ -113,20 +143,20 @@ func (w *baseWriter) pinSnapshot(ctx context.Context, isStandby bool, minimum cl
 	}
 }
 
-// waitUntilCovered returns the time of the log once the chain of start has passed point.
-func (w *baseWriter) waitUntilCovered(ctx context.Context, point client.ReadPoint, start changelog.Header) (_ time.Time, err error) {
+// waitUntilCovered returns the last segment once the chain of start has passed point.
+func (w *baseWriter) waitUntilCovered(ctx context.Context, point client.ReadPoint, start changelog.Header) (_ changelog.Header, err error) {
 	ctx, cancel := context.WithTimeout(ctx, coverageTimeout+w.options.SegmentInterval)
 	defer cancel()
 	for last := start; ; {
 		if last, err = w.status.waitForSegment(ctx, last.Sequence); err != nil {
-			return time.Time{}, fmt.Errorf("the log has not reached timestamp %d of the snapshot: %w", point.Timestamp, err)
+			return last, fmt.Errorf("the log has not reached timestamp %d of the snapshot: %w", point.Timestamp, err)
 		}
 		isPassed := last.End.Timestamp >= point.Timestamp
 		if last.Chain != start.Chain || isPassed && last.End.Timeline != point.Timeline {
-			return time.Time{}, errors.New("a gap or a failover separates the snapshot from the log")
+			return last, errors.New("a gap or a failover separates the snapshot from the log")
 		}
 		if isPassed {
-			return last.End.Time, nil
+			return last, nil
 		}
 	}
 }

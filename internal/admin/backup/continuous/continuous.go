@@ -4,8 +4,8 @@
 // Invariants:
 //   - The archive is the only state, so the process can restart on any machine.
 //   - If the feed cannot resume at the end of the log, a new chain starts, and gets its own base.
-//   - A base is written only once the log has passed its timestamp on its timeline.
-//     So the log continues it, even if a failover has lost commits meanwhile.
+//   - A base is written only once the log has passed its timestamp on its timeline, and its site has
+//     confirmed the log's history up to there. So the log continues it, even if a failover has lost commits meanwhile.
 package continuous
 
 import (
@@ -64,6 +64,10 @@ func Run(ctx context.Context, db *client.Client, store objectstore.Store, option
 		return err
 	}
 	log := &logWriter{db: db, log: archive.Log, options: options, status: status, previous: archive.Last, queue: make(chan *encodedSegment, queuedSegmentCount)}
+	if sequence := archive.GetLastSequence(); sequence > archive.Last.Sequence {
+		// The last segment is damaged, and the feed's position with it.
+		log.previous = changelog.Header{Sequence: sequence}
+	}
 	log.previous.DeploymentID = db.DeploymentID()
 	bases := &baseWriter{db: db, archive: archive, options: options, status: status}
 	group, ctx := errgroup.WithContext(ctx)
@@ -78,7 +82,7 @@ func (s *status) waitToRetry(ctx context.Context, operation string, err error, d
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if errors.Is(err, changelog.ErrOtherWriter) || errors.Is(err, client.ErrPermissionDenied) {
+	if errors.Is(err, changelog.ErrOtherWriter) || errors.Is(err, errReinitialized) || errors.Is(err, client.ErrPermissionDenied) {
 		return err
 	}
 	s.metrics.errors.Inc()

@@ -1,11 +1,13 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
 )
 
@@ -19,6 +21,12 @@ const (
 	feedStreamCount = 4
 )
 
+var (
+	// errReinitialized ends the backup, whose latest state would otherwise become that of an empty deployment.
+	errReinitialized = errors.New("the deployment was initialized again after the end of this backup: restore the backup if you need its rows, and back up to a new location")
+	errClockSetBack  = errors.New("the primary's clocks were set back")
+)
+
 // logWriter appends the change feed to the log. Segments are encoded and sent concurrently, and appear in order.
 type logWriter struct {
 	db      *client.Client
@@ -27,7 +35,11 @@ type logWriter struct {
 	status  *status
 	// previous is the last segment that was queued.
 	previous changelog.Header
-	queue    chan *encodedSegment
+	// hasGap makes the next segment start a chain.
+	hasGap bool
+	// frozenDuration counts the segment intervals in which the timestamps have advanced since the time last did.
+	frozenDuration time.Duration
+	queue          chan *encodedSegment
 }
 
 type encodedSegment struct {
@@ -42,20 +54,60 @@ type encodedSegment struct {
 func (w *logWriter) followFeed(ctx context.Context) error {
 	for {
 		err := w.readStream(ctx)
-		if w.previous.Token != nil && (errors.Is(err, client.ErrHistoryExpired) || errors.Is(err, client.ErrHistoryDiverged)) {
-			w.options.Logger.Warn("the log has a gap, so a new base follows", "restorable_until", w.previous.End.Time, "error", err)
-			w.status.metrics.gaps.Inc()
-			w.previous.Token = nil
-		} else if err := w.status.waitToRetry(ctx, "read the change feed", err, retryInterval); err != nil {
+		isDiverged := errors.Is(err, client.ErrHistoryDiverged)
+		if w.previous.Token != nil && !w.hasGap && (isDiverged || errors.Is(err, client.ErrHistoryExpired) || errors.Is(err, errClockSetBack)) {
+			cause := err
+			if err = nil; isDiverged {
+				err = w.checkNotReinitialized(ctx)
+			}
+			if err == nil {
+				w.status.reportGap(w.previous, cause)
+				w.hasGap, w.frozenDuration = true, 0
+				continue
+			}
+		}
+		if err := w.status.waitToRetry(ctx, "read the change feed", err, retryInterval); err != nil {
 			return err
 		}
 	}
 }
 
+// checkNotReinitialized returns errReinitialized if the whole history of the primary is later than the log.
+func (w *logWriter) checkNotReinitialized(ctx context.Context) error {
+	first, err := backup.ProbeFeed(ctx, w.db, client.WatchOptions{StartTime: time.Unix(0, 1)})
+	switch {
+	case errors.Is(err, client.ErrHistoryExpired):
+		return nil
+	case err == nil && first.ResolvedTime.After(w.previous.End.Time):
+		return errReinitialized
+	}
+	return err
+}
+
+// startChain begins at the primary's present. That of the standby can be older than any history, or belong to an abandoned one.
+func (w *logWriter) startChain(ctx context.Context, builder *changelog.Builder) error {
+	builder.StartChain()
+	for batch, err := range w.db.Watch(ctx, client.WatchOptions{}) {
+		if err == nil {
+			builder.Add(batch)
+		}
+		return err
+	}
+	return ctx.Err()
+}
+
 // readStream queues segments until the feed fails, and returns its error.
 func (w *logWriter) readStream(ctx context.Context) error {
+	builder := changelog.NewBuilder(w.previous)
+	if w.hasGap || w.previous.Token == nil {
+		if err := w.startChain(ctx, builder); err != nil {
+			return err
+		}
+	}
 	var feedErr error
-	feed := w.db.Watch(ctx, client.WatchOptions{Resume: w.previous.Token, Standby: w.options.Standby, IncludeSystemKeys: true, StreamCount: feedStreamCount})
+	feedContext, cancelFeed := context.WithCancelCause(ctx)
+	defer cancelFeed(nil)
+	feed := w.db.Watch(feedContext, client.WatchOptions{Resume: builder.GetToken(), Standby: w.options.Standby, IncludeSystemKeys: true, StreamCount: feedStreamCount})
 	batches := make(chan *client.ChangeBatch, queuedBatchCount)
 	go func() {
 		defer close(batches)
@@ -65,22 +117,36 @@ func (w *logWriter) readStream(ctx context.Context) error {
 			}
 		}
 	}()
-	builder, ticks := changelog.NewBuilder(w.previous), time.Tick(w.options.SegmentInterval)
+	ticks := time.Tick(w.options.SegmentInterval)
 	for {
 		select {
 		case <-ticks:
+			if w.isTimeFrozen(builder.GetEnd()) {
+				cancelFeed(errClockSetBack)
+			}
 			w.queueSegment(ctx, builder)
 		case batch, isOpen := <-batches:
 			if !isOpen || batch.Timeline != builder.GetEnd().Timeline || builder.GetByteCount() >= segmentBytes {
 				w.queueSegment(ctx, builder)
 			}
 			if !isOpen {
-				return feedErr
+				return cmp.Or(context.Cause(feedContext), feedErr)
 			}
 			builder.Add(batch)
 			w.status.throttle.recordFeedLag(time.Since(batch.ResolvedTime))
 		}
 	}
+}
+
+// isTimeFrozen takes the end of the log after each segment interval. The times of a chain never decrease,
+// so after the primary's clocks were set back, all commits would have one time until they reach it again.
+func (w *logWriter) isTimeFrozen(end changelog.Position) bool {
+	if !end.Time.Equal(w.previous.End.Time) {
+		w.frozenDuration = 0
+	} else if end.Timestamp > w.previous.End.Timestamp {
+		w.frozenDuration += w.options.SegmentInterval
+	}
+	return w.frozenDuration > backup.MaxClockOffset
 }
 
 // queueSegment cuts the open segment of builder, unless the feed has not advanced.
@@ -90,13 +156,13 @@ func (w *logWriter) queueSegment(ctx context.Context, builder *changelog.Builder
 	}
 	segment := builder.Cut()
 	encoded := &encodedSegment{header: segment.Header, done: make(chan struct{})}
-	w.previous = segment.Header
+	w.previous, w.hasGap = segment.Header, false
 	select {
 	case w.queue <- encoded:
 		go func() {
 			defer close(encoded.done)
 			if encoded.contents, encoded.err = segment.Encode(); encoded.err == nil {
-				encoded.appendToLog = w.log.Stage(ctx, encoded.header.Sequence, encoded.contents)
+				encoded.appendToLog = w.log.Stage(ctx, encoded.header, encoded.contents)
 			}
 		}()
 	case <-ctx.Done():
@@ -126,9 +192,12 @@ func (w *logWriter) storeSegment(ctx context.Context, segment *encodedSegment) e
 			w.status.recordSegment(segment.header, len(segment.contents))
 			return nil
 		}
+		if !errors.Is(err, changelog.ErrOtherWriter) {
+			w.status.recordStoreFailure()
+		}
 		if err := w.status.waitToRetry(ctx, "store a log segment", err, retryInterval); err != nil {
 			return err
 		}
-		segment.appendToLog = w.log.Stage(ctx, segment.header.Sequence, segment.contents)
+		segment.appendToLog = w.log.Stage(ctx, segment.header, segment.contents)
 	}
 }

@@ -2,6 +2,7 @@ package continuous
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -47,20 +48,54 @@ type status struct {
 	// last is the newest stored segment, and changed is closed when it is replaced.
 	last    changelog.Header
 	changed chan struct{}
-	// baseChain is the chain of the newest complete base.
+	// storeFailures gets an element when a segment could not be stored.
+	storeFailures chan struct{}
+	// baseChain is the chain of the newest complete base, or zero if a segment after that base is missing.
 	baseChain uint64
 }
 
 func loadStatus(ctx context.Context, archive *backup.Archive, options Options) (*status, error) {
-	s := &status{options: options, metrics: newMetrics(options.Metrics), last: archive.Last, changed: make(chan struct{})}
+	s := &status{options: options, metrics: newMetrics(options.Metrics), last: archive.Last, changed: make(chan struct{}), storeFailures: make(chan struct{}, 1)}
+	for _, base := range archive.UnreadableBases {
+		options.Logger.Warn("a base cannot be restored", "error", base.Err)
+	}
 	base := archive.GetNewestBase()
 	if base == nil {
 		return s, nil
 	}
-	s.recordBase(base)
 	last, err := archive.FindLogEnd(ctx, base)
-	setTime(s.metrics.restorableTime, last.End.Time)
-	return s, err
+	if err != nil {
+		return nil, err
+	}
+	s.recordBase(base)
+	if last.Sequence < archive.GetLastSequence() && archive.Last.Chain == base.LogStart.Chain {
+		s.reportGap(last, fmt.Errorf("a segment above %d is missing or damaged", max(last.Sequence, base.LogStart.Sequence-1)))
+		s.baseChain = 0
+	}
+	s.metrics.restorableTime.Set(0)
+	if last.Sequence > 0 {
+		setTime(s.metrics.restorableTime, last.End.Time)
+	}
+	return s, nil
+}
+
+func (s *status) reportGap(last changelog.Header, cause error) {
+	s.options.Logger.Warn("the log has a gap, so a new base follows", "restorable_until", last.End.Time, "error", cause)
+	s.metrics.gaps.Inc()
+}
+
+func (s *status) recordStoreFailure() {
+	select {
+	case s.storeFailures <- struct{}{}:
+	default:
+	}
+}
+
+// hasBase reports whether the log continues the newest base into chain.
+func (s *status) hasBase(chain uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.baseChain == chain
 }
 
 func (s *status) recordSegment(header changelog.Header, byteCount int) {
@@ -102,6 +137,11 @@ func (s *status) reportLag(ctx context.Context) error {
 
 // waitForSegment returns the newest stored segment, once that is above the sequence number after.
 func (s *status) waitForSegment(ctx context.Context, after uint64) (changelog.Header, error) {
+	return s.waitForSegmentOrSignal(ctx, after, nil)
+}
+
+// waitForSegmentOrSignal also returns when signal has an element.
+func (s *status) waitForSegmentOrSignal(ctx context.Context, after uint64, signal <-chan struct{}) (changelog.Header, error) {
 	for {
 		s.mutex.Lock()
 		last, changed := s.last, s.changed
@@ -111,6 +151,8 @@ func (s *status) waitForSegment(ctx context.Context, after uint64) (changelog.He
 		}
 		select {
 		case <-changed:
+		case <-signal:
+			return last, nil
 		case <-ctx.Done():
 			return last, ctx.Err()
 		}

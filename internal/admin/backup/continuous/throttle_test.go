@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/admin/backup"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
 )
 
@@ -31,14 +30,20 @@ func TestBaseWaitsForTheThrottle(t *testing.T) {
 	t.Parallel()
 	source := startFixture(t, t.TempDir(), withoutStandby)
 	source.writeRound(0)
+	stop := source.startBackup()
+	source.waitForBackup()
+	stop()
+	archive := source.openArchive()
+	previous, err := archive.Log.ReadHeader(t.Context(), archive.Last.Sequence-1)
+	require.NoError(t, err)
 	snapshot, err := source.DB.OpenSnapshot(t.Context(), client.SnapshotOptions{})
 	require.NoError(t, err)
 	defer snapshot.Close()
-	writer, start := baseWriter{db: source.DB, status: &status{last: changelog.Header{Sequence: 1}}}, backup.LogStart{Chain: 1, Sequence: 1}
+	writer := baseWriter{db: source.DB, status: &status{last: changelog.Header{Sequence: 1}}}
 	writer.status.throttle.delay.Store(int64(time.Hour))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	if err := source.openArchive().AddBase(ctx, writer.addRetries(snapshot, start), start, time.Now()); !errors.Is(err, context.DeadlineExceeded) {
+	if err := archive.AddBase(ctx, writer.addRetries(snapshot, previous.Chain), previous, time.Now()); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("the throttled base returned %v, expected context.DeadlineExceeded", err)
 	}
 }

@@ -19,6 +19,9 @@ const (
 	maxReadBytes = 4 << 20
 )
 
+// ErrDamaged matches the errors of a file whose contents are invalid.
+var ErrDamaged = errors.New("damaged")
+
 // Reader reads one file. It is safe for concurrent use.
 type Reader struct {
 	store    objectstore.Store
@@ -67,7 +70,7 @@ func (r *Reader) newDamageError(cause error) error {
 	if cause == nil {
 		return nil
 	}
-	return fmt.Errorf("%s is damaged: %w", r.store.Join(r.name), cause)
+	return fmt.Errorf("%s is %w: %w", r.store.Join(r.name), ErrDamaged, cause)
 }
 
 func (r *Reader) readBytes(ctx context.Context, offset, length int64) ([]byte, error) {

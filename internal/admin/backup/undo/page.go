@@ -69,9 +69,9 @@ func (p *page) applyOldRecord(record recordfile.Record) {
 	}
 }
 
-// markChanged notes a mutation from after the window.
+// markChanged notes a mutation from after the window. For a row that the window has left present, the version decides.
 func (p *page) markChanged(record recordfile.Record) {
-	if index, found := p.keys.Find(record.Key); found {
+	if index, found := p.keys.Find(record.Key); found && p.rows[index].version == 0 {
 		p.rows[index].isChangedLater = true
 	}
 }

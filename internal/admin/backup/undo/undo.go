@@ -6,6 +6,7 @@
 //
 // Invariants:
 //   - A row is written only on the condition that it is exactly as the window left it.
+//   - Logged commits that the deployment has lost count neither as part of the window nor as later changes.
 //   - A row that already has its old value is not written, so a repeated run continues an interrupted one.
 package undo
 
@@ -14,7 +15,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
@@ -86,6 +86,8 @@ type window struct {
 	archive *backup.Archive
 	before  *backup.State
 	span    changelog.Span
+	// laterSpans has the logged commits after the window that the deployment has. The last one grows with the log.
+	laterSpans []changelog.Span
 }
 
 func openWindow(ctx context.Context, db *client.Client, store objectstore.Store, options Options) (*window, error) {
@@ -115,7 +117,12 @@ func openWindow(ctx context.Context, db *client.Client, store objectstore.Store,
 		return nil, fmt.Errorf("the window ends at %s, but the log from its start ends at %s", options.To, changelog.Point{Time: last.End.Time})
 	}
 	end, sequence, err := archive.Log.Resolve(ctx, before.Span.Last, last.Sequence, options.To)
-	return &window{archive, before, changelog.Span{First: before.Span.Last, Last: sequence, After: before.Position.Timestamp, UpTo: end.Timestamp}}, err
+	if err != nil {
+		return nil, err
+	}
+	w := &window{archive: archive, before: before, span: before.Span}
+	w.span.First, w.span.Last, w.span.After, w.span.UpTo = before.Span.Last, sequence, before.Position.Timestamp, end.Timestamp
+	return w, w.findLaterSpans(ctx, db, last)
 }
 
 // waitUntilCurrent returns once the log has every commit so far. Only the log
@@ -126,7 +133,16 @@ func waitUntilCurrent(ctx context.Context, db *client.Client, archive *backup.Ar
 		return err
 	}
 	snapshot.Close()
-	for progressTime := time.Now(); archive.Last.End.Timestamp < snapshot.ReadPoint().Timestamp; {
+	for point, firstSequence, progressTime := snapshot.ReadPoint(), archive.Last.Sequence, time.Now(); ; {
+		// The log of a history that restored disks have abandoned can have any timestamp, but it does not grow.
+		if end := archive.Last.End; end.Timestamp >= point.Timestamp && archive.Last.Sequence > firstSequence {
+			if end.Timeline == point.Timeline {
+				return nil
+			}
+			if isLost, err := isPositionLost(ctx, db, client.WatchOptions{Resume: archive.Last.Token}); err != nil || !isLost {
+				return err
+			}
+		}
 		if time.Since(progressTime) > backupTimeout {
 			return fmt.Errorf("the backup ends at %s and lacks the later changes: start `plimsoll backup --continuous`", changelog.Point{Time: archive.Last.End.Time})
 		}
@@ -139,7 +155,6 @@ func waitUntilCurrent(ctx context.Context, db *client.Client, archive *backup.Ar
 			progressTime = time.Now()
 		}
 	}
-	return nil
 }
 
 func (w *window) revertPages(ctx context.Context, writer *writer, options Options) error {
@@ -179,6 +194,11 @@ func (w *window) loadPage(ctx context.Context, keys kv.Range, pageBytes int) (*p
 	if err := cmp.Or(w.before.Read(ctx, page.keys, page.applyOldRecord), w.archive.Refresh(ctx)); err != nil {
 		return nil, err
 	}
-	later := changelog.Span{First: w.span.Last, Last: w.archive.Last.Sequence, After: w.span.UpTo, UpTo: math.MaxUint64}
-	return page, w.archive.Log.Read(ctx, later, page.keys, page.markChanged)
+	w.laterSpans[len(w.laterSpans)-1].Last = w.archive.Last.Sequence
+	for _, span := range w.laterSpans {
+		if err := w.archive.Log.Read(ctx, span, page.keys, page.markChanged); err != nil {
+			return nil, err
+		}
+	}
+	return page, nil
 }
