@@ -1425,6 +1425,7 @@ type CommitRequest struct {
 	// timestamp (timestamp >> 16), then 80 unique bits. If empty, the server
 	// assigns one, and a lost reply cannot be resolved. A different request with
 	// the same ID is another transaction, and fails if the two share a shard.
+	// An ID whose 80 bits start with the ASCII bytes "reconc" is reserved and refused.
 	TransactionId []byte `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// The read point of read_keys and read_ranges. A one-shot transaction leaves
 	// the timestamp zero.

@@ -80,9 +80,10 @@ type LostTransaction struct {
 	// The commit timestamp in decimal, then the transaction ID and a hash of its
 	// request in hexadecimal, separated by hyphens. A transaction that was
 	// undecided when its site rejoined has fork_timestamp + 1 in place of the first.
-	Id              string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	TransactionId   []byte `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
-	Timeline        uint64 `protobuf:"fixed64,3,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	TransactionId []byte `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	Timeline      uint64 `protobuf:"fixed64,3,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// An upper bound if a release before deployment version 3 has merged the transaction from undecided prepares.
 	CommitTimestamp uint64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	// Zero for an entry that was restored from a backup.
 	ForkTimestamp uint64 `protobuf:"varint,5,opt,name=fork_timestamp,json=forkTimestamp,proto3" json:"fork_timestamp,omitempty"`
@@ -489,7 +490,7 @@ type SettleLostTransactionsRequest struct {
 	// earlier one that writes one of its keys stays pending, unless both writes are Adds,
 	// and likewise once a later one has been applied.
 	Ids []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
-	// APPLIED or DISMISSED.
+	// APPLIED or DISMISSED. A request to dismiss waits for the standby, unless the lag limit is lifted.
 	State LostTransaction_State `protobuf:"varint,2,opt,name=state,proto3,enum=plimsoll.v1.LostTransaction_State" json:"state,omitempty"`
 	// Apply an entry although it puts or deletes a key that has changed since the fork.
 	Overwrite bool `protobuf:"varint,3,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
@@ -570,6 +571,7 @@ func (x *SettleLostTransactionsRequest) GetCheckedUpTo() string {
 type SettleLostTransactionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per requested ID: empty on success, and otherwise why nothing was done.
+	// If an outcome is unknown, the whole request fails instead, and may be repeated.
 	Errors        []string `protobuf:"bytes,1,rep,name=errors,proto3" json:"errors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
