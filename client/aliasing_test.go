@@ -72,12 +72,12 @@ func TestCopyOfOneShotIsRefusedAfterResetOfOriginal(t *testing.T) {
 	original.Reset()
 	original.Put([]byte("b"), []byte("2"))
 	_, err := db.Commit(newTestContext(t), &stale)
-	requireErrorKind(t, err, ErrInvalidArgument)
+	require.ErrorIs(t, err, ErrInvalidArgument)
 	_, err = submitAndWait(newTestContext(t), db, nil, func(_ Value, writes *OneShot) error {
 		*writes = stale
 		return nil
 	})
-	requireErrorKind(t, err, ErrInvalidArgument)
+	require.ErrorIs(t, err, ErrInvalidArgument)
 	require.Empty(t, cluster.listRequests(isCommit))
 }
 

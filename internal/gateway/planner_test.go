@@ -114,7 +114,8 @@ func TestCoalescedMutationsMatchSequentialApplication(t *testing.T) {
 			}
 			if mutation.Kind == pb.Mutation_PUT {
 				mutation.Value = strconv.AppendInt(nil, integers.Draw(generator, "value"), 10)
-			} else if mutation.Kind == pb.Mutation_ADD {
+			}
+			if mutation.Kind == pb.Mutation_ADD {
 				mutation.Amount = integers.Draw(generator, "amount")
 			}
 			operand := kv.UnboundedOperand(mutation.Amount)
