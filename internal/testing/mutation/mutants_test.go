@@ -521,6 +521,36 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
+		name: "Backup: a segment needs no predecessor", test: "TestPausedWriterDoesNotContinueAtAnExpiredNumber",
+		original:    `if header.Sequence > 1 { absentErr =`,
+		replacement: `if true { return nil }; if header.Sequence > 1 { absentErr =`,
+	},
+	{
+		name: "Backup: a segment may follow any other", test: "TestFilesOfAnotherBackupAreRefused",
+		original:    `return h.PreviousDigest == previous.ComputeDigest()`,
+		replacement: `return true`,
+	},
+	{
+		name: "Backup: an unknown base is pruned", test: "TestPruneKeepsBasesThatItHasNotSeen",
+		original:    `unfinishedMarkerName, 0, 1); errors.Is(err, fs.ErrNotExist) { return nil`,
+		replacement: `unfinishedMarkerName, 0, 1); errors.Is(err, fs.ErrNotExist) { _ = err`,
+	},
+	{
+		name: "Backup: pruning relies on an unchecked base", test: "TestPruneReliesOnlyOnAnIntactBase",
+		original:    `err := a.checkStored(ctx, a.Bases[index])`,
+		replacement: `var err error`,
+	},
+	{
+		name: "Backup: a timestamp of two histories selects the later", test: "TestTimestampOfTwoHistoriesIsRefused",
+		original:    `len(covering) > 1 && point.Time.IsZero()`,
+		replacement: `false`,
+	},
+	{
+		name: "Backup: lost commits count as later changes", test: "TestUndoIgnoresCommitsThatAPromotionHasLost",
+		original:    `last.Sequence, end.lostAbove`,
+		replacement: `last.Sequence, math.MaxUint64`,
+	},
+	{
 		name: "Backup: an undo ignores the log after its window", test: "TestUndoRevertsTheWindowAndSkipsLaterChanges",
 		original:    `p.rows[index].isChangedLater = true`,
 		replacement: `_ = index`,
