@@ -14,13 +14,16 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
-// startReplacedPrimary returns a cluster whose node 3 has been promoted, and answers a connection only after delay.
-func startReplacedPrimary(t *testing.T, delay time.Duration) (cluster *fakeCluster) {
+// startReplacedPrimary returns a cluster whose node 3 has been promoted, and answers a connection only after
+// delay. onDial runs when a client has learned of that node.
+func startReplacedPrimary(t *testing.T, delay time.Duration, onDial func()) (cluster *fakeCluster) {
 	cluster = startFakeCluster(t, grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 		var promotedAddress string
 		cluster.modify(func() { promotedAddress = cluster.nodes[2].address })
 		if strings.Join(metadata.ValueFromIncomingContext(stream.Context(), ":authority"), "") == promotedAddress {
-			sleep(stream.Context(), delay)
+			sleep(stream.Context(), delay/2)
+			onDial()
+			sleep(stream.Context(), delay/2)
 		}
 		return handler(server, stream)
 	}))
@@ -36,10 +39,13 @@ func startReplacedPrimary(t *testing.T, delay time.Duration) (cluster *fakeClust
 }
 
 func TestNewClientDoesNotUseAReplacedPrimaryThatAnswersFirst(t *testing.T) {
-	const delay = timing.SiteDiscoveryTimeout / 5
-	for _, openTimeout := range []time.Duration{testTimeout, delay * 3 / 4} {
-		cluster := startReplacedPrimary(t, delay)
-		ctx, cancel := context.WithTimeout(t.Context(), openTimeout)
+	for _, isOpenInterrupted := range []bool{false, true} {
+		ctx, cancel := context.WithCancel(newTestContext(t))
+		cluster := startReplacedPrimary(t, timing.SiteDiscoveryTimeout/10, func() {
+			if isOpenInterrupted {
+				cancel()
+			}
+		})
 		db, err := Open(ctx, Config{Endpoints: []string{cluster.nodes[0].address}})
 		cancel()
 		require.NoError(t, err)
@@ -53,7 +59,7 @@ func TestNewClientDoesNotUseAReplacedPrimaryThatAnswersFirst(t *testing.T) {
 }
 
 func TestNewClientWorksBesideASilentSite(t *testing.T) {
-	cluster := startReplacedPrimary(t, testTimeout)
+	cluster := startReplacedPrimary(t, testTimeout, func() {})
 	db, err := Open(newTestContext(t), Config{Endpoints: []string{cluster.nodes[0].address}})
 	require.NoError(t, err)
 	defer db.Close()

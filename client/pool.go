@@ -278,9 +278,9 @@ func (p *pool) waitForShardCount(ctx context.Context) (int, error) {
 		select {
 		case <-routes.replaced:
 		case <-ctx.Done():
-			if routes.shardCount > 0 {
+			if shardCount := p.routes.Load().shardCount; shardCount > 0 {
 				// The first requests wait for the rest of the discovery.
-				return routes.shardCount, nil
+				return shardCount, nil
 			}
 			failure := p.describeNodes("no endpoint is ready")
 			failure.Cause = ctx.Err()

@@ -117,8 +117,13 @@ func (commit *commitOperation) prepare(s *services, call *Call) {
 }
 
 func (commit *commitOperation) handleOutcome(s *services, call *Call, result outcome) {
-	if result.commitTimestamp == 0 {
-		s.calls.finishCall(call, result.err)
+	if err := result.err; result.commitTimestamp == 0 {
+		if err.Aborted && !s.isIDOfCurrentTimeline(commit.transaction.id) && s.mayHaveLostCommits(call.readPoint.GetTimeline()) {
+			// Another call may commit the request on a replaced primary. The calls that fail together share their error.
+			err = err.CloneVT()
+			err.Aborted = false
+		}
+		s.calls.finishCall(call, err)
 		return
 	}
 	commit.result.CommitTimestamp = uint64(result.commitTimestamp)

@@ -14,7 +14,7 @@ import (
 const maxRangeCopyCount = 1 << 20
 
 func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
-	if err := cmp.Or(p.checkCommit(request), checkRepeatable(request)); err != nil {
+	if err := cmp.Or(p.checkCommit(request), checkRepeatable(request), p.checkJobRows(request)); err != nil {
 		return err
 	}
 	writes := make([]write, 0, 8)

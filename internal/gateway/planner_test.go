@@ -40,6 +40,8 @@ func TestInvalidRequestsAreRefusedWithoutMessages(t *testing.T) {
 		{newRequest(slices.Repeat([]*pb.Mutation{newPut(key, make([]byte, kv.MaxValueBytes))}, 4)...), limit, "16777216"},
 		{newRequest(slices.Repeat([]*pb.Mutation{newPut(key, nil)}, kv.MaxTransactionKeys+1)...), limit, "100000"},
 		{newRequest(newPut([]byte(kv.SystemKeyPrefix+"x"), nil)), pb.Error_PERMISSION_DENIED, "reserved"},
+		{newRequest(newPut([]byte(kv.JobKeyPrefix+"x"), nil)), pb.Error_PERMISSION_DENIED, "reserved"},
+		{newRequest(newPut([]byte(kv.FirstReleaseJobKeyPrefix+"x"), nil)), pb.Error_PERMISSION_DENIED, "reserved"},
 		{newRequest(&pb.Mutation{Key: key}), invalid, "kind"},
 		{newRequest(&pb.Mutation{Kind: pb.Mutation_ADD, Key: key, Value: []byte("5")}), invalid, "only PUT takes value"},
 		{newRequest(&pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Amount: 5}), invalid, "only ADD takes amount"},

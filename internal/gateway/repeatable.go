@@ -30,7 +30,7 @@ func (r *repeatableCommit) Reply(response *pb.Response) {
 	case !isValid || len(operation.transaction.participants) == 0:
 		// Both depend only on the request, so no other call has written anything.
 		response.Error = markAborted(failure)
-	case failure.Aborted && r.isIDOfCurrentTimeline(&operation.transaction):
+	case failure.Aborted && r.site.isIDOfCurrentTimeline(operation.transaction.id):
 	case failure.NodeOverloaded:
 		// A resolution would add to the load.
 		response.Error = convertToResend(failure)
@@ -41,15 +41,10 @@ func (r *repeatableCommit) Reply(response *pb.Response) {
 	r.sink.Reply(response)
 }
 
-// isIDOfCurrentTimeline is false if an abort on this timeline leaves open whether t committed on an earlier one.
-func (r *repeatableCommit) isIDOfCurrentTimeline(t *transaction) bool {
-	return uint64(t.id.Epoch()) > r.site.site.GetEpochFloor()
-}
-
 // resolve answers with the outcome of t. failure is the reason if that is an abort.
 func (r *repeatableCommit) resolve(t *transaction, failure *pb.Error) {
 	timeline := r.commit.readPoint.GetTimeline()
-	if timeline == 0 && r.isIDOfCurrentTimeline(t) {
+	if timeline == 0 && r.site.isIDOfCurrentTimeline(t.id) {
 		timeline = r.site.getTimeline()
 	}
 	var shards shardSet

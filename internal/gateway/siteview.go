@@ -100,6 +100,11 @@ func (v *siteView) checkSite(call *Call) *pb.Error {
 	return nil
 }
 
+// isIDOfCurrentTimeline is false if an abort on this timeline leaves open whether id committed on an earlier one.
+func (v *siteView) isIDOfCurrentTimeline(id kv.TxnID) bool {
+	return uint64(id.Epoch()) > v.site.GetEpochFloor()
+}
+
 // mayHaveLostCommits reports whether a forced failover followed timeline. Zero stands for any timeline.
 func (v *siteView) mayHaveLostCommits(timeline uint64) bool {
 	if timeline == 0 && len(v.site.Timelines) > 0 {

@@ -199,6 +199,20 @@ func TestIDOfEarlierTimelineIsResolvedInsteadOfPrepared(t *testing.T) {
 	h.requireError(result, pb.Error_SNAPSHOT_EXPIRED, "too old")
 }
 
+func TestIDThatAReplacedPrimaryMayCommitIsNotReportedAsAborted(t *testing.T) {
+	for _, isLossless := range []bool{false, true} {
+		h := newHarness(t, func(_ *Config, site *wire.SiteState) {
+			site.Timelines = []*wire.Timeline{{Id: 50}, {Id: testTimeline, Lossless: isLossless}}
+		})
+		key, request := h.newCommit(0)
+		request.Commit.ReadPoint, h.site.EpochFloor = nil, uint64(key.id.Epoch())
+		result := h.submit(request)
+		h.deliverVote(key, 0, aborted, 0)
+		h.requireError(result, pb.Error_SNAPSHOT_EXPIRED, "too old")
+		requireEqual(t, "aborted", result.Error.Aborted, isLossless)
+	}
+}
+
 func TestTimelineChangeLeavesOutcomeUnknown(t *testing.T) {
 	h := newHarness(t)
 	_, request := h.newCommit(0, 1)

@@ -107,6 +107,13 @@ func TestRestoreNeedsAnEmptyDeploymentOrItsOwnMarker(t *testing.T) {
 	target := openTarget(t, startEmptyCluster(t))
 	// The first release leaves this key after an interruption.
 	db, restoreMarkerKey := target.DB, []byte("\x00plimsoll/restore-in-progress")
+	putMarker := func(value string) error {
+		return db.Update(t.Context(), func(txn *client.Txn) error {
+			_, err := txn.Get(restoreMarkerKey)
+			txn.Put(restoreMarkerKey, []byte(value))
+			return err
+		})
+	}
 	restore := func(ctx context.Context, directory string) error {
 		_, err := Restore(ctx, target, openLocation(t, directory), RestoreOptions{}, new(bulk.Progress))
 		return err
@@ -120,7 +127,7 @@ func TestRestoreNeedsAnEmptyDeploymentOrItsOwnMarker(t *testing.T) {
 	require.ErrorContains(t, restore(t.Context(), damaged), "is damaged")
 	requireRows(t, db, nil)
 
-	require.NoError(t, db.Put(t.Context(), restoreMarkerKey, []byte("another backup")))
+	require.NoError(t, putMarker("another backup"))
 	require.ErrorContains(t, restore(t.Context(), version1Directory), "unfinished restore of another backup")
 	_, err := Create(t.Context(), db, openLocation(t, t.TempDir()), client.SnapshotOptions{}, new(bulk.Progress))
 	require.ErrorContains(t, err, "unfinished restore")
@@ -128,7 +135,7 @@ func TestRestoreNeedsAnEmptyDeploymentOrItsOwnMarker(t *testing.T) {
 	// This is the state after an interruption.
 	state, err := findState(t.Context(), openLocation(t, version1Directory), changelog.Point{}, "")
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(db.Put(t.Context(), restoreMarkerKey, []byte(state.describe())), db.Put(t.Context(), []byte("empty"), nil)))
+	require.NoError(t, errors.Join(putMarker(state.describe()), db.Put(t.Context(), []byte("empty"), nil)))
 	require.NoError(t, restore(t.Context(), version1Directory))
 	requireRows(t, db, version1Rows)
 

@@ -29,19 +29,26 @@ func TestJobNoticesEveryChangeOfItsProgress(t *testing.T) {
 		return job, job.OpenCursor(5, 0)
 	}
 	job, cursor := startJob()
+	overwriteCursor := func(value []byte) error {
+		var transaction client.OneShot
+		transaction.RequirePresent(cursor.key)
+		transaction.Put(cursor.key, value)
+		_, err := db.Commit(ctx, &transaction)
+		return err
+	}
 	requireError(cursor.Commit(ctx, new(client.OneShot), []byte("a")), nil)
 	firstValue := cursor.value
 	requireError(cursor.Commit(ctx, new(client.OneShot), []byte("b")), nil)
 
 	// This is the state after the shard has lost its last commit.
-	requireError(db.Put(ctx, cursor.key, firstValue), nil)
+	requireError(overwriteCursor(firstValue), nil)
 	requireError(cursor.Commit(ctx, new(client.OneShot), []byte("c")), ErrProgressLost)
 	requireError(job.Finish(ctx, nil), ErrProgressLost)
 	if job, cursor = startJob(); string(cursor.Position()) != "a" || db.ShardOfKey(cursor.key) != 5 {
 		t.Fatalf("the cursor %q resumes at %q, expected one on shard 5 at a", cursor.key, cursor.Position())
 	}
 
-	requireError(db.Put(ctx, cursor.key, []byte{formatVersion + 1}), nil)
+	requireError(overwriteCursor([]byte{formatVersion + 1}), nil)
 	if _, err := Start(ctx, job.target, definition, nil); err == nil || !strings.Contains(err.Error(), "a newer binary") {
 		t.Fatalf("got error %v, expected a refusal of the format", err)
 	}
