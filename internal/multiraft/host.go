@@ -161,8 +161,14 @@ func (h *Host) HoldInitialReplicas(isHeld bool) { h.site.holdsInitialReplicas = 
 // SetSiteState tells the host the nodes of both sites. Any local one may lead a group that a replica has to find.
 func (h *Host) SetSiteState(state *wire.SiteState) {
 	h.site.Nodes, h.site.RemoteNodes, h.site.StateVersion = state.ListLocalNodes(), state.ListRemoteNodes(), state.Version
-	h.site.IsStandby = state.Mode.GetRole().IsStandby()
+	h.site.IsStandby, h.site.RemovedNodes = state.Mode.GetRole().IsStandby(), state.RemovedNodes
 }
+
+// SetUnlistedNodes sets the nodes that may have joined the site since its state.
+func (h *Host) SetUnlistedNodes(nodes []kv.NodeID) { h.site.UnlistedNodes = nodes }
+
+// AwaitCurrentNodes keeps suspect replicas from relying on the state's list of nodes, or ends that.
+func (h *Host) AwaitCurrentNodes(isAwaited bool) { h.site.AwaitsCurrentNodes = isAwaited }
 
 // AddRemoteNode adds a node of the other site that the state may not list, until the next state.
 func (h *Host) AddRemoteNode(node kv.NodeID) {

@@ -93,6 +93,11 @@ func (r *Replica) applyEffects(effects recovery.Effects) {
 // MayAnswer reports whether the replica may vouch for its term.
 func (s *replicaState) MayAnswer() bool { return s.recovery.MayAnswer() }
 
+// ListAwaitedNodes is recovery.Machine.ListAwaitedNodes.
+func (s *replicaState) ListAwaitedNodes() []kv.NodeID {
+	return s.recovery.ListAwaitedNodes(new(s.getView()))
+}
+
 // IsSplit reports whether the group has a second majority, which has committed other entries.
 func (s *replicaState) IsSplit() bool { return s.recovery.IsSplit(s.env.Now()) }
 

@@ -282,8 +282,8 @@ func (s *server) startActors() (err error) {
 	relays := &relayStreams{}
 	s.node, err = node.New(node.Config{
 		Self: s.self.ID, DeploymentID: s.deployment.DeploymentID,
-		InitialState: control.NewInitialState(s.deployment, s.self.Site),
-		LagLimit:     s.deployment.LagLimit.Duration, Member: control.NewMember(s.self), Build: version.GetBuild(),
+		InitialState: control.NewInitialState(s.deployment, s.self.Site), ConfiguredNodes: config.NodeIDs(s.deployment.NodesOf(s.self.Site)),
+		LagLimit: s.deployment.LagLimit.Duration, Member: control.NewMember(s.self), Build: version.GetBuild(),
 		Assignment: s.assignment, WorkerMemoryBytes: s.budgets.workerBytes, ShardStats: &s.shardStats,
 		GetWorkerMemoryLimit: s.workerMemory.GetLimitBytes, RowCacheBytes: s.budgets.rowCacheBytes, RequestBytes: int(s.budgets.requestBytes),
 		GetUnsentPercent: func() int { return s.frontend.getUnsentPercent() }, RereplicationDelay: s.deployment.RereplicationDelay.Duration,

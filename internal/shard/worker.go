@@ -272,6 +272,8 @@ func (w *Worker) flushReplicas(flushHost func()) {
 
 // updateInitialHold keeps a shard from starting empty after `init` has run again on all
 // of its nodes. A standby's may: it is then below the cut, and is refilled.
+// It also keeps a restored replica from trusting the list of nodes on its disk.
 func (w *Worker) updateInitialHold() {
+	w.host.AwaitCurrentNodes(!w.isStateConfirmed)
 	w.host.HoldInitialReplicas(!w.isStateConfirmed || w.site.HasStartedShards && w.site.Mode.Role.IsPrimary())
 }

@@ -83,3 +83,16 @@ func (state *SiteState) GetEnforcedLagLimit(configured time.Duration) time.Durat
 func (state *SiteState) IsReplaced(node kv.NodeID) bool {
 	return slices.Contains(state.Attachment.GetReplacedNodes(), uint32(node)) && state.FindMember(uint32(node)) == nil
 }
+
+// ListPossibleHosts returns the nodes that may have a replica of the group. It may repeat a node.
+func (group *Placement) ListPossibleHosts() []uint32 {
+	return slices.Concat(group.Nodes, group.PreviousVoters)
+}
+
+// ListPossibleVoters returns the sets of voters that the group may have. A move adds its voter before it removes one.
+func (group *Placement) ListPossibleVoters() [][]uint32 {
+	if len(group.PreviousVoters) == 0 {
+		return [][]uint32{group.Nodes}
+	}
+	return [][]uint32{group.PreviousVoters, slices.Compact(slices.Sorted(slices.Values(group.ListPossibleHosts()))), group.Nodes}
+}

@@ -146,6 +146,12 @@ func (s *script) applySetting(setting datadriven.CmdArg) {
 		v.Applied.Learners = numbers
 	case "nodes":
 		v.Nodes = parseNumbers[kv.NodeID](t, setting.Vals...)
+	case "unlisted":
+		v.UnlistedNodes = parseNumbers[kv.NodeID](t, setting.Vals...)
+	case "removed":
+		v.RemovedNodes = parseNumbers[uint32](t, setting.Vals...)
+	case "awaits-nodes":
+		v.AwaitsCurrentNodes = numbers[0] != 0
 	case "dead":
 		v.Liveness.Dead = parseNumbers[uint32](t, setting.Vals...)
 	case "leaving":

@@ -45,7 +45,7 @@ func (m *Machine) MayDiscard(v *View, node kv.NodeID, position *wire.LogPosition
 	}
 	possibleHolders := slices.DeleteFunc(slices.Clone(v.Applied.Voters), func(voter uint64) bool {
 		hasEntry, hasAnswered := poll.hasEntry[voter]
-		return !hasEntry && (hasAnswered || v.isGivenUp(voter) || !slices.Contains(v.Nodes, kv.NodeOfReplica(voter)))
+		return !hasEntry && (hasAnswered || v.isGivenUp(voter) || v.isOnRemovedNode(voter))
 	})
 	if !v.isMajority(possibleHolders) {
 		return true, effects

@@ -116,7 +116,7 @@ func (s *survey) recordReport(from kv.NodeID, report *wire.LogReport) {
 func (s *survey) listReports(v *View, own *wire.LogReport, isLost func(kv.NodeID) bool) (reports []*wire.LogReport, isComplete bool) {
 	reports = append(reports, own)
 	var silentNodes []kv.NodeID
-	for _, node := range v.Nodes {
+	for _, node := range slices.Concat(v.Nodes, v.UnlistedNodes) {
 		switch report := s.reports[node]; {
 		case node == v.Self:
 		case report == nil && !isLost(node):
@@ -126,10 +126,15 @@ func (s *survey) listReports(v *View, own *wire.LogReport, isLost func(kv.NodeID
 		}
 	}
 	voters := findNewestVoters(reports)
+	isTrustedVoter := func(report *wire.LogReport) bool { return !report.IsSuspect && slices.Contains(voters, report.From) }
+	// Suspect disks may have forgotten any change of the membership, and any node.
+	if own.IsSuspect && !slices.ContainsFunc(reports, isTrustedVoter) {
+		return reports, s.reports != nil && len(v.Nodes) > 0 && len(silentNodes) == 0 && !v.AwaitsCurrentNodes
+	}
 	mayHaveReplica := func(node kv.NodeID) bool {
 		hostsVoter := slices.ContainsFunc(voters, func(voter uint64) bool { return kv.NodeOfReplica(voter) == node })
 		// Only a voter's own membership is recent enough to rule a node out.
-		return hostsVoter || slices.Contains(v.Placement, uint32(node)) || !slices.Contains(voters, v.ID)
+		return hostsVoter || slices.Contains(v.Placement, uint32(node)) || !slices.Contains(voters, v.ID) && slices.Contains(v.Nodes, node)
 	}
 	return reports, s.reports != nil && len(v.Nodes) > 0 && !slices.ContainsFunc(silentNodes, mayHaveReplica)
 }

@@ -30,7 +30,8 @@ const maxSkippedTermCount = 1 << 30
 // that only unreachable nodes could notice therefore goes unnoticed.
 //
 // A sole voter is a majority by itself, so no voter that it knows remembers
-// whether the group has grown since. It asks every node of the site instead.
+// whether the group has grown since. It asks every node of the site instead. So does a
+// replica whose voters all have suspect disks, because the group may have left them.
 type startupCheck struct {
 	nonce     uint64
 	isSuspect bool
@@ -53,6 +54,8 @@ type startupCheck struct {
 	hasSeenLeader bool
 	// ownLeaderTerm is the highest term of a reporting leader that counts this replica as a voter.
 	ownLeaderTerm uint64
+	// trustedReplicas have reported that their disks are not suspect.
+	trustedReplicas []uint64
 	// earlierTermVoters have advanced in a term before that of the last applied entry.
 	earlierTermVoters []uint64
 }
@@ -149,6 +152,9 @@ func (m *Machine) recordStartupReport(v *View, from kv.NodeID, report *wire.LogR
 	if report.IsLeader && slices.Contains(report.Applied.GetVoters(), v.ID) {
 		check.ownLeaderTerm = max(check.ownLeaderTerm, report.Term)
 	}
+	if !report.IsSuspect && !slices.Contains(check.trustedReplicas, report.From) {
+		check.trustedReplicas = append(check.trustedReplicas, report.From)
+	}
 	if hasNewerMembership {
 		check.membership = report.Applied
 	}
@@ -206,7 +212,7 @@ func (c *startupCheck) hasEnoughReports(v *View) bool {
 		// The group has recovered without this replica, or has removed it. Its old voters must not elect a competing leader.
 		// If they already have one in a later term, that membership is of a lost history.
 		return false
-	case v.isSoleVoter(c.membership) && !c.hasSiteAnswered(v):
+	case c.mustAskSite(v) && !c.hasSiteAnswered(v):
 		return false
 	}
 	reportedCount, expectsMoreReports := 0, false
@@ -267,13 +273,29 @@ func (c *startupCheck) listUnansweredNodes(v *View) []kv.NodeID {
 	return slices.DeleteFunc(v.ListPeerNodes(nil, true), func(node kv.NodeID) bool { return slices.Contains(c.answeredNodes, node) })
 }
 
-// hasSiteAnswered reports whether a sole voter may conclude that its group has no other voter.
+// mustAskSite reports whether no voter can vouch that the group still has the membership of the check.
+func (c *startupCheck) mustAskSite(v *View) bool {
+	hasTrustedVoter := slices.ContainsFunc(c.trustedReplicas, func(replicaID uint64) bool { return slices.Contains(c.membership.Voters, replicaID) })
+	// The site's state says whether a newly initialized shard has run before.
+	isNewShard := v.Group != kv.ControlGroup && v.Last.Term == InitialTerm
+	return v.isSoleVoter(c.membership) || c.isSuspect && !hasTrustedVoter && !isNewShard
+}
+
+// hasSiteAnswered reports whether the replica may conclude that no node has a newer membership of its group.
 func (c *startupCheck) hasSiteAnswered(v *View) bool {
 	// The list of nodes is as old as the disk until the nodes that have joined since make contact.
-	if v.Now-v.StartedAt < timing.LogReportTimeout {
+	if v.Now-v.StartedAt < timing.LogReportTimeout || c.isSuspect && v.AwaitsCurrentNodes {
 		return false
 	}
 	return !slices.ContainsFunc(c.listUnansweredNodes(v), func(node kv.NodeID) bool {
-		return c.isSuspect || !v.IsDead(node) && v.Now-c.startedAt < 2*timing.LogReportTimeout
+		return c.isSuspect || !v.IsDead(node) && !slices.Contains(v.UnlistedNodes, node) && v.Now-c.startedAt < 2*timing.LogReportTimeout
 	})
+}
+
+// ListAwaitedNodes returns the nodes outside the site's state for whose answers a suspect replica is waiting.
+func (m *Machine) ListAwaitedNodes(v *View) []kv.NodeID {
+	if !m.IsSuspect() || m.check.hasReports || !m.check.mustAskSite(v) {
+		return nil
+	}
+	return slices.DeleteFunc(m.check.listUnansweredNodes(v), func(node kv.NodeID) bool { return !slices.Contains(v.UnlistedNodes, node) })
 }

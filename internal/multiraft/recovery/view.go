@@ -27,6 +27,11 @@ type Site struct {
 	StartedAt time.Duration
 	// Nodes are this site's, and RemoteNodes the other site's.
 	Nodes, RemoteNodes []kv.NodeID
+	// UnlistedNodes may have joined the site since Nodes was recorded. AwaitsCurrentNodes means that any node may have.
+	UnlistedNodes      []kv.NodeID
+	AwaitsCurrentNodes bool
+	// RemovedNodes have left the site, unless they are in Nodes.
+	RemovedNodes []uint32
 	// LeavingNodes were down when an operator removed them, and have not answered since.
 	LeavingNodes []uint32
 	Liveness     *wire.Liveness
@@ -75,11 +80,11 @@ type View struct {
 }
 
 // ListPeerNodes returns the other nodes that host voters or are in the placement
-// or, with includesAll, all other nodes of the site.
+// or, with includesAll, all other nodes that may belong to the site.
 func (v *View) ListPeerNodes(voters []uint64, includesAll bool) []kv.NodeID {
 	var nodes []kv.NodeID
 	if includesAll {
-		nodes = slices.Clone(v.Nodes)
+		nodes = slices.Concat(v.Nodes, v.UnlistedNodes)
 	}
 	for _, voter := range voters {
 		nodes = append(nodes, kv.NodeOfReplica(voter))
@@ -101,6 +106,12 @@ func (v *View) isVoter(replicaID uint64) bool { return slices.Contains(v.Applied
 func (v *View) isGivenUp(replicaID uint64) bool {
 	node := uint32(kv.NodeOfReplica(replicaID))
 	return v.IsOnDeadNode(replicaID) && (slices.Contains(v.LeavingNodes, node) || slices.Contains(v.LostNodes, node))
+}
+
+// isOnRemovedNode needs a record of the removal, because Nodes may be older than the group's membership, or of another history.
+func (v *View) isOnRemovedNode(replicaID uint64) bool {
+	node := kv.NodeOfReplica(replicaID)
+	return slices.Contains(v.RemovedNodes, uint32(node)) && !slices.Contains(v.Nodes, node)
 }
 
 // isMajority reports whether replicas include most of the applied voters.

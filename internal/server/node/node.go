@@ -30,10 +30,11 @@ type Config struct {
 	// InitialState is the result of control.NewInitialState for the node's site.
 	InitialState *wire.SiteState
 	LagLimit     time.Duration
-	// Member, Build and BinaryVersion are those of control.Config.
-	Member        *wire.Member
-	Build         string
-	BinaryVersion version.Deployment
+	// ConfiguredNodes, Member, Build and BinaryVersion are those of control.Config.
+	ConfiguredNodes []kv.NodeID
+	Member          *wire.Member
+	Build           string
+	BinaryVersion   version.Deployment
 	// Assignment must be the one by which the host routes messages.
 	actor.Assignment
 	// WorkerMemoryBytes is divided among the workers.
@@ -126,7 +127,7 @@ func (n *Node) createAgent(config Config, host Host) (err error) {
 	n.Agent, err = control.NewAgent(host.GetEnv(actor.Agent), host.Log, control.Config{
 		Self: config.Self, InitialState: config.InitialState, LagLimit: config.LagLimit, GetCounters: n.getCounters,
 		Member: config.Member, Build: config.Build, BinaryVersion: config.BinaryVersion, RereplicationDelay: config.RereplicationDelay,
-		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelay: config.AutoSuspendDelay,
+		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelay: config.AutoSuspendDelay, ConfiguredNodes: config.ConfiguredNodes,
 	})
 	if err != nil {
 		return fmt.Errorf("restore the control agent: %w", err)

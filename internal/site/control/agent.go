@@ -33,6 +33,8 @@ type Config struct {
 	Self kv.NodeID
 	// InitialState names the nodes to ask for the site's state if the log has none.
 	InitialState *wire.SiteState
+	// ConfiguredNodes are the site's nodes in the configuration file, including those with joins_later.
+	ConfiguredNodes []kv.NodeID
 	// Member, which may be nil, is the node's record as its configuration file has it.
 	Member *wire.Member
 	// LagLimit is lag_limit in that file.
@@ -72,7 +74,8 @@ type Agent struct {
 	calls         callQueue
 	isStarted     bool
 	// isStateConfirmed means that wire.StateConfirmed has been sent.
-	isStateConfirmed bool
+	isStateConfirmed      bool
+	hasLoggedAwaitedNodes bool
 }
 
 var _ actor.Actor = (*Agent)(nil)
@@ -93,7 +96,7 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 	a.localNodes, a.progress = a.state.ListLocalNodes(), &wire.SiteProgress{Timeline: a.state.Mode.Timeline}
 	a.changedMember = a.findChangedMember()
 	a.detector = newDetector(env, log, config.Self, a.localNodes)
-	a.detector.markNeighbors(a.state)
+	a.updatePeers()
 	a.loadRestoreMark()
 	a.reporter.reports = make([]localReport, len(a.state.Shards))
 	a.host.SetSiteState(a.state)
@@ -180,6 +183,7 @@ func (a *Agent) Tick() {
 	a.host.Tick()
 	a.calls.retryCalls(a.getControlLeader())
 	a.maybeConfirmState()
+	a.maybeLogAwaitedNodes()
 	a.maybeClearRestoreMark()
 	a.maybeSendOutageNotice()
 	a.lifecycle.followPlacement()
@@ -236,8 +240,7 @@ func (a *Agent) adoptState(state *wire.SiteState) {
 	a.dropDetachedLink()
 	a.host.SetSiteState(a.state)
 	a.log.Append(wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(knownStateKey, &wire.ControlSnapshot{State: state})}}, nil)
-	a.detector.setPeers(a.localNodes)
-	a.detector.markNeighbors(state)
+	a.updatePeers()
 	if a.lifecycle.group != nil {
 		a.lifecycle.group.replica.SetPlacement(state.Control.Nodes)
 	}
@@ -246,6 +249,7 @@ func (a *Agent) adoptState(state *wire.SiteState) {
 	}
 	a.logStateChange(previous)
 	a.env.Send(a.config.Self, state)
+	a.updateUncheckedMajority()
 }
 
 func (a *Agent) completeRecord(record *wire.ControlRecord) {

@@ -22,6 +22,8 @@ type testSite struct {
 	t       *testing.T
 	initial *wire.SiteState
 	nodes   []*testNode // node i+1 at index i
+	// configuredNodes is Config.ConfiguredNodes.
+	configuredNodes []kv.NodeID
 	// drops, which may be nil, selects the messages that the network loses.
 	drops func(from, to kv.NodeID) bool
 	seed  uint64
@@ -76,7 +78,7 @@ func (s *testSite) restart(n *testNode) {
 	n.log.Crash()
 	n.env, n.inbox, n.received, n.isPaused = actortest.NewEnv(s.seed), nil, nil, false
 	var err error
-	if n.agent, err = NewAgent(n.env, n.log, Config{Self: n.id, InitialState: s.initial, LagLimit: 10 * time.Second}); err != nil {
+	if n.agent, err = NewAgent(n.env, n.log, Config{Self: n.id, InitialState: s.initial, ConfiguredNodes: s.configuredNodes, LagLimit: 10 * time.Second}); err != nil {
 		s.t.Fatal(err)
 	}
 }

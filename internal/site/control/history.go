@@ -76,14 +76,17 @@ func (a *Agent) isCheckedByLeader() bool {
 // updateUncheckedMajority stops a node that has kept running from shipping while a shard's majority may have been
 // rolled back. Its own shards could resolve a transaction with that shard to another outcome than the standby has.
 func (a *Agent) updateUncheckedMajority() {
-	a.hasUncheckedMajority = slices.ContainsFunc(a.state.Shards, func(shard *wire.Placement) bool {
+	isUncheckedMajority := func(voters []uint32) bool {
 		uncheckedCount := 0
-		for _, node := range shard.Nodes {
+		for _, node := range voters {
 			if p := a.detector.findPeer(kv.NodeID(node)); p != nil && p.last.GetIsProcessUnchecked() {
 				uncheckedCount++
 			}
 		}
-		return uncheckedCount > len(shard.Nodes)/2
+		return uncheckedCount > len(voters)/2
+	}
+	a.hasUncheckedMajority = slices.ContainsFunc(a.state.Shards, func(shard *wire.Placement) bool {
+		return slices.ContainsFunc(shard.ListPossibleVoters(), isUncheckedMajority)
 	})
 	if a.isProcessChecked {
 		a.adoptProgress(a.progress, a.isCheckedByLeader())

@@ -6,7 +6,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
-	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 // NewInitialState returns the state with which site starts. It depends only on
@@ -37,9 +36,7 @@ func NewInitialState(deployment *config.Config, site string) *wire.SiteState {
 	} else if state.Mode.Role == wire.Role_ROLE_PRIMARY {
 		state.LimitState = wire.LimitState_LIMIT_AWAITING_STANDBY
 	}
-	nodes, domains := state.ListLocalNodes(), getFailureDomains(state)
-	state.Shards = placement.PlaceShards(deployment.ShardCount, nodes, domains, int(state.ReplicaCount))
-	state.Control = placement.PlaceControlGroup(nil, nodes, domains)
+	placeGroups(state, deployment.ShardCount)
 	return state
 }
 

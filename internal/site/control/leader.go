@@ -179,6 +179,7 @@ func (l *leader) proposeState(next *wire.SiteState) {
 	if next.InstanceId == 0 {
 		next.InstanceId = l.env.Random() | 1
 	}
+	next.RemovedNodes = l.listRemovedNodes(next.ListMembers(true), l.state.RemovedNodes, listMemberIDs(l.state.ListMembers(true)))
 	failover.StampSummary(l.state, next)
 	l.isProposingState = l.group.propose(&wire.ControlRecord{State: next, MinStateVersion: getMinStateVersion(l.state, next)})
 }

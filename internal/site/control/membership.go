@@ -117,6 +117,8 @@ type groupMove struct {
 	current, target *wire.Placement
 	voters          []uint32
 	hasLearners     bool
+	// hasLeader means that voters is current, and that a new placement would be carried out.
+	hasLeader bool
 }
 
 // isSettled reports whether the group's replicas match its current placement.
@@ -128,6 +130,14 @@ func (m groupMove) isDone() bool {
 	return m.isSettled() && slices.Equal(m.current.Nodes, m.target.Nodes)
 }
 
+// withPreviousVoters returns the placement step, with the nodes that may remain voters until the group has carried it out.
+func (m groupMove) withPreviousVoters(step *wire.Placement) *wire.Placement {
+	if m.hasLeader {
+		return &wire.Placement{Nodes: step.Nodes, PreviousVoters: m.voters}
+	}
+	return &wire.Placement{Nodes: step.Nodes, PreviousVoters: mergeNodes(m.current.ListPossibleHosts())}
+}
+
 func (m groupMove) listJoiningNodes() []uint32 { return placement.Subtract(m.current.Nodes, m.voters) }
 
 // listMoves returns one element per shard, and a last one for the control group.
@@ -136,10 +146,11 @@ func (m *shardMonitor) listMoves() []groupMove {
 	moves := make([]groupMove, 0, len(m.table)+1)
 	for shard := range m.table {
 		entry := &m.table[shard]
-		moves = append(moves, groupMove{kv.ShardID(shard), m.state.Shards[shard], target.Shards[shard], entry.GetVoters(), len(entry.GetLearners()) > 0})
+		hasLeader := entry.getLeader(m.detector, m.env.Now()) != 0
+		moves = append(moves, groupMove{kv.ShardID(shard), m.state.Shards[shard], target.Shards[shard], entry.GetVoters(), len(entry.GetLearners()) > 0, hasLeader})
 	}
 	members := m.group.replica.ListMembers()
-	return append(moves, groupMove{kv.ControlGroup, m.state.Control, target.Control, members.Voters, len(members.Learners) > 0})
+	return append(moves, groupMove{kv.ControlGroup, m.state.Control, target.Control, members.Voters, len(members.Learners) > 0, true})
 }
 
 // advanceMembership changes one replica in the placement of each group that has
@@ -169,7 +180,12 @@ func (l *leader) advanceMembership() {
 	var next *wire.SiteState
 	for _, move := range moves {
 		step := l.planStep(move, copyCounts)
-		if step == nil {
+		switch {
+		case step != nil && move.group != kv.ControlGroup:
+			step = move.withPreviousVoters(step)
+		case step == nil && len(move.current.PreviousVoters) > 0 && move.isSettled():
+			step = &wire.Placement{Nodes: move.current.Nodes}
+		case step == nil:
 			continue
 		}
 		if next == nil {
@@ -189,6 +205,11 @@ func (n *nodeView) planStep(move groupMove, copyCounts map[uint32]int) *wire.Pla
 	isDead := func(node uint32) bool { return n.detector.isDead(kv.NodeID(node)) }
 	isAbandoned := func(node uint32) bool {
 		return !slices.Contains(move.target.Nodes, node) && (isDead(node) || !slices.Contains(move.voters, node) && len(move.voters) > 0)
+	}
+	// A primary's group cannot move without a leader, and its placement must tell an operator where its replicas are.
+	// A standby's is recovered on its new nodes.
+	if !move.hasLeader && !isStandby(n.state) {
+		return nil
 	}
 	if slices.Equal(move.current.Nodes, move.target.Nodes) || !move.isSettled() && !slices.ContainsFunc(move.current.Nodes, isAbandoned) {
 		return nil
@@ -214,6 +235,9 @@ func finishMembershipChange(state *wire.SiteState) *wire.SiteState {
 	next.Members = slices.DeleteFunc(next.Members, func(member *wire.Member) bool {
 		return slices.Contains(state.MembershipTarget.Leaving, member.Id)
 	})
+	for _, group := range next.Shards {
+		group.PreviousVoters = nil
+	}
 	next.MembershipTarget, next.MembershipProcedure.State = nil, pb.Procedure_SUCCEEDED
 	next.MembershipProcedure.Message = fmt.Sprintf("site %q has %d replicas per shard on nodes %v", next.Site, next.ReplicaCount, next.ListLocalNodes())
 	return next

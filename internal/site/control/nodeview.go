@@ -26,6 +26,8 @@ type nodeView struct {
 	state *wire.SiteState
 	// hasState is false on an empty disk. state is then only the initial one, which nothing may act on.
 	hasState bool
+	// siteRecord is the other site's record of this one. It is nil unless it arrived while hasState was false.
+	siteRecord *wire.SiteRecord
 	// localNodes caches the members of state's own site.
 	localNodes []kv.NodeID
 	// changedMember caches findChangedMember.

@@ -22,21 +22,11 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 		return nil, fmt.Errorf("node %d has an empty disk and has not heard from its site", a.config.Self)
 	}
 	for _, node := range request.LostNodes {
-		if a.detector.findPeer(kv.NodeID(node)) == nil {
+		if a.detector.findPeer(kv.NodeID(node)) == nil && !slices.Contains(a.listUnlistedNodes(), kv.NodeID(node)) {
 			return nil, fmt.Errorf("lost node %d is not one of the other nodes of site %q", node, a.state.Site)
 		}
 	}
-	hasMajority := func(group *wire.Placement) bool {
-		return len(placement.Subtract(group.Nodes, request.LostNodes)) > len(group.Nodes)/2
-	}
-	response := &pb.ReformGroupsResponse{ControlGroup: !hasMajority(a.state.Control)}
-	for shard, group := range a.state.Shards {
-		if len(placement.Subtract(group.Nodes, request.LostNodes)) == 0 {
-			response.DestroyedShards = append(response.DestroyedShards, uint32(shard))
-		} else if !hasMajority(group) {
-			response.MinorityShards = append(response.MinorityShards, uint32(shard))
-		}
-	}
+	response := a.planRecovery(request.LostNodes)
 	if !request.DryRun {
 		a.env.Logger().Warn("an operator has declared nodes lost", "nodes", request.LostNodes)
 		a.lifecycle.orderExpiry = a.env.Now() + timing.QuorumRecoveryOrderLifetime
@@ -46,6 +36,27 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 		}
 	}
 	return response, nil
+}
+
+// planRecovery lists the groups that may have no majority without lostNodes. Only their replicas know the
+// voters, and they recover no group that has one. So any group whose voters are in doubt is listed.
+func (a *Agent) planRecovery(lostNodes []uint32) *pb.ReformGroupsResponse {
+	lacksMajority := func(voters []uint32) bool {
+		return len(voters) > 0 && len(placement.Subtract(voters, lostNodes)) <= len(voters)/2
+	}
+	status := a.GetStatus()
+	hasControlLeader := status.ControlLeader != 0
+	response := &pb.ReformGroupsResponse{ControlGroup: !hasControlLeader || lacksMajority(a.state.Control.Nodes)}
+	for shard, group := range a.state.Shards {
+		reported := status.Shards[shard]
+		switch isLeaderless := hasControlLeader && reported.Leader == 0; {
+		case len(placement.Subtract(slices.Concat(group.ListPossibleHosts(), reported.Voters), lostNodes)) == 0:
+			response.DestroyedShards = append(response.DestroyedShards, uint32(shard))
+		case isLeaderless || lacksMajority(reported.Voters) || reported.Leader == 0 && slices.ContainsFunc(group.ListPossibleVoters(), lacksMajority):
+			response.MinorityShards = append(response.MinorityShards, uint32(shard))
+		}
+	}
+	return response
 }
 
 // maybeRecoverQuorum restarts the control group from this replica. Every node has
@@ -107,31 +118,4 @@ func (a *Agent) findHighestEpoch() kv.Epoch {
 		timestamp = max(timestamp, report.GetResolvedTimestamp())
 	}
 	return max(kv.Timestamp(timestamp).Epoch(), kv.Epoch(a.lifecycle.group.machine.EpochCeiling), kv.Epoch(a.state.EpochFloor))
-}
-
-// maybeRestartAsStandby gives a state to a site that has lost all of its disks,
-// once the other site is the primary. Only the node with the lowest ID does this.
-func (a *Agent) maybeRestartAsStandby(from kv.NodeID, heartbeat *wire.CrossSiteHeartbeat) {
-	mayHaveState := func(p *peer) bool { return p.last == nil || p.last.StateVersion != 0 || a.detector.isDead(p.node) }
-	timelines := heartbeat.Summary.GetTimelines()
-	if heartbeat.Summary.GetRole() != wire.Role_ROLE_PRIMARY || len(timelines) == 0 || heartbeat.Details == nil || heartbeat.Site == a.state.Site ||
-		a.config.Self != slices.Min(a.localNodes) || a.detector.clock < timing.EmptySiteDelay || slices.ContainsFunc(a.detector.peers, mayHaveState) {
-		return
-	}
-	// The lost state versions are unknown. Each was close to a term that the primary had granted, or to zero.
-	version := a.lifecycle.restartGrant.Term
-	if version == 0 {
-		a.lifecycle.restartGrant.Request(a.env, kv.ControlGroup, from)
-		return
-	}
-	if len(heartbeat.Details.Members) == 0 {
-		return
-	}
-	a.env.Logger().Warn("every node of the site has an empty disk; it restarts as the standby", "primary", heartbeat.Site)
-	a.adoptState(&wire.SiteState{
-		Version: version, SummaryVersion: version, Site: a.state.Site, Timelines: timelines,
-		Mode:    &wire.Mode{Version: version, Role: wire.Role_ROLE_STANDBY, Timeline: timelines[len(timelines)-1].Id},
-		Members: slices.Concat(a.state.ListMembers(true), heartbeat.Details.Members),
-		Shards:  a.state.Shards, Control: a.state.Control, ReplicaCount: a.state.ReplicaCount,
-	})
 }

@@ -37,6 +37,11 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	if !a.hasState {
 		status.Role, status.FenceReason = pb.SiteRole_SITE_ROLE_UNSPECIFIED, "the node has an empty disk and has not heard from its site"
 	}
+	if awaited := a.describeAwaitedNodes(); awaited != "" && a.hasState {
+		status.FenceReason = awaited
+	} else if awaited != "" {
+		status.FenceReason += "; " + awaited
+	}
 	for _, timeline := range state.Timelines {
 		status.Timelines = append(status.Timelines, timeline.Id)
 	}

@@ -68,6 +68,7 @@ func (a *Agent) maybeConfirmState() {
 	}
 	if !a.isStateConfirmed && a.getControlLeader() != 0 && !slices.ContainsFunc(a.detector.peers, mayHaveNewerState) {
 		a.isStateConfirmed = true
+		a.updatePeers()
 		a.env.Send(a.config.Self, &wire.StateConfirmed{})
 	}
 }

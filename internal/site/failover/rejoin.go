@@ -63,7 +63,7 @@ func (t *transition) listLostNodes(request *pb.ProcedureRequest) (lostNodes []ui
 
 // isOnLostNodes reports whether all replicas of group are on nodes that the operator has declared lost.
 func (t *transition) isOnLostNodes(group *wire.Placement) bool {
-	return len(t.state.LostNodes) > 0 && len(placement.Subtract(group.Nodes, t.state.LostNodes)) == 0
+	return len(t.state.LostNodes) > 0 && len(placement.Subtract(group.ListPossibleHosts(), t.state.LostNodes)) == 0
 }
 
 // recordDestroyedShards discards the shards of lost nodes. One that has a leader is evidently not lost.

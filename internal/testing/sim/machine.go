@@ -84,7 +84,7 @@ func (m *machine) start() {
 	m.assignment = actor.NewAssignment(m.settings.ID, m.initialState, s.scenario.workerCount)
 	i.node, err = node.New(node.Config{
 		Self: m.settings.ID, DeploymentID: s.scenario.deployment.DeploymentID, InitialState: m.initialState,
-		LagLimit: i.settings.lagLimit, AutoSuspendDelay: i.settings.autoSuspendDelay, BinaryVersion: i.settings.binaryVersion,
+		LagLimit: i.settings.lagLimit, AutoSuspendDelay: i.settings.autoSuspendDelay, BinaryVersion: i.settings.binaryVersion, ConfiguredNodes: m.listConfiguredNodes(),
 		Assignment: m.assignment, WorkerMemoryBytes: s.scenario.workerMemoryBytes, RereplicationDelay: s.options.rereplicationDelay,
 	}, node.Host{GetEnv: func(id actor.ID) actor.Env { return i.loops[id] }, Log: m.disk, Engine: m.disk.engine, Encoder: s.encodeWithFaults, DeliverRelay: s.deliverRelay})
 	if err != nil {
@@ -94,6 +94,16 @@ func (m *machine) start() {
 		i.loops[id].actor = target
 	}
 	i.startTicks()
+}
+
+// listConfiguredNodes returns the site's nodes in the configuration file. An operator lists a spare machine when it first starts.
+func (m *machine) listConfiguredNodes() (nodes []kv.NodeID) {
+	for _, other := range m.sim.machines {
+		if other.settings.Site == m.settings.Site && (!other.settings.JoinsLater || other.startCount > 0) {
+			nodes = append(nodes, other.settings.ID)
+		}
+	}
+	return nodes
 }
 
 // crash ends the process and loses unsynced writes. Its peers notice at once only if closesConnections.
