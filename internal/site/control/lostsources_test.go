@@ -8,6 +8,20 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/config"
 )
 
+func TestStandbySaysWhichOfItsShardsMayHoldUnlistedLostBatches(t *testing.T) {
+	s := newSite(t, config.Standby, 3)
+	requireCount := func(expected int) {
+		t.Helper()
+		details := s.getLeader().agent.leader.takeCrossSiteDetails()
+		if int(details.UnreportedShardCount) != expected || details.Timeline != s.initial.Mode.Timeline {
+			t.Fatalf("the details are {%v}, expected %d unreported shards on timeline %d", details, expected, s.initial.Mode.Timeline)
+		}
+	}
+	requireCount(len(s.initial.Shards))
+	s.report(100, 100, nil)
+	requireCount(0)
+}
+
 func TestLogIsIncompleteUntilEveryShardOfBothSitesHasReported(t *testing.T) {
 	s := newSite(t, config.Primary, 3)
 	leader, timeline, shardCount := s.getLeader(), s.initial.Mode.Timeline, uint32(len(s.initial.Shards))
