@@ -103,8 +103,10 @@ func (g *Gateway) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.FreshEpochRequest:
 		g.epochs.addWorkerRequest(message)
 	case *wire.Leaders:
-		g.router.receiveLeaders(from, message)
-		g.resumeAllRouteWaiters()
+		if !g.site.IsRemoved(from) {
+			g.router.receiveLeaders(from, message)
+			g.resumeAllRouteWaiters()
+		}
 	case *wire.Liveness:
 		g.handleLiveness(message)
 	case *wire.SiteState:

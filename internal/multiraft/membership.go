@@ -17,6 +17,8 @@ type joiner struct {
 	nextRequest time.Duration
 	// removedAt is a log position at which this replica was no member, or zero.
 	removedAt recovery.EntryID
+	// isNodeRemoved is set by MarkRemoved.
+	isNodeRemoved bool
 }
 
 // CreateReplica replaces whatever the log holds for group by an empty replica
@@ -56,8 +58,11 @@ func newDeletion(group kv.ShardID) wal.Batch {
 func (r *Replica) IsRemoved() bool {
 	// A replica that has been added again has entries after its removal.
 	isRemoved := r.joining.removedAt.Term != 0 && !r.joining.removedAt.IsBefore(r.last)
-	return r.recovery.HasDiverged() || isRemoved && !r.members.isPlaced(r.id)
+	return r.joining.isNodeRemoved || r.recovery.HasDiverged() || isRemoved && !r.members.isPlaced(r.id)
 }
+
+// MarkRemoved makes IsRemoved true without an order from the group, because the node has left its site.
+func (r *Replica) MarkRemoved() { r.joining.isNodeRemoved = true }
 
 // maybeRequestJoin looks for the leader of a group that does not contact this replica.
 func (j *joiner) maybeRequestJoin() {

@@ -36,3 +36,20 @@ func TestReplacedStandbyReceivesNoCommits(t *testing.T) {
 	leader.worker.Receive(4, &wire.FetchChanges{FeedId: 1})
 	c.advance(time.Second)
 }
+
+func TestRemovedNodesDeleteTheirStandbyReplicas(t *testing.T) {
+	c := newCluster(t, 3)
+	c.commit(newPut("key", "1"))
+	c.advance(time.Second)
+	c.crash(c.getNode(4))
+	c.updateSite(c.standby, func(state *wire.SiteState) {
+		state.Members, state.RemovedNodes, state.Shards = state.Members[:4], []uint32{5, 6}, []*wire.Placement{{Nodes: []uint32{4}}}
+		state.Mode.Version, state.Mode.Role = state.Mode.Version+1, wire.Role_ROLE_PRIMARY
+	})
+	c.advance(5 * time.Second)
+	for _, n := range c.standby.nodes[1:] {
+		if _, exists := n.log.GetGroup(0); exists {
+			t.Errorf("the removed node %d still has a replica", n.id)
+		}
+	}
+}

@@ -113,6 +113,11 @@ func (r *replica) restartHistory() {
 }
 
 func (r *replica) followSiteState() {
+	if r.site.IsRemoved(r.site.self) && r.state.Mode().Role.IsStandby() {
+		// The group has continued without this copy. With other removed nodes, it could lead a competing one.
+		r.raft.MarkRemoved()
+		return
+	}
 	if shards := r.site.Shards; int(r.shard) < len(shards) {
 		r.raft.SetPlacement(shards[r.shard].Nodes)
 	}

@@ -79,9 +79,15 @@ func (state *SiteState) GetEnforcedLagLimit(configured time.Duration) time.Durat
 	return configured
 }
 
-// IsReplaced reports whether node belongs to a standby that `standby attach` has replaced.
+// IsReplaced reports whether node has been removed from the other site, or belongs to one that `standby attach` has replaced.
 func (state *SiteState) IsReplaced(node kv.NodeID) bool {
-	return slices.Contains(state.Attachment.GetReplacedNodes(), uint32(node)) && state.FindMember(uint32(node)) == nil
+	id, attachment := uint32(node), state.Attachment
+	return (slices.Contains(attachment.GetReplacedNodes(), id) || slices.Contains(attachment.GetRemovedNodes(), id)) && state.FindMember(id) == nil
+}
+
+// IsRemoved reports whether node has been removed from the state's own site. state may be nil.
+func (state *SiteState) IsRemoved(node kv.NodeID) bool {
+	return slices.Contains(state.GetRemovedNodes(), uint32(node)) && state.FindMember(uint32(node)) == nil
 }
 
 // ListPossibleHosts returns the nodes that may have a replica of the group. It may repeat a node.

@@ -145,7 +145,7 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.ShardReports:
 		a.reporter.record(message.Reports, a.env.Now())
 	case *wire.NodeReports:
-		if a.leader != nil {
+		if a.leader != nil && !a.state.IsRemoved(from) {
 			a.leader.receiveReports(from, message.Reports)
 		}
 	case *wire.SiteUpdate:

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -11,7 +12,9 @@ import (
 // admitCrossSiteHeartbeat returns heartbeat with a whole summary and its sender, or nil if it must have no effect.
 func (a *Agent) admitCrossSiteHeartbeat(from kv.NodeID, heartbeat *wire.CrossSiteHeartbeat) *wire.CrossSiteHeartbeat {
 	detachment := heartbeat.Summary.GetDetachment()
-	if detachment.GetInstanceId() != 0 && detachment.InstanceId != a.state.InstanceId {
+	isForOtherInstance := detachment.GetInstanceId() != 0 && detachment.InstanceId != a.state.InstanceId
+	// A former control leader must not forward a detachment that only its own removal has caused.
+	if isForOtherInstance || detachment != nil && !slices.Contains(a.state.Control.Nodes, uint32(a.config.Self)) {
 		return nil
 	}
 	if heartbeat.Site == a.state.Site {

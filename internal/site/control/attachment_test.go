@@ -170,3 +170,12 @@ func TestReplacedStandbyIsGrantedNoTerm(t *testing.T) {
 		s.advance(100 * time.Millisecond)
 	}
 }
+
+func TestRemovedStandbyNodeConfirmsNothing(t *testing.T) {
+	s, removed := newPrimaryWithStandby(t)
+	remaining := s.newRemoteStandby("remote", 101, "old", removed.summary.InstanceId)
+	remaining.summary.Version, remaining.summary.RemovedNodes = minGrantedTerm, []uint32{100}
+	s.sendHeartbeats(remaining, 20)
+	s.sendHeartbeats(removed, 30)
+	s.requireAttached(remaining, 20)
+}

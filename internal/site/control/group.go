@@ -104,7 +104,8 @@ func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
 	if record.ModeVersion == machine.State.Mode.Version {
 		machine.Cut = max(machine.Cut, record.Cut)
 	}
-	if version := record.MinStateVersion; version > machine.State.Version {
+	// A state that is still ahead was derived from one that this group has not committed. Its own must not outrank that.
+	if version := record.MinStateVersion; version > machine.State.Version && record.State.GetVersion() <= machine.State.Version {
 		// A shard ignores a Mode below its own, which may come from a state that this one replaces.
 		state := machine.State.CloneVT()
 		state.Version, state.SummaryVersion, state.Mode.Version = version, version, version

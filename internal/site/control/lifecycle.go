@@ -51,7 +51,7 @@ func (c *lifecycle) followPlacement() {
 		if c.hasState && slices.Contains(c.state.Control.Nodes, uint32(c.config.Self)) {
 			c.createGroup()
 		}
-	case c.group.replica.IsRemoved():
+	case c.group.replica.IsRemoved(), c.isOrphanedStandby():
 		c.env.Logger().Info("deleting the control replica, which has moved to another node")
 		c.deleteGroup()
 	case c.env.Now() >= c.nextRequest:
@@ -60,6 +60,12 @@ func (c *lifecycle) followPlacement() {
 			c.env.Send(source, &wire.ControlSnapshotRequest{})
 		}
 	}
+}
+
+// isOrphanedStandby reports whether the node has been removed without its control replica, which is a standby's and
+// so has issued no epochs. With other such replicas, it could form a majority of the voters that it remembers.
+func (c *lifecycle) isOrphanedStandby() bool {
+	return c.state.IsRemoved(c.config.Self) && isStandby(c.group.machine.State)
 }
 
 func (c *lifecycle) createGroup() {

@@ -197,3 +197,37 @@ func TestUncheckedMajorityIsCountedAmongVoters(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovedStandbyNodesDoNotTakeOverThePromotedSite(t *testing.T) {
+	s := newSite(t, config.Standby, 3)
+	member := s.nodes[0]
+	promoted := member.agent.state.CloneVT()
+	promoted.Version, promoted.EpochFloor, promoted.RemovedNodes, promoted.ReplicaCount = minGrantedTerm, 1<<34, []uint32{2, 3}, 1
+	promoted.Members, promoted.Timelines = []*wire.Member{promoted.FindMember(1), promoted.FindMember(100)}, append(promoted.Timelines, &wire.Timeline{Id: 2})
+	promoted.Mode = &wire.Mode{Version: promoted.Version, Role: wire.Role_ROLE_PRIMARY, Timeline: 2}
+	placeGroups(promoted, testShardCount)
+	member.isPaused = true
+	s.advance(5 * time.Second)
+
+	member.log = memlog.New()
+	member.log.Append(Bootstrap(member.id, promoted), nil)
+	member.log.Sync()
+	s.restart(member)
+	s.advance(5 * time.Second)
+	for _, n := range s.nodes {
+		if state := n.agent.state; state.Mode.Role != wire.Role_ROLE_PRIMARY || (n.agent.lifecycle.group != nil) != (n == member) {
+			t.Errorf("node %d has the role %v, and a control replica: %t", n.id, state.Mode.Role, n.agent.lifecycle.group != nil)
+		}
+	}
+	if leader := member.agent.getControlLeader(); leader != member.id {
+		t.Errorf("node 1 takes node %d for the control leader", leader)
+	}
+}
+
+func TestRejectedStateDoesNotRaiseTheGroupsOwn(t *testing.T) {
+	machine := &wire.ControlSnapshot{State: &wire.SiteState{Version: 5, Mode: &wire.Mode{Version: 1}}}
+	applyRecord(machine, &wire.ControlRecord{State: &wire.SiteState{Version: 100, Mode: &wire.Mode{Version: 2}}, MinStateVersion: 200})
+	if version := machine.State.Version; version != 5 {
+		t.Errorf("the group's state has version %d, expected 5", version)
+	}
+}

@@ -44,12 +44,16 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 		if state.Site != a.state.Site || len(state.Shards) != len(a.state.Shards) || state.Mode == nil {
 			return
 		}
-		if a.leader == nil || mayGroupAdopt(a.state, state) {
+		if a.leader == nil || mayGroupAdopt(a.state, state) || isStandby(a.state) && state.IsRemoved(a.config.Self) {
 			a.adoptState(state)
 		}
 	}
 	if a.detector.findPeer(from) == nil {
 		a.requestState(from, update.StateVersion)
+	}
+	// A removed node can lead the group that it remembers. One that has been added again has a newer state.
+	if a.state.IsRemoved(from) && update.StateVersion <= a.state.Version {
+		return
 	}
 	// After quorum recovery a group may have a lower term.
 	if update.Term == 0 || !a.hasState || a.leader != nil || update.Term < a.view.term && a.getControlLeader() != 0 {

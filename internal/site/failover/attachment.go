@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -26,6 +27,9 @@ func IsAttached(state *wire.SiteState, heartbeat *wire.CrossSiteHeartbeat) bool 
 	isMember := member.GetSite() == heartbeat.Site
 	hasMemberAddress := isMember && member.RemotePeerAddress == heartbeat.Sender.RemotePeerAddress
 	switch {
+	case heartbeat.Summary.Role.IsStandby() && state.IsReplaced(kv.NodeID(heartbeat.Sender.GetId())) && heartbeat.Summary.Version <= state.Remote.GetVersion():
+		// Nodes that were removed while they were down can form a majority of the control group that they remember.
+		return false
 	case instanceID != 0 && instanceID == attachment.GetInstanceId():
 		// The sender may have joined that site during an outage of the link.
 		return true
