@@ -51,6 +51,26 @@ var mutants = []mutant{
 		replacement: `true`,
 	},
 	{
+		name: "P6 a replaced standby confirms the cut", test: "TestReplacedStandbyConfirmsNothing",
+		original:    `return hasMemberAddress && attachment.InstanceId == 0`,
+		replacement: `return true`,
+	},
+	{
+		name: "P6 a replaced standby takes the change stream", test: "TestReplacedStandbyReceivesNoCommits",
+		original:    `s.FindMember(cmp.Or(request.Subscriber, uint32(from))) == nil`,
+		replacement: `cmp.Or(request.Subscriber, uint32(from)) == 0`,
+	},
+	{
+		name: "P10 a restored node asks only its stored members", test: "TestRestoredFirstNodeWaitsForConfiguredNodes",
+		original:    `a.host.SetUnlistedNodes(a.listUnlistedNodes())`,
+		replacement: ``,
+	},
+	{
+		name: "P10 an empty node asks only the initial members", test: "TestEmptyNodeWaitsForEveryPossibleMember",
+		original:    `a.detector.setPeers(a.listPossibleMembers())`,
+		replacement: ``,
+	},
+	{
 		name: "P10 two sole voters campaign in one term", test: "TestOnlyASoleVoterSkipsTermsAfterItsLearnerDeposesIt",
 		original:    `response.Term + m.random()%maxSkippedTermCount`,
 		replacement: `response.Term`,
