@@ -109,6 +109,8 @@ type watcher struct {
 	// failingSince is the first failure since a node delivered a batch or had none to deliver, or zero.
 	failingSince time.Time
 	failureCount int
+	// wasThrottled means that a node had no room for the last attempt's streams, so the next one spreads them.
+	wasThrottled bool
 }
 
 func (w *watcher) run(ctx context.Context) *Error {
@@ -119,11 +121,12 @@ func (w *watcher) run(ctx context.Context) *Error {
 	for ; ; w.failureCount++ {
 		selected, failure := w.selectRoute(ctx, &target)
 		if failure == nil {
-			failure = w.receiveStreams(ctx, w.selectAddresses(selected), target.standby)
+			failure = w.receiveStreams(ctx, selected, target.standby)
 		}
 		if w.failingSince.IsZero() {
 			w.failingSince = time.Now()
 		}
+		w.wasThrottled = failure != nil && failure.is(ErrThrottled)
 		switch {
 		case failure == nil:
 			return nil
@@ -158,7 +161,7 @@ func (w *watcher) selectAddresses(selected route) []string {
 	addresses, connections := []string{selected.conn.address}, selected.site.connections
 	index := slices.Index(connections, selected.conn)
 	for _, conn := range slices.Concat(connections[index+1:], connections[:index]) {
-		if len(addresses) < w.streamCount && w.failureCount < singleNodeFailureCount && !conn.isAvoided() {
+		if len(addresses) < w.streamCount && (w.failureCount < singleNodeFailureCount || w.wasThrottled) && !conn.isAvoided() {
 			addresses = append(addresses, conn.address)
 		}
 	}
@@ -172,9 +175,10 @@ func (w *watcher) hasBetterRoute(isStandby bool, nodeCount int) bool {
 }
 
 // receiveStreams delivers batches until a stream fails. It returns nil if the feed or the iteration has ended.
-func (w *watcher) receiveStreams(ctx context.Context, addresses []string, isStandby bool) *Error {
+func (w *watcher) receiveStreams(ctx context.Context, selected route, isStandby bool) *Error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	addresses := w.selectAddresses(selected)
 	streams := streamMerger{request: w.request, partitions: make([]partitionStream, w.streamCount)}
 	streams.openStream = func(index int, request *pb.WatchRequest) (responseReceiver, *Error) {
 		return openWatchStream(ctx, addresses[index%len(addresses)], w.client.config, w.client.DeploymentID(), request)
@@ -183,6 +187,10 @@ func (w *watcher) receiveStreams(ctx context.Context, addresses []string, isStan
 		response, failure := streams.receive()
 		if response == nil {
 			return failure
+		}
+		if w.client.pool.isSuperseded(selected.timeline) {
+			// A replaced primary whose lag limit is lifted never stalls.
+			return newError(ErrUnavailable, "the timeline of the nodes %s has been superseded", addresses)
 		}
 		if response.Stalled || len(response.ResumeToken) > 0 || time.Since(openedAt) >= timing.DefaultRetryTimeout {
 			w.failingSince = time.Time{}

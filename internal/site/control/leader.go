@@ -163,7 +163,7 @@ func (l *leader) observe() failover.Observation {
 		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.monitor.shards.StagedCount > 0,
 		Remote:              remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),
 		RemoteUnreadyCount: int(l.link.heartbeat.GetUnreadyGroupCount()), IsStandbyEmpty: l.link.heartbeat.GetEmpty(),
-		Nodes: l.nodes, StandbyStallTime: l.standbyStall.update(l.progress, now),
+		Nodes: l.nodes, IsBehind: l.link.heartbeat.GetStandbyBehind(), StandbyStallTime: l.standbyStall.update(l.progress, now),
 		Lag: l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.getLagLimit(),
 		ProcedureTime: now - l.procedureSeenAt, LeadershipTime: now - l.startedAt,
 		NextEpoch: l.sequencer.next, EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),

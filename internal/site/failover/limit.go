@@ -51,12 +51,19 @@ func (t *transition) advanceLimit() {
 	}
 }
 
-func (t *transition) getCaughtUpLag() time.Duration {
-	return max(t.LagLimit/caughtUpDivisor, timing.MinCaughtUpLag)
+func computeCaughtUpLag(lagLimit time.Duration) time.Duration {
+	return max(lagLimit/caughtUpDivisor, timing.MinCaughtUpLag)
+}
+
+func (t *transition) getCaughtUpLag() time.Duration { return computeCaughtUpLag(t.LagLimit) }
+
+// IsLagCaughtUp reports whether a lifted lagLimit could return at lag, as in Observation.
+func IsLagCaughtUp(lag time.Duration, isMeasured bool, lagLimit time.Duration) bool {
+	return isMeasured && lag <= computeCaughtUpLag(lagLimit)
 }
 
 func (t *transition) hasStandbyCaughtUp() bool {
-	return t.IsLagMeasured && t.Lag <= t.getCaughtUpLag() && t.LinkSilence < timing.LinkTimeout
+	return IsLagCaughtUp(t.Lag, t.IsLagMeasured, t.LagLimit) && t.LinkSilence < timing.LinkTimeout
 }
 
 func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure, error) {

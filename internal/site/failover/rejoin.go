@@ -30,8 +30,10 @@ func (t *transition) startRejoin(request *pb.ProcedureRequest) (*pb.Procedure, e
 		return nil, err
 	}
 	procedure := t.beginProcedure(pb.ProcedureKind_REJOIN, fmt.Sprintf(
-		"site %q moves its commits above timestamp %v to the reconciliation log and becomes the standby; its last commit is at %v",
-		t.state.Site, divergence, t.Shards.LastCommit))
+		"site %q moves its commits above timestamp %v to the reconciliation log and becomes the standby", t.state.Site, divergence))
+	if t.Shards.PendingCount == 0 && len(t.Shards.Leaderless) == 0 {
+		procedure.Message += fmt.Sprintf("; its last commit is at %v", t.Shards.LastCommit)
+	}
 	procedure.ForkTimestamp = uint64(divergence)
 	if len(lostNodes) > 0 && t.getRole().IsPrimary() {
 		t.edit().LostNodes = lostNodes
@@ -108,7 +110,7 @@ func (t *transition) awaitsResolvedTimestamp() bool {
 func (t *transition) advanceRejoin() {
 	switch {
 	case t.getRole() == wire.Role_ROLE_STANDBY:
-		isCaughtUp := t.Cut > kv.Timestamp(t.state.Mode.ForkTimestamp) && t.state.Remote.LimitState != wire.LimitState_LIMIT_CATCHING_UP
+		isCaughtUp := t.Cut > kv.Timestamp(t.state.Mode.ForkTimestamp) && t.state.Remote.LimitState != wire.LimitState_LIMIT_CATCHING_UP && !t.IsBehind
 		if t.Shards.PendingCount == 0 && isCaughtUp {
 			t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q rolled back to timestamp %v, is the standby and has caught up",
 				t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp))

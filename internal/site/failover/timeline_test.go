@@ -65,3 +65,18 @@ func TestSwitchoverBackIsNotTakenForARepetition(t *testing.T) {
 	east.runBoth(time.Second)
 	east.requireRole(wire.Role_ROLE_PRIMARY)
 }
+
+func TestRejoinPlanNamesNoUnreportedCommit(t *testing.T) {
+	east, west := newSites(t)
+	west.start(pb.ProcedureKind_PROMOTE)
+	east.runBoth(time.Second)
+	getPlan := func(observation Observation) string {
+		_, procedure, err := Start(east.state, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REJOIN, DryRun: true}, observation)
+		require.NoError(t, err)
+		return procedure.Message
+	}
+	observation := east.observe()
+	require.Contains(t, getPlan(observation), "its last commit is at "+east.lastCommit.String())
+	observation.Shards = Shards{PendingCount: 1}
+	require.NotContains(t, getPlan(observation), "last commit")
+}
