@@ -81,7 +81,7 @@ func TestStalledListingTimesOut(t *testing.T) {
 }
 
 func TestUploadMayTakeLongerThanTheIdleTimeout(t *testing.T) {
-	const idleTimeout, chunkBytes, chunkCount = 3 * time.Second, 128 << 10, 200
+	const idleTimeout, chunkBytes, chunkCount = 3 * time.Second, 256 << 10, 200
 	store := openMockBucket(t, idleTimeout, func(_ http.ResponseWriter, request *http.Request) {
 		for range chunkCount {
 			_, _ = io.CopyN(io.Discard, request.Body, chunkBytes) // The client reports a failure.

@@ -54,6 +54,12 @@ func TestBackupThatStartsBeforeItsVolumeIsMountedExits(t *testing.T) {
 	poller.WaitUntil(t, "the first segments have expired", func() bool { return source.openArchive().Bases[0].LogStart.Sequence > 30 })
 	point := source.waitForBackup()
 	stop()
+	countSegments := func() int {
+		entries, err := os.ReadDir(filepath.Join(volume, "log"))
+		require.NoError(t, err)
+		return len(entries)
+	}
+	segmentCount := countSegments()
 
 	mountVolume(t, mountPoint, t.TempDir())
 	source.options.Retention = time.Hour
@@ -61,6 +67,7 @@ func TestBackupThatStartsBeforeItsVolumeIsMountedExits(t *testing.T) {
 	source.waitForBackup()
 	mountVolume(t, mountPoint, volume)
 	require.ErrorIs(t, wait(), changelog.ErrOtherWriter)
+	require.LessOrEqual(t, countSegments(), segmentCount+1, "only an append that overlaps the mount may reach the volume")
 	require.NoError(t, source.verifyBackup(point))
 }
 
