@@ -6,7 +6,7 @@
 
 **Cause.** Restored disks issue the same timestamps again, and the newest base that covered N won.
 
-**Fix.** A timestamp that two periods cover is refused with both periods, as is such an `undo --from`.
+**Fix.** A timestamp that two periods cover is refused with both periods, as is such an `undo --from`. While two periods overlap, any other timestamp must name a logged commit, because the abandoned history's last commits may not have reached the log.
 
 **Cost.** The operator passes a time instead.
 

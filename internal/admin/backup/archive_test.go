@@ -180,7 +180,9 @@ func TestTimestampOfTwoHistoriesIsRefused(t *testing.T) {
 	a.addChain()
 	a.requireRefusal(changelog.Point{Timestamp: 120}, "is ambiguous")
 	a.requireState(changelog.Point{Timestamp: 90}, 90)
-	a.requireState(changelog.Point{Timestamp: 135}, 135)
+	a.requireState(changelog.Point{Timestamp: 139}, 139)
+	// The abandoned history may have had a commit there, after the end of its log.
+	a.requireRefusal(changelog.Point{Timestamp: 135}, "names no commit")
 }
 
 func TestVerifyReadsOlderBasesAndSegments(t *testing.T) {

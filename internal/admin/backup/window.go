@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
 )
 
 // Window is a period to any point of which a backup can be restored.
@@ -92,13 +93,40 @@ func (a *Archive) FindState(ctx context.Context, point changelog.Point) (*State,
 		return nil, fmt.Errorf("%s is ambiguous, because the histories of the periods %s have each issued it: pass a time", point, formatWindows(covering))
 	}
 	if len(covering) > 0 {
-		for _, base := range slices.Backward(covering[len(covering)-1].bases) {
-			if state, err := a.findStateAfter(ctx, base, point); state != nil || err != nil {
+		window := covering[len(covering)-1]
+		for _, base := range slices.Backward(window.bases) {
+			state, err := a.findStateAfter(ctx, base, point)
+			if state != nil && err == nil && point.Time.IsZero() && hasRepeatedTimestamps(windows) {
+				err = state.checkNamesCommit(ctx, window)
+			}
+			if state != nil || err != nil {
 				return state, err
 			}
 		}
 	}
 	return nil, errors.Join(fmt.Errorf("%s does not cover %s: it covers %s", a.store, point, formatWindows(windows)), a.joinBaseErrors(0))
+}
+
+// hasRepeatedTimestamps reports whether a window belongs to a history that has issued those of its predecessor again.
+func hasRepeatedTimestamps(windows []Window) bool {
+	for index, window := range windows[1:] {
+		if window.Start.Timestamp < windows[index].End.Timestamp {
+			return true
+		}
+	}
+	return false
+}
+
+// checkNamesCommit returns an error unless the state's timestamp is a bound of window, or is at or directly
+// before one of its commits. Any other may be that of a commit of another history, which the log lacks.
+func (s *State) checkNamesCommit(ctx context.Context, window Window) error {
+	timestamp, span := s.Position.Timestamp, s.Span
+	isKnown := timestamp == s.Base.Timestamp || timestamp == window.End.Timestamp
+	span.First, span.After, span.UpTo = max(span.First, span.Last-1), timestamp-1, timestamp+1
+	if err := s.log.Read(ctx, span, recordfile.KeyRange{}, func(recordfile.Record) { isKnown = true }); err != nil || isKnown {
+		return err
+	}
+	return fmt.Errorf("%s names no commit of the period %s, and another history has issued the same timestamps: pass a time", changelog.Point{Timestamp: timestamp}, window)
 }
 
 // findLatestState refuses to return an older state if damage hides the latest one.
