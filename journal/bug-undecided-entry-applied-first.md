@@ -10,6 +10,6 @@
 holds such entries back until a pass reaches their timestamp, in the server and across the pages of `--all`. An entry of an earlier release has no votes.
 It takes the highest timestamp that its timeline could have had, which is as good, because its locks excluded later writes to its keys.
 
-**Cost.** One field per undecided part. `list` and `export` still show such an entry at the position of its ID.
+**Cost.** One field per undecided part.
 
 **Test.** `reconcile`: `TestEntryOfUndecidedPreparesIsAppliedAtItsHighestVote`.

@@ -103,7 +103,9 @@ type LostTransaction struct {
 	OutcomeUnknown bool `protobuf:"varint,12,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
 	// Whether the transaction had conditions or reads. Absent if that is unknown: it
 	// was committed before deployment version 2, or a shard's part is missing.
-	Conditional   *bool `protobuf:"varint,20,opt,name=conditional,proto3,oneof" json:"conditional,omitempty"`
+	Conditional *bool `protobuf:"varint,20,opt,name=conditional,proto3,oneof" json:"conditional,omitempty"`
+	// The transaction was a step of a job, such as a restore, which repeats it when it is run again.
+	FromJob       bool `protobuf:"varint,21,opt,name=from_job,json=fromJob,proto3" json:"from_job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *LostTransaction) GetOutcomeUnknown() bool {
 func (x *LostTransaction) GetConditional() bool {
 	if x != nil && x.Conditional != nil {
 		return *x.Conditional
+	}
+	return false
+}
+
+func (x *LostTransaction) GetFromJob() bool {
+	if x != nil {
+		return x.FromJob
 	}
 	return false
 }
@@ -408,8 +417,11 @@ type LostTransactionSummary struct {
 	IncompleteCount   uint64 `protobuf:"varint,4,opt,name=incomplete_count,json=incompleteCount,proto3" json:"incomplete_count,omitempty"`
 	FirstCommitUnixMs int64  `protobuf:"varint,5,opt,name=first_commit_unix_ms,json=firstCommitUnixMs,proto3" json:"first_commit_unix_ms,omitempty"`
 	LastCommitUnixMs  int64  `protobuf:"varint,6,opt,name=last_commit_unix_ms,json=lastCommitUnixMs,proto3" json:"last_commit_unix_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The order of the IDs, in which ListLostTransactions returns the entries, is not the commit order.
+	// In that, the entries from a backup come first, and each group ascends by commit_timestamp.
+	NeedsSorting  bool `protobuf:"varint,7,opt,name=needs_sorting,json=needsSorting,proto3" json:"needs_sorting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostTransactionSummary) Reset() {
@@ -482,6 +494,13 @@ func (x *LostTransactionSummary) GetLastCommitUnixMs() int64 {
 		return x.LastCommitUnixMs
 	}
 	return 0
+}
+
+func (x *LostTransactionSummary) GetNeedsSorting() bool {
+	if x != nil {
+		return x.NeedsSorting
+	}
+	return false
 }
 
 type SettleLostTransactionsRequest struct {
@@ -806,7 +825,7 @@ var File_api_plimsollv1_reconcile_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\n" +
-	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xda\x04\n" +
+	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xf5\x04\n" +
 	"\x0fLostTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x12\x1a\n" +
@@ -821,7 +840,8 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	" \x03(\v2\x15.plimsoll.v1.MutationR\tmutations\x12!\n" +
 	"\fchanged_keys\x18\v \x03(\fR\vchangedKeys\x12'\n" +
 	"\x0foutcome_unknown\x18\f \x01(\bR\x0eoutcomeUnknown\x12%\n" +
-	"\vconditional\x18\x14 \x01(\bH\x00R\vconditional\x88\x01\x01\"G\n" +
+	"\vconditional\x18\x14 \x01(\bH\x00R\vconditional\x88\x01\x01\x12\x19\n" +
+	"\bfrom_job\x18\x15 \x01(\bR\afromJob\"G\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\v\n" +
@@ -838,14 +858,15 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\x1cListLostTransactionsResponse\x12@\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1c.plimsoll.v1.LostTransactionR\ftransactions\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\"\n" +
-	" SummarizeLostTransactionsRequest\"\x96\x02\n" +
+	" SummarizeLostTransactionsRequest\"\xbb\x02\n" +
 	"\x16LostTransactionSummary\x12#\n" +
 	"\rpending_count\x18\x01 \x01(\x04R\fpendingCount\x12#\n" +
 	"\rapplied_count\x18\x02 \x01(\x04R\fappliedCount\x12'\n" +
 	"\x0fdismissed_count\x18\x03 \x01(\x04R\x0edismissedCount\x12)\n" +
 	"\x10incomplete_count\x18\x04 \x01(\x04R\x0fincompleteCount\x12/\n" +
 	"\x14first_commit_unix_ms\x18\x05 \x01(\x03R\x11firstCommitUnixMs\x12-\n" +
-	"\x13last_commit_unix_ms\x18\x06 \x01(\x03R\x10lastCommitUnixMs\"\xe6\x01\n" +
+	"\x13last_commit_unix_ms\x18\x06 \x01(\x03R\x10lastCommitUnixMs\x12#\n" +
+	"\rneeds_sorting\x18\a \x01(\bR\fneedsSorting\"\xe6\x01\n" +
 	"\x1dSettleLostTransactionsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x128\n" +
 	"\x05state\x18\x02 \x01(\x0e2\".plimsoll.v1.LostTransaction.StateR\x05state\x12\x1c\n" +

@@ -34,6 +34,7 @@ func (m *LostTransaction) CloneVT() *LostTransaction {
 	r.State = m.State
 	r.Complete = m.Complete
 	r.OutcomeUnknown = m.OutcomeUnknown
+	r.FromJob = m.FromJob
 	if rhs := m.TransactionId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -147,6 +148,7 @@ func (m *LostTransactionSummary) CloneVT() *LostTransactionSummary {
 	r.IncompleteCount = m.IncompleteCount
 	r.FirstCommitUnixMs = m.FirstCommitUnixMs
 	r.LastCommitUnixMs = m.LastCommitUnixMs
+	r.NeedsSorting = m.NeedsSorting
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -308,6 +310,18 @@ func (m *LostTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FromJob {
+		i--
+		if m.FromJob {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Conditional != nil {
 		i--
@@ -614,6 +628,16 @@ func (m *LostTransactionSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsSorting {
+		i--
+		if m.NeedsSorting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.LastCommitUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCommitUnixMs))
@@ -994,6 +1018,9 @@ func (m *LostTransaction) SizeVT() (n int) {
 	if m.Conditional != nil {
 		n += 3
 	}
+	if m.FromJob {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1077,6 +1104,9 @@ func (m *LostTransactionSummary) SizeVT() (n int) {
 	}
 	if m.LastCommitUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCommitUnixMs))
+	}
+	if m.NeedsSorting {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1571,6 +1601,26 @@ func (m *LostTransaction) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Conditional = &b
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromJob", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FromJob = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2066,6 +2116,26 @@ func (m *LostTransactionSummary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsSorting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsSorting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3070,6 +3140,26 @@ func (m *LostTransaction) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Conditional = &b
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromJob", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FromJob = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3573,6 +3663,26 @@ func (m *LostTransactionSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsSorting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsSorting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

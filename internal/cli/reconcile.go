@@ -82,7 +82,7 @@ func newReconcileListCommand(a *app) *cobra.Command {
 					return err
 				}
 				listing := lostListing{Summary: newLostSummaryRecord(summary), Transactions: []lostRecord{}}
-				for page, err := range connection.ListLostPages(ctx, request) {
+				for page, err := range connection.ListLostPagesInCommitOrder(ctx, request, summary) {
 					if err != nil {
 						return err
 					}
@@ -111,7 +111,11 @@ func newReconcileExportCommand(a *app) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return a.withReconciliationLog(command.Context(), func(connection *adminclient.Connection) error {
-				for page, err := range connection.ListLostPages(command.Context(), request) {
+				summary, err := connection.SummarizeLostTransactions(command.Context(), &pb.SummarizeLostTransactionsRequest{})
+				if err != nil {
+					return err
+				}
+				for page, err := range connection.ListLostPagesInCommitOrder(command.Context(), request, summary) {
 					if err != nil {
 						return err
 					}

@@ -26,6 +26,7 @@ type lostRecord struct {
 	IsComplete       bool                 `json:"complete"`
 	IsOutcomeUnknown bool                 `json:"outcome_unknown,omitempty"`
 	IsConditional    *bool                `json:"conditional,omitempty"`
+	IsFromJob        bool                 `json:"from_job,omitempty"`
 	MissingShards    []uint32             `json:"missing_shards,omitempty"`
 	ChangedKeyCount  int                  `json:"changed_key_count"`
 	Mutations        []lostMutationRecord `json:"mutations"`
@@ -67,7 +68,7 @@ func newLostRecord(entry *plimsollv1.LostTransaction, includesValues bool) lostR
 		ID: entry.Id, TransactionID: hex.EncodeToString(entry.TransactionId), Timeline: fmt.Sprintf("%016x", entry.Timeline),
 		CommitTimestamp: entry.CommitTimestamp, CommitTime: formatCommitTime(entry.CommitUnixMs), State: strings.ToLower(entry.State.String()),
 		IsComplete: entry.Complete, IsOutcomeUnknown: entry.OutcomeUnknown, IsConditional: entry.Conditional, MissingShards: entry.MissingShards,
-		ChangedKeyCount: len(entry.ChangedKeys), Mutations: []lostMutationRecord{},
+		IsFromJob: entry.FromJob, ChangedKeyCount: len(entry.ChangedKeys), Mutations: []lostMutationRecord{},
 	}
 	// ChangedKeys is in the order of Mutations.
 	changedKeys := entry.ChangedKeys

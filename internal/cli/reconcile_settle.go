@@ -36,7 +36,9 @@ applied in commit order. These are refused and listed:
   - an entry behind a pending one on the same key, unless both add to it;
   - likewise, an entry that reached the log after a later one was applied;
   - without --overwrite, an entry that would undo a client's write or deletion
-    since the fork.
+    since the fork;
+  - without its ID and --overwrite, a job's step that adds to a key, because
+    running the job again repeats that step.
 
 The original reads and conditions are not checked again. So --all --overwrite
 still refuses a conflicting entry that had any, or may have: name it by its ID.`,
@@ -116,27 +118,25 @@ func (s *settleCommand) settleAll(ctx context.Context, connection *adminclient.C
 	blockers, lastProgress := reconcile.Blockers{}, time.Now()
 	// Until the standby has caught up, entries can still be merged into the pages that have been passed.
 	isLogComplete := connection.Status.GetStandby().GetLimitLiftedReason() == "" && adminclient.DescribeMissingEntries(connection.Status) == ""
-	var sorter reconcile.Sorter
-	for page, err := range connection.ListLostPages(ctx, listing) {
+	summary, err := connection.SummarizeLostTransactions(ctx, &pb.SummarizeLostTransactionsRequest{})
+	if err != nil {
+		return err
+	}
+	for page, err := range connection.ListLostPagesInCommitOrder(ctx, listing, summary) {
 		if err != nil {
 			return err
 		}
-		for entries := range slices.Chunk(sorter.AddPage(page), reconcile.MaxPageSize) {
+		for entries := range slices.Chunk(page, reconcile.MaxPageSize) {
 			if err := s.settlePage(ctx, connection, request, entries, blockers); err != nil {
 				return err
 			}
-		}
-		if isLogComplete && len(page) > 0 {
-			request.CheckedUpTo = page[len(page)-1].Id
+			if isLogComplete {
+				request.CheckedUpTo = entries[len(entries)-1].Id
+			}
 		}
 		if time.Since(lastProgress) >= time.Second {
 			lastProgress = time.Now()
 			s.reportProgress("%d entries done, %d refused", s.result.SettledCount, s.result.FailedCount)
-		}
-	}
-	for entries := range slices.Chunk(sorter.Flush(), reconcile.MaxPageSize) {
-		if err := s.settlePage(ctx, connection, request, entries, blockers); err != nil {
-			return err
 		}
 	}
 	if s.result.SettledCount == 0 && s.state == pb.LostTransaction_DISMISSED {

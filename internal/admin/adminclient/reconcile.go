@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
 )
 
 // ConnectToReconciliationLog connects to the primary and waits until its
@@ -63,6 +65,47 @@ func (c *Connection) ListLostPages(ctx context.Context, request *plimsollv1.List
 				return
 			}
 			request.After = page.Next
+		}
+	}
+}
+
+// ListLostPagesInCommitOrder is like ListLostPages, for a log with the given summary. If the order of the IDs
+// is not the commit order, it reads the whole log twice, and a page may exceed request.Limit.
+func (c *Connection) ListLostPagesInCommitOrder(
+	ctx context.Context, request *plimsollv1.ListLostTransactionsRequest, summary *plimsollv1.LostTransactionSummary,
+) iter.Seq2[[]*plimsollv1.LostTransaction, error] {
+	if !summary.NeedsSorting {
+		return c.ListLostPages(ctx, request)
+	}
+	return func(yield func([]*plimsollv1.LostTransaction, error) bool) {
+		unfiltered, after := request.CloneVT(), request.After
+		unfiltered.After, unfiltered.PendingOnly = "", false
+		yieldPage := func(page []*plimsollv1.LostTransaction) bool {
+			for ; after != "" && len(page) > 0; page = page[1:] {
+				if page[0].Id == after {
+					after = ""
+				}
+			}
+			return yield(slices.DeleteFunc(page, func(entry *plimsollv1.LostTransaction) bool {
+				return request.PendingOnly && entry.State != plimsollv1.LostTransaction_PENDING
+			}), nil)
+		}
+		for _, sorter := range []reconcile.Sorter{{SelectsRestored: true}, {}} {
+			for page, err := range c.ListLostPages(ctx, unfiltered) {
+				if err != nil {
+					yield(nil, err)
+					return
+				}
+				if !yieldPage(sorter.AddPage(page)) {
+					return
+				}
+			}
+			if !yieldPage(sorter.Flush()) {
+				return
+			}
+		}
+		if after != "" {
+			yield(nil, fmt.Errorf("the reconciliation log has no entry %s to start after", after))
 		}
 	}
 }

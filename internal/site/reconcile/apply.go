@@ -8,13 +8,12 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// restoredPosition is the position of every entry from a backup. Those precede this
-// deployment's entries, although their timestamps may be higher.
+// restoredPosition is the position of every entry for which IsRestored holds.
 const restoredPosition = 1
 
 // getPosition returns the position of entry in the commit order, as receipts record it.
 func getPosition(entry *pb.LostTransaction) uint64 {
-	if entry.ForkTimestamp == 0 {
+	if IsRestored(entry) {
 		return restoredPosition
 	}
 	return entry.CommitTimestamp
@@ -75,6 +74,10 @@ func planApply(commit *pb.CommitRequest, entry *pb.LostTransaction, states []key
 		state := states[index]
 		if err := checkOrder(mutation, getPosition(entry), state.receipt); err != nil {
 			return err
+		}
+		if entry.FromJob && mutation.Kind == pb.Mutation_ADD && !request.Overwrite {
+			// A repeated Put shows as a conflict, but a repeated Add does not.
+			return fmt.Errorf("the entry is a step of a job that adds to key %q, and does so again when it is repeated; dismiss it, or pass its ID with --overwrite", mutation.Key)
 		}
 		conflict := findConflict(mutation, state)
 		if conflict != nil {

@@ -160,3 +160,29 @@ func TestEntryNamesTimelineThatAcknowledgedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredEntryPrecedesEntriesWithLowerTimestamps(t *testing.T) {
+	s := newMemorySite(t)
+	s.setRow("k", "restored", 50)
+	local := s.mergeWrite(110, "put k second")
+	restored := s.mergeBatch(0, &wire.LostBatch{}, 9, newWrite(5000, "put k first"))
+	s.requireApply("the earlier entry "+restored, true, local)
+	s.requireApply("", true, local, restored)
+	s.requireValue("k", "second")
+}
+
+func TestAddsOfJobAreAppliedOnlyWithOverwrite(t *testing.T) {
+	s := newMemorySite(t)
+	// The job has been run again.
+	s.setRow("k", "500", 500)
+	var id string
+	for shard, part := range []kv.Commit{newWrite(110, "add k 500"), newWrite(110, "put cursor 1")} {
+		if part.Participants = kv.ShardList(nil).Append(0).Append(1); shard == 1 {
+			part.Mutations = kv.Mutations(nil).Append(kv.Mutation{Kind: kv.Put, Key: []byte(kv.JobKeyPrefix + "cursor")})
+		}
+		id = s.mergeBatch(uint32(shard), &wire.LostBatch{ForkTimestamp: firstFork}, 1, part)
+	}
+	s.requireApply("a step of a job", false, id)
+	s.requireValue("k", "500")
+	s.requireApply("", true, id)
+}

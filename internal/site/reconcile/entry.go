@@ -83,6 +83,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 				return nil, fmt.Errorf("entry %v, shard %d: %w", id, current.shard, err)
 			}
 			entry.Mutations, completeShards = appendMutations(entry.Mutations, current.mutations), append(completeShards, current.shard)
+			entry.FromJob = entry.FromJob || writesJobProgress(current.mutations)
 			dependencies = append(dependencies, participants.Dependency())
 		}
 	}
@@ -103,6 +104,15 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	entry.OutcomeUnknown = entry.OutcomeUnknown && !entry.Complete
 	entry.Conditional = combineDependencies(dependencies, entry.Complete)
 	return entry, nil
+}
+
+func writesJobProgress(mutations kv.Mutations) bool {
+	for mutation := range mutations.All() {
+		if kv.IsJobKeyOfAnyRelease(mutation.Key) {
+			return true
+		}
+	}
+	return false
 }
 
 // getVoteBound returns the vote in chunk, which is from an undecided prepare. If none was stored, it returns an

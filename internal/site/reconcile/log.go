@@ -83,6 +83,7 @@ func getRangeAfter(id string) (kv.Range, error) {
 // Summarize counts all entries.
 func (log Log) Summarize(ctx context.Context) (*pb.LostTransactionSummary, error) {
 	summary := &pb.LostTransactionSummary{}
+	var previous *pb.LostTransaction
 	for request := (&pb.ListLostTransactionsRequest{Limit: MaxPageSize, OmitChangedKeys: true}); ; {
 		page, err := log.List(ctx, request)
 		if err != nil {
@@ -90,6 +91,7 @@ func (log Log) Summarize(ctx context.Context) (*pb.LostTransactionSummary, error
 		}
 		for _, entry := range page.Transactions {
 			addToSummary(summary, entry)
+			summary.NeedsSorting, previous = summary.NeedsSorting || previous != nil && isBefore(entry, previous), entry
 		}
 		if request.After = page.Next; page.Next == "" {
 			return summary, nil

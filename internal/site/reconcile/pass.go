@@ -38,7 +38,14 @@ func (log Log) Settle(ctx context.Context, request *pb.SettleLostTransactionsReq
 		if pass.isApplying() && bytes.Compare(unchecked.Start, keys.Start) < 0 {
 			keys.Start = unchecked.Start
 		}
-		if err := pass.run(ctx, keys); err != nil {
+		restoredKeys := keys
+		if pass.isApplying() && request.CheckedUpTo == "" {
+			restoredKeys = KeyRange()
+		}
+		if err := pass.run(ctx, restoredKeys, Sorter{SelectsRestored: true}); err != nil {
+			return nil, err
+		}
+		if err := pass.run(ctx, keys, Sorter{}); err != nil {
 			return nil, err
 		}
 	}
@@ -49,7 +56,7 @@ func (log Log) Settle(ctx context.Context, request *pb.SettleLostTransactionsReq
 	return response, ctx.Err()
 }
 
-// settlePass serves one request in one pass over the log, in commit order.
+// settlePass serves one request by scanning the log in commit order.
 // It settles entries concurrently, except applies that share a key.
 type settlePass struct {
 	log     Log
@@ -58,7 +65,6 @@ type settlePass struct {
 	results       []error
 	resultIndexes map[string]int
 	blockers      Blockers
-	sorter        Sorter
 }
 
 func (p *settlePass) isApplying() bool { return p.request.State == pb.LostTransaction_APPLIED }
@@ -78,13 +84,13 @@ func (p *settlePass) selectEntries() (prefixes [][]byte) {
 	return prefixes
 }
 
-func (p *settlePass) run(ctx context.Context, keys kv.Range) error {
+func (p *settlePass) run(ctx context.Context, keys kv.Range, sorter Sorter) error {
 	for {
 		entries, hasMore, err := p.log.readEntries(ctx, keys, defaultPageSize)
 		if err != nil {
 			return err
 		}
-		if err := p.settleEntries(ctx, p.sorter.AddPage(entries)); err != nil {
+		if err := p.settleEntries(ctx, sorter.AddPage(entries)); err != nil {
 			return err
 		}
 		if hasMore {
@@ -93,17 +99,17 @@ func (p *settlePass) run(ctx context.Context, keys kv.Range) error {
 				return err
 			}
 			keys.Start = rest.Start
-		} else if end := p.findDeferredEnd(); bytes.Compare(end, keys.End) > 0 {
+		} else if end := p.findDeferredEnd(sorter); bytes.Compare(end, keys.End) > 0 {
 			keys = kv.Range{Start: keys.End, End: end}
 		} else {
-			return p.settleEntries(ctx, p.sorter.Flush())
+			return p.settleEntries(ctx, sorter.Flush())
 		}
 	}
 }
 
 // findDeferredEnd returns the key up to which entries can precede one that is still to be applied, or nil.
-func (p *settlePass) findDeferredEnd() []byte {
-	for _, entry := range slices.Backward(p.sorter.deferred) {
+func (p *settlePass) findDeferredEnd(sorter Sorter) []byte {
+	for _, entry := range slices.Backward(sorter.deferred) {
 		if _, isSelected := p.resultIndexes[entry.Id]; isSelected && p.isApplying() {
 			return entryID{timestamp: kv.Timestamp(entry.CommitTimestamp) + 1}.getPrefix()
 		}

@@ -7,10 +7,24 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
-// Sorter puts consecutive pages of the log into commit order. The log is in the order of its IDs,
+// IsRestored reports whether entry is from a backup. Such entries precede all
+// of this deployment's in the commit order, although their timestamps may be higher.
+func IsRestored(entry *pb.LostTransaction) bool { return entry.ForkTimestamp == 0 }
+
+// isBefore reports whether left precedes right in the commit order by more than their transaction IDs.
+func isBefore(left, right *pb.LostTransaction) bool {
+	if IsRestored(left) != IsRestored(right) {
+		return IsRestored(left)
+	}
+	return left.CommitTimestamp < right.CommitTimestamp
+}
+
+// Sorter puts either the restored or the other entries of consecutive pages into commit order. The log is in the order of its IDs,
 // and the ID of an entry that was merged from undecided prepares is below its commit timestamp.
 // Sorter holds only such entries, so its memory is bounded by the prepares that were in doubt.
 type Sorter struct {
+	// SelectsRestored chooses the entries. Two passes over the log, the first with it set, give all in commit order.
+	SelectsRestored bool
 	// deferred ascends by commit timestamp.
 	deferred []*pb.LostTransaction
 }
@@ -21,7 +35,7 @@ func (s *Sorter) AddPage(page []*pb.LostTransaction) []*pb.LostTransaction {
 		return nil
 	}
 	lastID, _ := parseEntryID(page[len(page)-1].Id)
-	entries := slices.Concat(s.deferred, page)
+	entries := slices.DeleteFunc(slices.Concat(s.deferred, page), func(entry *pb.LostTransaction) bool { return IsRestored(entry) != s.SelectsRestored })
 	slices.SortStableFunc(entries, func(left, right *pb.LostTransaction) int {
 		return cmp.Compare(left.CommitTimestamp, right.CommitTimestamp)
 	})
