@@ -16,6 +16,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/sys/tcpdial"
 )
 
 const (
@@ -49,12 +50,18 @@ func dial(ctx context.Context, address string, config Config) (*connection, erro
 }
 
 // openChannel returns a gRPC channel that is closed when ctx ends, and the context for its calls.
+// It connects first, so that the callers' timeouts exclude the lookup of the host name.
 func openChannel(ctx context.Context, address string, config Config, socketReadCount *atomic.Uint64) (*grpc.ClientConn, context.Context, error) {
 	var err error
 	if config.TLS, err = config.LoadTLS(); err != nil {
 		return nil, nil, err
 	}
-	channel, err := grpc.NewClient("passthrough:///"+address, buildDialOptions(config, socketReadCount)...)
+	socket, err := tcpdial.Dial(ctx, address, timing.ClientDialTimeout, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	channel, err := grpc.NewClient("passthrough:///"+address, buildDialOptions(config, countingSocket{Conn: socket, readCount: socketReadCount})...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -66,19 +73,20 @@ func openChannel(ctx context.Context, address string, config Config, socketReadC
 	return channel, ctx, nil
 }
 
-func buildDialOptions(config Config, socketReadCount *atomic.Uint64) []grpc.DialOption {
+// buildDialOptions makes a channel use socket once. Its one stream ends with that socket.
+func buildDialOptions(config Config, socket net.Conn) []grpc.DialOption {
+	var isSocketUsed atomic.Bool
 	transportCredentials := insecure.NewCredentials()
 	if config.TLS != nil {
 		transportCredentials = grpccodec.NewTLSCredentials(config.TLS)
 	}
 	return []grpc.DialOption{
 		grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-			if err != nil {
-				return nil, err
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+			if isSocketUsed.Swap(true) {
+				return nil, net.ErrClosed
 			}
-			return countingSocket{Conn: socket, readCount: socketReadCount}, nil
+			return socket, nil
 		}),
 		grpc.WithStaticStreamWindowSize(flowControlWindowBytes),
 		grpc.WithStaticConnWindowSize(flowControlWindowBytes),

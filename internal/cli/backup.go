@@ -75,6 +75,7 @@ continue meanwhile. With --continuous, keep running and store every commit too, 
 }
 
 func (a *app) backUpContinuously(ctx context.Context, store objectstore.Store, options continuous.Options, metricsAddress string) error {
+	a.detachStderr()
 	options.Logger = a.newLogger(slog.LevelInfo)
 	if metricsAddress != "" {
 		listener, err := net.Listen("tcp", metricsAddress)

@@ -27,6 +27,7 @@ type app struct {
 // Run executes one command line and returns the process's exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	a := &app{stdin: stdin, stdout: stdout, stderr: stderr, output: outputText}
+	defer a.flushStderr()
 	root := newRootCommand(a)
 	root.SetArgs(append([]string{}, arguments...)) // With nil, cobra reads os.Args.
 	if err := root.ExecuteContext(ctx); err != nil {

@@ -2,13 +2,16 @@ package cli
 
 import (
 	"log/slog"
+	"os/signal"
 	"runtime"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/server"
+	"github.com/jinhai-freight/plimsoll/internal/sys/logqueue"
 	"github.com/jinhai-freight/plimsoll/internal/sys/scheduling"
 )
 
@@ -29,6 +32,7 @@ data directory is empty is treated as having lost its disk, and refills from its
 			if err != nil {
 				return err
 			}
+			a.detachStderr()
 			slog.SetDefault(a.newLogger(cfg.LogLevel))
 			if !cfg.Debug.Profiling {
 				// Nothing could read the samples, and taking them costs 0.5% of the CPU.
@@ -61,4 +65,19 @@ func (a *app) newLogger(level slog.Level) *slog.Logger {
 		return slog.New(slog.NewJSONHandler(a.stderr, options))
 	}
 	return slog.New(slog.NewTextHandler(a.stderr, options))
+}
+
+// detachStderr lets a long-running command outlast a reader of its log that stalls or exits.
+func (a *app) detachStderr() {
+	// Go ends a process whose write to stderr gets EPIPE, unless it ignores the signal.
+	signal.Ignore(syscall.SIGPIPE)
+	a.stderr = logqueue.NewWriter(a.stderr, func(recordCount int64) {
+		a.newLogger(slog.LevelWarn).Warn("log records were dropped, because the reader of stderr had stalled", "record_count", recordCount)
+	})
+}
+
+func (a *app) flushStderr() {
+	if queue, isDetached := a.stderr.(*logqueue.Writer); isDetached {
+		queue.Flush()
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/sys/tcpdial"
 )
 
 // Connection is a gRPC connection to one node.
@@ -29,6 +31,8 @@ type Connection struct {
 	*grpc.ClientConn
 	// Status is the reply that made ConnectToSite choose this node. It is nil after Dial.
 	Status *plimsollv1.SiteStatus
+	// lookupDone is closed when the first lookup of the node's host name has ended.
+	lookupDone chan struct{}
 }
 
 // Dial returns a connection to endpoint with the credentials in config. It does no I/O.
@@ -41,7 +45,13 @@ func Dial(config client.Config, endpoint string) (*Connection, error) {
 	if tlsConfig != nil {
 		transport = credentials.NewTLS(tlsConfig)
 	}
+	lookupDone := make(chan struct{})
+	finishLookup := sync.OnceFunc(func() { close(lookupDone) })
 	options := []grpc.DialOption{
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			defer finishLookup()
+			return tcpdial.Dial(ctx, address, timing.ClientDialTimeout, finishLookup)
+		}),
 		grpc.WithTransportCredentials(transport),
 		grpc.WithNoProxy(),
 		// Many calls have no deadline, so this is what ends them if the node becomes silent.
@@ -58,7 +68,17 @@ func Dial(config client.Config, endpoint string) (*Connection, error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", endpoint, err)
 	}
-	return &Connection{AdminClient: plimsollv1.NewAdminClient(connection), ClientConn: connection}, nil
+	return &Connection{AdminClient: plimsollv1.NewAdminClient(connection), ClientConn: connection, lookupDone: lookupDone}, nil
+}
+
+// startStatusTimeout returns a context that ends timing.AdminStatusTimeout after the lookup of the node's host name.
+func (c *Connection) startStatusTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	c.Connect()
+	select {
+	case <-c.lookupDone:
+	case <-ctx.Done():
+	}
+	return context.WithTimeout(ctx, timing.AdminStatusTimeout)
 }
 
 type bearerToken string
@@ -96,7 +116,7 @@ func FetchStatus(ctx context.Context, config client.Config, endpoint string) Rep
 }
 
 func (c *Connection) fetchStatus(ctx context.Context, endpoint string) Reply {
-	ctx, cancel := context.WithTimeout(ctx, timing.AdminStatusTimeout)
+	ctx, cancel := c.startStatusTimeout(ctx)
 	defer cancel()
 	siteStatus, err := c.GetStatus(ctx, &plimsollv1.GetStatusRequest{})
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // IsSuperseded reports whether one of replies is from a descendant of the timeline of siteStatus.
@@ -50,7 +49,7 @@ func listMissingAddresses(ctx context.Context, config client.Config, replies []R
 		return nil
 	}
 	defer connection.Close()
-	ctx, cancel := context.WithTimeout(ctx, timing.AdminStatusTimeout)
+	ctx, cancel := connection.startStatusTimeout(ctx)
 	defer cancel()
 	topology, _ := plimsollv1.NewKeyValueClient(connection.ClientConn).GetTopology(ctx, &plimsollv1.GetTopologyRequest{})
 	for _, member := range topology.GetNodes() {

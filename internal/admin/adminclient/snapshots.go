@@ -10,7 +10,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // Snapshot is a pinned snapshot, and the nodes that have its pin.
@@ -52,14 +51,14 @@ func ReleaseSnapshots(ctx context.Context, config client.Config, ids []uint64) (
 
 // callAllEndpoints runs call concurrently for each endpoint of config, and returns the errors.
 func callAllEndpoints(ctx context.Context, config client.Config, call func(ctx context.Context, index int, connection *Connection) error) []error {
-	ctx, cancel := context.WithTimeout(ctx, timing.AdminStatusTimeout)
-	defer cancel()
 	failures := make([]error, len(config.Endpoints))
 	var group sync.WaitGroup
 	for index, endpoint := range config.Endpoints {
 		group.Go(func() {
 			connection, err := Dial(config, endpoint)
 			if err == nil {
+				ctx, cancel := connection.startStatusTimeout(ctx)
+				defer cancel()
 				err = errors.Join(call(ctx, index, connection), connection.Close())
 			}
 			if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/sys/tcpdial"
 	"github.com/jinhai-freight/plimsoll/internal/sys/wakeup"
 )
 
@@ -78,10 +79,10 @@ func newPeer(t *Transport, node kv.NodeID, address string, crossSite bool) *peer
 // dial tries the address that the node has announced if the configured one fails,
 // because a node that has moved restarts before the others read its new address.
 func (p *peer) dial(ctx context.Context) (net.Conn, error) {
-	dialer, address := net.Dialer{Timeout: p.profile.connectTimeout}, *p.address.Load()
-	socket, err := dialer.DialContext(ctx, "tcp", address)
+	address := *p.address.Load()
+	socket, err := tcpdial.Dial(ctx, address, p.profile.connectTimeout, nil)
 	if announced := p.announcedAddress.Load(); err != nil && announced != nil && *announced != address {
-		return dialer.DialContext(ctx, "tcp", *announced)
+		return tcpdial.Dial(ctx, *announced, p.profile.connectTimeout, nil)
 	}
 	return socket, err
 }
