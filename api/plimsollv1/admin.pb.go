@@ -69,7 +69,7 @@ func (x ExpiringCertificate_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExpiringCertificate_Kind.Descriptor instead.
 func (ExpiringCertificate_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{4, 0}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type GetStatusRequest struct {
@@ -160,6 +160,12 @@ type SiteStatus struct {
 	IgnoredReplicaCount uint32 `protobuf:"varint,32,opt,name=ignored_replica_count,json=ignoredReplicaCount,proto3" json:"ignored_replica_count,omitempty"`
 	// Set if the other site is in the same role on the same timeline, or has a name that this site does not know.
 	OtherSiteConflict string `protobuf:"bytes,33,opt,name=other_site_conflict,json=otherSiteConflict,proto3" json:"other_site_conflict,omitempty"`
+	// On a standby: why `promote --force` would be refused. Empty if it would not.
+	PromotionObstacle string `protobuf:"bytes,180,opt,name=promotion_obstacle,json=promotionObstacle,proto3" json:"promotion_obstacle,omitempty"`
+	// The answering node refuses clients, because it cannot reach a node that the others reach.
+	NodeWithdrawn bool `protobuf:"varint,181,opt,name=node_withdrawn,json=nodeWithdrawn,proto3" json:"node_withdrawn,omitempty"`
+	// The fields of the configuration file that apply to the whole site, and differ between live nodes.
+	DifferingSettings []*DifferingSetting `protobuf:"bytes,182,rep,name=differing_settings,json=differingSettings,proto3" json:"differing_settings,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -397,6 +403,81 @@ func (x *SiteStatus) GetOtherSiteConflict() string {
 	return ""
 }
 
+func (x *SiteStatus) GetPromotionObstacle() string {
+	if x != nil {
+		return x.PromotionObstacle
+	}
+	return ""
+}
+
+func (x *SiteStatus) GetNodeWithdrawn() bool {
+	if x != nil {
+		return x.NodeWithdrawn
+	}
+	return false
+}
+
+func (x *SiteStatus) GetDifferingSettings() []*DifferingSetting {
+	if x != nil {
+		return x.DifferingSettings
+	}
+	return nil
+}
+
+type DifferingSetting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The field's name in the configuration file.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The nodes whose value is not the most common one.
+	Nodes         []uint32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DifferingSetting) Reset() {
+	*x = DifferingSetting{}
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DifferingSetting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DifferingSetting) ProtoMessage() {}
+
+func (x *DifferingSetting) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DifferingSetting.ProtoReflect.Descriptor instead.
+func (*DifferingSetting) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DifferingSetting) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DifferingSetting) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type PeerRefusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -407,7 +488,7 @@ type PeerRefusal struct {
 
 func (x *PeerRefusal) Reset() {
 	*x = PeerRefusal{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[2]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +500,7 @@ func (x *PeerRefusal) String() string {
 func (*PeerRefusal) ProtoMessage() {}
 
 func (x *PeerRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[2]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +513,7 @@ func (x *PeerRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRefusal.ProtoReflect.Descriptor instead.
 func (*PeerRefusal) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerRefusal) GetNode() uint32 {
@@ -463,6 +544,10 @@ type NodeStatus struct {
 	SlowDisk bool `protobuf:"varint,6,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
 	// The same for its round trips to them.
 	SlowNetwork bool `protobuf:"varint,50,opt,name=slow_network,json=slowNetwork,proto3" json:"slow_network,omitempty"`
+	// The node hears nothing from the other site although its peers do, so it hands over its leaderships.
+	LostOtherSite bool `protobuf:"varint,180,opt,name=lost_other_site,json=lostOtherSite,proto3" json:"lost_other_site,omitempty"`
+	// A `node remove` that names the node is running.
+	Leaving bool `protobuf:"varint,181,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The remaining fields are unset for a node that has not been heard from. The first release has only binary_version.
 	// The highest deployment version that the node's binary supports.
 	BinaryVersion uint32 `protobuf:"varint,10,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
@@ -482,7 +567,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[3]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +579,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[3]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +592,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -562,6 +647,20 @@ func (x *NodeStatus) GetSlowDisk() bool {
 func (x *NodeStatus) GetSlowNetwork() bool {
 	if x != nil {
 		return x.SlowNetwork
+	}
+	return false
+}
+
+func (x *NodeStatus) GetLostOtherSite() bool {
+	if x != nil {
+		return x.LostOtherSite
+	}
+	return false
+}
+
+func (x *NodeStatus) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
 	}
 	return false
 }
@@ -621,7 +720,7 @@ type ExpiringCertificate struct {
 
 func (x *ExpiringCertificate) Reset() {
 	*x = ExpiringCertificate{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +732,7 @@ func (x *ExpiringCertificate) String() string {
 func (*ExpiringCertificate) ProtoMessage() {}
 
 func (x *ExpiringCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +745,7 @@ func (x *ExpiringCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiringCertificate.ProtoReflect.Descriptor instead.
 func (*ExpiringCertificate) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExpiringCertificate) GetKind() ExpiringCertificate_Kind {
@@ -695,7 +794,7 @@ type AdmissionStatus struct {
 
 func (x *AdmissionStatus) Reset() {
 	*x = AdmissionStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +806,7 @@ func (x *AdmissionStatus) String() string {
 func (*AdmissionStatus) ProtoMessage() {}
 
 func (x *AdmissionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +819,7 @@ func (x *AdmissionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmissionStatus.ProtoReflect.Descriptor instead.
 func (*AdmissionStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AdmissionStatus) GetLowDiskSpace() bool {
@@ -777,7 +876,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +888,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +901,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -888,7 +987,7 @@ type StandbyStatus struct {
 
 func (x *StandbyStatus) Reset() {
 	*x = StandbyStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +999,7 @@ func (x *StandbyStatus) String() string {
 func (*StandbyStatus) ProtoMessage() {}
 
 func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1012,7 @@ func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyStatus.ProtoReflect.Descriptor instead.
 func (*StandbyStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StandbyStatus) GetCut() uint64 {
@@ -1016,7 +1115,7 @@ type RefillStatus struct {
 
 func (x *RefillStatus) Reset() {
 	*x = RefillStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1127,7 @@ func (x *RefillStatus) String() string {
 func (*RefillStatus) ProtoMessage() {}
 
 func (x *RefillStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1140,7 @@ func (x *RefillStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillStatus.ProtoReflect.Descriptor instead.
 func (*RefillStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RefillStatus) GetShardCount() uint32 {
@@ -1097,7 +1196,7 @@ type ReformGroupsRequest struct {
 
 func (x *ReformGroupsRequest) Reset() {
 	*x = ReformGroupsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1208,7 @@ func (x *ReformGroupsRequest) String() string {
 func (*ReformGroupsRequest) ProtoMessage() {}
 
 func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1221,7 @@ func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ReformGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReformGroupsRequest) GetLostNodes() []uint32 {
@@ -1152,7 +1251,7 @@ type ReformGroupsResponse struct {
 
 func (x *ReformGroupsResponse) Reset() {
 	*x = ReformGroupsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1263,7 @@ func (x *ReformGroupsResponse) String() string {
 func (*ReformGroupsResponse) ProtoMessage() {}
 
 func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1276,7 @@ func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ReformGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReformGroupsResponse) GetMinorityShards() []uint32 {
@@ -1211,7 +1310,7 @@ type CollectDigestsRequest struct {
 
 func (x *CollectDigestsRequest) Reset() {
 	*x = CollectDigestsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1322,7 @@ func (x *CollectDigestsRequest) String() string {
 func (*CollectDigestsRequest) ProtoMessage() {}
 
 func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1335,7 @@ func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsRequest.ProtoReflect.Descriptor instead.
 func (*CollectDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CollectDigestsRequest) GetTimestamp() uint64 {
@@ -1256,7 +1355,7 @@ type CollectDigestsResponse struct {
 
 func (x *CollectDigestsResponse) Reset() {
 	*x = CollectDigestsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1367,7 @@ func (x *CollectDigestsResponse) String() string {
 func (*CollectDigestsResponse) ProtoMessage() {}
 
 func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1380,7 @@ func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsResponse.ProtoReflect.Descriptor instead.
 func (*CollectDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CollectDigestsResponse) GetDigests() []*ReplicaDigest {
@@ -1305,7 +1404,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1416,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1429,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaDigest) GetShard() uint32 {
@@ -1373,8 +1472,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xa3\n" +
-	"\n" +
+	"\x10GetStatusRequest\"\xca\v\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -1408,10 +1506,16 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x12deployment_version\x18\x1e \x01(\rR\x11deploymentVersion\x12=\n" +
 	"\rpeer_refusals\x18\x1f \x03(\v2\x18.plimsoll.v1.PeerRefusalR\fpeerRefusals\x122\n" +
 	"\x15ignored_replica_count\x18  \x01(\rR\x13ignoredReplicaCount\x12.\n" +
-	"\x13other_site_conflict\x18! \x01(\tR\x11otherSiteConflict\"9\n" +
+	"\x13other_site_conflict\x18! \x01(\tR\x11otherSiteConflict\x12.\n" +
+	"\x12promotion_obstacle\x18\xb4\x01 \x01(\tR\x11promotionObstacle\x12&\n" +
+	"\x0enode_withdrawn\x18\xb5\x01 \x01(\bR\rnodeWithdrawn\x12M\n" +
+	"\x12differing_settings\x18\xb6\x01 \x03(\v2\x1d.plimsoll.v1.DifferingSettingR\x11differingSettings\"<\n" +
+	"\x10DifferingSetting\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"9\n" +
 	"\vPeerRefusal\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa4\x04\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xe8\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -1421,7 +1525,9 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0ecatch_up_bytes\x18\x05 \x01(\x04R\fcatchUpBytes\x121\n" +
 	"\x15history_start_unix_ms\x18x \x01(\x03R\x12historyStartUnixMs\x12\x1b\n" +
 	"\tslow_disk\x18\x06 \x01(\bR\bslowDisk\x12!\n" +
-	"\fslow_network\x182 \x01(\bR\vslowNetwork\x12%\n" +
+	"\fslow_network\x182 \x01(\bR\vslowNetwork\x12'\n" +
+	"\x0flost_other_site\x18\xb4\x01 \x01(\bR\rlostOtherSite\x12\x19\n" +
+	"\aleaving\x18\xb5\x01 \x01(\bR\aleaving\x12%\n" +
 	"\x0ebinary_version\x18\n" +
 	" \x01(\rR\rbinaryVersion\x12\x14\n" +
 	"\x05build\x18\v \x01(\tR\x05build\x12 \n" +
@@ -1529,89 +1635,91 @@ func file_api_plimsollv1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_plimsollv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(ExpiringCertificate_Kind)(0),            // 0: plimsoll.v1.ExpiringCertificate.Kind
 	(*GetStatusRequest)(nil),                 // 1: plimsoll.v1.GetStatusRequest
 	(*SiteStatus)(nil),                       // 2: plimsoll.v1.SiteStatus
-	(*PeerRefusal)(nil),                      // 3: plimsoll.v1.PeerRefusal
-	(*NodeStatus)(nil),                       // 4: plimsoll.v1.NodeStatus
-	(*ExpiringCertificate)(nil),              // 5: plimsoll.v1.ExpiringCertificate
-	(*AdmissionStatus)(nil),                  // 6: plimsoll.v1.AdmissionStatus
-	(*ShardStatus)(nil),                      // 7: plimsoll.v1.ShardStatus
-	(*StandbyStatus)(nil),                    // 8: plimsoll.v1.StandbyStatus
-	(*RefillStatus)(nil),                     // 9: plimsoll.v1.RefillStatus
-	(*ReformGroupsRequest)(nil),              // 10: plimsoll.v1.ReformGroupsRequest
-	(*ReformGroupsResponse)(nil),             // 11: plimsoll.v1.ReformGroupsResponse
-	(*CollectDigestsRequest)(nil),            // 12: plimsoll.v1.CollectDigestsRequest
-	(*CollectDigestsResponse)(nil),           // 13: plimsoll.v1.CollectDigestsResponse
-	(*ReplicaDigest)(nil),                    // 14: plimsoll.v1.ReplicaDigest
-	(SiteRole)(0),                            // 15: plimsoll.v1.SiteRole
-	(*Procedure)(nil),                        // 16: plimsoll.v1.Procedure
-	(*ProcedureRequest)(nil),                 // 17: plimsoll.v1.ProcedureRequest
-	(*ListSnapshotsRequest)(nil),             // 18: plimsoll.v1.ListSnapshotsRequest
-	(*ReleaseSnapshotsRequest)(nil),          // 19: plimsoll.v1.ReleaseSnapshotsRequest
-	(*ListLostTransactionsRequest)(nil),      // 20: plimsoll.v1.ListLostTransactionsRequest
-	(*SummarizeLostTransactionsRequest)(nil), // 21: plimsoll.v1.SummarizeLostTransactionsRequest
-	(*SettleLostTransactionsRequest)(nil),    // 22: plimsoll.v1.SettleLostTransactionsRequest
-	(*RestoreLostTransactionsRequest)(nil),   // 23: plimsoll.v1.RestoreLostTransactionsRequest
-	(*PurgeLostTransactionsRequest)(nil),     // 24: plimsoll.v1.PurgeLostTransactionsRequest
-	(*ListAuditRecordsRequest)(nil),          // 25: plimsoll.v1.ListAuditRecordsRequest
-	(*RecordCommandRequest)(nil),             // 26: plimsoll.v1.RecordCommandRequest
-	(*ListSnapshotsResponse)(nil),            // 27: plimsoll.v1.ListSnapshotsResponse
-	(*ReleaseSnapshotsResponse)(nil),         // 28: plimsoll.v1.ReleaseSnapshotsResponse
-	(*ListLostTransactionsResponse)(nil),     // 29: plimsoll.v1.ListLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 30: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 31: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 32: plimsoll.v1.RestoreLostTransactionsResponse
-	(*PurgeLostTransactionsResponse)(nil),    // 33: plimsoll.v1.PurgeLostTransactionsResponse
-	(*ListAuditRecordsResponse)(nil),         // 34: plimsoll.v1.ListAuditRecordsResponse
-	(*RecordCommandResponse)(nil),            // 35: plimsoll.v1.RecordCommandResponse
+	(*DifferingSetting)(nil),                 // 3: plimsoll.v1.DifferingSetting
+	(*PeerRefusal)(nil),                      // 4: plimsoll.v1.PeerRefusal
+	(*NodeStatus)(nil),                       // 5: plimsoll.v1.NodeStatus
+	(*ExpiringCertificate)(nil),              // 6: plimsoll.v1.ExpiringCertificate
+	(*AdmissionStatus)(nil),                  // 7: plimsoll.v1.AdmissionStatus
+	(*ShardStatus)(nil),                      // 8: plimsoll.v1.ShardStatus
+	(*StandbyStatus)(nil),                    // 9: plimsoll.v1.StandbyStatus
+	(*RefillStatus)(nil),                     // 10: plimsoll.v1.RefillStatus
+	(*ReformGroupsRequest)(nil),              // 11: plimsoll.v1.ReformGroupsRequest
+	(*ReformGroupsResponse)(nil),             // 12: plimsoll.v1.ReformGroupsResponse
+	(*CollectDigestsRequest)(nil),            // 13: plimsoll.v1.CollectDigestsRequest
+	(*CollectDigestsResponse)(nil),           // 14: plimsoll.v1.CollectDigestsResponse
+	(*ReplicaDigest)(nil),                    // 15: plimsoll.v1.ReplicaDigest
+	(SiteRole)(0),                            // 16: plimsoll.v1.SiteRole
+	(*Procedure)(nil),                        // 17: plimsoll.v1.Procedure
+	(*ProcedureRequest)(nil),                 // 18: plimsoll.v1.ProcedureRequest
+	(*ListSnapshotsRequest)(nil),             // 19: plimsoll.v1.ListSnapshotsRequest
+	(*ReleaseSnapshotsRequest)(nil),          // 20: plimsoll.v1.ReleaseSnapshotsRequest
+	(*ListLostTransactionsRequest)(nil),      // 21: plimsoll.v1.ListLostTransactionsRequest
+	(*SummarizeLostTransactionsRequest)(nil), // 22: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*SettleLostTransactionsRequest)(nil),    // 23: plimsoll.v1.SettleLostTransactionsRequest
+	(*RestoreLostTransactionsRequest)(nil),   // 24: plimsoll.v1.RestoreLostTransactionsRequest
+	(*PurgeLostTransactionsRequest)(nil),     // 25: plimsoll.v1.PurgeLostTransactionsRequest
+	(*ListAuditRecordsRequest)(nil),          // 26: plimsoll.v1.ListAuditRecordsRequest
+	(*RecordCommandRequest)(nil),             // 27: plimsoll.v1.RecordCommandRequest
+	(*ListSnapshotsResponse)(nil),            // 28: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 29: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 30: plimsoll.v1.ListLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 31: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 32: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 33: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsResponse)(nil),    // 34: plimsoll.v1.PurgeLostTransactionsResponse
+	(*ListAuditRecordsResponse)(nil),         // 35: plimsoll.v1.ListAuditRecordsResponse
+	(*RecordCommandResponse)(nil),            // 36: plimsoll.v1.RecordCommandResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
-	15, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
-	4,  // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
-	7,  // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
-	8,  // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
-	16, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
-	16, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
-	3,  // 6: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
-	6,  // 7: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
-	5,  // 8: plimsoll.v1.NodeStatus.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
-	0,  // 9: plimsoll.v1.ExpiringCertificate.kind:type_name -> plimsoll.v1.ExpiringCertificate.Kind
-	9,  // 10: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
-	14, // 11: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
-	1,  // 12: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
-	17, // 13: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
-	10, // 14: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
-	12, // 15: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
-	18, // 16: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
-	19, // 17: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
-	20, // 18: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
-	21, // 19: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
-	22, // 20: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	23, // 21: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	24, // 22: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
-	25, // 23: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
-	26, // 24: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
-	2,  // 25: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	16, // 26: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	11, // 27: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	13, // 28: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	27, // 29: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	28, // 30: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	29, // 31: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	30, // 32: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	31, // 33: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	32, // 34: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	33, // 35: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
-	34, // 36: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
-	35, // 37: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
-	25, // [25:38] is the sub-list for method output_type
-	12, // [12:25] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
+	5,  // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
+	8,  // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
+	9,  // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
+	17, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
+	17, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
+	4,  // 6: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
+	3,  // 7: plimsoll.v1.SiteStatus.differing_settings:type_name -> plimsoll.v1.DifferingSetting
+	7,  // 8: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
+	6,  // 9: plimsoll.v1.NodeStatus.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
+	0,  // 10: plimsoll.v1.ExpiringCertificate.kind:type_name -> plimsoll.v1.ExpiringCertificate.Kind
+	10, // 11: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
+	15, // 12: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
+	1,  // 13: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
+	18, // 14: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
+	11, // 15: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
+	13, // 16: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
+	19, // 17: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
+	20, // 18: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
+	21, // 19: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
+	22, // 20: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	23, // 21: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	24, // 22: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	25, // 23: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
+	26, // 24: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
+	27, // 25: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
+	2,  // 26: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	17, // 27: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	12, // 28: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	14, // 29: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	28, // 30: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	29, // 31: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	30, // 32: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	31, // 33: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	32, // 34: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	33, // 35: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	34, // 36: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
+	35, // 37: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
+	36, // 38: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
+	26, // [26:39] is the sub-list for method output_type
+	13, // [13:26] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_admin_proto_init() }
@@ -1630,7 +1738,7 @@ func file_api_plimsollv1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_admin_proto_rawDesc), len(file_api_plimsollv1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

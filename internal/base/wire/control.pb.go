@@ -311,6 +311,8 @@ type Heartbeat struct {
 	PartitionRole PartitionRole `protobuf:"varint,9,opt,name=partition_role,json=partitionRole,proto3,enum=plimsoll.wire.PartitionRole" json:"partition_role,omitempty"`
 	// The sender has recently had a heartbeat directly from the other site.
 	HearsOtherSite bool `protobuf:"varint,10,opt,name=hears_other_site,json=hearsOtherSite,proto3" json:"hears_other_site,omitempty"`
+	// The sender drains because only its peers hear the other site.
+	HasLostOtherSite bool `protobuf:"varint,180,opt,name=has_lost_other_site,json=hasLostOtherSite,proto3" json:"has_lost_other_site,omitempty"`
 	// The sender drains because its disk is much slower than its peers'.
 	SlowDisk  bool       `protobuf:"varint,15,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
 	DiskUsage *DiskUsage `protobuf:"bytes,16,opt,name=disk_usage,json=diskUsage,proto3" json:"disk_usage,omitempty"`
@@ -446,6 +448,13 @@ func (x *Heartbeat) GetPartitionRole() PartitionRole {
 func (x *Heartbeat) GetHearsOtherSite() bool {
 	if x != nil {
 		return x.HearsOtherSite
+	}
+	return false
+}
+
+func (x *Heartbeat) GetHasLostOtherSite() bool {
+	if x != nil {
+		return x.HasLostOtherSite
 	}
 	return false
 }
@@ -1789,7 +1798,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xa8\t\n" +
+	"\x16ControlSnapshotRequest\"\xd8\t\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
@@ -1802,7 +1811,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x04dead\x18\b \x03(\rR\x04dead\x12C\n" +
 	"\x0epartition_role\x18\t \x01(\x0e2\x1c.plimsoll.wire.PartitionRoleR\rpartitionRole\x12(\n" +
 	"\x10hears_other_site\x18\n" +
-	" \x01(\bR\x0ehearsOtherSite\x12\x1b\n" +
+	" \x01(\bR\x0ehearsOtherSite\x12.\n" +
+	"\x13has_lost_other_site\x18\xb4\x01 \x01(\bR\x10hasLostOtherSite\x12\x1b\n" +
 	"\tslow_disk\x18\x0f \x01(\bR\bslowDisk\x127\n" +
 	"\n" +
 	"disk_usage\x18\x10 \x01(\v2\x18.plimsoll.wire.DiskUsageR\tdiskUsage\x12*\n" +

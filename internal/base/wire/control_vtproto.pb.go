@@ -97,6 +97,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.HistoryStartUnixMs = m.HistoryStartUnixMs
 	r.PartitionRole = m.PartitionRole
 	r.HearsOtherSite = m.HearsOtherSite
+	r.HasLostOtherSite = m.HasLostOtherSite
 	r.SlowDisk = m.SlowDisk
 	r.DiskUsage = m.DiskUsage.CloneVT()
 	r.ExtraIntervalMs = m.ExtraIntervalMs
@@ -761,6 +762,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasLostOtherSite {
+		i--
+		if m.HasLostOtherSite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.HasUncheckedRestore {
 		i--
@@ -2327,6 +2340,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryStartUnixMs))
 	}
 	if m.HasUncheckedRestore {
+		n += 3
+	}
+	if m.HasLostOtherSite {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3907,6 +3923,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUncheckedRestore = bool(v != 0)
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostOtherSite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostOtherSite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7689,6 +7725,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasUncheckedRestore = bool(v != 0)
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostOtherSite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostOtherSite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

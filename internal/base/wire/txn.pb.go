@@ -469,7 +469,9 @@ type ReadResult struct {
 	// The size of the next value or row, if Read.strict_byte_limit has excluded it.
 	NextBytes uint32 `protobuf:"varint,11,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
 	// With a failure of a request for a pinned snapshot: the pin exists, so another node may have the shard's rows.
-	HasPin        bool `protobuf:"varint,40,opt,name=has_pin,json=hasPin,proto3" json:"has_pin,omitempty"`
+	HasPin bool `protobuf:"varint,40,opt,name=has_pin,json=hasPin,proto3" json:"has_pin,omitempty"`
+	// With such a failure: the node has seen the pin expire or be released.
+	HasPinEnded   bool `protobuf:"varint,180,opt,name=has_pin_ended,json=hasPinEnded,proto3" json:"has_pin_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,6 +614,13 @@ func (x *ReadResult) GetNextBytes() uint32 {
 func (x *ReadResult) GetHasPin() bool {
 	if x != nil {
 		return x.HasPin
+	}
+	return false
+}
+
+func (x *ReadResult) GetHasPinEnded() bool {
+	if x != nil {
+		return x.HasPinEnded
 	}
 	return false
 }
@@ -1959,7 +1968,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\vFetchResult\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\btimeline\x18\x03 \x01(\x06R\btimeline\"\x8f\x04\n" +
+	"\btimeline\x18\x03 \x01(\x06R\btimeline\"\xb4\x04\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -1981,7 +1990,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x04term\x18! \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"next_bytes\x18\v \x01(\rR\tnextBytes\x12\x17\n" +
-	"\ahas_pin\x18( \x01(\bR\x06hasPin\"\xe8\x02\n" +
+	"\ahas_pin\x18( \x01(\bR\x06hasPin\x12#\n" +
+	"\rhas_pin_ended\x18\xb4\x01 \x01(\bR\vhasPinEnded\"\xe8\x02\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

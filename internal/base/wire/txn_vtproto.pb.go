@@ -119,6 +119,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.Term = m.Term
 	r.NextBytes = m.NextBytes
 	r.HasPin = m.HasPin
+	r.HasPinEnded = m.HasPinEnded
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([]*plimsollv1.Value, len(rhs))
 		for k, v := range rhs {
@@ -846,6 +847,18 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasPinEnded {
+		i--
+		if m.HasPinEnded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.HasPin {
 		i--
@@ -2298,6 +2311,9 @@ func (m *ReadResult) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
 	if m.HasPin {
+		n += 3
+	}
+	if m.HasPinEnded {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3786,6 +3802,26 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPin = bool(v != 0)
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPinEnded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPinEnded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7479,6 +7515,26 @@ func (m *ReadResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasPin = bool(v != 0)
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPinEnded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPinEnded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
