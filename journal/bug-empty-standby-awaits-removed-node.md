@@ -11,4 +11,4 @@
 
 **Cost.** None. A node that left while the primary was unreachable is still awaited if all disks are then lost. It can be started with an empty disk.
 
-**Tests.** `control`: `TestEmptySiteRestartsWithItsRecordedMembers`.
+**Tests.** `control`: `TestEmptySiteRestartsWithItsRecordedMembers`. Scenario `emptied-standby-of-added-nodes`, which also showed that `standby attach` dropped the recorded replica count.

@@ -11,4 +11,4 @@
 
 **Cost.** One answer per heartbeat, for as long as the replaced site runs.
 
-**Tests.** `control`: `TestReplacedStandbyConfirmsNothing` and `TestDetachedPrimaryFencesItselfAndCannotRejoin`. `transport`: `TestNodeOutsideTheAddressBookIsAnswered`.
+**Tests.** `control`: `TestReplacedStandbyConfirmsNothing` and `TestDetachedPrimaryFencesItselfAndCannotRejoin`. `transport`: `TestNodeOutsideTheAddressBookIsAnswered`. Scenario `replaced-primary-rejoins-after-attach`.

@@ -930,7 +930,9 @@ type Attachment struct {
 	// The other site's members when `standby attach` ran, ascending. A node that is in SiteState.members is a member.
 	ReplacedNodes []uint32 `protobuf:"varint,4,rep,packed,name=replaced_nodes,json=replacedNodes,proto3" json:"replaced_nodes,omitempty"`
 	// The other site's SiteState.removed_nodes.
-	RemovedNodes  []uint32 `protobuf:"varint,5,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	RemovedNodes []uint32 `protobuf:"varint,5,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	// The other site's replica count when `standby attach` ran, or zero.
+	ReplicaCount  uint32 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -998,6 +1000,13 @@ func (x *Attachment) GetRemovedNodes() []uint32 {
 		return x.RemovedNodes
 	}
 	return nil
+}
+
+func (x *Attachment) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
 }
 
 // Detachment tells a site that the sender has attached another one, or none.
@@ -2690,7 +2699,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"instanceId\x129\n" +
 	"\n" +
 	"attachment\x18p \x01(\v2\x19.plimsoll.wire.AttachmentR\n" +
-	"attachment\"\xdd\x01\n" +
+	"attachment\"\x82\x02\n" +
 	"\n" +
 	"Attachment\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
@@ -2698,7 +2707,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x13former_instance_ids\x18\x02 \x03(\x06R\x11formerInstanceIds\x122\n" +
 	"\x15replaced_instance_ids\x18\x03 \x03(\x06R\x13replacedInstanceIds\x12%\n" +
 	"\x0ereplaced_nodes\x18\x04 \x03(\rR\rreplacedNodes\x12#\n" +
-	"\rremoved_nodes\x18\x05 \x03(\rR\fremovedNodes\"-\n" +
+	"\rremoved_nodes\x18\x05 \x03(\rR\fremovedNodes\x12#\n" +
+	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\"-\n" +
 	"\n" +
 	"Detachment\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +

@@ -12,7 +12,10 @@ import (
 
 // newSiteRecord returns what state has about the other site's membership.
 func newSiteRecord(state *wire.SiteState) *wire.SiteRecord {
-	return &wire.SiteRecord{Members: state.ListMembers(false), RemovedNodes: state.Attachment.GetRemovedNodes(), ReplicaCount: state.Remote.GetReplicaCount()}
+	return &wire.SiteRecord{
+		Members: state.ListMembers(false), RemovedNodes: state.Attachment.GetRemovedNodes(),
+		ReplicaCount: cmp.Or(state.Remote.GetReplicaCount(), state.Attachment.GetReplicaCount()),
+	}
 }
 
 // maybeRestartAsStandby gives a state to a site that has lost all of its disks, once the other site is the

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -95,6 +96,7 @@ func (t *transition) replaceRemoteSite(members []*wire.Member) {
 	}
 	attachment.ReplacedNodes = slices.Compact(slices.Sorted(slices.Values(attachment.ReplacedNodes)))
 	attachment.ReplacedInstanceIds, attachment.InstanceId = appendInstanceID(attachment.ReplacedInstanceIds, attachment.InstanceId), 0
+	attachment.ReplicaCount = cmp.Or(state.Remote.GetReplicaCount(), attachment.ReplicaCount)
 	// The new site may have received a detachment with the current version.
 	state.Members, state.Remote, state.SummaryVersion = slices.Concat(state.ListMembers(true), members), nil, state.Version
 }
