@@ -39,11 +39,11 @@ func (f timeFlag) Set(text string) error {
 	return nil
 }
 
-// parseAge accepts Go's durations, and days and weeks as in --retention.
+// parseAge accepts Go's durations, and days and weeks as in --retention. It refuses a plus sign, which suggests the future.
 func parseAge(text string) (time.Duration, bool) {
 	text = strings.TrimPrefix(strings.TrimSuffix(strings.ToLower(text), " ago"), "-")
 	if age, err := time.ParseDuration(text); err == nil {
-		return age, age >= 0
+		return age, age >= 0 && !strings.HasPrefix(text, "+")
 	}
 	age, err := model.ParseDuration(text)
 	return time.Duration(age), err == nil

@@ -18,7 +18,7 @@ func TestTimeFlagAcceptsUnambiguousTimes(t *testing.T) {
 			t.Errorf("%q is %v with the error %v, expected 36 hours before now", text, actual, err)
 		}
 	}
-	for _, text := range []string{"", "09:30", "2027-01-08 09:30:00", "01/08/2027", "2020-01-1T09:30:00Z", "2027-01-2 13:00Z"} {
+	for _, text := range []string{"", "09:30", "2027-01-08 09:30:00", "01/08/2027", "2020-01-1T09:30:00Z", "2027-01-2 13:00Z", "+5m"} {
 		if flag.Set(text) == nil {
 			t.Errorf("%q is accepted as %v", text, actual)
 		}
