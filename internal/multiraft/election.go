@@ -36,6 +36,14 @@ func (r *Replica) RaiseTerm(minTerm uint64) bool {
 	return true
 }
 
+// TakeLeadership makes a voter campaign although its leader works. It loses if its log is behind.
+func (r *Replica) TakeLeadership() {
+	if r.status.RaftState == raft.StateFollower && r.members.isVoter(r.id) && r.recovery.MayCampaign(new(r.getView()), r.Term()+1) {
+		r.endDelegation()
+		r.step(&wire.Raft{Type: uint32(raftpb.MsgTimeoutNow), To: r.id, Term: r.Term()})
+	}
+}
+
 // receivePreVote ignores a candidate while the leader works, unless the request
 // shows that the leader has stepped down or will have to.
 func (r *Replica) receivePreVote(request *wire.Raft) {

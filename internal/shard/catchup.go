@@ -201,7 +201,7 @@ func (i *importer) cancelCatchUp(reason error) {
 		i.jobs.fail(reason)
 	}
 	c, level := i.catchUp, slog.LevelWarn
-	if errors.Is(reason, rowdiff.ErrSourceStale) || errors.Is(reason, rowdiff.ErrDeclined) {
+	if errors.Is(reason, rowdiff.ErrSourceStale) || errors.Is(reason, rowdiff.ErrDeclined) || errors.Is(reason, errRefillObsolete) {
 		level = slog.LevelDebug
 	}
 	i.env.Logger().Log(context.Background(), level, "a row diff was cancelled", "shard", i.shard, "error", reason)

@@ -16,7 +16,7 @@ func (s *replicaSet) tickCatchUp(r *replica) {
 	}
 	if c.refill != nil {
 		s.paceRefills()
-		r.imports.tickRefill(c)
+		r.imports.tickRefill(c, r.standby)
 	}
 }
 

@@ -88,6 +88,9 @@ func (s *replicaSet) loadReplica(shard kv.ShardID) (*replica, *wire.LogPosition,
 		return nil, nil, errors.Join(err, store.Close())
 	}
 	r := newReplica(s.resources, shard, store, state)
+	if err := r.imports.resumeRefill(); err != nil {
+		return nil, nil, errors.Join(err, store.Close())
+	}
 	r.imports.reopen = func(install func() error) { s.reopenWithDiff(r, install) }
 	return r, position, nil
 }
@@ -228,10 +231,12 @@ func (s *replicaSet) deleteRemovedReplicas() {
 func (s *replicaSet) recoverLostQuorums() {
 	isStandby := s.site.GetMode().GetRole().IsStandby()
 	for _, r := range s.running {
-		if r.imports.catchUp != nil && !r.imports.catchUp.isInstallingRefill() || !r.raft.ShouldRecoverQuorum(isStandby) {
+		// The reopened replica resumes a retained refill.
+		hasDiff := r.imports.catchUp != nil && !r.imports.catchUp.hasRetainedRefill()
+		if hasDiff && !r.imports.catchUp.isInstallingRefill() || !r.raft.ShouldRecoverQuorum(isStandby) {
 			continue
 		}
-		if r.imports.catchUp != nil {
+		if hasDiff {
 			// The refill's record cannot commit without a majority.
 			r.imports.cancelCatchUp(errRefillAbandoned)
 			continue

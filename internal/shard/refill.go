@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -13,6 +14,7 @@ import (
 // leader then appends a refill record and installs the diff at that position;
 // its followers copy the result from it, so the rows cross the link once.
 type refill struct {
+	// leader has fetched the diff, or has proposed its record. It is nil after a restart.
 	leader   *standbyLeader
 	timeline uint64
 	// timestamp is that of the site's round of refills, or zero if there is no cut to preserve.
@@ -20,6 +22,10 @@ type refill struct {
 	// rowsTimestamp is that of the fetched rows, or zero until it is known. It is later if the primary has no pin at timestamp.
 	rowsTimestamp kv.Timestamp
 	phase         refillPhase
+	// isRetained means that the staged diff is durable, and outlasts its leader.
+	isRetained bool
+	// takeoverTime is when a follower campaigns to install a retained diff, or zero.
+	takeoverTime time.Duration
 	// lostRows, if not nil, must be exported before the fetch begins.
 	lostRows *lostRows
 }
@@ -119,7 +125,7 @@ func (i *importer) startRefill(l *standbyLeader) {
 			i.cancelCatchUp(err)
 			return
 		}
-		c.refill.phase, c.refill.rowsTimestamp = refillStaged, c.target.Timestamp()
+		i.stageRefill(c)
 	})
 }
 
@@ -140,8 +146,11 @@ func (l *standbyLeader) describeRefill(report *wire.ShardReport, c *catchUp) {
 	report.IsStreaming = report.Refill == wire.Refill_REFILL_NONE && l.isReceiving() && l.getFreeBacklogBytes() > 0 && !l.budgets.isDiskSpaceLow
 }
 
-func (i *importer) tickRefill(c *catchUp) {
+// tickRefill takes the replica's current leader, or nil.
+func (i *importer) tickRefill(c *catchUp, current *standbyLeader) {
 	switch l, rows := c.refill.leader, c.refill.lostRows; {
+	case c.refill.isRetained:
+		i.tickRetainedRefill(c, current)
 	case rows != nil:
 		if rows.page != nil && (!l.isCurrent() || !l.hasLostRows()) {
 			// The next tick starts the fetch.
@@ -156,9 +165,13 @@ func (i *importer) tickRefill(c *catchUp) {
 	case !l.isCurrent() || c.refill.phase == refillStaged && !l.isStagedDiffUseful(c.target.Timestamp()):
 		i.cancelCatchUp(errRefillAbandoned)
 	case c.refill.phase == refillStaged && l.mayInstallRefill():
-		c.refill.phase = refillProposed
-		l.appendRecords().AddRefill(c.target.Timestamp())
+		c.refill.propose(l)
 	}
+}
+
+func (refill *refill) propose(l *standbyLeader) {
+	refill.phase, refill.leader = refillProposed, l
+	l.appendRecords().AddRefill(refill.rowsTimestamp)
 }
 
 // installRefill is called while the entry that made the base stale is applied.

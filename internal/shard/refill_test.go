@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -82,4 +83,63 @@ func TestRefillAfterRestartOfPrimaryReportsLaterRowsAndFollowsNextRound(t *testi
 	if staged := c.waitForStagedRefill(); staged != c.refillTimestamp {
 		t.Fatalf("the staged rows are as of %v, expected the next round's timestamp %v", staged, c.refillTimestamp)
 	}
+}
+
+// stageRefillAndLosePrimary leaves a standby of the latest version with a staged diff, and returns its leader.
+func stageRefillAndLosePrimary(t *testing.T, standbyReplicaCount int) (*testCluster, *testNode) {
+	c := newCluster(t, standbyReplicaCount)
+	for _, site := range []*testSite{c.primary, c.standby} {
+		c.updateSite(site, func(state *wire.SiteState) { state.DeploymentVersion = uint32(version.V3) })
+	}
+	c.beginDelayedRound()
+	c.waitForStagedRefill()
+	for _, n := range c.primary.nodes {
+		c.crash(n)
+	}
+	return c, c.waitForLeader(c.standby)
+}
+
+func (c *testCluster) requireCutOfRound() {
+	c.t.Helper()
+	c.isRefillHeld = false
+	c.waitUntil("the round's cut is visible", 20*time.Second, func() bool { return c.standby.progress.VisibleCut == uint64(c.refillTimestamp) })
+	c.requireStandbyValue(c.waitForLeader(c.standby), "key", "at the round")
+}
+
+func TestStagedRefillIsInstalledAfterRestartWithoutThePrimary(t *testing.T) {
+	c, n := stageRefillAndLosePrimary(t, 1)
+	c.crash(n)
+	c.start(n)
+	c.advance(3 * time.Second)
+	c.requireStandbyValue(c.waitForLeader(c.standby), "key", "at the old cut")
+	c.requireCutOfRound()
+}
+
+func TestCrashBetweenRefillRecordAndInstallationLeavesCut(t *testing.T) {
+	for _, replicaCount := range []int{1, 3} {
+		c, n := stageRefillAndLosePrimary(t, replicaCount)
+		n.env.HoldsJobs, c.isRefillHeld = true, false
+		c.advance(time.Second)
+		c.crash(n)
+		c.advance(time.Second)
+		c.start(n)
+		c.requireCutOfRound()
+	}
+}
+
+func TestFollowerWithStagedRefillTakesLeadershipToInstallIt(t *testing.T) {
+	c, n := stageRefillAndLosePrimary(t, 3)
+	c.updateSite(c.standby, func(state *wire.SiteState) { state.Shards[0].Nodes = []uint32{6, 5, 4} })
+	c.waitUntil("another node leads", 20*time.Second, func() bool { return c.findLeader(c.standby) == c.getNode(6) && n != c.getNode(6) })
+	c.requireCutOfRound()
+	c.waitForVoters(c.standby, 4, 5, 6)
+}
+
+func TestStagedRefillOutlastsFailedPromotion(t *testing.T) {
+	c, _ := stageRefillAndLosePrimary(t, 1)
+	for _, role := range []wire.Role{wire.Role_ROLE_FENCED_STANDBY, wire.Role_ROLE_STANDBY} {
+		c.updateSite(c.standby, func(state *wire.SiteState) { state.Mode.Role, state.Mode.Version = role, state.Mode.Version+1 })
+		c.advance(time.Second)
+	}
+	c.requireCutOfRound()
 }

@@ -32,6 +32,9 @@ type Base interface {
 	// NewBatch starts a write. With recordKeys, the keys of the batch become a
 	// changed-key list; without, committing it discards all earlier lists.
 	NewBatch(recordKeys bool) (Batch, error)
+	// TakeRetainedBatch returns the batch that Batch.Retain has kept from before the base was opened, or nil.
+	// The caller must commit or abort it before any other batch commits.
+	TakeRetainedBatch() *RetainedBatch
 	// Pin keeps the rows and the timestamp of view across restarts, until Unpin. It does
 	// nothing while the base has a format that cannot record pins.
 	Pin(name string, view View) error
@@ -85,11 +88,21 @@ type KeyList interface {
 type Batch interface {
 	// Append copies change into the batch. Keys must be strictly ascending.
 	Append(change Change) error
+	// Retain ends the changes, and keeps them across restarts until Commit or Abort, without changing the base.
+	// A base has at most one such batch. It does nothing while the base has a format that cannot record it.
+	Retain(timestamp kv.Timestamp, description []byte) error
 	// Commit makes the changes, the checkpoint timestamp and the metadata updates
-	// durable together. After an error the batch is aborted.
+	// durable together. After an error the batch is aborted, unless it is retained.
 	Commit(timestamp kv.Timestamp, meta []Meta) error
 	// Abort discards the batch. It does nothing after Commit.
 	Abort()
+}
+
+// RetainedBatch is a Batch with the arguments of its Retain. Committing it discards all changed-key lists.
+type RetainedBatch struct {
+	Batch
+	Timestamp   kv.Timestamp
+	Description []byte
 }
 
 // Meta is opaque protocol state that is written atomically with a checkpoint.

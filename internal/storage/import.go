@@ -242,6 +242,26 @@ func (i *Import) stage(change Change) error {
 	return i.batch.Append(change)
 }
 
+// Retain keeps the rows of a complete Import across restarts, with description, until Install or Abort.
+func (i *Import) Retain(description []byte) error {
+	if !i.isComplete {
+		return errors.New("the import is not complete")
+	}
+	return i.batch.Retain(i.timestamp, description)
+}
+
+// ResumeImport returns the Import that was retained before the Store was opened and its description,
+// or nil. It must precede the first checkpoint. The Import is complete, and has no Meta.
+func (s *Store) ResumeImport() (resumed *Import, description []byte) {
+	retained := s.base.TakeRetainedBatch()
+	if retained == nil {
+		return nil, nil
+	}
+	resumed = s.NewImport(0)
+	resumed.batch, resumed.timestamp, resumed.hasTimestamp, resumed.isComplete = retained.Batch, retained.Timestamp, true, true
+	return resumed, retained.Description
+}
+
 // Install makes the staged rows, the source's timestamp and meta, which replaces
 // all metadata, durable in one step. No checkpoint may be running. On success the
 // caller must call FinishImport or close the Store.

@@ -45,6 +45,8 @@ const (
 	DiffOutageTimeout     = 5 * time.Minute
 	DiffKeepAliveInterval = 1500 * time.Millisecond
 
+	// StagedRefillTakeoverDelay is how long a follower with a staged refill waits for its leader to install one.
+	StagedRefillTakeoverDelay = 2 * time.Second
 	// RefillPinTTL outlasts a short failure of the link.
 	RefillPinTTL = 5 * time.Minute
 	// LiftedRetention is how long a primary whose lag limit is lifted keeps

@@ -24,8 +24,11 @@ func (m *shardMonitor) chooseRefillTimestamp(hasCut bool) kv.Timestamp {
 	if current > shards.ResolvedTimestamp && (!hasCut || isNeeded && !m.table.hasLaterRefill(current)) {
 		return current
 	}
+	if !hasCut {
+		return m.findInterruptedRound()
+	}
 	// The primary pins the timestamp of a round only for the shards whose leaders ask for it in time.
-	if !isNeeded || !hasCut || len(shards.Leaderless) > 0 {
+	if !isNeeded || len(shards.Leaderless) > 0 {
 		return 0
 	}
 	primary := m.link.heartbeat.GetProgress()
@@ -36,6 +39,20 @@ func (m *shardMonitor) chooseRefillTimestamp(hasCut bool) kv.Timestamp {
 		return watermark
 	}
 	return 0
+}
+
+// findInterruptedRound returns the timestamp of a round whose installation a restart has interrupted, or zero.
+// Without it, the shards that have installed theirs would refill again, and leave the others behind.
+func (m *shardMonitor) findInterruptedRound() (timestamp kv.Timestamp) {
+	for index := range m.table {
+		if entry := &m.table[index]; entry.GetRefill() == wire.Refill_REFILL_STAGED {
+			timestamp = max(timestamp, kv.Timestamp(entry.RefillTimestamp))
+		}
+	}
+	if m.shards.PendingCount > 0 || timestamp < m.shards.Floor || timestamp <= m.shards.ResolvedTimestamp || !m.table.canReach(timestamp) {
+		return 0
+	}
+	return timestamp
 }
 
 // planRefills sets the fields of a standby's progress that control its row diffs.

@@ -62,3 +62,17 @@ func TestRoundOfRefillsWaitsForLeadersOfAllShards(t *testing.T) {
 	s.reportRefills(wire.Refill_REFILL_FETCHING, 0)
 	s.requireRound(50, false)
 }
+
+func TestRoundIsResumedAfterRestartDuringInstallation(t *testing.T) {
+	s := newSite(t, config.Standby, 3)
+	s.report(10, 10, nil)
+	for _, n := range s.nodes {
+		s.restart(n)
+	}
+	s.advance(time.Second)
+	s.report(50, 50, func(shards []*wire.ShardReport) {
+		shards[0].FloorTimestamp, shards[0].Refill = 50, wire.Refill_REFILL_FETCHING
+		shards[1].Refill, shards[1].RefillTimestamp, shards[1].ResolvedTimestamp = wire.Refill_REFILL_STAGED, 50, 10
+	})
+	s.requireRound(50, true)
+}

@@ -36,6 +36,8 @@ type base struct {
 	isClosed bool
 
 	pins pinSet
+	// retained is nil once it has been taken.
+	retained atomic.Pointer[storage.RetainedBatch]
 
 	// commitMutex keeps state, tree and levels consistent with each other.
 	commitMutex sync.Mutex

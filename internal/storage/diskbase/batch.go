@@ -46,6 +46,8 @@ type batch struct {
 
 	rows    rowWriter
 	hasRows bool
+	// isRetained means that the file retainedName may describe the batch.
+	isRetained bool
 
 	keyListPath string
 	keyList     *keyListWriter
@@ -111,8 +113,13 @@ func (b *batch) updateState(next *state, timestamp kv.Timestamp, meta []storage.
 	return err
 }
 
-func (b *batch) Commit(timestamp kv.Timestamp, meta []storage.Meta) error {
-	defer b.Abort()
+func (b *batch) Commit(timestamp kv.Timestamp, meta []storage.Meta) (err error) {
+	defer func() {
+		// The next process can repeat the failed commit of a retained batch.
+		if err == nil || !b.isRetained {
+			b.Abort()
+		}
+	}()
 	if !b.base.beginUse() {
 		return storage.ErrClosed
 	}
@@ -130,7 +137,9 @@ func (b *batch) Commit(timestamp kv.Timestamp, meta []storage.Meta) error {
 // Abort ignores errors: whatever it leaves behind is deleted when the base is
 // next opened.
 func (b *batch) Abort() {
-	b.rows.Abort()
+	if b.releaseRetained() {
+		b.rows.Abort()
+	}
 	if b.keyList != nil {
 		_ = b.keyList.file.Close()
 	}

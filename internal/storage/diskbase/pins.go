@@ -94,7 +94,7 @@ func (b *base) OpenPins() (map[string]storage.View, error) {
 	})
 }
 
-// openTree opens the tables of current, and of the pins among fileNames.
+// openTree opens the tables of current, and of the pins and the retained batch among fileNames.
 func (b *base) openTree(current *state, fileNames []string) error {
 	var (
 		names     []string
@@ -110,6 +110,13 @@ func (b *base) openTree(current *state, fileNames []string) error {
 			names, states, manifests = append(names, name), append(states, stored), append(manifests, stored.Tiers)
 		}
 	}
+	retained, err := b.readRetainedFile(current, fileNames)
+	if err != nil {
+		return err
+	}
+	if retained != nil {
+		manifests = append(manifests, retained.Tiers)
+	}
 	tree, versions, err := tiers.Open(&b.engine.environment, b.directory, uint64(b.shard), current.Tiers, manifests)
 	if err != nil {
 		return err
@@ -118,5 +125,8 @@ func (b *base) openTree(current *state, fileNames []string) error {
 	for index, name := range names {
 		b.pins.byName[name] = pin{states[index], versions[index]}
 	}
-	return nil
+	if retained == nil {
+		return nil
+	}
+	return b.resumeRetainedBatch(retained, versions[len(names)])
 }

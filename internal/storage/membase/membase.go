@@ -88,6 +88,17 @@ func (b *base) NewBatch(recordKeys bool) (storage.Batch, error) {
 	return &batch{base: b, recordKeys: recordKeys}, nil
 }
 
+func (b *base) TakeRetainedBatch() *storage.RetainedBatch {
+	b.engine.mutex.Lock()
+	defer b.engine.mutex.Unlock()
+	current, err := b.getState()
+	if err != nil || current.retained == nil {
+		return nil
+	}
+	retained := current.retained
+	return &storage.RetainedBatch{Batch: &batch{base: b, changes: retained.changes, isRetained: true}, Timestamp: retained.timestamp, Description: retained.description}
+}
+
 func (b *base) Pin(name string, view storage.View) error {
 	pinned := view.(*state)
 	return b.updatePins(func(pins map[string]storage.View) {
@@ -100,6 +111,13 @@ func (b *base) Unpin(name string) error {
 }
 
 func (b *base) updatePins(update func(pins map[string]storage.View)) error {
+	return b.updateState(func(next *state) {
+		next.pins = maps.Clone(next.pins)
+		update(next.pins)
+	})
+}
+
+func (b *base) updateState(update func(next *state)) error {
 	b.engine.mutex.Lock()
 	defer b.engine.mutex.Unlock()
 	previous, err := b.getState()
@@ -107,8 +125,7 @@ func (b *base) updatePins(update func(pins map[string]storage.View)) error {
 		return err
 	}
 	next := *previous
-	next.pins = maps.Clone(previous.pins)
-	update(next.pins)
+	update(&next)
 	b.engine.states[b.shard] = &next
 	return nil
 }
@@ -154,6 +171,14 @@ type state struct {
 	keyLists     []keyList
 	historyStart kv.Timestamp
 	pins         map[string]storage.View
+	// retained is nil unless a batch has been retained.
+	retained *retainedBatch
+}
+
+type retainedBatch struct {
+	changes     []storage.Change
+	timestamp   kv.Timestamp
+	description []byte
 }
 
 func (s *state) Timestamp() kv.Timestamp { return s.timestamp }
@@ -228,6 +253,12 @@ type batch struct {
 	recordKeys bool
 	changes    []storage.Change
 	keys       [][]byte
+	isRetained bool
+}
+
+func (b *batch) Retain(timestamp kv.Timestamp, description []byte) error {
+	b.isRetained = true
+	return b.base.updateState(func(next *state) { next.retained = &retainedBatch{b.changes, timestamp, bytes.Clone(description)} })
 }
 
 func (b *batch) Append(change storage.Change) error {
@@ -248,6 +279,7 @@ func (b *batch) Commit(timestamp kv.Timestamp, meta []storage.Meta) error {
 		return err
 	}
 	next := *previous
+	next.retained, b.isRetained = nil, false
 	next.timestamp, next.rows, next.meta = timestamp, mergeChanges(previous.rows, b.changes), maps.Clone(previous.meta)
 	for _, entry := range meta {
 		if next.meta[entry.Key] = bytes.Clone(entry.Value); entry.Value == nil {
@@ -266,7 +298,12 @@ func (b *batch) Commit(timestamp kv.Timestamp, meta []storage.Meta) error {
 	return nil
 }
 
-func (b *batch) Abort() {}
+func (b *batch) Abort() {
+	if b.isRetained {
+		b.isRetained = false
+		_ = b.base.updateState(func(next *state) { next.retained = nil }) // A closed base keeps the batch.
+	}
+}
 
 func mergeChanges(rows []kv.Row, changes []storage.Change) []kv.Row {
 	if len(changes) == 0 {

@@ -38,8 +38,10 @@ func (tree *Tree) releaseFiles(files []*file) {
 }
 
 func (tree *Tree) getPath(number uint64) string {
-	return tree.environment.FS.PathJoin(tree.directory, strconv.FormatUint(number, 10)+TableExtension)
+	return tree.environment.FS.PathJoin(tree.directory, formatTableName(number))
 }
+
+func formatTableName(number uint64) string { return strconv.FormatUint(number, 10) + TableExtension }
 
 // deleteTable only logs a failure, since the next Open tries again.
 func (tree *Tree) deleteTable(number uint64) {
