@@ -466,6 +466,26 @@ var mutants = []mutant{
 		replacement: `return true`,
 	},
 	{
+		name: "P7 a refill with other rows than the round's is installed", test: "TestRefillWithLaterRowsStartsNewRound",
+		original:    `(entry.RefillTimestamp == uint64(timestamp) || entry.RefillTimestamp == 0)`,
+		replacement: `true`,
+	},
+	{
+		name: "P7 a staged refill is not durable", test: "TestStagedRefillIsInstalledAfterRestartWithoutThePrimary",
+		original:    `err = c.target.Retain(description)`,
+		replacement: `_ = description`,
+	},
+	{
+		name: "P10 a silent leaving node counts as lost", test: "TestSilenceOfLeavingNodeDoesNotReformItsShard",
+		original:    `site.MembershipTarget.GetLost())`,
+		replacement: `site.MembershipTarget.GetLeaving())`,
+	},
+	{
+		name: "P10 a remembered cut checks a restored shard", test: "TestRememberedCutDoesNotCheckRestoredMajority",
+		original:    `a.progress.Watermark != 0 && a.isCheckedByLeader()`,
+		replacement: `a.progress.Watermark != 0`,
+	},
+	{
 		name: "P10 a restored disk is trusted", test: "TestRestoredDiskDoesNotVoteUntilAllVotersAnswer",
 		original:    `check: newStartupCheck(v, random(), isSuspect)`,
 		replacement: `check: &startupCheck{nonce: random(), hasReports: true, membership: v.Applied.CloneVT()}`,
