@@ -636,7 +636,9 @@ func (x *SettleLostTransactionsResponse) GetErrors() []string {
 type RestoreLostTransactionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stored form of the entries, within the limits of one transaction.
-	Rows          []*Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	Rows []*Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	// If set, the call writes nothing and fails unless this holds. A restore names the header of its job.
+	Condition     *Condition `protobuf:"bytes,2,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +676,13 @@ func (*RestoreLostTransactionsRequest) Descriptor() ([]byte, []int) {
 func (x *RestoreLostTransactionsRequest) GetRows() []*Row {
 	if x != nil {
 		return x.Rows
+	}
+	return nil
+}
+
+func (x *RestoreLostTransactionsRequest) GetCondition() *Condition {
+	if x != nil {
+		return x.Condition
 	}
 	return nil
 }
@@ -874,9 +883,10 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\x17overwrite_unconditional\x18\x04 \x01(\bR\x16overwriteUnconditional\x12\"\n" +
 	"\rchecked_up_to\x18\x05 \x01(\tR\vcheckedUpTo\"8\n" +
 	"\x1eSettleLostTransactionsResponse\x12\x16\n" +
-	"\x06errors\x18\x01 \x03(\tR\x06errors\"F\n" +
+	"\x06errors\x18\x01 \x03(\tR\x06errors\"|\n" +
 	"\x1eRestoreLostTransactionsRequest\x12$\n" +
-	"\x04rows\x18\x01 \x03(\v2\x10.plimsoll.v1.RowR\x04rows\"!\n" +
+	"\x04rows\x18\x01 \x03(\v2\x10.plimsoll.v1.RowR\x04rows\x124\n" +
+	"\tcondition\x18\x02 \x01(\v2\x16.plimsoll.v1.ConditionR\tcondition\"!\n" +
 	"\x1fRestoreLostTransactionsResponse\"M\n" +
 	"\x1cPurgeLostTransactionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x17\n" +
@@ -914,6 +924,7 @@ var file_api_plimsollv1_reconcile_proto_goTypes = []any{
 	(*PurgeLostTransactionsResponse)(nil),    // 11: plimsoll.v1.PurgeLostTransactionsResponse
 	(*Mutation)(nil),                         // 12: plimsoll.v1.Mutation
 	(*Row)(nil),                              // 13: plimsoll.v1.Row
+	(*Condition)(nil),                        // 14: plimsoll.v1.Condition
 }
 var file_api_plimsollv1_reconcile_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.v1.LostTransaction.state:type_name -> plimsoll.v1.LostTransaction.State
@@ -921,11 +932,12 @@ var file_api_plimsollv1_reconcile_proto_depIdxs = []int32{
 	1,  // 2: plimsoll.v1.ListLostTransactionsResponse.transactions:type_name -> plimsoll.v1.LostTransaction
 	0,  // 3: plimsoll.v1.SettleLostTransactionsRequest.state:type_name -> plimsoll.v1.LostTransaction.State
 	13, // 4: plimsoll.v1.RestoreLostTransactionsRequest.rows:type_name -> plimsoll.v1.Row
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	14, // 5: plimsoll.v1.RestoreLostTransactionsRequest.condition:type_name -> plimsoll.v1.Condition
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_reconcile_proto_init() }

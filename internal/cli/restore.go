@@ -86,9 +86,9 @@ func (a *app) listWindows(ctx context.Context, store objectstore.Store) error {
 }
 
 // writeReconciliationLog implements backup.ReconciliationWriter.
-func (a *app) writeReconciliationLog(ctx context.Context, rows []*pb.Row) error {
+func (a *app) writeReconciliationLog(ctx context.Context, request *pb.RestoreLostTransactionsRequest) error {
 	return a.withReconciliationLog(ctx, func(connection *adminclient.Connection) error {
-		_, err := connection.RestoreLostTransactions(ctx, &pb.RestoreLostTransactionsRequest{Rows: rows})
+		_, err := connection.RestoreLostTransactions(ctx, request)
 		return err
 	})
 }

@@ -59,7 +59,7 @@ func (a adminService) SettleLostTransactions(ctx context.Context, request *pb.Se
 
 func (a adminService) RestoreLostTransactions(ctx context.Context, request *pb.RestoreLostTransactionsRequest) (*pb.RestoreLostTransactionsResponse, error) {
 	defer a.server.node.RecountPendingEntries()
-	return &pb.RestoreLostTransactionsResponse{}, convertLogError(a.getReconciliationLog().Restore(ctx, request.Rows))
+	return &pb.RestoreLostTransactionsResponse{}, convertLogError(a.getReconciliationLog().Restore(ctx, request))
 }
 
 func (a adminService) PurgeLostTransactions(ctx context.Context, request *pb.PurgeLostTransactionsRequest) (*pb.PurgeLostTransactionsResponse, error) {

@@ -18,10 +18,12 @@ import (
 const reconciliationBatchBytes = 1 << 20
 
 // ReconciliationWriter stores rows of the reconciliation log, which the client cannot write.
-type ReconciliationWriter func(ctx context.Context, rows []*pb.Row) error
+type ReconciliationWriter func(ctx context.Context, request *pb.RestoreLostTransactionsRequest) error
+
+type rowConsumer func(ctx context.Context, rows []*pb.Row) error
 
 // readReconciliationLog passes the rows of the reconciliation log to write, in batches.
-func (s *State) readReconciliationLog(ctx context.Context, write ReconciliationWriter) error {
+func (s *State) readReconciliationLog(ctx context.Context, write rowConsumer) error {
 	changes := make(map[string]kv.Mutation)
 	err := s.log.Read(ctx, s.Span, recordfile.KeyRange(reconcile.KeyRange()), func(record recordfile.Record) {
 		changes[string(record.Key)] = kv.Mutation{Kind: record.Kind, Payload: bytes.Clone(record.Payload)}
@@ -52,7 +54,7 @@ func (s *State) readReconciliationLog(ctx context.Context, write ReconciliationW
 }
 
 type rowBatch struct {
-	write     ReconciliationWriter
+	write     rowConsumer
 	rows      []*pb.Row
 	byteCount int
 }

@@ -76,7 +76,7 @@ func (s *State) runRestore(ctx context.Context, restore *job.Job, config client.
 	var verify func() error
 	if err := s.readReconciliationLog(ctx, func(ctx context.Context, rows []*pb.Row) error {
 		verify = func() error { return s.checkReconciliationLog(ctx, restore.DB()) }
-		return options.WriteReconciliationLog(ctx, rows)
+		return options.WriteReconciliationLog(ctx, &pb.RestoreLostTransactionsRequest{Rows: rows, Condition: restore.GetCondition()})
 	}); err != nil {
 		return fmt.Errorf("load the reconciliation log: %w", err)
 	}

@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"sync"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
 )
 
@@ -112,6 +113,11 @@ func (j *Job) loadCursors(txn *client.Txn) error {
 
 // DB returns the client through which the job commits.
 func (j *Job) DB() *client.Client { return j.target.DB }
+
+// GetCondition returns what a write without a Cursor must require. It holds until the job ends.
+func (j *Job) GetCondition() *pb.Condition {
+	return &pb.Condition{Kind: pb.Condition_VERSION_EQUALS, Key: j.header.key, Version: uint64(j.header.version)}
+}
 
 // Finish returns nil if every commit of the job is present, and then removes the job. No commit may be in progress.
 // verify, which may be nil, checks what the job has written without a cursor. It runs once no failover can lose that.

@@ -10,16 +10,19 @@ import (
 )
 
 // Restore writes rows that a backup has read from KeyRange. Repeating it changes nothing.
-func (log Log) Restore(ctx context.Context, rows []*pb.Row) error {
-	mutations := make([]*pb.Mutation, len(rows))
-	for index, row := range rows {
+func (log Log) Restore(ctx context.Context, request *pb.RestoreLostTransactionsRequest) error {
+	commit := &pb.CommitRequest{Mutations: make([]*pb.Mutation, len(request.Rows))}
+	if request.Condition != nil {
+		commit.Conditions = []*pb.Condition{request.Condition}
+	}
+	for index, row := range request.Rows {
 		value, err := convertRestoredRow(row)
 		if err != nil {
 			return InvalidRequestError{err}
 		}
-		mutations[index] = &pb.Mutation{Kind: pb.Mutation_PUT, Key: row.Key, Value: value}
+		commit.Mutations[index] = &pb.Mutation{Kind: pb.Mutation_PUT, Key: row.Key, Value: value}
 	}
-	return log.retryCommit(ctx, func() error { return log.commit(ctx, &pb.CommitRequest{Mutations: mutations}) })
+	return log.retryCommit(ctx, func() error { return log.commit(ctx, commit) })
 }
 
 // convertRestoredRow returns the value to store for row. Versions are not
