@@ -56,7 +56,7 @@ func newAuditCommand(a *app) *cobra.Command {
 			return a.print(map[string][]auditOutput{"records": outputs}, func(w io.Writer) { writeAuditRecords(w, outputs) })
 		},
 	}
-	command.Flags().Uint32Var(&limit, "limit", 100, "list only the newest `count` records, up to 10000")
+	command.Flags().Uint32Var(&limit, "limit", 100, "list only the newest `count` records of each role, up to 10000")
 	return command
 }
 

@@ -68,6 +68,14 @@ func (p planner) planLockRanges(shards shardSet, request *pb.GetRequest) (shardS
 	case count > 0 && request.LockOwner == 0:
 		return nil, nil, newError(pb.Error_INVALID_ARGUMENT, "lock_ranges is set without lock_owner")
 	}
+	if request.LockOwner != 0 {
+		for _, key := range request.Keys {
+			// A leader would take such a key for a range, beyond maxLockRangeCount.
+			if _, isRange := kv.DecodeRangeLock(key); isRange {
+				return nil, nil, newKeyError(pb.Error_PERMISSION_DENIED, key, "keys that start with %q are reserved", kv.SystemKeyPrefix)
+			}
+		}
+	}
 	return p.planRanges(shards, request.LockRanges)
 }
 

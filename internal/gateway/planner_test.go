@@ -52,6 +52,7 @@ func TestInvalidRequestsAreRefusedWithoutMessages(t *testing.T) {
 		{&pb.Request{Commit: &pb.CommitRequest{TransactionId: key}}, invalid, "expected 16"},
 		{&pb.Request{Commit: &pb.CommitRequest{ReadKeys: [][]byte{key}}}, invalid, "read_point.timestamp"},
 		{&pb.Request{Commit: &pb.CommitRequest{Conditions: []*pb.Condition{{Key: key}}}}, invalid, "condition kind"},
+		{&pb.Request{Get: &pb.GetRequest{LockOwner: 1, Keys: [][]byte{kv.EncodeRangeLock(kv.Range{Start: key})}}}, pb.Error_PERMISSION_DENIED, "reserved"},
 		{&pb.Request{Resolve: &pb.ResolveRequest{}}, invalid, "expected 16"},
 		{&pb.Request{Scan: &pb.ScanRequest{Range: &pb.KeyRange{Start: []byte("z"), End: key}}}, invalid, "above its end"},
 		{&pb.Request{Scan: &pb.ScanRequest{Range: &pb.KeyRange{Shard: new(uint32(testShardCount))}}}, invalid, "shard count"},

@@ -41,6 +41,7 @@ type auditor struct {
 
 	mutex    sync.Mutex
 	lastTime int64
+	refusals [security.RoleAdmin + 1]refusalLimiter
 }
 
 func newAuditor(node kv.NodeID, logger *slog.Logger, directory string) *auditor {
@@ -67,8 +68,15 @@ func (a *auditor) wrapService(description grpc.ServiceDesc) *grpc.ServiceDesc {
 		description.Streams[index].Handler = func(service any, inner grpc.ServerStream) error {
 			stream := &auditedStream{ServerStream: inner, auditor: a, method: method.StreamName}
 			err := method.Handler(service, stream)
-			if stream.record != nil {
-				a.recordResult(stream.record, cmp.Or(err, stream.refusal))
+			switch {
+			case stream.record == nil || stream.procedure != nil && stream.procedure.State == pb.Procedure_RUNNING:
+				// A procedure continues after its call has ended, so its result is unknown.
+			case stream.procedure == nil:
+				a.recordResult(stream.record, err)
+			case stream.procedure.State == pb.Procedure_FAILED:
+				a.recordResult(stream.record, errors.New(stream.procedure.Message))
+			default:
+				a.recordResult(stream.record, nil)
 			}
 			return err
 		}
@@ -82,8 +90,8 @@ type auditedStream struct {
 	auditor *auditor
 	method  string
 	record  *pb.AuditRecord
-	// refusal is set if the call has reported a failed procedure.
-	refusal error
+	// procedure is the last that the call has tried to send, or nil.
+	procedure *pb.Procedure
 }
 
 func (s *auditedStream) RecvMsg(request any) error {
@@ -95,9 +103,7 @@ func (s *auditedStream) RecvMsg(request any) error {
 }
 
 func (s *auditedStream) SendMsg(response any) error {
-	if procedure, _ := response.(*pb.Procedure); procedure.GetState() == pb.Procedure_FAILED {
-		s.refusal = errors.New(procedure.Message)
-	}
+	s.procedure, _ = response.(*pb.Procedure)
 	return s.ServerStream.SendMsg(response)
 }
 
@@ -108,15 +114,16 @@ func describeRequest(request proto.Message) string {
 	return protojson.MarshalOptions{UseProtoNames: true}.Format(request)
 }
 
-func (a *auditor) recordCommand(ctx context.Context, command, arguments string) *pb.AuditRecord {
+func (a *auditor) newRecord(command string) *pb.AuditRecord {
 	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.lastTime = max(time.Now().UnixNano(), a.lastTime+1)
-	record := &pb.AuditRecord{UnixNs: a.lastTime, NodeId: uint32(a.node), Role: security.RoleAdmin.String()}
-	a.mutex.Unlock()
-	record.Command, record.Arguments = truncateAuditField(command), truncateAuditField(arguments)
-	if c := getCaller(ctx); c != nil {
-		record.Caller, record.Role = c.identity.Name, c.identity.Role.String()
-	}
+	return &pb.AuditRecord{UnixNs: a.lastTime, NodeId: uint32(a.node), Command: truncateAuditField(command)}
+}
+
+func (a *auditor) recordCommand(ctx context.Context, command, arguments string) *pb.AuditRecord {
+	record, identity := a.newRecord(command), getCaller(ctx).getIdentity()
+	record.Arguments, record.Caller, record.Role = truncateAuditField(arguments), identity.Name, identity.Role.String()
 	if remote, isKnown := peer.FromContext(ctx); isKnown {
 		record.Address = remote.Addr.String()
 	}
@@ -124,11 +131,25 @@ func (a *auditor) recordCommand(ctx context.Context, command, arguments string) 
 	return record
 }
 
+// recordResult leaves the result empty if err does not show that the command has failed.
 func (a *auditor) recordResult(record *pb.AuditRecord, err error) {
+	if isOutcomeUnknown(err) {
+		return
+	}
 	if record.Result = "ok"; err != nil {
 		record.Result = truncateAuditField("failed: " + status.Convert(err).Message())
 	}
 	a.writeRecord("administrative command finished", record)
+}
+
+func isOutcomeUnknown(err error) bool {
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return true
+	}
+	return slices.ContainsFunc(status.Convert(convertInterruption(err, pb.Error_OUTCOME_UNKNOWN)).Details(), func(detail any) bool {
+		failure, _ := detail.(*pb.Error)
+		return failure.GetCode() == pb.Error_OUTCOME_UNKNOWN
+	})
 }
 
 // writeRecord cannot fail a command, because a full disk must not prevent a failover.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc"
@@ -14,7 +15,16 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 )
 
+// maxProcedureRequestBytes keeps a request, and the site state that it adds to, far below the limits of a frame and of the control lane's queue.
+const maxProcedureRequestBytes = 128 << 10
+
 func (a adminService) RunProcedure(request *pb.ProcedureRequest, stream grpc.ServerStreamingServer[pb.Procedure]) error {
+	if byteCount := request.SizeVT(); byteCount > maxProcedureRequestBytes {
+		return stream.Send(&pb.Procedure{
+			Kind: request.Kind, State: pb.Procedure_FAILED,
+			Message: fmt.Sprintf("the request has %d bytes, and the limit is %d", byteCount, maxProcedureRequestBytes),
+		})
+	}
 	ctx := stream.Context()
 	procedure, err := callAgent(ctx, a.server, func(agent *control.Agent, reply func(*pb.Procedure, error)) {
 		agent.StartProcedure(request, reply)

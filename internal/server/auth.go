@@ -2,13 +2,11 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"strings"
+	"sync"
 	"time"
 
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
@@ -17,6 +15,11 @@ import (
 
 // noRole marks a method that needs no authentication.
 const noRole security.Role = 0
+
+const (
+	adminMethodPrefix      = "/plimsoll.v1.Admin/"
+	reflectionMethodPrefix = "/grpc.reflection."
+)
 
 // methodRoles maps prefixes of gRPC method names to the role that they need.
 // KeyValue checks each request as well. All other methods need security.RoleAdmin.
@@ -29,7 +32,7 @@ var methodRoles = []struct {
 	{"/plimsoll.v1.Feed/", security.RoleRead},
 	{pb.Admin_GetStatus_FullMethodName, security.RoleMonitor},
 	{pb.Admin_RecordCommand_FullMethodName, security.RoleRead},
-	{"/grpc.reflection.", security.RoleMonitor},
+	{reflectionMethodPrefix, security.RoleMonitor},
 	{"/grpc.health.v1.Health/", noRole},
 }
 
@@ -45,11 +48,27 @@ func getMethodRole(method string) security.Role {
 // caller is the authenticated sender of a call. It is nil without TLS, and then
 // permits everything.
 type caller struct {
-	credentials   *security.Credentials
-	connection    *tls.ConnectionState
-	authorization string
-	identity      security.Identity
-	validatedAt   time.Time
+	credentials *security.Credentials
+	session     *session
+	identity    security.Identity
+	validatedAt time.Time
+	call        callDescription
+
+	mutex sync.Mutex
+	// isStarted is set once the call's only request may run, and refusal if the credentials became invalid before that.
+	isStarted bool
+	refusal   error
+}
+
+// callDescription describes a gRPC call or an HTTP request before any of its body is read.
+type callDescription struct {
+	// method is the full gRPC name, or empty for another HTTP route.
+	method string
+	role   security.Role
+	// isStreaming is true if the call can last for any time after it has started.
+	isStreaming bool
+	// writeStatus, unless it is nil, ends the call from any goroutine.
+	writeStatus func(*status.Status) error
 }
 
 type callerKey struct{}
@@ -59,31 +78,95 @@ func getCaller(ctx context.Context) *caller {
 	return found
 }
 
-// authenticate returns ctx with its caller, or a status error unless the caller has role.
-func (s *server) authenticate(ctx context.Context, connection *tls.ConnectionState, authorization string, role security.Role) (context.Context, error) {
-	if s.credentials == nil || role == noRole {
+// authenticate returns ctx with its caller, or a status error unless the caller has call.role. finishCall must follow a success.
+func (s *server) authenticate(ctx context.Context, origin callOrigin, call callDescription) (context.Context, error) {
+	if call.role == noRole {
 		return ctx, nil
 	}
-	c := &caller{credentials: s.credentials, connection: connection, authorization: authorization}
-	if err := c.revalidate(); err != nil {
+	if s.credentials == nil {
+		origin.conn.Confirm()
+		return ctx, nil
+	}
+	c := &caller{credentials: s.credentials, call: call, validatedAt: time.Now()}
+	var err error
+	if c.identity, err = origin.authenticate(s.credentials); err == nil {
+		if failure := c.authorize(call.role); failure != nil {
+			err = convertError(failure)
+		}
+	}
+	if err != nil {
+		s.auditor.recordRefusal(call.method, c.identity, origin.conn.RemoteAddr(), err)
 		return nil, err
 	}
-	if failure := c.authorize(role); failure != nil {
-		return nil, convertError(failure)
-	}
+	s.sessions.addCaller(c, origin)
 	return context.WithValue(ctx, callerKey{}, c), nil
 }
 
+func (s *server) finishCall(c *caller) {
+	if c == nil {
+		return
+	}
+	s.sessions.removeCaller(c)
+	c.mutex.Lock()
+	refusal := c.refusal
+	c.mutex.Unlock()
+	if refusal != nil {
+		s.auditor.recordRefusal(c.call.method, c.identity, c.session.conn.RemoteAddr(), refusal)
+	}
+}
+
 // revalidate checks the credentials, unless that was done within timing.TokenRevalidationInterval.
-func (c *caller) revalidate() (err error) {
+func (c *caller) revalidate() error {
 	if c == nil || time.Since(c.validatedAt) < timing.TokenRevalidationInterval {
 		return nil
 	}
-	if c.identity, err = c.credentials.Authenticate(c.connection, c.authorization); err != nil {
-		return convertError(&pb.Error{Code: pb.Error_UNAUTHENTICATED, Message: err.Error()})
+	now := time.Now()
+	if err := c.session.validate(c.credentials); err != nil {
+		return err
 	}
-	c.validatedAt = time.Now()
+	c.validatedAt = now
 	return nil
+}
+
+// startRequest is called once the call's only request has arrived, which the client can delay. It returns an error if that must not run.
+func (c *caller) startRequest() error {
+	if c == nil {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.refusal == nil {
+		c.refusal = c.revalidate()
+	}
+	c.isStarted = c.refusal == nil
+	return c.refusal
+}
+
+// abortCall ends the call of a caller whose credentials have become invalid. A unary
+// request that has started finishes, because cause would say that it had no effect.
+func (c *caller) abortCall(cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isStarted {
+		c.refusal = cause
+	}
+	if c.call.writeStatus == nil || c.isStarted && !c.call.isStreaming {
+		return
+	}
+	failure := status.Convert(cause)
+	if c.call.isStreaming {
+		// An Error detail would deny the effects of the stream's requests.
+		failure = status.New(failure.Code(), failure.Message())
+	}
+	_ = c.call.writeStatus(failure) // A failure means that the connection has ended.
+}
+
+// getIdentity returns an administrator without a name for a nil caller.
+func (c *caller) getIdentity() security.Identity {
+	if c == nil {
+		return security.Identity{Role: security.RoleAdmin}
+	}
+	return c.identity
 }
 
 func (c *caller) authorize(role security.Role) *pb.Error {
@@ -102,12 +185,4 @@ func (c *caller) authorizeRequest(request *pb.Request) *pb.Error {
 		return nil
 	}
 	return c.authorize(security.RoleWrite)
-}
-
-func (s *server) authenticateCall(ctx context.Context, remote *peer.Peer, role security.Role) (context.Context, error) {
-	var connection *tls.ConnectionState
-	if info, ok := remote.AuthInfo.(credentials.TLSInfo); ok {
-		connection = &info.State
-	}
-	return s.authenticate(ctx, connection, strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ","), role)
 }

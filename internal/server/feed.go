@@ -125,9 +125,7 @@ type feedSender struct {
 }
 
 func (s *feedSender) send(ctx context.Context, response *pb.WatchResponse) error {
-	// gRPC reports when it has freed a buffer only if that is large enough to pool.
-	const minBufferBytes = 4 << 10
-	encoded, err := s.encoder.Encode(slices.Grow(wire.ReuseBuffer(s.spare), minBufferBytes), response)
+	encoded, err := s.encoder.Encode(slices.Grow(wire.ReuseBuffer(s.spare), minTrackedBufferBytes), response)
 	if err != nil {
 		return err
 	}

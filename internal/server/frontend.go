@@ -35,8 +35,6 @@ type frontend struct {
 
 	requests           *requestBudget
 	queuedRequestBytes *semaphore.Weighted
-	// callCount is the number of open gRPC calls that need a role.
-	callCount atomic.Int64
 	// unsentBytes is the size of the responses that clients have not read.
 	unsentBytes    atomic.Int64
 	responseBudget int64

@@ -52,7 +52,7 @@ func (s *server) serveGRPC() {
 	if s.credentials != nil {
 		options = append(options, grpc.Creds(grpccodec.NewTLSCredentials(s.credentials.ClientServerConfig())))
 	}
-	grpcServer := registrar{grpc.NewServer(options...), s}
+	grpcServer := newRegistrar(grpc.NewServer(options...), s)
 	s.addCleanup(grpcServer.Stop)
 	for _, service := range s.listServices() {
 		grpcServer.RegisterService(service.description, service.implementation)

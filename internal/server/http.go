@@ -15,13 +15,17 @@ import (
 )
 
 func (s *server) serveHTTP() {
+	s.httpConnections = newQuota("connections", s.connectionLimits.httpCount, defaultShareFactor)
 	mux := http.NewServeMux()
 	s.addAPIRoutes(mux)
 	s.addMonitoringRoutes(mux)
 	s.addDebugRoutes(mux)
 
+	// With one request per connection, the limit on connections also bounds the requests that need no credentials.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
 	httpServer := &http.Server{
-		Handler:           s.rejectForeignRequests(s.rejectOtherDeployments(rejectUncleanKeyPaths(mux))),
+		Handler: limitResponseTime(s.rejectForeignRequests(s.rejectOtherDeployments(rejectUncleanKeyPaths(mux)))), Protocols: &protocols,
 		ReadHeaderTimeout: timing.ClientHandshakeTimeout, MaxHeaderBytes: maxHeaderBytes, ReadTimeout: timing.HTTPReadTimeout, IdleTimeout: timing.HTTPIdleTimeout,
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 	}
@@ -50,13 +54,21 @@ func (s *server) addDebugRoutes(mux *http.ServeMux) {
 // requireRole passes on only the requests of a caller that has role.
 func (s *server) requireRole(role security.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		ctx, err := s.authenticate(request.Context(), request.TLS, request.Header.Get("Authorization"), role)
+		origin := callOrigin{
+			conn: connlimit.FindConn(request.Context().Value(http.LocalAddrContextKey).(net.Addr)), connections: s.httpConnections,
+			tlsState: request.TLS, authorization: request.Header.Get("Authorization"),
+		}
+		call := callDescription{role: role}
+		if name, isAdminService := strings.CutPrefix(request.Pattern, "POST /v1/Admin/"); isAdminService {
+			call.method = adminMethodPrefix + name
+		}
+		ctx, err := s.authenticate(request.Context(), origin, call)
 		if err != nil {
 			writeHTTPError(writer, err)
 			return
 		}
-		connlimit.FindConn(ctx.Value(http.LocalAddrContextKey).(net.Addr)).Confirm()
-		s.frontend.serveWithinLimits(ctx, next, writer, request)
+		defer s.finishCall(getCaller(ctx))
+		s.frontend.serveWithinLimits(ctx, role, next, writer, request)
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/config/security"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/server/eventloop"
 )
@@ -41,7 +42,7 @@ func TestHTTPStatusOfCallInFlightOnFailedNode(t *testing.T) {
 		{"POST", "/Get", `{"keys": ["aw=="]}`, http.StatusServiceUnavailable, pb.Error_UNAVAILABLE},
 	} {
 		response := httptest.NewRecorder()
-		s.frontend.serveWithinLimits(t.Context(), mux, deadlineRecorder{response}, httptest.NewRequest(test.method, test.path, strings.NewReader(test.body)))
+		s.frontend.serveWithinLimits(t.Context(), security.RoleWrite, limitResponseTime(mux), deadlineRecorder{response}, httptest.NewRequest(test.method, test.path, strings.NewReader(test.body)))
 		require.Equal(t, test.status, response.Code, "%s %s", test.method, test.path)
 		require.Contains(t, response.Body.String(), test.code.String())
 	}

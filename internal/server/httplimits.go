@@ -14,6 +14,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/config/security"
 )
 
 // maxDiscardedBodyBytes bounds what is read of a refused body. It exceeds every limit, because closing a socket with unread data resets it.
@@ -21,17 +22,18 @@ const maxDiscardedBodyBytes = 2 * kv.MaxMessageBytes
 
 // httpExchange is one HTTP request's use of the request budget.
 type httpExchange struct {
-	requests    *requestBudget
-	reservation requestReservation
+	requests        *requestBudget
+	reservation     requestReservation
+	maxMessageBytes int
 }
 
 type httpExchangeKey struct{}
 
-// serveWithinLimits lets next use readBody, and ends a response that the client does not read.
-func (f *frontend) serveWithinLimits(ctx context.Context, next http.Handler, writer http.ResponseWriter, request *http.Request) {
-	exchange := &httpExchange{requests: f.requests}
+// serveWithinLimits lets next use readBody for a route that needs role.
+func (f *frontend) serveWithinLimits(ctx context.Context, role security.Role, next http.Handler, writer http.ResponseWriter, request *http.Request) {
+	exchange := &httpExchange{requests: f.requests, maxMessageBytes: getMaxMessageBytes(role)}
 	defer f.requests.release(&exchange.reservation)
-	next.ServeHTTP(timedWriter{writer}, request.WithContext(context.WithValue(ctx, httpExchangeKey{}, exchange)))
+	next.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, httpExchangeKey{}, exchange)))
 }
 
 func getExchange(request *http.Request) *httpExchange {
@@ -53,6 +55,9 @@ func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int64)
 	}
 	body, err := io.ReadAll(io.LimitReader(request.Body, maxSmallMessageBytes+1))
 	if err == nil && len(body) > maxSmallMessageBytes {
+		if int64(len(body)) > maxBytes {
+			return refuse(newBodyLimitError(maxBytes))
+		}
 		if exchange.reservation, err = exchange.requests.reserve(request.Context(), length); err != nil {
 			return refuse(err)
 		}
@@ -63,6 +68,9 @@ func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int64)
 	}
 	if int64(len(body)) > maxBytes {
 		return nil, newBodyLimitError(maxBytes)
+	}
+	if err := getCaller(request.Context()).startRequest(); err != nil {
+		return nil, err
 	}
 	return body, nil
 }
@@ -87,7 +95,7 @@ func readRemainingBody(writer http.ResponseWriter, source io.Reader, prefix []by
 
 // readJSONBody is readBody, and also reserves the memory that decoding the body's arrays takes.
 func readJSONBody(writer http.ResponseWriter, request *http.Request) ([]byte, error) {
-	body, err := readBody(writer, request, kv.MaxMessageBytes)
+	body, err := readBody(writer, request, int64(getExchange(request).maxMessageBytes))
 	if len(body) <= maxSmallMessageBytes {
 		return body, err
 	}
@@ -124,6 +132,11 @@ func countJSONElements(text []byte) (count int) {
 		}
 	}
 	return count
+}
+
+// limitResponseTime ends a response that the client does not read.
+func limitResponseTime(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { next.ServeHTTP(timedWriter{writer}, request) })
 }
 
 // timedWriter gives the client timing.TransferChunkTimeout for each transferChunkBytes of a response.

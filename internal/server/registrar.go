@@ -2,13 +2,17 @@ package server
 
 import (
 	"fmt"
+	"strings"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/config/security"
 	"github.com/jinhai-freight/plimsoll/internal/sys/connlimit"
 )
 
@@ -18,11 +22,31 @@ const (
 	maxAnonymousMessageBytes       = 1 << 10
 )
 
+// maxReflectionCount bounds the memory of reflection's responses, which contain whole file descriptors.
+const maxReflectionCount = 256
+
+// statusWriter is implemented by gRPC's transport stream. WriteStatus also unblocks the call's reads and writes.
+type statusWriter interface {
+	WriteStatus(*status.Status) error
+}
+
 // registrar registers services so that every call is authenticated and admitted before any of it is read.
 // gRPC decodes a unary request before it runs interceptors, so unary methods become streams of one message.
 type registrar struct {
 	*grpc.Server
 	server *server
+
+	connections, calls, feeds, reflections *quota
+}
+
+func newRegistrar(grpcServer *grpc.Server, s *server) registrar {
+	return registrar{
+		Server: grpcServer, server: s,
+		connections: newQuota("connections", s.connectionLimits.grpcCount, defaultShareFactor),
+		calls:       newQuota("open calls", s.connectionLimits.callCount, defaultShareFactor),
+		feeds:       newQuota("change feeds", s.node.Feeds.GetFeedCountLimit(), feedShareFactor),
+		reflections: newQuota("reflection streams", maxReflectionCount, defaultShareFactor),
+	}
 }
 
 // RegisterService implements grpc.ServiceRegistrar.
@@ -30,7 +54,7 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation
 	limited := *description
 	limited.Methods, limited.Streams = nil, nil
 	addMethod := func(method grpc.StreamDesc) {
-		method.Handler = r.server.limitMethod("/"+description.ServiceName+"/"+method.StreamName, method)
+		method.Handler = r.limitMethod("/"+description.ServiceName+"/"+method.StreamName, method)
 		limited.Streams = append(limited.Streams, method)
 	}
 	for _, method := range description.Streams {
@@ -48,30 +72,71 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation
 	r.Server.RegisterService(&limited, implementation)
 }
 
-func (s *server) limitMethod(name string, method grpc.StreamDesc) grpc.StreamHandler {
-	role := getMethodRole(name)
+// listQuotas returns the quotas of which each call of a method takes one unit.
+func (r registrar) listQuotas(name string, role security.Role) []*quota {
+	switch {
+	case role == noRole:
+		return nil
+	case strings.HasPrefix(name, reflectionMethodPrefix):
+		return []*quota{r.calls, r.reflections}
+	case name == pb.Feed_Watch_FullMethodName && r.server.credentials != nil:
+		return []*quota{r.calls, r.feeds}
+	}
+	return []*quota{r.calls}
+}
+
+// getMaxMessageBytes keeps the methods of the lowest roles, whose requests are small, out of the request budget.
+func getMaxMessageBytes(role security.Role) int {
+	switch role {
+	case noRole:
+		return maxAnonymousMessageBytes
+	case security.RoleMonitor:
+		return maxSmallMessageBytes
+	default:
+		return kv.MaxMessageBytes
+	}
+}
+
+func (r registrar) findOrigin(stream grpc.ServerStream) callOrigin {
+	remote, _ := peer.FromContext(stream.Context()) // A server's call always has a peer.
+	origin := callOrigin{conn: connlimit.FindConn(remote.LocalAddr), connections: r.connections}
+	if info, ok := remote.AuthInfo.(credentials.TLSInfo); ok {
+		origin.tlsState, origin.authorization = &info.State, strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), ",")
+	}
+	return origin
+}
+
+func (r registrar) limitMethod(name string, method grpc.StreamDesc) grpc.StreamHandler {
+	s, role := r.server, getMethodRole(name)
+	quotas, isAdminService := r.listQuotas(name, role), strings.HasPrefix(name, adminMethodPrefix)
 	return func(service any, inner grpc.ServerStream) error {
-		remote, _ := peer.FromContext(inner.Context()) // A server's call always has a peer.
-		ctx, err := s.authenticateCall(inner.Context(), remote, role)
+		origin, transportStream := r.findOrigin(inner), grpc.ServerTransportStreamFromContext(inner.Context())
+		ctx, err := s.authenticate(inner.Context(), origin, callDescription{
+			method: name, role: role, isStreaming: method.ServerStreams, writeStatus: transportStream.(statusWriter).WriteStatus,
+		})
 		if err != nil {
 			return err
 		}
+		defer s.finishCall(getCaller(ctx))
 		if err := s.checkDeployment(metadata.ValueFromIncomingContext(ctx, kv.DeploymentHeader)); err != nil {
 			return err
 		}
-		stream := &limitedStream{
-			ServerStream: inner, ctx: ctx, conn: connlimit.FindConn(remote.LocalAddr), reader: grpc.ServerTransportStreamFromContext(ctx).(messageReader),
-			requests: s.frontend.requests, maxMessageBytes: kv.MaxMessageBytes, hasOneRequest: !method.ClientStreams,
-		}
-		callCount, maxCallCount := &s.frontend.callCount, s.connectionLimits.callCount
 		if role == noRole {
-			callCount, maxCallCount, stream.maxMessageBytes = &stream.conn.AnonymousCallCount, maxAnonymousCallsPerConnection, maxAnonymousMessageBytes
-		} else {
-			stream.conn.Confirm()
+			defer origin.conn.AnonymousCallCount.Add(-1)
+			if origin.conn.AnonymousCallCount.Add(1) > maxAnonymousCallsPerConnection {
+				return convertError(&pb.Error{Code: pb.Error_THROTTLED, Message: fmt.Sprintf("the limit of %d open calls is reached", maxAnonymousCallsPerConnection)})
+			}
 		}
-		defer callCount.Add(-1)
-		if callCount.Add(1) > int64(maxCallCount) {
-			return convertError(&pb.Error{Code: pb.Error_THROTTLED, Message: fmt.Sprintf("the limit of %d open calls is reached", maxCallCount)})
+		holder := quotaHolder{getCaller(ctx).getIdentity(), isAdminService}
+		for _, limited := range quotas {
+			if !limited.tryAcquire(holder) {
+				return convertError(&pb.Error{Code: pb.Error_THROTTLED, Message: fmt.Sprintf("the caller has reached its share of the node's limit of %d %s", limited.limit, limited.resource)})
+			}
+			defer limited.release(holder)
+		}
+		stream := &limitedStream{
+			ServerStream: inner, ctx: ctx, conn: origin.conn, reader: transportStream.(messageReader), requests: s.frontend.requests,
+			maxMessageBytes: getMaxMessageBytes(role), hasOneRequest: !method.ClientStreams, awaitsAllResponses: role <= security.RoleMonitor,
 		}
 		defer stream.requests.release(&stream.reservation)
 		return method.Handler(service, stream)

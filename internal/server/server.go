@@ -7,6 +7,8 @@
 //   - With TLS, every request is authenticated and needs a role; a method that
 //     declares no role needs admin. Only health checks and the status page's
 //     static files are open.
+//   - Credentials are checked again when a request has arrived, and while a call or
+//     connection is open. No identity can take all calls, connections, feeds or request memory.
 //   - An error with a plimsoll.v1.Error detail comes from the gateway, or was
 //     raised before the request reached it. Any other error leaves the outcome of
 //     a commit unknown.
@@ -28,6 +30,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
@@ -62,11 +65,13 @@ type server struct {
 	budgets    budgets
 	assignment actor.Assignment
 	logger     *slog.Logger
-	// credentials is nil without TLS.
+	// credentials and sessions are nil without TLS.
 	credentials *security.Credentials
+	sessions    *sessionTable
 
 	peerListener, clientListener, httpListener net.Listener
 	connectionLimits                           connectionLimits
+	httpConnections                            *quota
 
 	directory    *dataDirectory
 	auditor      *auditor
@@ -146,6 +151,10 @@ func (s *server) start(options Options) (err error) {
 	go runPeriodically(s.runtime.Context(), diskUsageInterval, s.announceDiskUsage)
 	go s.limitBackgroundJobs()
 	s.transport.StartDelivery()
+	if s.credentials != nil {
+		s.sessions = newSessionTable(s.credentials, s.budgets.requestBytes)
+		go runPeriodically(s.runtime.Context(), timing.TokenRevalidationInterval, s.sessions.checkSessions)
+	}
 	s.serveGRPC()
 	s.serveHTTP()
 	return nil

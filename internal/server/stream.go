@@ -23,6 +23,9 @@ import (
 // A connection is closed if it moves less than transferChunkBytes of a large message in timing.TransferChunkTimeout.
 const transferChunkBytes = 1 << 20
 
+// gRPC reports when it has freed a buffer only if that is large enough to pool.
+const minTrackedBufferBytes = 4 << 10
+
 // messageReader is implemented by gRPC's transport stream. ServerStream.RecvMsg
 // buffers a whole message before the server can learn its length.
 type messageReader interface {
@@ -41,6 +44,8 @@ type limitedStream struct {
 	requests        *requestBudget
 	maxMessageBytes int
 	hasOneRequest   bool
+	// awaitsAllResponses makes a call count toward its limits until the client has read even a small response.
+	awaitsAllResponses bool
 	// reservation is that of the last message from RecvMsg.
 	reservation requestReservation
 }
@@ -57,6 +62,12 @@ func (s *limitedStream) RecvMsg(message any) (err error) {
 		if _, err := s.readLength(); !errors.Is(err, io.EOF) {
 			return status.Error(codes.Internal, "the request stream did not end after its only message")
 		}
+		err = getCaller(s.ctx).startRequest()
+	} else {
+		err = getCaller(s.ctx).revalidate()
+	}
+	if err != nil {
+		return err
 	}
 	if failure := s.requests.decode(encoded, message.(proto.Message), &s.reservation); failure != nil {
 		return convertError(failure)
@@ -128,6 +139,13 @@ func (s *limitedStream) SendMsg(message any) error {
 	if sized, ok := message.(sizedMessage); ok && sized.SizeVT() > maxSmallMessageBytes {
 		return s.sendAndWait(sized)
 	}
+	if s.awaitsAllResponses {
+		encoded, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, minTrackedBufferBytes), message.(proto.Message))
+		if err != nil {
+			return err
+		}
+		return s.sendEncodedAndWait(encoded)
+	}
 	return s.ServerStream.SendMsg(message)
 }
 
@@ -138,6 +156,10 @@ func (s *limitedStream) sendAndWait(message sizedMessage) error {
 	if err != nil {
 		return err
 	}
+	return s.sendEncodedAndWait(encoded)
+}
+
+func (s *limitedStream) sendEncodedAndWait(encoded []byte) error {
 	timer := time.AfterFunc(timing.TransferChunkTimeout*time.Duration(len(encoded)/transferChunkBytes+1), s.closeConnection)
 	defer timer.Stop()
 	freed, isTracked := make(freeNotifier), !mem.IsBelowBufferPoolingThreshold(cap(encoded))

@@ -10,7 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/client"
 )
 
-// ListAuditRecords returns the newest limit records of all endpoints that answer, the oldest first, and the errors of the others.
+// ListAuditRecords returns the newest limit records per role of all endpoints that answer, the oldest first, and the errors of the others.
 func ListAuditRecords(ctx context.Context, config client.Config, limit uint32) (records []*plimsollv1.AuditRecord, failures []error) {
 	responses := make([]*plimsollv1.ListAuditRecordsResponse, len(config.Endpoints))
 	failures = callAllEndpoints(ctx, config, func(ctx context.Context, index int, connection *Connection) (err error) {
@@ -20,8 +20,20 @@ func ListAuditRecords(ctx context.Context, config client.Config, limit uint32) (
 	for _, response := range responses {
 		records = append(records, response.GetRecords()...)
 	}
-	slices.SortFunc(records, func(left, right *plimsollv1.AuditRecord) int { return cmp.Compare(left.UnixNs, right.UnixNs) })
-	return records[max(len(records)-int(limit), 0):], failures
+	return SelectNewestAuditRecords(records, int(limit)), failures
+}
+
+// SelectNewestAuditRecords returns the newest limit records of each role, the oldest first, so that no role hides another. It modifies records.
+func SelectNewestAuditRecords(records []*plimsollv1.AuditRecord, limit int) []*plimsollv1.AuditRecord {
+	slices.SortFunc(records, func(left, right *plimsollv1.AuditRecord) int { return cmp.Compare(right.UnixNs, left.UnixNs) })
+	selected, countByRole := records[:0], map[string]int{}
+	for _, record := range records {
+		if countByRole[record.Role]++; countByRole[record.Role] <= limit {
+			selected = append(selected, record)
+		}
+	}
+	slices.Reverse(selected)
+	return selected
 }
 
 // RecordCommand adds a command that runs in this process to the audit log of one node.

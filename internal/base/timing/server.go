@@ -12,10 +12,16 @@ const (
 	TransferChunkTimeout = 10 * time.Second
 	HTTPReadTimeout      = 2 * time.Minute
 	HTTPIdleTimeout      = 2 * time.Minute
-	// TokenRevalidationInterval bounds how long a revoked token keeps working on an open stream.
-	TokenRevalidationInterval = time.Second
-	KeepAliveInterval         = 30 * time.Second
-	KeepAliveTimeout          = 20 * time.Second
+	// RequestBudgetTimeout bounds a large request's wait for memory.
+	RequestBudgetTimeout = 10 * time.Second
+	// TokenRevalidationInterval bounds how long revoked or expired credentials keep working on an open call or connection.
+	TokenRevalidationInterval = 500 * time.Millisecond
+	// RevokedConnectionDelay lets a client read why its calls have ended before its connection is closed.
+	RevokedConnectionDelay = time.Second
+	// InvalidCredentialsFileTimeout is how long the previous contents of an invalid file, which may be half-copied, authenticate clients.
+	InvalidCredentialsFileTimeout = 10 * time.Second
+	KeepAliveInterval             = 30 * time.Second
+	KeepAliveTimeout              = 20 * time.Second
 )
 
 // Startup and shutdown.

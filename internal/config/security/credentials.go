@@ -13,14 +13,18 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/config"
 )
 
+// ErrStaleCertificate means that a connection's certificate has expired or lost its authority since the handshake.
+var ErrStaleCertificate = errors.New("the connection's certificate is no longer valid")
+
 // Credentials is what one node needs to prove its identity and check others'.
-// It is safe for concurrent use. Each handshake uses the files' current contents.
+// It is safe for concurrent use. Each check uses the files' current contents.
 type Credentials struct {
 	deploymentID string
 	authorities  *watchedFile[*x509.CertPool]
 	keyPair      *watchedFile[*tls.Certificate]
 	tokens       *watchedFile[map[string]Identity]
 	clients      clientLog
+	chains       chainCache
 }
 
 // LoadCredentials reads node's files from the TLS directory of cfg, which must use TLS.
@@ -67,14 +71,6 @@ func (c *Credentials) verifyOwnCertificate() error {
 	return err
 }
 
-func (c *Credentials) newVerifyOptions(chain []*x509.Certificate, usage x509.ExtKeyUsage) x509.VerifyOptions {
-	options := x509.VerifyOptions{Roots: c.authorities.get(), Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
-	for _, intermediate := range chain[1:] {
-		options.Intermediates.AddCert(intermediate)
-	}
-	return options
-}
-
 // PeerServerConfig is for the peer listener. It admits only nodes of this
 // deployment; IdentifyPeer then says which.
 func (c *Credentials) PeerServerConfig() *tls.Config {
@@ -100,7 +96,7 @@ func (c *Credentials) PeerDialConfig(peer kv.NodeID) *tls.Config {
 	}
 }
 
-// IdentifyPeer returns the node at the other end of a completed peer handshake.
+// IdentifyPeer returns the node at the other end of a completed peer handshake, if its certificate is still valid.
 func (c *Credentials) IdentifyPeer(state tls.ConnectionState) (kv.NodeID, error) {
 	return c.verifyAnyNode(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
 }
@@ -121,7 +117,7 @@ func (c *Credentials) ClientServerConfig() *tls.Config {
 }
 
 // Authenticate identifies the sender of a request. state must come from a
-// listener with ClientServerConfig, which has verified any certificate in it.
+// listener with ClientServerConfig, and any certificate in it is verified again.
 // authorization is the request's Authorization header, and takes precedence.
 func (c *Credentials) Authenticate(state *tls.ConnectionState, authorization string) (Identity, error) {
 	if authorization != "" {
@@ -129,7 +125,11 @@ func (c *Credentials) Authenticate(state *tls.ConnectionState, authorization str
 		if !strings.EqualFold(scheme, "Bearer") {
 			return Identity{}, errors.New(`the Authorization header must be "Bearer TOKEN"`)
 		}
-		identity, isKnown := c.tokens.get()[hashToken(strings.TrimSpace(token))]
+		tokens, err := c.tokens.getCurrent()
+		if err != nil {
+			return Identity{}, err
+		}
+		identity, isKnown := tokens[hashToken(strings.TrimSpace(token))]
 		if !isKnown {
 			return Identity{}, errors.New("the bearer token is unknown or revoked")
 		}
@@ -138,7 +138,14 @@ func (c *Credentials) Authenticate(state *tls.ConnectionState, authorization str
 	if state == nil || len(state.PeerCertificates) == 0 {
 		return Identity{}, errors.New("a client certificate or a bearer token is required")
 	}
-	return extractIdentity(state.PeerCertificates[0], c.deploymentID)
+	if _, err := c.authorities.getCurrent(); err != nil {
+		return Identity{}, err
+	}
+	identity, err := c.verifyChain(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+	if err != nil {
+		return Identity{}, fmt.Errorf("%w: %w", ErrStaleCertificate, err)
+	}
+	return identity, nil
 }
 
 func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType, verify func(tls.ConnectionState) error) *tls.Config {
@@ -161,7 +168,7 @@ func (c *Credentials) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUs
 	if err != nil {
 		return Identity{}, err
 	}
-	if _, err := chain[0].Verify(c.newVerifyOptions(chain, usage)); err != nil {
+	if err := c.chains.verifyChain(chain, usage, c.authorities.get()); err != nil {
 		return Identity{}, fmt.Errorf("certificate of %q: %w", identity.Name, err)
 	}
 	return identity, nil

@@ -21,14 +21,13 @@ func (c *Credentials) GetChainExpiries() (leaf, issuers time.Time) {
 	if err != nil {
 		return issuers, issuers
 	}
-	options := c.newVerifyOptions(presented, x509.ExtKeyUsageServerAuth)
+	options := newVerifyOptions(presented, x509.ExtKeyUsageServerAuth, c.authorities.get())
 	// A chain that has expired is found only as of an earlier time.
 	for _, options.CurrentTime = range []time.Time{time.Now(), presented[0].NotBefore} {
 		chains, _ := presented[0].Verify(options) // An error leaves no chain.
 		for _, chain := range chains {
-			earliest := slices.MinFunc(chain[min(1, len(chain)-1):], func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
-			if earliest.NotAfter.After(issuers) {
-				issuers = earliest.NotAfter
+			if earliest := findEarliestExpiry(chain[min(1, len(chain)-1):]); earliest.After(issuers) {
+				issuers = earliest
 			}
 		}
 	}

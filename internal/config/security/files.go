@@ -4,13 +4,16 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // AdminClientName names the client certificate that is created with a deployment.
@@ -66,6 +69,9 @@ func encodeCertificate(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }
 
+// ErrInvalidFile means that a node cannot tell which credentials are valid.
+var ErrInvalidFile = errors.New("the node's credentials file is invalid or unreadable")
+
 // watchedFile caches the parsed contents of a file and rereads it when it changes.
 type watchedFile[T any] struct {
 	path string
@@ -74,6 +80,8 @@ type watchedFile[T any] struct {
 	mutex sync.Mutex
 	info  os.FileInfo // Nil if the file was absent at the last attempt.
 	value T
+	// failingSince is the first of the failed reads since value was read, or zero.
+	failingSince time.Time
 }
 
 func watchFile[T any](path string, read func(string) (T, error)) (*watchedFile[T], error) {
@@ -82,22 +90,38 @@ func watchFile[T any](path string, read func(string) (T, error)) (*watchedFile[T
 	return &watchedFile[T]{path: path, read: read, info: info, value: value}, err
 }
 
-// get returns the current contents. An invalid replacement, such as a half-copied
-// file, is logged once and leaves the previous contents in use.
+// get returns the last valid contents.
 func (w *watchedFile[T]) get() T {
+	value, _ := w.getCurrent()
+	return value
+}
+
+// getCurrent returns the last valid contents, with ErrInvalidFile once the file has been invalid for timing.InvalidCredentialsFileTimeout.
+// It repeats a failed read, because a change of the owner or mode repairs a file without changing its version.
+func (w *watchedFile[T]) getCurrent() (T, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	info, _ := os.Stat(w.path)
-	if isSameVersion(info, w.info) {
-		return w.value
+	isChanged := !isSameVersion(info, w.info)
+	if !isChanged && w.failingSince.IsZero() {
+		return w.value, nil
 	}
 	w.info = info
-	if value, err := w.read(w.path); err != nil {
-		slog.Error("credentials file is invalid; keeping its previous contents", "path", w.path, "error", err)
-	} else {
-		w.value = value
+	value, err := w.read(w.path)
+	if err == nil {
+		w.value, w.failingSince = value, time.Time{}
+		return value, nil
 	}
-	return w.value
+	if isChanged {
+		slog.Error("credentials file is invalid or unreadable", "path", w.path, "error", err)
+	}
+	if w.failingSince.IsZero() {
+		w.failingSince = time.Now()
+	}
+	if time.Since(w.failingSince) < timing.InvalidCredentialsFileTimeout {
+		return w.value, nil
+	}
+	return w.value, fmt.Errorf("%w: %s", ErrInvalidFile, filepath.Base(w.path))
 }
 
 func isSameVersion(a, b os.FileInfo) bool {

@@ -65,6 +65,9 @@ func NewHub(env actor.Env, config Config) *Hub {
 // GetStats returns the Hub's gauges.
 func (h *Hub) GetStats() *Stats { return &h.stats }
 
+// GetFeedCountLimit may be called from any goroutine.
+func (h *Hub) GetFeedCountLimit() int { return h.feedCountLimit }
+
 // Open starts a feed. The caller must close it.
 func (h *Hub) Open(request *pb.WatchRequest) (*Feed, *pb.Error) {
 	start, failure := parseRequest(request)

@@ -5,12 +5,11 @@
 //
 // Invariants:
 //   - A record is synced before Append returns.
-//   - Each role has its own two files of bounded size, so a caller cannot displace the records of a higher role.
+//   - Each role has its own two files of bounded size, and its own lock, so a caller can neither displace nor delay the records of another role.
 package audit
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,11 +18,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
@@ -43,12 +44,28 @@ type line struct {
 type Log struct {
 	directory    string
 	maxFileBytes int64
-	mutex        sync.Mutex
+
+	mutex       sync.Mutex
+	roleMutexes map[string]*sync.Mutex
 }
 
 // NewLog returns the log in directory, which the first Append creates.
 func NewLog(directory string, maxFileBytes int64) *Log {
-	return &Log{directory: directory, maxFileBytes: maxFileBytes}
+	return &Log{directory: directory, maxFileBytes: maxFileBytes, roleMutexes: map[string]*sync.Mutex{}}
+}
+
+// getRoleMutex returns the lock for appends to the files of role.
+func (l *Log) getRoleMutex(role string) *sync.Mutex {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.roleMutexes[role] == nil {
+		l.roleMutexes[role] = &sync.Mutex{}
+	}
+	return l.roleMutexes[role]
+}
+
+func (l *Log) getPaths(role string) (current, previous string) {
+	return filepath.Join(l.directory, role+".jsonl"), filepath.Join(l.directory, role+".previous.jsonl")
 }
 
 // Append stores record. One with a result replaces the earlier record with the same time.
@@ -57,14 +74,15 @@ func (l *Log) Append(record *pb.AuditRecord) error {
 	if err != nil {
 		return err
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	mutex := l.getRoleMutex(record.Role)
+	mutex.Lock()
+	defer mutex.Unlock()
 	if err := fsutil.CreateDirectory(vfs.Default, l.directory); err != nil {
 		return err
 	}
-	path := filepath.Join(l.directory, record.Role+".jsonl")
+	path, previousPath := l.getPaths(record.Role)
 	if info, err := os.Stat(path); err == nil && info.Size() >= l.maxFileBytes {
-		if err := os.Rename(path, filepath.Join(l.directory, record.Role+".previous.jsonl")); err != nil {
+		if err := os.Rename(path, previousPath); err != nil {
 			return err
 		}
 	}
@@ -77,22 +95,28 @@ func (l *Log) Append(record *pb.AuditRecord) error {
 	return errors.Join(err, file.Sync(), file.Close(), fsutil.SyncDirectory(vfs.Default, l.directory))
 }
 
-// ListRecords returns the newest limit records, in ascending order of time.
+// ListRecords returns the newest limit records of each role, in ascending order of time.
 func (l *Log) ListRecords(limit int) ([]*pb.AuditRecord, error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	files, err := os.ReadDir(l.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	recordsByTime := map[int64]*pb.AuditRecord{}
+	roles := map[string]bool{}
 	for _, file := range files {
-		if err := readRecords(filepath.Join(l.directory, file.Name()), recordsByTime); err != nil {
-			return nil, err
+		role, _, _ := strings.Cut(file.Name(), ".")
+		roles[role] = true
+	}
+	recordsByTime := map[int64]*pb.AuditRecord{}
+	for role := range roles {
+		// In this order, a concurrent rotation hides no record that it keeps.
+		currentPath, previousPath := l.getPaths(role)
+		for _, path := range []string{currentPath, previousPath} {
+			if err := readRecords(path, recordsByTime); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
 		}
 	}
-	records := slices.SortedFunc(maps.Values(recordsByTime), func(left, right *pb.AuditRecord) int { return cmp.Compare(left.UnixNs, right.UnixNs) })
-	return records[max(len(records)-limit, 0):], nil
+	return adminclient.SelectNewestAuditRecords(slices.Collect(maps.Values(recordsByTime)), limit), nil
 }
 
 func readRecords(path string, recordsByTime map[int64]*pb.AuditRecord) error {

@@ -47,7 +47,8 @@ func TestRotationKeepsResultsAndOtherRoles(t *testing.T) {
 	if records := requireTimes(t, log, 10, 1, 8, 9); records[0].Result != "ok" {
 		t.Errorf("the first record is %v, expected the result ok", records[0])
 	}
-	requireTimes(t, log, 1, 9)
+	// The newer records of the role read do not hide that of admin.
+	requireTimes(t, log, 1, 1, 9)
 }
 
 func TestRecordAfterTornLineIsKept(t *testing.T) {

@@ -81,13 +81,19 @@ func (t *Transport) serveSocket(socket net.Conn, slot *connlimit.Slot, warnings 
 		}
 		return
 	}
+	ended, end := context.WithCancelCause(t.lifetime)
+	defer end(nil)
+	t.watchCertificate(ended, stream)
 	// A paused node finds abandoned connections in its accept queue. They carry no
 	// frame, and must not replace the live one.
 	reader := bufio.NewReaderSize(stream, readBufferBytes)
 	if _, err := reader.Peek(1); err != nil || t.waitForDelivery() != nil {
 		return
 	}
-	ended, end := context.WithCancelCause(t.lifetime)
+	// The peer may have withheld its first frame until its certificate had become invalid.
+	if t.checkCertificate(stream, key.from) != nil {
+		return
+	}
 	accepted := &session{socket: socket, stream: stream, ended: ended}
 	t.registerInbound(key, socket)
 	t.notifyOutbound(key, accepted)
@@ -172,7 +178,7 @@ func (t *Transport) acceptHandshake(socket net.Conn) (inboundKey, io.ReadWriter,
 	return key, stream, socket.SetDeadline(time.Time{})
 }
 
-func (t *Transport) checkCertificate(stream net.Conn, claimed kv.NodeID) error {
+func (t *Transport) checkCertificate(stream io.ReadWriter, claimed kv.NodeID) error {
 	secured, ok := stream.(*tlsStream)
 	if !ok {
 		return nil

@@ -241,6 +241,7 @@ func (c *outbound) dialAndSend() (established bool, err error) {
 	defer c.isDialed.Store(false)
 	ended, end := context.WithCancelCause(c.transport.lifetime)
 	defer end(nil)
+	c.transport.watchCertificate(ended, stream)
 	c.transport.startGoroutine(func() {
 		end(c.transport.receiveFrames(inboundKey{c.peer.node, c.lane, c.index}, bufio.NewReaderSize(stream, readBufferBytes)))
 		socket.Close()

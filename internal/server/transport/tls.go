@@ -2,9 +2,13 @@ package transport
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
+	"io"
 	"net"
+	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/sys/cork"
 )
 
@@ -24,6 +28,31 @@ func newTLSStream(newEnd func(net.Conn, *tls.Config) *tls.Conn, socket net.Conn,
 }
 
 func (s *tlsStream) Write(data []byte) (int, error) { return s.socket.WriteThrough(s.Conn, data) }
+
+// watchCertificate closes the socket of stream once the peer's certificate has expired or lost its authority, until ctx ends.
+func (t *Transport) watchCertificate(ctx context.Context, stream io.ReadWriter) {
+	secured, ok := stream.(*tlsStream)
+	if !ok {
+		return
+	}
+	state := secured.ConnectionState()
+	t.startGoroutine(func() {
+		ticker := time.NewTicker(timing.TokenRevalidationInterval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticker.C:
+			}
+			if _, err := t.config.Authenticator.IdentifyPeer(state); err != nil {
+				t.config.Logger.Warn("closing a peer connection whose certificate is no longer valid", "address", secured.RemoteAddr().String(), "error", err)
+				secured.socket.Close()
+				return
+			}
+		}
+	})
+}
 
 type bufferedSocket struct {
 	cork.Socket

@@ -24,6 +24,8 @@ type Advisory struct {
 	expiries []advisoryExpiry
 	// ranges has the names of the range locks, ranked by their owners' priorities.
 	ranges intervalTree[string]
+	// rangeNames has the name of the lock that an owner holds for each range that it has requested.
+	rangeNames map[ownedRange]string
 }
 
 // Owner is a transaction that takes advisory locks.
@@ -45,6 +47,8 @@ func (o Owner) isOlderThan(other Owner) bool {
 type advisoryLock struct {
 	owner             Owner
 	grantTime, expiry time.Duration
+	// ownerIndex is the lock's index in Advisory.owners.
+	ownerIndex int
 	// successor is older than owner, and goes ahead of queue.
 	successor *Waiter
 	queue     waitQueue
@@ -72,7 +76,7 @@ type Waiter struct {
 
 // NewAdvisory returns a table whose locks expire ttl after their last grant.
 func NewAdvisory(ttl time.Duration) *Advisory {
-	return &Advisory{ttl: ttl, keys: map[string]*advisoryLock{}, owners: map[uint64][]string{}}
+	return &Advisory{ttl: ttl, keys: map[string]*advisoryLock{}, owners: map[uint64][]string{}, rangeNames: map[ownedRange]string{}}
 }
 
 // IsEmpty reports whether no lock is held.
@@ -98,6 +102,7 @@ func (a *Advisory) TryAcquire(key, requested []byte, owner Owner, now time.Durat
 func (a *Advisory) grant(key string, requested []byte, owner Owner, now time.Duration) {
 	lock := a.keys[key]
 	if lock.owner.Token != owner.Token {
+		lock.ownerIndex = len(a.owners[owner.Token])
 		a.owners[owner.Token], lock.owner, lock.grantTime = append(a.owners[owner.Token], key), owner, now
 		a.coverRange(key, requested)
 	}
@@ -192,11 +197,19 @@ func (a *Advisory) Expire(now time.Duration) {
 			a.grant(key, nil, lock.owner, now)
 			continue
 		}
-		token := lock.owner.Token
-		if a.owners[token] = removeFirst(a.owners[token], slices.Index(a.owners[token], key)); len(a.owners[token]) == 0 {
-			delete(a.owners, token)
-		}
+		a.removeFromOwner(lock)
 		a.passOn(key, now)
+	}
+}
+
+// removeFromOwner takes constant time, by moving the owner's last key to the index of lock.
+func (a *Advisory) removeFromOwner(lock *advisoryLock) {
+	token := lock.owner.Token
+	keys := a.owners[token]
+	last := len(keys) - 1
+	keys[lock.ownerIndex], a.keys[keys[last]].ownerIndex = keys[last], lock.ownerIndex
+	if a.owners[token] = slices.Delete(keys, last, last+1); last == 0 {
+		delete(a.owners, token)
 	}
 }
 
@@ -223,7 +236,7 @@ func (a *Advisory) passOn(key string, now time.Duration) {
 }
 
 // removeFirst deletes values[index] in time proportional to index, because
-// locks and waiters mostly expire in the order of their arrival.
+// waiters mostly expire in the order of their arrival.
 func removeFirst[T any](values []T, index int) []T {
 	if index >= len(values)/2 {
 		return slices.Delete(values, index, index+1)

@@ -11,16 +11,20 @@ import (
 // queue of any lock that overlaps its range, and a lock covers the range of its current owner. Two
 // queues can thus come to cover the same keys, and then the older owner's writes go first.
 
+// ownedRange is an encoded range with the token of the owner that has requested it.
+type ownedRange struct {
+	token     uint64
+	requested string
+}
+
 // FindLockName returns the name of the lock that owner needs for requested, a key or an encoded range.
 func (a *Advisory) FindLockName(requested []byte, owner Owner) []byte {
 	keys, isRange := kv.DecodeRangeLock(requested)
 	if !isRange {
 		return requested
 	}
-	for _, name := range a.owners[owner.Token] {
-		if bytes.Equal(a.keys[name].requestedRange, requested) {
-			return []byte(name)
-		}
+	if name, isHeld := a.rangeNames[ownedRange{owner.Token, string(requested)}]; isHeld {
+		return []byte(name)
 	}
 	if name, found := a.findRangeLock(span{Range: keys}, owner.Token, math.MaxUint64); found {
 		return name
@@ -45,12 +49,14 @@ func (a *Advisory) coverRange(name string, requested []byte) {
 		lock.requestedRange = bytes.Clone(requested)
 		keys, _ := kv.DecodeRangeLock(lock.requestedRange)
 		lock.covered = a.ranges.insert(span{Range: keys}, lock.owner.Priority, name)
+		a.rangeNames[ownedRange{lock.owner.Token, string(requested)}] = name
 	}
 }
 
 func (a *Advisory) uncoverRange(lock *advisoryLock) {
 	if lock.covered != nil {
 		a.ranges.remove(lock.covered)
+		delete(a.rangeNames, ownedRange{lock.owner.Token, string(lock.requestedRange)})
 		lock.covered, lock.requestedRange = nil, nil
 	}
 }

@@ -63,6 +63,22 @@ func (s *Slot) Confirm() {
 	s.isConfirmed.Store(true)
 }
 
+// Unconfirm reverses Confirm.
+func (s *Slot) Unconfirm() {
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	if s.isConfirmed.Swap(false) && !s.isReleased {
+		s.element = s.limiter.unconfirmed.PushFront(s)
+	}
+}
+
+// IsReleased reports whether the connection was closed or evicted.
+func (s *Slot) IsReleased() bool {
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	return s.isReleased
+}
+
 // Release frees the slot. It may be called repeatedly.
 func (s *Slot) Release() {
 	s.limiter.mutex.Lock()

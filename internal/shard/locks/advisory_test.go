@@ -1,0 +1,36 @@
+package locks
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// The order of the renewals must not change the cost of the expiry. It was several hundred times higher in reverse.
+func TestExpiryTakesLinearTimeInAnyRenewalOrder(t *testing.T) {
+	measureExpiry := func(isReversed bool) time.Duration {
+		table, owner, keys := NewAdvisory(time.Second), Owner{Token: 1}, make([][]byte, kv.MaxTransactionKeys)
+		for index := range keys {
+			keys[index] = fmt.Appendf(nil, "%06d", index)
+			table.TryAcquire(keys[index], keys[index], owner, 0)
+		}
+		if isReversed {
+			slices.Reverse(keys)
+		}
+		for _, key := range keys {
+			table.TryAcquire(key, key, owner, time.Millisecond)
+		}
+		start := time.Now()
+		table.Expire(2 * time.Second)
+		require.True(t, table.IsEmpty())
+		require.Empty(t, table.owners)
+		return time.Since(start)
+	}
+	// The minimum of several runs excludes pauses of the machine.
+	require.Less(t, min(measureExpiry(true), measureExpiry(true), measureExpiry(true)), 30*measureExpiry(false))
+}
