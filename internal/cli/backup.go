@@ -2,14 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -38,13 +36,14 @@ func runWithStore(action func(*cobra.Command, objectstore.Store) error) func(*co
 
 func newBackupCommand(a *app) *cobra.Command {
 	var isContinuous bool
-	var metricsAddress string
+	var metrics metricsFlags
 	options := continuous.Options{Retention: 7 * 24 * time.Hour, BaseInterval: 24 * time.Hour, SegmentInterval: 3 * time.Second}
 	continuousFlags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	continuousFlags.Var((*model.Duration)(&options.Retention), "retention", "how far back a restore must be able to go")
 	continuousFlags.Var((*model.Duration)(&options.BaseInterval), "base-interval", "time between full copies")
 	continuousFlags.Var((*model.Duration)(&options.SegmentInterval), "segment-interval", "longest time between writes to the log")
-	continuousFlags.StringVar(&metricsAddress, "metrics-address", "", "`host:port` at which to serve /metrics")
+	continuousFlags.StringVar(&metrics.address, "metrics-address", "", "`host:port` at which to serve /metrics")
+	continuousFlags.StringVar(&metrics.certificatePath, "metrics-cert", "", "`file` from \"cert issue --host\", to serve /metrics with TLS to the role monitor")
 	command := &cobra.Command{
 		Use:   "backup LOCATION",
 		Short: "Write a consistent backup of all shards, once or continuously",
@@ -55,7 +54,7 @@ continue meanwhile. With --continuous, keep running and store every commit too, 
 		RunE: runWithStore(func(command *cobra.Command, store objectstore.Store) error {
 			if isContinuous {
 				options.Standby = options.Standby || !command.Flags().Changed("standby")
-				return a.backUpContinuously(command.Context(), store, options, metricsAddress)
+				return a.backUpContinuously(command.Context(), store, options, metrics)
 			}
 			if name := findChangedFlag(continuousFlags); name != "" {
 				return fmt.Errorf("--%s needs --continuous", name)
@@ -74,18 +73,19 @@ continue meanwhile. With --continuous, keep running and store every commit too, 
 	return command
 }
 
-func (a *app) backUpContinuously(ctx context.Context, store objectstore.Store, options continuous.Options, metricsAddress string) error {
+func (a *app) backUpContinuously(ctx context.Context, store objectstore.Store, options continuous.Options, metrics metricsFlags) error {
+	if metrics.certificatePath != "" && metrics.address == "" {
+		return errors.New("--metrics-cert needs --metrics-address")
+	}
 	a.detachStderr()
 	options.Logger = a.newLogger(slog.LevelInfo)
-	if metricsAddress != "" {
-		listener, err := net.Listen("tcp", metricsAddress)
-		if err != nil {
-			return fmt.Errorf("--metrics-address: %w", err)
-		}
+	if metrics.address != "" {
 		registry := prometheus.NewRegistry()
 		options.Metrics = registry
-		server := &http.Server{Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), ReadTimeout: time.Minute, WriteTimeout: time.Minute}
-		go func() { _ = server.Serve(listener) }() // A failure shows as a missing metric.
+		server, err := a.serveMetrics(metrics, registry, options.Logger)
+		if err != nil {
+			return err
+		}
 		defer server.Close()
 	}
 	err := a.withAuditedClient(ctx, func(ctx context.Context, db *client.Client) error { return continuous.Run(ctx, db, store, options) })

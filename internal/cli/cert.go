@@ -91,6 +91,7 @@ func registerValidityFlag(command *cobra.Command, dayCount *int) {
 func newCertIssueCommand(a *app) *cobra.Command {
 	var roleName string
 	var dayCount int
+	var hosts []string
 	command := &cobra.Command{
 		Use:     "issue NAME --role ROLE",
 		Short:   "Issue a client certificate, as client-NAME.pem in the TLS directory",
@@ -105,12 +106,13 @@ func newCertIssueCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := authority.IssueClientCertificate(arguments[0], role, time.Duration(dayCount)*day); err != nil {
+			if err := authority.IssueClientCertificate(arguments[0], role, time.Duration(dayCount)*day, hosts...); err != nil {
 				return err
 			}
 			return a.printCertificates(files, []string{files.ClientPath(arguments[0])})
 		}),
 	}
+	command.Flags().StringSliceVar(&hosts, "host", nil, "host `names` or IP addresses at which the holder serves a backup's metrics")
 	registerRoleFlag(command, &roleName)
 	registerValidityFlag(command, &dayCount)
 	return command

@@ -104,7 +104,7 @@ func TestRevocationEndsIdleStreams(t *testing.T) {
 func openFeeds(t *testing.T, node *endpoint) (feedCount int) {
 	t.Helper()
 	for ; ; feedCount++ {
-		feed, err := pb.NewFeedClient(node).Watch(newContext(t), &pb.WatchRequest{})
+		feed, err := pb.NewFeedClient(node).Watch(t.Context(), &pb.WatchRequest{})
 		requireSuccess(t, err)
 		if _, err := feed.Recv(); getErrorDetail(err).GetCode() == pb.Error_THROTTLED {
 			return feedCount
@@ -116,7 +116,7 @@ func openFeeds(t *testing.T, node *endpoint) (feedCount int) {
 
 func TestRevocationFreesFeedsThatAreNotRead(t *testing.T) {
 	t.Parallel()
-	cluster := startSingleNode(t, localcluster.Options{UseTLS: true})
+	cluster := startSingleNode(t, localcluster.Options{UseTLS: true, Budgets: config.Budgets{Memory: 512 * config.MiB}})
 	consumer, writer := connect(t, cluster, createToken(t, cluster, security.RoleRead)), connect(t, cluster, createToken(t, cluster, security.RoleWrite))
 	require.Positive(t, openFeeds(t, consumer))
 	// This exceeds the flow-control windows, so that every feed blocks.

@@ -78,7 +78,14 @@ func (a *Authority) IssueNodeCertificate(node config.Node, validity time.Duratio
 			hosts = append(hosts, host)
 		}
 	}
-	template := a.newLeafTemplate(newNodeIdentity(node.ID), validity)
+	return a.issue(addServerHosts(a.newLeafTemplate(newNodeIdentity(node.ID), validity), hosts), a.directory.NodePath(node.ID))
+}
+
+// addServerHosts makes template valid for a server at hosts, if there are any, and returns it.
+func addServerHosts(template *x509.Certificate, hosts []string) *x509.Certificate {
+	if len(hosts) == 0 {
+		return template
+	}
 	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {
@@ -87,16 +94,16 @@ func (a *Authority) IssueNodeCertificate(node config.Node, validity time.Duratio
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return a.issue(template, a.directory.NodePath(node.ID))
+	return template
 }
 
-// IssueClientCertificate writes a new key and a certificate that grants role.
-func (a *Authority) IssueClientCertificate(name string, role Role, validity time.Duration) error {
+// IssueClientCertificate writes a new key and a certificate that grants role. With hosts, it also serves TLS there.
+func (a *Authority) IssueClientCertificate(name string, role Role, validity time.Duration, hosts ...string) error {
 	identity, err := newClientIdentity(name, role)
 	if err != nil {
 		return err
 	}
-	return a.issue(a.newLeafTemplate(identity, validity), a.directory.ClientPath(name))
+	return a.issue(addServerHosts(a.newLeafTemplate(identity, validity), hosts), a.directory.ClientPath(name))
 }
 
 // RenewAll issues new certificates for nodes and for every client in the directory.
@@ -114,7 +121,11 @@ func (a *Authority) RenewAll(nodes []config.Node, validity time.Duration) error 
 		if certificate.Identity.Node != 0 {
 			continue
 		}
-		if err := a.issue(a.newLeafTemplate(certificate.Identity, validity), certificate.Path); err != nil {
+		hosts := slices.Clone(certificate.leaf.DNSNames)
+		for _, ip := range certificate.leaf.IPAddresses {
+			hosts = append(hosts, ip.String())
+		}
+		if err := a.issue(addServerHosts(a.newLeafTemplate(certificate.Identity, validity), hosts), certificate.Path); err != nil {
 			return err
 		}
 	}

@@ -29,21 +29,32 @@ type Credentials struct {
 
 // LoadCredentials reads node's files from the TLS directory of cfg, which must use TLS.
 func LoadCredentials(cfg *config.Config, node kv.NodeID) (*Credentials, error) {
+	return loadCredentials(cfg, Directory(cfg.Security.TLSDirectory).NodePath(node), node)
+}
+
+// LoadServerCredentials is LoadCredentials for a server that is no node, and has a client's certificate with host names.
+func LoadServerCredentials(cfg *config.Config, keyPairPath string) (*Credentials, error) {
+	return loadCredentials(cfg, keyPairPath, 0)
+}
+
+func loadCredentials(cfg *config.Config, keyPairPath string, node kv.NodeID) (*Credentials, error) {
 	directory := Directory(cfg.Security.TLSDirectory)
 	c := &Credentials{deploymentID: cfg.DeploymentID}
 	var err error
 	if c.authorities, err = watchFile(directory.CABundlePath(), readCertificatePool); err != nil {
 		return nil, fmt.Errorf("load the CA bundle: %w", err)
 	}
-	c.keyPair, err = watchFile(directory.NodePath(node), func(path string) (*tls.Certificate, error) {
+	c.keyPair, err = watchFile(keyPairPath, func(path string) (*tls.Certificate, error) {
 		return c.readNodeKeyPair(path, node)
 	})
-	if err != nil {
+	if err != nil && node == 0 {
+		return nil, fmt.Errorf("load the certificate: %w", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("load the certificate of node %d: %w", node, err)
 	}
 	// A replacement is not verified in this way, because it may be copied before its authority.
 	if err := c.verifyOwnCertificate(); err != nil {
-		return nil, fmt.Errorf("%s is not valid under %s: %w", directory.NodePath(node), directory.CABundlePath(), err)
+		return nil, fmt.Errorf("%s is not valid under %s: %w", keyPairPath, directory.CABundlePath(), err)
 	}
 	if c.tokens, err = watchFile(directory.TokensPath(), readTokenIdentities); err != nil {
 		return nil, fmt.Errorf("load the tokens: %w", err)
