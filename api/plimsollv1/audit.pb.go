@@ -29,14 +29,16 @@ type AuditRecord struct {
 	NodeId uint32 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The name in the caller's certificate or token. Empty without TLS.
 	Caller string `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
-	Role   string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
+	// "none" for a refused call without valid credentials.
+	Role string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
 	// The caller's network address.
 	Address string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
 	// The name of a method of Admin, or RecordCommandRequest.command.
 	Command string `protobuf:"bytes,6,opt,name=command,proto3" json:"command,omitempty"`
 	// The request as JSON, or RecordCommandRequest.arguments. Like result, it is cut off after 1 KiB.
 	Arguments string `protobuf:"bytes,7,opt,name=arguments,proto3" json:"arguments,omitempty"`
-	// "ok", or "failed: " and the reason. Empty while the command runs, if the node stopped meanwhile, and after RecordCommand.
+	// "ok", or "failed: " or "refused: " and the reason. Empty while the command runs, if its call
+	// ended or the node stopped meanwhile, and after RecordCommand.
 	Result        string `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -130,7 +132,7 @@ func (x *AuditRecord) GetResult() string {
 
 type ListAuditRecordsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The maximum number of records, up to 10,000. Zero means 1,000.
+	// The maximum number of records of each role, up to 10,000. Zero means 1,000.
 	Limit         uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
