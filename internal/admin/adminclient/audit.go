@@ -20,11 +20,11 @@ func ListAuditRecords(ctx context.Context, config client.Config, limit uint32) (
 	for _, response := range responses {
 		records = append(records, response.GetRecords()...)
 	}
-	return SelectNewestAuditRecords(records, int(limit)), failures
+	return selectNewestAuditRecords(records, int(limit)), failures
 }
 
-// SelectNewestAuditRecords returns the newest limit records of each role, the oldest first, so that no role hides another. It modifies records.
-func SelectNewestAuditRecords(records []*plimsollv1.AuditRecord, limit int) []*plimsollv1.AuditRecord {
+// selectNewestAuditRecords returns the newest limit records of each role, the oldest first, so that no role hides another. It modifies records.
+func selectNewestAuditRecords(records []*plimsollv1.AuditRecord, limit int) []*plimsollv1.AuditRecord {
 	slices.SortFunc(records, func(left, right *plimsollv1.AuditRecord) int { return cmp.Compare(right.UnixNs, left.UnixNs) })
 	selected, countByRole := records[:0], map[string]int{}
 	for _, record := range records {

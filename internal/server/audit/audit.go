@@ -10,6 +10,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,7 +25,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
@@ -106,8 +106,10 @@ func (l *Log) ListRecords(limit int) ([]*pb.AuditRecord, error) {
 		role, _, _ := strings.Cut(file.Name(), ".")
 		roles[role] = true
 	}
-	recordsByTime := map[int64]*pb.AuditRecord{}
+	compareTimes := func(left, right *pb.AuditRecord) int { return cmp.Compare(left.UnixNs, right.UnixNs) }
+	var selected []*pb.AuditRecord
 	for role := range roles {
+		recordsByTime := map[int64]*pb.AuditRecord{}
 		// In this order, a concurrent rotation hides no record that it keeps.
 		currentPath, previousPath := l.getPaths(role)
 		for _, path := range []string{currentPath, previousPath} {
@@ -115,8 +117,11 @@ func (l *Log) ListRecords(limit int) ([]*pb.AuditRecord, error) {
 				return nil, err
 			}
 		}
+		records := slices.SortedFunc(maps.Values(recordsByTime), compareTimes)
+		selected = append(selected, records[max(len(records)-limit, 0):]...)
 	}
-	return adminclient.SelectNewestAuditRecords(slices.Collect(maps.Values(recordsByTime)), limit), nil
+	slices.SortFunc(selected, compareTimes)
+	return selected, nil
 }
 
 func readRecords(path string, recordsByTime map[int64]*pb.AuditRecord) error {
