@@ -222,3 +222,10 @@ func TestOneShotCopiesArgumentsAndResets(t *testing.T) {
 	requireEqual(t, "condition count", len(request.Conditions), 0)
 	requireEqual(t, "mutations", request.Mutations, []*pb.Mutation{{Kind: pb.Mutation_PUT, Key: []byte("new"), Value: []byte("new")}})
 }
+
+func TestCommitThatExpiredBeforeItArrivedIsRetried(t *testing.T) {
+	_, db := startScriptedClient(t, failCommits(1, &pb.Error{Code: pb.Error_OUTCOME_UNKNOWN, Permanent: true, NotPrepared: true}))
+	result, err := commitPut(newTestContext(t), db, []byte("key"))
+	require.NoError(t, err)
+	requireEqual(t, "attempt count", result.AttemptCount, 2)
+}

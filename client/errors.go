@@ -143,6 +143,10 @@ func convertServerError(failure *pb.Error) *Error {
 		// An unknown code says nothing about the outcome of a commit.
 		return &Error{Kind: ErrUnavailable, Message: fmt.Sprintf("error code %d: %s", failure.Code, failure.Message), replyLost: true}
 	}
+	if failure.NotPrepared {
+		// The client never repeats a commit, so it need not allow for an earlier call. It does resolve the other calls of an attempt.
+		return &Error{Kind: ErrSnapshotExpired, Message: failure.Message}
+	}
 	return &Error{
 		Kind: kind, Message: failure.Message, Key: bytes.Clone(failure.Key),
 		permanent: failure.Permanent, isAborted: failure.Aborted, lockPriority: failure.LockPriority,

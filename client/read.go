@@ -103,6 +103,17 @@ func (c *Client) WaitForStandby(ctx context.Context, commit Result) (ReadPoint, 
 	}
 }
 
+// isLost reports whether the primary knows that its history lacks point. A new timeline has no standby to ask until the rejoin.
+func (c *Client) isLost(ctx context.Context, point ReadPoint) bool {
+	primary := c.pool.routes.Load().findRoute(destination{shard: anyShard})
+	if primary.conn == nil || point.Timestamp == 0 || !c.pool.isSuperseded(uint64(point.Timeline)) {
+		return false
+	}
+	request := &pb.BeginRequest{ReadPoint: &pb.ReadPoint{Timeline: uint64(point.Timeline), MinTimestamp: uint64(point.Timestamp)}}
+	_, failure := primary.conn.roundTrip(ctx, &pb.Request{Begin: request})
+	return failure != nil && failure.is(ErrSnapshotExpired)
+}
+
 // begin fixes the read point without reading a key.
 func (r *reader) begin(ctx context.Context) *Error {
 	request := &pb.BeginRequest{ReadPoint: &pb.ReadPoint{}}
@@ -137,6 +148,9 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 			if response, failure = e.calls[0].getResult(); failure == nil {
 				return response, nil
 			}
+		}
+		if selected.conn == nil && r.client.isLost(ctx, r.minimum) {
+			return nil, newError(ErrSnapshotExpired, "a forced promotion has lost timestamp %d of timeline %016x", r.minimum.Timestamp, r.minimum.Timeline)
 		}
 		if failure == errUnconfirmed {
 			request.Get.Direct = false

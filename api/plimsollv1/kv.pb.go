@@ -2050,8 +2050,11 @@ type Error struct {
 	Aborted bool `protobuf:"varint,30,opt,name=aborted,proto3" json:"aborted,omitempty"`
 	// For THROTTLED: the node has too many requests, whatever their keys. Keep fewer in flight to it.
 	NodeOverloaded bool `protobuf:"varint,50,opt,name=node_overloaded,json=nodeOverloaded,proto3" json:"node_overloaded,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With permanent, for Commit: the transaction_id had expired when this call arrived, so the call has written
+	// nothing. A caller that gets this for every call in which it has sent the request may retry with a new ID.
+	NotPrepared   bool `protobuf:"varint,6,opt,name=not_prepared,json=notPrepared,proto3" json:"not_prepared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -2129,6 +2132,13 @@ func (x *Error) GetAborted() bool {
 func (x *Error) GetNodeOverloaded() bool {
 	if x != nil {
 		return x.NodeOverloaded
+	}
+	return false
+}
+
+func (x *Error) GetNotPrepared() bool {
+	if x != nil {
+		return x.NotPrepared
 	}
 	return false
 }
@@ -2745,7 +2755,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x05nodes\x18\x06 \x03(\v2\x18.plimsoll.v1.NodeAddressR\x05nodes\x12#\n" +
 	"\rshard_leaders\x18\a \x03(\rR\fshardLeaders\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12%\n" +
-	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\"\x85\x04\n" +
+	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\"\xa8\x04\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.plimsoll.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -2753,7 +2763,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\tpermanent\x18\x04 \x01(\bR\tpermanent\x12#\n" +
 	"\rlock_priority\x18\x05 \x01(\x04R\flockPriority\x12\x18\n" +
 	"\aaborted\x18\x1e \x01(\bR\aaborted\x12'\n" +
-	"\x0fnode_overloaded\x182 \x01(\bR\x0enodeOverloaded\"\x9c\x02\n" +
+	"\x0fnode_overloaded\x182 \x01(\bR\x0enodeOverloaded\x12!\n" +
+	"\fnot_prepared\x18\x06 \x01(\bR\vnotPrepared\"\x9c\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\x14\n" +

@@ -651,6 +651,7 @@ func (m *Error) CloneVT() *Error {
 	r.LockPriority = m.LockPriority
 	r.Aborted = m.Aborted
 	r.NodeOverloaded = m.NodeOverloaded
+	r.NotPrepared = m.NotPrepared
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2457,6 +2458,16 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.NotPrepared {
+		i--
+		if m.NotPrepared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LockPriority != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockPriority))
 		i--
@@ -3594,6 +3605,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.LockPriority != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockPriority))
+	}
+	if m.NotPrepared {
+		n += 2
 	}
 	if m.Aborted {
 		n += 3
@@ -7937,6 +7951,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotPrepared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NotPrepared = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Aborted", wireType)
@@ -13421,6 +13455,26 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotPrepared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NotPrepared = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Aborted", wireType)

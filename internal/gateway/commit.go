@@ -27,6 +27,8 @@ type commitOperation struct {
 	hasID       bool
 	// isEarly means that Call.timestamp is not from a fresh epoch.
 	isEarly bool
+	// isExpired means that the call only resolves the transaction, and sends no prepare.
+	isExpired bool
 	// isBlind means that the commit has neither a condition nor a bound.
 	isBlind bool
 	// stepsError is writePlan.stepsError.
@@ -71,7 +73,7 @@ func (commit *commitOperation) resume(s *services, call *Call) {
 		running.addWaiter(call)
 	case commit.hasID && s.epochs.isIDExpired(t.id):
 		// The request may repeat one that committed, so only the participants can refuse it.
-		t.defaultFailure = wire.Failure_FAILURE_EXPIRED
+		commit.isExpired, t.defaultFailure = true, wire.Failure_FAILURE_EXPIRED
 		t.addWaiter(call)
 		s.coordinator.startResolution(t, s.getTimeline())
 	default:
@@ -122,6 +124,10 @@ func (commit *commitOperation) handleOutcome(s *services, call *Call, result out
 			// Another call may commit the request on a replaced primary. The calls that fail together share their error.
 			err = err.CloneVT()
 			err.Aborted = false
+		}
+		if err.Permanent && commit.isExpired {
+			err = err.CloneVT()
+			err.NotPrepared = true
 		}
 		s.calls.finishCall(call, err)
 		return

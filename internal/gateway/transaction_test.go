@@ -189,6 +189,21 @@ func TestOldIDIsResolvedInsteadOfPrepared(t *testing.T) {
 	h.requireError(unusedResult, pb.Error_SNAPSHOT_EXPIRED, "too old")
 }
 
+func TestOnlyACallWithoutPreparesSaysSoOfAForgottenTransaction(t *testing.T) {
+	h := newHarness(t)
+	preparedKey, prepared := h.newCommit(0)
+	expiredKey, expired := h.newCommit(0)
+	preparedResult := h.submit(prepared)
+	h.deliverVote(preparedKey, 0, forgotten, 0)
+	h.advance(timing.TransactionIDLifetime + 2*time.Second)
+	expiredResult := h.submit(expired)
+	h.deliverVote(expiredKey, 0, forgotten, 0)
+	h.requireError(preparedResult, pb.Error_OUTCOME_UNKNOWN, "older than")
+	h.requireError(expiredResult, pb.Error_OUTCOME_UNKNOWN, "older than")
+	requireEqual(t, "not_prepared after a prepare", preparedResult.Error.NotPrepared, false)
+	requireEqual(t, "not_prepared of an expired ID", expiredResult.Error.NotPrepared, true)
+}
+
 func TestIDOfEarlierTimelineIsResolvedInsteadOfPrepared(t *testing.T) {
 	h := newHarness(t)
 	key, request := h.newCommit(0)
