@@ -73,7 +73,7 @@ func prepareNodeRemoval(ctx context.Context, p *procedureCommand, arguments []st
 	if p.request.DryRun {
 		prefix = "Dry run: "
 	}
-	return site, adminclient.PrepareRemoval(ctx, clientConfig, p.request, func(step string) { p.reportProgress("%s%s", prefix, step) })
+	return site, adminclient.PrepareRemoval(ctx, clientConfig, site, p.request, func(step string) { p.reportProgress("%s%s", prefix, step) })
 }
 
 // setRequestNodes parses arguments as node IDs, and puts them into the request.

@@ -160,7 +160,7 @@ func (s *deploymentStatus) checkEndpoint(endpoint endpointStatus) {
 	switch {
 	case adminclient.IsOutsideSite(site, endpoint.Node):
 	case endpoint.Error != "":
-		s.Findings = append(s.Findings, health.ReportSilentNode(endpoint.Site, endpoint.Node, endpoint.Address, endpoint.Error))
+		s.Findings = append(s.Findings, health.ReportSilentNode(endpoint.Site, site, endpoint.Node, endpoint.Address, endpoint.Error))
 	case site.GetAvailable() && !endpoint.IsAvailable:
 		s.Findings = append(s.Findings, health.ReportUnavailableNode(endpoint.Site, endpoint.Node, endpoint.Address))
 	}

@@ -18,7 +18,7 @@ import (
 
 func (s *deploymentStatus) writeText(w io.Writer, showShards bool) {
 	for _, site := range s.sites {
-		writeSiteSummary(w, site)
+		writeSiteSummary(w, site, health.DescribeAvailability(site, s.sites).Label)
 		fmt.Fprintln(w)
 		s.writeNodes(w, site)
 		if showShards {
@@ -48,11 +48,7 @@ func (s *deploymentStatus) writeFindings(w io.Writer, heading string, severity h
 	}
 }
 
-func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus) {
-	availability := "unavailable"
-	if health.IsServing(site) {
-		availability = "available"
-	}
+func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus, availability string) {
 	var inDoubtCount uint32
 	for _, shard := range site.GetShards() {
 		inDoubtCount += shard.GetInDoubtCount()
@@ -139,9 +135,14 @@ func describeBinary(node *plimsollv1.NodeStatus) string {
 func writeShards(w io.Writer, site *plimsollv1.SiteStatus) {
 	var rows [][]string
 	for _, shard := range site.GetShards() {
+		completeTimestamp, inDoubtCount := kv.Timestamp(shard.GetCompleteTimestamp()).String(), fmt.Sprint(shard.GetInDoubtCount())
+		// A shard that has reported has a term.
+		if shard.GetTerm() == 0 {
+			completeTimestamp, inDoubtCount = "unknown", "unknown"
+		}
 		rows = append(rows, []string{fmt.Sprintf("  %d", shard.GetShard()), formatOptional(shard.GetLeader()), fmt.Sprint(shard.GetTerm()),
 			health.FormatIDs(shard.GetVoters()), health.FormatIDs(shard.GetSynchronized()), health.FormatIDs(shard.GetLearners()),
-			kv.Timestamp(shard.GetCompleteTimestamp()).String(), fmt.Sprint(shard.GetInDoubtCount())})
+			completeTimestamp, inDoubtCount})
 	}
 	writeTable(w, []string{"  SHARD", "LEADER", "TERM", "VOTERS", "CURRENT", "LEARNERS", "COMPLETE TO", "IN DOUBT"}, rows)
 }

@@ -221,3 +221,11 @@ func parseHost(address string) (string, error) {
 func IsLoopback(host string) bool {
 	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }
+
+// CheckNodeCount returns why a membership change may not leave site with nodeCount nodes and replicaCount replicas per shard, or nil.
+func CheckNodeCount(site string, nodeCount, replicaCount int) error {
+	if nodeCount < replicaCount {
+		return fmt.Errorf("site %q would have %d nodes for %d replicas per shard: add a node or lower the replica count first", site, nodeCount, replicaCount)
+	}
+	return nil
+}

@@ -45,7 +45,7 @@ func RunProcedureVia(ctx context.Context, config client.Config, connection *Conn
 		request = request.CloneVT()
 		request.RequestId = rand.Uint64() | 1
 	}
-	lastReport, lastMessage := time.Now(), ""
+	lastReport, lastMessage, hasReportedWait := time.Now(), "", false
 	report := func(procedure *plimsollv1.Procedure) {
 		if onProgress != nil && procedure.Message != lastMessage {
 			onProgress(procedure)
@@ -59,6 +59,11 @@ func RunProcedureVia(ctx context.Context, config client.Config, connection *Conn
 			connection, err = ConnectToSite(ctx, config, SiteSelector{Name: site})
 		}
 		if err == nil {
+			if onProgress != nil && connection.Status != nil && connection.Status.ControlLeader == 0 && !hasReportedWait {
+				hasReportedWait = true
+				onProgress(&plimsollv1.Procedure{Kind: request.Kind, Message: fmt.Sprintf(
+					"waiting up to %v for a control leader of site %q, which needs a majority of its nodes", timing.ProcedureReconnectTimeout, site)})
+			}
 			procedure, err = connection.followProcedure(ctx, request, report)
 			_ = connection.Close()
 			connection = nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
@@ -73,10 +74,10 @@ func RecoverQuorums(ctx context.Context, config client.Config, lostNodes []uint3
 	return fmt.Errorf("the site is still unavailable after %v: every node other than %v must be running; see `plimsoll status`", timing.NodeRecoveryTimeout, lostNodes)
 }
 
-// PrepareRemoval precedes a REMOVE_NODES request. If that names dead nodes without which the standby cannot follow,
+// PrepareRemoval precedes a REMOVE_NODES request to site. If that names dead nodes without which the standby cannot follow,
 // it lifts the lag limit until they are gone, waits for those that are only restarting, and recovers the standby's
-// control group without the others. report gets each step.
-func PrepareRemoval(ctx context.Context, config client.Config, request *plimsollv1.ProcedureRequest, report func(step string)) error {
+// control group without the others. report gets each step. It changes nothing if site would refuse the request.
+func PrepareRemoval(ctx context.Context, config client.Config, site string, request *plimsollv1.ProcedureRequest, report func(step string)) error {
 	replies := FetchAllStatuses(ctx, config)
 	suspension := &plimsollv1.ProcedureRequest{Kind: plimsollv1.ProcedureKind_SUSPEND_STANDBY, DryRun: request.DryRun}
 	silentNodes := listSilentNodes(replies, request.Nodes)
@@ -92,6 +93,9 @@ func PrepareRemoval(ctx context.Context, config client.Config, request *plimsoll
 	}
 	if !slices.ContainsFunc(selectSurvivors(replies, silentNodes), isStandbyWithAvailability(false)) {
 		return nil
+	}
+	if err := checkRemovalRequest(replies, site, request); err != nil {
+		return err
 	}
 	index := slices.IndexFunc(replies, func(reply Reply) bool { return reply.Status.GetRole() == plimsollv1.SiteRole_PRIMARY })
 	if index < 0 {
@@ -113,6 +117,23 @@ func PrepareRemoval(ctx context.Context, config client.Config, request *plimsoll
 		}
 	}
 	return RecoverQuorums(ctx, config, silentNodes, func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
+}
+
+// checkRemovalRequest runs the checks of request on the statuses, because site may have no control leader that could.
+func checkRemovalRequest(replies []Reply, site string, request *plimsollv1.ProcedureRequest) error {
+	var nodes []uint32
+	for _, node := range request.Nodes {
+		owner, isFound := selectBestReply(replies, func(siteStatus *plimsollv1.SiteStatus) bool { return !IsOutsideSite(siteStatus, kv.NodeID(node.Id)) })
+		if isFound && owner.Status.Site != site {
+			return fmt.Errorf("node %d belongs to site %q, not to site %q", node.Id, owner.Status.Site, site)
+		}
+		nodes = append(nodes, node.Id)
+	}
+	best, _ := selectBestReply(replies, SiteSelector{Name: site}.matches)
+	if err := CheckRemoval(best.Status, nodes); err != nil {
+		return fmt.Errorf("%w, or start a replacement with the same ID and an empty disk", err)
+	}
+	return nil
 }
 
 func listSilentNodes(replies []Reply, nodes []*plimsollv1.NodeDescription) (silentNodes []uint32) {

@@ -6,10 +6,14 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/config"
 )
 
 // RankStatus orders one site's replies by how current they are likely to be.
 func RankStatus(siteStatus *plimsollv1.SiteStatus) int {
+	if IsFromNonMember(siteStatus) {
+		return -1
+	}
 	rank := 0
 	if siteStatus.GetAvailable() {
 		rank += 4
@@ -57,4 +61,20 @@ func findShards(siteStatus *plimsollv1.SiteStatus, matches func(*plimsollv1.Shar
 func IsOutsideSite(siteStatus *plimsollv1.SiteStatus, id kv.NodeID) bool {
 	hasID := func(node *plimsollv1.NodeStatus) bool { return kv.NodeID(node.GetId()) == id }
 	return len(siteStatus.GetNodes()) > 0 && !slices.ContainsFunc(siteStatus.GetNodes(), hasID)
+}
+
+// IsFromNonMember reports whether the node that answered has been removed from its site, or not added yet.
+func IsFromNonMember(siteStatus *plimsollv1.SiteStatus) bool {
+	return IsOutsideSite(siteStatus, kv.NodeID(siteStatus.GetNodeId()))
+}
+
+// CheckRemoval returns the error with which a site would refuse to remove nodes for lack of others, or nil.
+func CheckRemoval(siteStatus *plimsollv1.SiteStatus, nodes []uint32) error {
+	remainingCount := 0
+	for _, node := range siteStatus.GetNodes() {
+		if !node.Leaving && !slices.Contains(nodes, node.Id) {
+			remainingCount++
+		}
+	}
+	return config.CheckNodeCount(siteStatus.GetSite(), remainingCount, int(siteStatus.GetReplicaCount()))
 }

@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	lagStep = "repair the standby or the link, or accept an unbounded loss window with `plimsoll standby suspend`"
 	// Lag is high above the limit divided by highLagDivisor, and above minHighLagMs, which an idle site stays below.
 	highLagDivisor = 5
 	minHighLagMs   = 1000
@@ -19,24 +18,41 @@ const (
 
 func isPrimary(site *pb.SiteStatus) bool { return site.GetRole() == pb.SiteRole_PRIMARY }
 
+// formatSuspensionAdvice returns the end of a next step for a primary whose standby does not follow. It is empty if the limit is lifted.
+func formatSuspensionAdvice(site *pb.SiteStatus) string {
+	switch {
+	case site.GetStandby().GetLimitLiftedReason() != "":
+		return ""
+	case site.GetLinkSilent():
+		return fmt.Sprintf("; if you are sure that site %s has not been promoted, `plimsoll standby suspend` keeps writes going, with an unbounded loss window", site.GetOtherSite())
+	default:
+		return "; `plimsoll standby suspend` keeps writes going, with an unbounded loss window"
+	}
+}
+
+func getLagStep(site *pb.SiteStatus) string {
+	return "repair what pins the cut, which `plimsoll status` names" + formatSuspensionAdvice(site)
+}
+
 func checkLink(site *pb.SiteStatus) (predicate, nextStep string) {
-	if !site.GetLinkSilent() {
+	// Only a control leader watches the link.
+	if !site.GetLinkSilent() || site.GetControlLeader() == 0 {
 		return "", ""
 	}
 	predicate = "has lost contact with site " + site.GetOtherSite()
 	if isPrimary(site) {
-		return predicate + ", so new commits have no second copy", "start that site or repair the link; `plimsoll standby suspend` keeps writes going meanwhile"
+		return predicate + ", so new commits have no second copy", "start that site's nodes with `plimsoll start`, or repair the link" + formatSuspensionAdvice(site)
 	}
 	return predicate, fmt.Sprintf("repair the link or, if the primary is lost, run `plimsoll promote --dry-run --site %s`", site.GetSite())
 }
 
 func checkHighLag(site *pb.SiteStatus) (predicate, nextStep string) {
 	standby := site.GetStandby()
-	if !isPrimary(site) || isRefusingForLag(site) || standby.GetLimitLiftedReason() != "" || standby.GetLagMs() <= max(standby.GetLagLimitMs()/highLagDivisor, minHighLagMs) {
+	if !isPrimary(site) || lacksLeader(site) || isRefusingForLag(site) || standby.GetLimitLiftedReason() != "" || standby.GetLagMs() <= max(standby.GetLagLimitMs()/highLagDivisor, minHighLagMs) {
 		return "", ""
 	}
 	lag, limit := time.Duration(standby.GetLagMs())*time.Millisecond, time.Duration(standby.GetLagLimitMs())*time.Millisecond
-	return appendCause(fmt.Sprintf("has a standby lag of %v, and refuses writes before %v", lag.Round(100*time.Millisecond), limit), DescribePin(standby)), lagStep
+	return appendCause(fmt.Sprintf("has a standby lag of %v, and refuses writes before %v", lag.Round(100*time.Millisecond), limit), DescribePin(standby)), getLagStep(site)
 }
 
 func isRefusingForLag(site *pb.SiteStatus) bool {
@@ -50,7 +66,7 @@ func checkLiftedLimit(site *pb.SiteStatus) (predicate, nextStep string) {
 		return "", ""
 	}
 	return "has no bound on the loss in a failover, because its lag limit is lifted: " + reason,
-		fmt.Sprintf("run `plimsoll rejoin --site %s` if that site is fenced, and otherwise `plimsoll standby resume`", site.GetOtherSite())
+		fmt.Sprintf("run `plimsoll rejoin --site %s` if that site is fenced, and otherwise `plimsoll standby resume` once the standby needs no more work", site.GetOtherSite())
 }
 
 func checkPendingEntries(site *pb.SiteStatus) (predicate, nextStep string) {
@@ -94,15 +110,19 @@ func checkProcedures(site *pb.SiteStatus) (predicate, nextStep string) {
 // acknowledged commits. It is empty unless that promotion is the site's latest procedure.
 func DescribeLossWindow(site *pb.SiteStatus) string {
 	formatTime := func(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format("2006-01-02T15:04:05.000Z") }
-	switch window := site.GetSiteProcedure().GetLossWindow(); window.GetBound() {
+	window, start := site.GetSiteProcedure().GetLossWindow(), "an unknown start"
+	if window.GetStartUnixMs() > 0 {
+		start = formatTime(window.StartUnixMs)
+	}
+	switch window.GetBound() {
 	case pb.LossWindow_BOUND_UNSPECIFIED:
 		return ""
 	case pb.LossWindow_EMPTY:
 		return "empty"
 	case pb.LossWindow_OPEN_ENDED:
-		return "from " + formatTime(window.StartUnixMs) + ", without a known end"
+		return "from " + start + ", without a known end"
 	default:
-		return "from " + formatTime(window.StartUnixMs) + " to " + formatTime(window.EndUnixMs)
+		return "from " + start + " to " + formatTime(window.EndUnixMs)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 )
 
 // Severity decides whether a finding fails `status --check`.
@@ -41,9 +42,15 @@ type Finding struct {
 // CheckSite returns the findings that one site's status shows, problems first.
 func CheckSite(site *pb.SiteStatus) []Finding {
 	var findings []Finding
-	for _, rule := range siteRules {
+	rules, qualifier := siteRules, ""
+	if adminclient.IsFromNonMember(site) {
+		rules = []siteRule{membershipRule}
+	} else if isPartialView(site) {
+		qualifier = fmt.Sprintf("as seen by node %d, ", site.GetNodeId())
+	}
+	for _, rule := range rules {
 		if predicate, nextStep := rule.check(site); predicate != "" {
-			findings = append(findings, Finding{rule.kind, site.GetSite(), fmt.Sprintf("site %s %s", site.GetSite(), predicate), nextStep})
+			findings = append(findings, Finding{rule.kind, site.GetSite(), fmt.Sprintf("%ssite %s %s", qualifier, site.GetSite(), predicate), nextStep})
 		}
 	}
 	return SortBySeverity(findings)
@@ -59,7 +66,13 @@ func CheckDeployment(sites []*pb.SiteStatus) []Finding {
 		}
 	}
 	for _, site := range sites {
-		findings = append(findings, CheckSite(site)...)
+		for _, finding := range CheckSite(site) {
+			if isReplacedPrimary(site, sites) {
+				// Whatever lets the site accept more writes adds to the lost commits.
+				finding.NextStep = twoPrimariesStep
+			}
+			findings = append(findings, finding)
+		}
 	}
 	return SortBySeverity(findings)
 }

@@ -21,5 +21,5 @@ func checkRefill(site *pb.SiteStatus) (predicate, nextStep string) {
 	}
 	return fmt.Sprintf("is refilling %d shards on node %s: %s received, %s/s, %s",
 			refill.ShardCount, FormatIDs(refill.Nodes), humanize.Bytes(refill.ReceivedBytes), humanize.Bytes(refill.BytesPerSecond), end),
-		"wait for the refill; if the lag limit is in force, `plimsoll standby suspend` keeps writes going"
+		"wait for the refill, and follow it with `plimsoll status`"
 }

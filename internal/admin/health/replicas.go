@@ -2,39 +2,73 @@ package health
 
 import (
 	"fmt"
+	"strings"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 )
 
 const (
-	majorityStep = "start the stopped nodes with `plimsoll start`; if their disks are lost, run `plimsoll node recover --lost IDS --dry-run`"
+	majorityStep = "start the stopped nodes with `plimsoll start`; only if their disks are lost for good, run `plimsoll node recover --lost IDS --dry-run`"
 	catchUpStep  = "start any stopped node with `plimsoll start`, and follow the catch-up with `plimsoll status --shards`"
 )
 
+func listDeadNodes(site *pb.SiteStatus) []uint32 {
+	return findNodes(site, func(node *pb.NodeStatus) bool { return !node.GetAlive() })
+}
+
 func checkDeadNodes(site *pb.SiteStatus) (predicate, nextStep string) {
-	nodes := findNodes(site, func(node *pb.NodeStatus) bool { return !node.GetAlive() })
+	nodes := listDeadNodes(site)
 	if len(nodes) == 0 {
 		return "", ""
 	}
-	if predicate = "has lost contact with node " + FormatIDs(nodes); isPrimary(site) && site.GetControlLeader() == 0 {
-		return predicate, majorityStep
+	if predicate = "has lost contact with node " + FormatIDs(nodes); isPartialView(site) {
+		return predicate, formatPartialViewStep(site)
 	}
-	return predicate, formatRestartStep(nodes[0])
+	return predicate, formatRestartStep(site, nodes)
 }
 
 func lacksLeader(site *pb.SiteStatus) bool {
 	return site.GetControlLeader() == 0 || len(adminclient.FindLeaderlessShards(site)) > 0
 }
 
-func formatRestartStep(node uint32) string {
-	return fmt.Sprintf("start it with `plimsoll start --node %d` or, if the machine is lost, run `plimsoll node remove %[1]d`", node)
+// formatRestartStep returns the next step for nodes of site that do not answer. nodes is not empty.
+func formatRestartStep(site *pb.SiteStatus, nodes []uint32) string {
+	start := fmt.Sprintf("start it with `plimsoll start --node %d`", nodes[0])
+	if len(nodes) > 1 {
+		start = "start them with `plimsoll start`"
+	}
+	switch {
+	case site.GetRole() == pb.SiteRole_STANDBY && lacksLeader(site):
+		// The nodes may hold the last copy of their shards.
+		start += "; only if the disk is lost and the primary works, use an empty one"
+		if adminclient.CheckRemoval(site, nodes) != nil {
+			return start
+		}
+		return start + " or " + formatRemovalStep(site, nodes)
+	case lacksLeader(site):
+		return majorityStep
+	default:
+		return start + " or, if the machine is lost, " + formatRemovalStep(site, nodes)
+	}
 }
 
-func getMajorityStep(site *pb.SiteStatus) string {
-	if site.GetRole() == pb.SiteRole_STANDBY {
-		return "start the stopped nodes with `plimsoll start`, with empty disks if need be, or run `plimsoll node remove IDS`"
+func formatRemovalStep(site *pb.SiteStatus, nodes []uint32) string {
+	if adminclient.CheckRemoval(site, nodes) != nil {
+		return "add a replacement with `plimsoll node add ID` before you remove it"
 	}
+	return fmt.Sprintf("run `plimsoll node remove %s`", strings.ReplaceAll(FormatIDs(nodes), ",", " "))
+}
+
+// getMajorityStep returns the next step for a group without a leader.
+func getMajorityStep(site *pb.SiteStatus) string {
+	if _, nextStep := checkDeadNodes(site); nextStep != "" {
+		return nextStep
+	}
+	if site.GetRole() == pb.SiteRole_STANDBY {
+		return catchUpStep
+	}
+	// Nodes that run on empty disks are not dead.
 	return majorityStep
 }
 
@@ -55,14 +89,14 @@ func checkShardLeaders(site *pb.SiteStatus) (predicate, nextStep string) {
 
 func checkShardReplicas(site *pb.SiteStatus) (predicate, nextStep string) {
 	shards := adminclient.FindDegradedShards(site)
-	if len(shards) == 0 {
+	if len(shards) == 0 || isPartialView(site) {
 		return "", ""
 	}
 	return fmt.Sprintf("has fewer than %d current replicas of %s", site.GetReplicaCount(), FormatShardList(shards)), catchUpStep
 }
 
 func checkControlReplicas(site *pb.SiteStatus) (predicate, nextStep string) {
-	if len(site.GetLaggingControlNodes()) == 0 {
+	if len(site.GetLaggingControlNodes()) == 0 || isPartialView(site) {
 		return "", ""
 	}
 	return "has no current control replica on node " + FormatIDs(site.GetLaggingControlNodes()), catchUpStep

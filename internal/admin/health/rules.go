@@ -9,8 +9,12 @@ type siteRule struct {
 	check func(site *pb.SiteStatus) (predicate, nextStep string)
 }
 
+// membershipRule is the only one that applies to the status of a node outside its site.
+var membershipRule = siteRule{Kind{"non_member_node", Problem}, checkMembership}
+
 // siteRules lists causes before their effects.
 var siteRules = []siteRule{
+	membershipRule,
 	{Kind{"diverged_history", Problem}, checkHistory},
 	{Kind{"fenced", Problem}, checkFence},
 	{Kind{"expired_certificate", Problem}, checkExpiredCertificates},
@@ -26,6 +30,8 @@ var siteRules = []siteRule{
 	{Kind{"lagging_control_replicas", Problem}, checkControlReplicas},
 	{Kind{"link_silent", Problem}, checkLink},
 	{Kind{"writes_refused_for_lag", Problem}, checkLagRefusal},
+	{Kind{"writes_refused_for_redundancy", Problem}, checkRedundancyRefusal},
+	{Kind{"standby_not_promotable", Problem}, checkPromotability},
 	{Kind{"refill_running", Warning}, checkRefill},
 	{Kind{"procedure_running", Warning}, checkProcedures},
 	{Kind{"primary_not_redundant", Warning}, checkPrimaryRedundancy},
@@ -34,6 +40,7 @@ var siteRules = []siteRule{
 	{Kind{"pending_lost_transactions", Warning}, checkPendingEntries},
 	{Kind{"slow_disk", Warning}, checkSlowDisks},
 	{Kind{"slow_network", Warning}, checkSlowNetworks},
+	{Kind{"node_link_silent", Warning}, checkNodeLinks},
 	{Kind{"high_lag", Warning}, checkHighLag},
 	{Kind{"standby_backlog", Warning}, checkBacklogThrottling},
 	{Kind{"overload", Warning}, checkOverload},
@@ -42,6 +49,7 @@ var siteRules = []siteRule{
 	{Kind{"expiring_client_certificate", Warning}, newExpiryCheck(pb.ExpiringCertificate_CLIENT)},
 	{Kind{"upgrade_unfinished", Warning}, checkVersions},
 	{Kind{"lag_limits_differ", Warning}, checkLagLimits},
+	{Kind{"settings_differ", Warning}, checkDifferingSettings},
 	{Kind{"ignored_auto_suspension", Warning}, checkAutoSuspension},
 	{Kind{"ignored_replica_count", Warning}, checkIgnoredReplicaCount},
 }

@@ -45,6 +45,18 @@ func checkLagLimits(site *pb.SiteStatus) (predicate, nextStep string) {
 		"the lowest value applies until all nodes of both sites run with the same one; `plimsoll config check` prints a file's"
 }
 
+func checkDifferingSettings(site *pb.SiteStatus) (predicate, nextStep string) {
+	var differences []string
+	for _, setting := range site.GetDifferingSettings() {
+		differences = append(differences, fmt.Sprintf("%s on node %s", setting.GetName(), FormatIDs(setting.GetNodes())))
+	}
+	if len(differences) == 0 {
+		return "", ""
+	}
+	return "depends on settings that differ between nodes: " + strings.Join(differences, ", "),
+		"give all nodes the same configuration file and restart them; `plimsoll config check` prints a file's settings"
+}
+
 func checkIgnoredReplicaCount(site *pb.SiteStatus) (predicate, nextStep string) {
 	count := site.GetIgnoredReplicaCount()
 	if count == 0 {

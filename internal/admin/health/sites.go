@@ -6,6 +6,8 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
+const twoPrimariesStep = "repair the link, so that the old primary fences itself, and then run `plimsoll rejoin`"
+
 func checkFence(site *pb.SiteStatus) (predicate, nextStep string) {
 	if site.GetRole() != pb.SiteRole_FENCED || site.GetPrimaryLostHistory() {
 		return "", ""
@@ -22,20 +24,44 @@ func checkAvailability(site *pb.SiteStatus) (predicate, nextStep string) {
 	if site.GetAvailable() || site.GetRole() == pb.SiteRole_FENCED || site.GetFenceReason() == "" && lacksLeader(site) {
 		return "", ""
 	}
+	if isPartialView(site) {
+		return appendCause("is unavailable", site.GetFenceReason()), formatPartialViewStep(site)
+	}
 	return appendCause("is unavailable", site.GetFenceReason()), "see which shards it waits for with `plimsoll status --shards`"
 }
 
 func checkLagRefusal(site *pb.SiteStatus) (predicate, nextStep string) {
-	if !isRefusingForLag(site) {
+	// Without leaders the primary itself holds the cut back, and lifting the limit would not help.
+	if !isRefusingForLag(site) || lacksLeader(site) {
 		return "", ""
 	}
-	return appendCause("refuses writes because of standby lag", DescribePin(site.GetStandby())), lagStep
+	return appendCause("refuses writes because of standby lag", DescribePin(site.GetStandby())), getLagStep(site)
+}
+
+// isAwaitingRedundancy relies on a promotion that ends as soon as the new primary accepts writes.
+func isAwaitingRedundancy(site *pb.SiteStatus) bool {
+	return isPrimary(site) && IsServing(site) && isRunning(site.GetSiteProcedure()) && site.GetSiteProcedure().GetKind() == pb.ProcedureKind_PROMOTE
+}
+
+func checkRedundancyRefusal(site *pb.SiteStatus) (predicate, nextStep string) {
+	if !isAwaitingRedundancy(site) {
+		return "", ""
+	}
+	return "refuses writes until its promotion has finished", procedureStep
+}
+
+func checkPromotability(site *pb.SiteStatus) (predicate, nextStep string) {
+	// Other rules name the cause while the site is unavailable.
+	if site.GetRole() != pb.SiteRole_STANDBY || !site.GetAvailable() || site.GetPromotionObstacle() == "" {
+		return "", ""
+	}
+	return "cannot take over from the primary: " + site.GetPromotionObstacle(),
+		"keep the primary and the link running until the copy has ended, and follow it with `plimsoll status`"
 }
 
 func checkPrimaryCount(sites []*pb.SiteStatus) (message, nextStep string) {
 	if len(sites) < 2 || sites[0].GetRole() != pb.SiteRole_PRIMARY || sites[1].GetRole() != pb.SiteRole_PRIMARY {
 		return "", ""
 	}
-	return fmt.Sprintf("sites %s and %s both report the primary role", sites[0].GetSite(), sites[1].GetSite()),
-		"repair the link, so that the old primary fences itself, and then run `plimsoll rejoin`"
+	return fmt.Sprintf("sites %s and %s both report the primary role", sites[0].GetSite(), sites[1].GetSite()), twoPrimariesStep
 }

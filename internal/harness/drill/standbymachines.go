@@ -107,7 +107,7 @@ func runRemoveStandbyNode(t *trial) {
 	t.liftLimit()
 	t.runProbed(func() {
 		request := &pb.ProcedureRequest{Nodes: []*pb.NodeDescription{{Id: uint32(node)}}}
-		t.require(adminclient.PrepareRemoval(t.ctx, t.clientConfig, request, func(step string) { t.logf("  %s", step) }))
+		t.require(adminclient.PrepareRemoval(t.ctx, t.clientConfig, t.findNode(node).Site, request, func(step string) { t.logf("  %s", step) }))
 		t.removeNode(node)
 		t.waitUntilLimitEnforced()
 	})

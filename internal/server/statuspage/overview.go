@@ -20,9 +20,12 @@ type overview struct {
 type siteView struct {
 	Name string `json:"name"`
 	siteDocument
-	IsServing  bool   `json:"serving"`
-	Pin        string `json:"pin"`
-	LossWindow string `json:"loss_window"`
+	IsServing    bool                `json:"serving"`
+	Availability health.Availability `json:"availability"`
+	// IsFromNonMember means that Status has nothing current about the site.
+	IsFromNonMember bool   `json:"from_non_member"`
+	Pin             string `json:"pin"`
+	LossWindow      string `json:"loss_window"`
 	// NodeStates is parallel to the nodes of Status.
 	NodeStates [][]string `json:"node_states"`
 }
@@ -67,6 +70,9 @@ func (p *Page) buildOverview(ctx context.Context) (overview, error) {
 			result.Findings = append(result.Findings, health.ReportSilentSite(p.config.OtherSiteName))
 		}
 	}
+	for index, status := range statuses {
+		result.Sites[index].Availability = health.DescribeAvailability(status, statuses)
+	}
 	result.Findings = append(result.Findings, health.CheckDeployment(statuses)...)
 	return result, nil
 }
@@ -74,7 +80,7 @@ func (p *Page) buildOverview(ctx context.Context) (overview, error) {
 func newSiteView(document siteDocument) siteView {
 	status := document.Status.SiteStatus
 	view := siteView{
-		Name: status.Site, siteDocument: document,
+		Name: status.Site, siteDocument: document, IsFromNonMember: health.IsFromNonMember(status),
 		IsServing: health.IsServing(status), Pin: health.DescribePin(status.Standby), LossWindow: health.DescribeLossWindow(status),
 	}
 	for _, node := range status.Nodes {

@@ -38,9 +38,8 @@ func startMembershipChange(state *wire.SiteState, request *pb.ProcedureRequest, 
 	if next.ReplicaCount < 1 || next.ReplicaCount > config.MaxReplicaCount {
 		return nil, nil, fmt.Errorf("the replica count is %d, and must be from 1 to %d", next.ReplicaCount, config.MaxReplicaCount)
 	}
-	if len(nodes) < int(next.ReplicaCount) {
-		return nil, nil, fmt.Errorf("site %q would have %d nodes for %d replicas per shard: add a node or lower the replica count first",
-			state.Site, len(nodes), next.ReplicaCount)
+	if err := config.CheckNodeCount(state.Site, len(nodes), int(next.ReplicaCount)); err != nil {
+		return nil, nil, err
 	}
 	// A dead member whose replicas have been moved away must not hold up the change.
 	replicaCounts := countReplicas(state.Shards)

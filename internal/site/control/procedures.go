@@ -11,6 +11,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 const maxPendingCalls = 64
@@ -26,6 +27,8 @@ type pendingCall struct {
 	deadline, nextSend time.Duration
 	// waitUntil is on the detector's clock, which excludes the time for which the process was stalled.
 	waitUntil time.Duration
+	// isCanceled means that the request is not sent again.
+	isCanceled bool
 }
 
 type deferredReply struct {
@@ -37,18 +40,21 @@ func isRunning(procedure *pb.Procedure) bool { return procedure.GetState() == pb
 
 // StartProcedure passes request to the control leader. done runs once, on the
 // loop, when the procedure has been refused, planned or replicated. Follow a
-// running procedure with GetProcedure.
-func (a *Agent) StartProcedure(request *pb.ProcedureRequest, done func(*pb.Procedure, error)) {
+// running procedure with GetProcedure. After cancel, which must run on the loop,
+// the procedure starts only if a leader has already been sent the request.
+func (a *Agent) StartProcedure(request *pb.ProcedureRequest, done func(*pb.Procedure, error)) (cancel func()) {
 	if len(a.calls.pending) == maxPendingCalls {
 		done(nil, fmt.Errorf("%d requests are waiting: %w", maxPendingCalls, ErrNoControlLeader))
-		return
+		return func() {}
 	}
 	if request.RequestId == 0 {
 		request = request.CloneVT()
 		request.RequestId = max(a.env.Random(), 1)
 	}
-	a.calls.pending = append(a.calls.pending, &pendingCall{request: request, done: done, deadline: a.env.Now() + timing.ProcedureCallTimeout, waitUntil: a.detector.clock + timing.ProcedureReadinessTimeout})
+	call := &pendingCall{request: request, done: done, deadline: a.env.Now() + timing.ProcedureCallTimeout, waitUntil: a.detector.clock + timing.ProcedureReadinessTimeout}
+	a.calls.pending = append(a.calls.pending, call)
 	a.calls.retryCalls(a.getControlLeader())
+	return func() { call.isCanceled = true }
 }
 
 // GetProcedure returns the latest that this node knows about a procedure that
@@ -93,7 +99,7 @@ func (q *callQueue) retryCalls(leader kv.NodeID) {
 		return now >= call.deadline
 	})
 	for _, call := range q.pending {
-		if leader != 0 && now >= call.nextSend {
+		if leader != 0 && !call.isCanceled && now >= call.nextSend {
 			call.nextSend = now + timing.ProcedureCallRetryInterval
 			q.env.Send(leader, &wire.ProcedureCall{Request: call.request, ModeVersion: q.state.Mode.Version, MayWait: q.detector.clock < call.waitUntil})
 		}
@@ -101,23 +107,30 @@ func (q *callQueue) retryCalls(leader kv.NodeID) {
 }
 
 func (q *callQueue) completeCall(reply *wire.ProcedureReply) {
-	index := slices.IndexFunc(q.pending, func(call *pendingCall) bool { return call.request.RequestId == reply.RequestId })
-	if index < 0 {
-		return
-	}
-	call := q.pending[index]
-	if reply.Procedure == nil {
-		call.deadline = q.env.Now() + timing.ProcedureCallTimeout
-		return
-	}
-	q.pending = slices.Delete(q.pending, index, index+1)
-	call.done(reply.Procedure, nil)
+	// A caller that has reconnected has a canceled call with the same ID.
+	q.pending = slices.DeleteFunc(q.pending, func(call *pendingCall) bool {
+		if call.request.RequestId != reply.RequestId {
+			return false
+		}
+		if reply.Procedure == nil {
+			call.deadline = q.env.Now() + timing.ProcedureCallTimeout
+			return false
+		}
+		call.done(reply.Procedure, nil)
+		return true
+	})
+}
+
+// hasLiveMajority is false for a leader that is about to step down. What it proposes would take effect when its voters return.
+func (l *leader) hasLiveMajority() bool {
+	voters := l.group.replica.ListMembers().Voters
+	return len(placement.Subtract(voters, l.detector.liveness.Dead)) > len(voters)/2
 }
 
 // receiveCall drops a call that it cannot decide yet. The caller repeats it.
 func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 	request := call.Request
-	if request == nil || l.isProposingState || call.ModeVersion != l.state.Mode.Version {
+	if request == nil || l.isProposingState || call.ModeVersion != l.state.Mode.Version || !l.hasLiveMajority() {
 		return
 	}
 	next, procedure, err := l.startProcedure(request, call.MayWait)

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -111,6 +112,42 @@ func listNodesWithoutAutoSuspension(all []*wire.NodeSettings) (nodes []uint32) {
 	}
 	if len(nodes) == len(all) {
 		return nil
+	}
+	return nodes
+}
+
+// listDifferingSettings compares each field among the live nodes whose values it depends on. A node without
+// auto_suspend_delay, and lag_limit, have their own fields in the status.
+func (n *nodeView) listDifferingSettings() (differing []*pb.DifferingSetting) {
+	compareField := func(name string, all []*wire.NodeSettings, getValue func(*wire.NodeSettings) uint64) {
+		if nodes := listDeviatingNodes(all, getValue); len(nodes) > 0 {
+			differing = append(differing, &pb.DifferingSetting{Name: name, Nodes: nodes})
+		}
+	}
+	compareField("rereplication_delay", n.listLocalSettings(), (*wire.NodeSettings).GetRereplicationDelayMs)
+	compareField("refill_rate", n.listSettings(), (*wire.NodeSettings).GetRefillBytesPerSecond)
+	withAutoSuspension := slices.DeleteFunc(n.listSettings(), func(settings *wire.NodeSettings) bool { return settings.AutoSuspendDelayMs == 0 })
+	compareField("auto_suspend_delay", withAutoSuspension, (*wire.NodeSettings).GetAutoSuspendDelayMs)
+	return differing
+}
+
+// listDeviatingNodes returns the nodes whose value is not the most common one, in ascending order.
+// It ignores nodes of the first release, which announce no values.
+func listDeviatingNodes(all []*wire.NodeSettings, getValue func(*wire.NodeSettings) uint64) (nodes []uint32) {
+	all = slices.DeleteFunc(slices.Clone(all), func(settings *wire.NodeSettings) bool { return settings.ProcessId == 0 })
+	slices.SortFunc(all, func(left, right *wire.NodeSettings) int { return cmp.Compare(left.Node, right.Node) })
+	var commonValue uint64
+	counts := map[uint64]int{}
+	for _, settings := range all {
+		value := getValue(settings)
+		if counts[value]++; counts[value] > counts[commonValue] {
+			commonValue = value
+		}
+	}
+	for _, settings := range all {
+		if getValue(settings) != commonValue {
+			nodes = append(nodes, settings.Node)
+		}
 	}
 	return nodes
 }

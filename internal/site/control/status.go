@@ -23,7 +23,7 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	status.Nodes, status.OtherSiteConflict = a.listNodeStatuses(a.getCounters()), a.link.describeConflict(state, a.env.Now())
 	status.DeploymentVersion = uint32(wire.ToDeploymentVersion(state.DeploymentVersion))
 	status.PrimaryLostHistory = failover.HasPrimaryLostHistory(state)
-	status.SiteProcedure = mergeProcedure(state.SiteProcedure, status.SiteProcedure)
+	status.SiteProcedure = mergeProcedure(failover.DescribeSiteProcedure(state), status.SiteProcedure)
 	status.MembershipProcedure = mergeProcedure(state.MembershipProcedure, status.MembershipProcedure)
 	if remote := state.ListMembers(false); len(remote) > 0 {
 		status.OtherSite = remote[0].Site
@@ -45,7 +45,11 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	for _, timeline := range state.Timelines {
 		status.Timelines = append(status.Timelines, timeline.Id)
 	}
-	status.Available = status.Available && isCurrent && status.ControlLeader != 0 && slices.Contains(a.localNodes, a.config.Self)
+	if !isCurrent {
+		status.PromotionObstacle = ""
+	}
+	status.NodeWithdrawn = a.detector.liveness.Withdrawn
+	status.Available = status.Available && isCurrent && !status.NodeWithdrawn && status.ControlLeader != 0 && slices.Contains(a.localNodes, a.config.Self)
 	// The control leader's table is outdated if it has died too.
 	isDead := func(node uint32) bool { return a.detector.isDead(kv.NodeID(node)) }
 	for _, shard := range status.Shards {
@@ -116,7 +120,7 @@ func (n *nodeView) listNodeStatuses(own Counters) []*pb.NodeStatus {
 		counters, hasSlowDisk := own, n.detector.disk.isSlow(n.detector.clock)
 		hasSlowNetwork := n.detector.network.isSlow(n.detector.clock)
 		settings, build, uptime := n.settings, n.config.Build, uint64(n.env.Now().Milliseconds())
-		certificates := n.expiringCertificates
+		certificates, hasLostOtherSite := n.expiringCertificates, n.detector.otherSite.isLostAlone
 		if p := n.detector.findPeer(node); p != nil {
 			settings, build, uptime = p.getSettings(), p.last.GetBuild(), p.last.GetUptimeMs()
 			counters = Counters{p.last.GetCommitCount(), p.last.GetElectionCount(), p.last.GetCatchUpBytes(), p.last.GetHistoryStartUnixMs(), nil}
@@ -124,10 +128,12 @@ func (n *nodeView) listNodeStatuses(own Counters) []*pb.NodeStatus {
 				counters.Admission, certificates = p.last.GetAdmission(), p.last.GetExpiringCertificates()
 			}
 			hasSlowNetwork = p.last.GetSlowNetwork() && !n.detector.isDead(node)
+			hasLostOtherSite = p.last.GetHasLostOtherSite() && !n.detector.isDead(node)
 			hasSlowDisk = p.last.GetSlowDisk() && !n.detector.isDead(node)
 		}
 		nodes = append(nodes, &pb.NodeStatus{
 			Id: uint32(node), Alive: !n.detector.isDead(node), SlowDisk: hasSlowDisk, SlowNetwork: hasSlowNetwork,
+			LostOtherSite: hasLostOtherSite, Leaving: slices.Contains(n.state.MembershipTarget.GetLeaving(), uint32(node)),
 			Admission: counters.Admission, UptimeMs: uptime, ExpiringCertificates: certificates,
 			CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes, HistoryStartUnixMs: counters.HistoryStartUnixMs,
 			BinaryVersion: settings.GetBinaryVersion(), Build: build, LagLimitMs: settings.GetLagLimitMs(),
@@ -144,7 +150,8 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 		Shards:    make([]*pb.ShardStatus, len(l.monitor.table)),
 	}
 	status.Standby.NodesWithoutAutoSuspension = listNodesWithoutAutoSuspension(l.nodes.Live)
-	status.RereplicationObstacle = l.rereplicator.obstacle
+	status.RereplicationObstacle, status.DifferingSettings = l.rereplicator.obstacle, l.listDifferingSettings()
+	status.PromotionObstacle = failover.DescribePromotionObstacle(l.state, l.observe())
 	status.DivergedShards = l.monitor.listDivergedShards()
 	status.LaggingControlNodes = placement.Subtract(l.state.Control.Nodes, l.group.replica.ListMembers().CurrentVoters)
 	for shard := range l.monitor.table {

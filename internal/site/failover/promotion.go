@@ -136,7 +136,7 @@ func (t *transition) describeRedundancy() string {
 	if t.state.ReplicaCount > 1 {
 		return ""
 	}
-	return "; the site has one replica per shard, so run `plimsoll site set-replicas 3` before a disk fails"
+	return singleReplicaAdvice
 }
 
 // recordRedundancy ends the pause in writes that completePromotion has begun.

@@ -39,6 +39,8 @@ function drawShard(shard, status, isSelected) {
 
 function drawShardDetails(shard) {
   if (!shard) return createElement("dl", { hidden: "" });
+  // A shard that has reported has a term.
+  if (!Number(shard.term)) return drawFacts({ class: "details" }, [[`Shard ${shard.shard}`, "no leader has reported, so its state is unknown"]]);
   return drawFacts({ class: "details" }, [
     [`Shard ${shard.shard}`, `${shard.leader ? `led by node ${shard.leader}` : "no leader"}, term ${shard.term}`],
     ["Voters", formatNodes(shard.voters)],
@@ -65,15 +67,19 @@ function drawNodes({ status, node_states }) {
 
 // selectedShard is the shard whose details are shown, or undefined.
 export function drawSite(site, selectedShard) {
-  const { name, status, serving } = site;
+  const { name, status, serving, availability } = site;
   const drawTitle = (...badges) => createElement("div", { class: "title" }, createElement("h2", {}, `Site ${name}`), ...badges);
   if (!status) {
     return createElement("article", { class: "card" }, drawTitle(drawBadge("down", "unreachable")),
       createElement("p", { class: "label" }, "No node of this site answers, so its state is unknown."));
   }
+  if (site.from_non_member) {
+    return createElement("article", { class: "card" }, drawTitle(drawBadge("", "unknown")),
+      createElement("p", { class: "label" }, `Node ${status.node_id} is not a member of this site. Open the page of a member.`));
+  }
   return createElement("article", { class: "card" },
     drawTitle(drawBadge("", status.role.replace("SITE_ROLE_UNSPECIFIED", "unknown").toLowerCase()),
-      serving ? drawBadge("healthy", "available") : drawBadge("down", "unavailable")),
+      drawBadge(availability.complete ? "healthy" : "down", availability.label)),
     drawFacts({}, listSiteFacts(site)),
     createElement("div", { class: `shards${serving ? "" : " not-serving"}` },
       ...status.shards.map((shard) => drawShard(shard, status, shard.shard === selectedShard))),

@@ -36,7 +36,7 @@ function drawPage() {
   // Outdated data would look healthy.
   findElement("dashboard").hidden = findElement("source").hidden = !overview;
   if (!overview) return;
-  const isPrimary = (site) => site.status?.role === "PRIMARY";
+  const isPrimary = (site) => site.status?.role === "PRIMARY" && !site.from_non_member;
   const countTimelines = (site) => site.status?.timelines.length ?? 0;
   const sites = overview.sites.toSorted((a, b) => isPrimary(b) - isPrimary(a) || countTimelines(b) - countTimelines(a));
   findElement("source").textContent = `served by node ${overview.sites[0].status.node_id}, updated ${updateTime.toLocaleTimeString()}`;

@@ -1,0 +1,63 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
+)
+
+// isPartialView reports whether the node that answered cannot tell a failure of its site from its own isolation.
+func isPartialView(site *pb.SiteStatus) bool {
+	return site.GetNodeWithdrawn() || site.GetControlLeader() == 0 && len(listDeadNodes(site)) > 0
+}
+
+func formatPartialViewStep(site *pb.SiteStatus) string {
+	return fmt.Sprintf("start any stopped node with `plimsoll start`; if the others are running, the site may be serving without node %d: "+
+		"check that with `plimsoll status`, and repair this node's network", site.GetNodeId())
+}
+
+func checkMembership(site *pb.SiteStatus) (predicate, nextStep string) {
+	if !adminclient.IsFromNonMember(site) {
+		return "", ""
+	}
+	return fmt.Sprintf("does not have node %d as a member, so that node serves nothing and does not know the site's state", site.GetNodeId()),
+		fmt.Sprintf("stop the node if it has been removed, or add it with `plimsoll node add %d`", site.GetNodeId())
+}
+
+// isReplacedPrimary reports whether site has the primary role, although another of sites has been promoted in its place.
+func isReplacedPrimary(site *pb.SiteStatus, sites []*pb.SiteStatus) bool {
+	return isPrimary(site) && slices.ContainsFunc(sites, func(other *pb.SiteStatus) bool {
+		return adminclient.IsSuperseded(site, []adminclient.Reply{{Status: other}})
+	})
+}
+
+// Availability says which requests a site serves.
+type Availability struct {
+	Label string `json:"label"`
+	// IsComplete means that the site serves all requests of its role.
+	IsComplete bool `json:"complete"`
+}
+
+// DescribeAvailability returns what is known about site, which is one of sites.
+func DescribeAvailability(site *pb.SiteStatus, sites []*pb.SiteStatus) Availability {
+	hasLowDiskSpace := func(shard *pb.ShardStatus) bool {
+		return slices.Contains(findNodes(site, isLowOnDiskSpace), shard.GetLeader())
+	}
+	switch {
+	case isPartialView(site) || adminclient.IsFromNonMember(site):
+		return Availability{Label: fmt.Sprintf("unavailable through node %d", site.GetNodeId())}
+	case !IsServing(site):
+		return Availability{Label: "unavailable"}
+	case isReplacedPrimary(site, sites):
+		return Availability{Label: "replaced by a promotion"}
+	case isPrimary(site) && (isRefusingForLag(site) || isAwaitingRedundancy(site) || slices.ContainsFunc(site.GetShards(), hasLowDiskSpace)):
+		return Availability{Label: "available for reads, refusing writes"}
+	default:
+		return Availability{Label: "available", IsComplete: true}
+	}
+}
+
+// IsFromNonMember reports whether site is the status of a node outside the site, which the site does not keep current.
+func IsFromNonMember(site *pb.SiteStatus) bool { return adminclient.IsFromNonMember(site) }

@@ -1,0 +1,33 @@
+package failover
+
+import (
+	"strings"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// singleReplicaAdvice ends the result of a promotion.
+const singleReplicaAdvice = "; the site has one replica per shard, so run `plimsoll site set-replicas 3` before a disk fails"
+
+// DescribePromotionObstacle returns why a standby's data would make it refuse a forced promotion, or "".
+func DescribePromotionObstacle(state *wire.SiteState, observation Observation) string {
+	if state.Mode.Role != wire.Role_ROLE_STANDBY {
+		return ""
+	}
+	if err := (&transition{Observation: observation, state: state}).requirePromotable(); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+// DescribeSiteProcedure returns the latest site procedure, or nil, without advice that no longer applies.
+func DescribeSiteProcedure(state *wire.SiteState) *pb.Procedure {
+	message, hasAdvice := strings.CutSuffix(state.SiteProcedure.GetMessage(), singleReplicaAdvice)
+	if !hasAdvice || state.ReplicaCount == 1 && state.Mode.Role == wire.Role_ROLE_PRIMARY {
+		return state.SiteProcedure
+	}
+	procedure := state.SiteProcedure.CloneVT()
+	procedure.Message = message
+	return procedure
+}
