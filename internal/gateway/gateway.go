@@ -130,6 +130,7 @@ func (g *Gateway) Tick() {
 				"node %d got no answer from %s within %v", g.config.NodeID, g.describeWait(call), queue.timeout))
 		}
 	}
+	g.expireRenewals()
 	if g.router.tickWindows(g.site) {
 		g.resumeAllRouteWaiters()
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 	"testing"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -20,7 +21,15 @@ func submitPinnedRead(h *harness) *reply {
 }
 
 func TestLivePinIsUnavailableWhileItsHolderMayBeDown(t *testing.T) {
-	for hasPin, expected := range map[bool]pb.Error_Code{true: pb.Error_UNAVAILABLE, false: pb.Error_SNAPSHOT_EXPIRED} {
+	for _, test := range []struct {
+		hasPin, hasPinEnded bool
+		expected            pb.Error_Code
+	}{
+		{hasPin: true, expected: pb.Error_UNAVAILABLE},
+		{hasPin: true, hasPinEnded: true, expected: pb.Error_UNAVAILABLE},
+		{expected: pb.Error_UNAVAILABLE},
+		{hasPinEnded: true, expected: pb.Error_SNAPSHOT_EXPIRED},
+	} {
 		h := newHarness(t)
 		result := submitPinnedRead(h)
 		read, liveness := takeMessages[*wire.Read](h, 1)[0], &wire.Liveness{}
@@ -28,8 +37,8 @@ func TestLivePinIsUnavailableWhileItsHolderMayBeDown(t *testing.T) {
 			liveness.Dead = append(liveness.Dead, uint32(node))
 		}
 		h.deliver(1, liveness)
-		h.deliver(read.To, &wire.ReadResult{RequestId: read.Message.RequestId, Failure: wire.Failure_FAILURE_EXPIRED, HasPin: hasPin})
-		h.requireError(result, expected, "shard")
+		h.deliver(read.To, &wire.ReadResult{RequestId: read.Message.RequestId, Failure: wire.Failure_FAILURE_EXPIRED, HasPin: test.hasPin, HasPinEnded: test.hasPinEnded})
+		h.requireError(result, test.expected, "shard")
 	}
 }
 
@@ -62,5 +71,18 @@ func TestUnansweredPinFailsBeforeTheClientTimesOut(t *testing.T) {
 	h.advance(timing.AppliedWaitTimeout + timing.MaxRetransmitInterval)
 	h.requirePending(result)
 	h.advance(timing.ClientCallTimeout - timing.GatewayCallTimeout - timing.AppliedWaitTimeout - timing.MaxRetransmitInterval)
+	h.requireError(result, pb.Error_UNAVAILABLE, "no answer from shard 0")
+}
+
+func TestUnansweredRenewalFailsWithinItsTTL(t *testing.T) {
+	h := newHarness(t)
+	pinned := h.submit(&pb.Request{PinSnapshot: &pb.PinSnapshotRequest{TtlMs: 1000}})
+	for _, pin := range takeMessages[*wire.Pin](h, 3*testShardCount) {
+		h.deliver(pin.To, &wire.ReadResult{Shard: pin.Message.Shard, RequestId: pin.Message.RequestId})
+	}
+	result := h.submit(&pb.Request{PinSnapshot: &pb.PinSnapshotRequest{ReadPoint: pinned.PinSnapshot.ReadPoint, TtlMs: 1000}})
+	h.advance(200 * time.Millisecond)
+	h.requirePending(result)
+	h.advance(100 * time.Millisecond)
 	h.requireError(result, pb.Error_UNAVAILABLE, "no answer from shard 0")
 }

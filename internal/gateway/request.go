@@ -14,9 +14,8 @@ type shardRequest struct {
 	index int
 	id    uint64
 	// pinHolders are the nodes that redirectToPinHolder has not tried yet.
-	pinHolders []kv.NodeID
-	// isPinAlive means that one of the others has the pin without the rows.
-	isPinAlive bool
+	pinHolders  []kv.NodeID
+	pinEvidence pinEvidence
 }
 
 // resultHandler is an operation that sends shardRequests.

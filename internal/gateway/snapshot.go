@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"time"
 	"unicode/utf8"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -10,7 +11,11 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-const maxPinLabelBytes = 64
+const (
+	maxPinLabelBytes = 64
+	// renewalTimeoutDivisor is the ratio of a pin's TTL to the timeout of its renewal.
+	renewalTimeoutDivisor = 4
+)
 
 // pinOperation serves PinSnapshot. Every replica gets the pin, so that the
 // snapshot survives a leader change, but only the leaders' answers are awaited.
@@ -86,6 +91,23 @@ func (pin *pinOperation) handleResult(s *services, request *shardRequest, result
 		s.calls.finishCall(request.call, convertFailure(result.Failure, nil))
 	case request.call.pendingCount == 0:
 		pin.finish(s, request.call)
+	}
+}
+
+// expireRenewals fails the renewals that have waited for a shard for a part of their TTL.
+// The replicas that have answered would otherwise drop the pin before its holder renews it again.
+func (g *Gateway) expireRenewals() {
+	var expired []*Call
+	for element := range g.calls.pins.All {
+		call := element.Value.owner
+		pin, isPin := call.operation.(*pinOperation)
+		if isPin && call.readPoint.GetPinned() && g.env.Now()-call.arrivalTime >= time.Duration(pin.ttlMilliseconds)*time.Millisecond/renewalTimeoutDivisor {
+			expired = append(expired, call)
+		}
+	}
+	for _, call := range expired {
+		g.calls.finishCall(call, newError(pb.Error_UNAVAILABLE,
+			"node %d got no answer from %s within 1/%d of ttl_ms; repeat the renewal", g.config.NodeID, g.describeWait(call), renewalTimeoutDivisor))
 	}
 }
 

@@ -106,15 +106,15 @@ func (w *Worker) ListPins() []*wire.PinRecord { return w.pins.listRecords() }
 // ReleasePins removes the pins that have one of ids, and returns them.
 func (w *Worker) ReleasePins(ids []uint64) []*wire.PinRecord {
 	released := slices.DeleteFunc(w.pins.listRecords(), func(record *wire.PinRecord) bool { return !slices.Contains(ids, record.Id) })
-	w.pins.removeFunc(func(p *pin) bool { return slices.Contains(released, p.PinRecord) })
+	w.pins.endPins(func(p *pin) bool { return slices.Contains(released, p.PinRecord) })
 	w.pins.save()
 	return released
 }
 
 // maintainPins removes the pins that have ended, and frees their snapshots.
 func (w *Worker) maintainPins() {
-	w.pins.removeExpired(w.env.Now())
-	w.pins.removeFunc(func(p *pin) bool { return p.isRolledBack(w.site.Timelines) })
+	w.pins.expirePins()
+	w.pins.endPins(func(p *pin) bool { return p.isSuperseded(w.site.Timelines) })
 	w.pins.save()
 	for _, r := range w.replicas.running {
 		r.exports.expireRefillPin()

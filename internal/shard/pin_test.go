@@ -178,7 +178,7 @@ func TestMovedReplicaServesItsSnapshotsUntilTheirRelease(t *testing.T) {
 	}
 }
 
-func TestForkEndsOnlyTheSnapshotsAboveIt(t *testing.T) {
+func TestNewTimelineEndsEarlierSnapshots(t *testing.T) {
 	c := newClusterWithDurablePins(t)
 	n := c.getNode(1)
 	confirmed := c.pinValue("confirmed", n)
@@ -192,7 +192,10 @@ func TestForkEndsOnlyTheSnapshotsAboveIt(t *testing.T) {
 	c.crash(n)
 	c.start(n)
 	c.advance(time.Second)
-	c.requirePinnedValue(n, confirmed, "confirmed")
+	if pins := n.worker.ListPins(); len(pins) != 1 || c.countPinnedViews(n) != 1 {
+		t.Fatalf("the worker has the pins %v and %d views, expected only those of the new timeline", pins, c.countPinnedViews(n))
+	}
+	c.requirePinnedValue(n, confirmed, expired.String())
 	c.requirePinnedValue(n, lost, expired.String())
 	c.requirePinnedValue(n, later, "later")
 }
@@ -230,4 +233,38 @@ func TestLowDiskSpaceReleasesTheSnapshotsOfThatNodeOnly(t *testing.T) {
 	c.advance(time.Second)
 	c.requirePinnedValue(c.getNode(1), pin, expired.String())
 	c.requirePinnedValue(c.getNode(2), pin, "pinned")
+}
+
+func TestPinDoesNotExpireWhileRenewalsCannotArrive(t *testing.T) {
+	for name, liveness := range map[string]*wire.Liveness{"isolated": {Dead: []uint32{2, 3}}, "withdrawn": {Dead: []uint32{2}, Withdrawn: true}} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithDurablePins(t)
+			c.updateSite(c.primary, func(state *wire.SiteState) { state.Control = &wire.Placement{Nodes: []uint32{1, 2, 3}} })
+			n := c.getNode(1)
+			pin := c.pinValue("pinned", n)
+			c.send(n, &wire.PinRenewal{PinId: pin.PinId, Timestamp: pin.Timestamp, TtlMs: 2000})
+			n.worker.Receive(n.id, liveness)
+			c.advance(5 * time.Second)
+			c.publishLiveness()
+			c.advance(time.Second)
+			c.requirePinnedValue(n, pin, "pinned")
+			c.advance(2 * time.Second)
+			c.requirePinnedValue(n, pin, expired.String())
+		})
+	}
+}
+
+func TestOnlyNodeThatHadPinReportsItsEnd(t *testing.T) {
+	c := newClusterWithDurablePins(t)
+	pin := c.pinValue("pinned", c.getNode(1), c.getNode(2))
+	c.getNode(2).log.Stats.LowSpace = true
+	c.advance(time.Second)
+	c.send(c.getNode(1), &wire.PinRenewal{PinId: pin.PinId, Timestamp: pin.Timestamp})
+	for _, n := range c.primary.nodes {
+		read := c.newRead("key", kv.Timestamp(pin.Timestamp))
+		read.Pinned = true
+		if result := c.requestResult(n, read); result.Failure != expired || result.HasPinEnded != (n.id == 1) {
+			t.Fatalf("node %d answered {%v}, expected only node 1 to report the pin's end", n.id, result)
+		}
+	}
 }

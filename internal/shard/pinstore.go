@@ -3,8 +3,11 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
@@ -27,6 +30,10 @@ type pinStore struct {
 	listRetiredShards func() []uint32
 	// obsoleteKeys are the metadata keys of workers that this node no longer has.
 	obsoleteKeys []string
+	// isWithdrawn is as in wire.Liveness.
+	isWithdrawn bool
+	// checkedAt is the time of the last expirePins.
+	checkedAt time.Duration
 }
 
 func formatPinsKey(worker actor.ID) string { return fmt.Sprintf("pins/%d", worker-actor.FirstWorker) }
@@ -70,6 +77,25 @@ func (s *pinStore) restore(workerCount int) (retiredShards []uint32, err error) 
 	}
 	slices.Sort(retiredShards)
 	return slices.Compact(retiredShards), nil
+}
+
+// expirePins removes the pins whose holders have not renewed them, although they could have reached this worker.
+func (s *pinStore) expirePins() {
+	now := s.env.Now()
+	if s.isCutOff() {
+		s.postponeExpiry(timing.MaxPinTTL, now)
+	} else if stallTime := now - s.checkedAt; stallTime >= timing.NodeSilenceTimeout {
+		s.postponeExpiry(stallTime, now)
+	}
+	s.checkedAt = now
+	s.removeExpired(now)
+}
+
+// isCutOff reports whether this member may lack contact with the gateways that accept renewals.
+func (s *pinStore) isCutOff() bool {
+	voters := s.site.GetControl().GetNodes()
+	liveVoters := slices.DeleteFunc(slices.Clone(voters), func(node uint32) bool { return s.site.isDead(kv.NodeID(node)) })
+	return s.site.isMember() && (s.isWithdrawn || len(voters) > 0 && len(liveVoters) <= len(voters)/2)
 }
 
 // releaseForSpace releases this worker's copies of all snapshots, because their files keep writes refused.

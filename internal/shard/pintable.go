@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -14,6 +13,8 @@ const (
 	maxPinCount = 32
 	// reservedPinCount of them are for administrators, so that no other caller can block a backup or a verification.
 	reservedPinCount = 8
+	// maxEndedPinCount bounds the pins whose end a worker remembers.
+	maxEndedPinCount = 256
 )
 
 // pin is one holder's claim on the state at a timestamp. It applies to all replicas of a worker.
@@ -26,27 +27,21 @@ type pin struct {
 	isRemoved bool
 }
 
-// isValidOn reports whether timeline has the pinned state at the pin's timestamp.
-func (p *pin) isValidOn(timeline uint64, history []*wire.Timeline) bool {
-	if timeline == p.Timeline {
-		return true
-	}
-	descendants, isKnown := wire.ListDescendants(history, p.Timeline)
-	index := slices.IndexFunc(descendants, func(descendant *wire.Timeline) bool { return descendant.Id == timeline })
-	return isKnown && index >= 0 && kv.Timestamp(p.Timestamp) <= wire.FindLowestFork(descendants[:index+1])
+// isSuperseded reports whether history has a successor of the pin's timeline. Gateways refuse to read, renew or release such a pin.
+func (p *pin) isSuperseded(history []*wire.Timeline) bool {
+	descendants, _ := wire.ListDescendants(history, p.Timeline)
+	return len(descendants) > 0
 }
 
-// isRolledBack reports whether a fork in history has abandoned the pinned state.
-func (p *pin) isRolledBack(history []*wire.Timeline) bool {
-	descendants, isKnown := wire.ListDescendants(history, p.Timeline)
-	return isKnown && kv.Timestamp(p.Timestamp) > wire.FindLowestFork(descendants)
-}
+func (p *pin) getTTL() time.Duration { return time.Duration(p.TtlMs) * time.Millisecond }
 
 // pinTable holds the pins of a worker.
 type pinTable struct {
 	pins []*pin
 	// isChanged is set when listRecords would return something else.
 	isChanged bool
+	// endedTimestamps are those of the latest pins that have expired or been released, the oldest first.
+	endedTimestamps []uint64
 }
 
 // find returns nil if there is no such pin.
@@ -90,12 +85,34 @@ func (t *pinTable) renew(id, timestamp, ttlMilliseconds uint64, now time.Duratio
 		p.PinRecord = p.CloneVT()
 		p.TtlMs, t.isChanged = ttlMilliseconds, true
 	}
-	p.expiry = now + time.Duration(ttlMilliseconds)*time.Millisecond
-	t.removeExpired(now)
+	if p.expiry = now + p.getTTL(); ttlMilliseconds == 0 {
+		t.endPins(func(other *pin) bool { return other == p })
+	}
+}
+
+// postponeExpiry adds delay to the time that each pin has left, up to its TTL.
+func (t *pinTable) postponeExpiry(delay, now time.Duration) {
+	for _, p := range t.pins {
+		p.expiry = min(p.expiry+delay, now+p.getTTL())
+	}
 }
 
 func (t *pinTable) removeExpired(now time.Duration) {
-	t.removeFunc(func(p *pin) bool { return p.expiry <= now })
+	t.endPins(func(p *pin) bool { return p.expiry <= now })
+}
+
+// endPins is removeFunc for a cause that applies to the other nodes' copies of the pins too.
+func (t *pinTable) endPins(hasEnded func(*pin) bool) {
+	for _, p := range t.pins {
+		if hasEnded(p) {
+			t.endedTimestamps = append(t.endedTimestamps[max(len(t.endedTimestamps)+1-maxEndedPinCount, 0):], p.Timestamp)
+		}
+	}
+	t.removeFunc(hasEnded)
+}
+
+func (t *pinTable) hasEnded(timestamp uint64) bool {
+	return slices.Contains(t.endedTimestamps, timestamp)
 }
 
 func (t *pinTable) removeFunc(shouldRemove func(*pin) bool) {

@@ -36,12 +36,18 @@ func (r *responder) reject(from kv.NodeID, message wire.Message, failure wire.Fa
 			Shard: shard, IdHigh: request.IdHigh, IdLow: request.IdLow, Fingerprint: request.Fingerprint, Timeline: request.Timeline, Failure: failure,
 		})
 	case *wire.Read:
-		r.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure, HasPin: r.pins.hasTimestamp(request.Timestamp)})
+		r.env.Send(from, r.addPinState(&wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure}, request.Timestamp))
 	case *wire.Lock:
 		r.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
 	case *wire.Pin:
-		r.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure, HasPin: r.pins.hasTimestamp(request.Timestamp)})
+		r.env.Send(from, r.addPinState(&wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure}, request.Timestamp))
 	case *wire.Digest:
 		r.env.Send(from, &wire.DigestResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
 	}
+}
+
+// addPinState completes the refusal of a request for timestamp, and returns it.
+func (r *responder) addPinState(result *wire.ReadResult, timestamp uint64) *wire.ReadResult {
+	result.HasPin, result.HasPinEnded = r.pins.hasTimestamp(timestamp), r.pins.hasEnded(timestamp)
+	return result
 }

@@ -50,7 +50,7 @@ func (s *snapshotSet) pinSnapshot(p *pin) *storage.PinnedSnapshot {
 		return snapshot.Share()
 	}
 	at := kv.Timestamp(p.Timestamp)
-	if s.isClosed || s.state.IsStale() || at > s.state.Applied() || !p.isValidOn(s.state.Mode().Timeline, s.site.Timelines) {
+	if s.isClosed || s.state.IsStale() || at > s.state.Applied() || p.Timeline != s.state.Mode().Timeline {
 		return nil
 	}
 	return s.store.Pin(at, p.name)
@@ -58,7 +58,7 @@ func (s *snapshotSet) pinSnapshot(p *pin) *storage.PinnedSnapshot {
 
 func (s *snapshotSet) findHeldSnapshot(timestamp, timeline uint64) *storage.PinnedSnapshot {
 	for _, held := range s.held {
-		if held.pin.Timestamp == timestamp && held.pin.isValidOn(timeline, s.site.Timelines) {
+		if held.pin.Timestamp == timestamp && held.pin.Timeline == timeline {
 			return held.snapshot
 		}
 	}

@@ -187,6 +187,7 @@ func (w *Worker) setLiveness(liveness *wire.Liveness) {
 	})
 	w.reporter.announceLeaders(w.replicas.running, returned)
 	w.host.SetLiveness(liveness)
+	w.pins.isWithdrawn = liveness.Withdrawn
 	for _, r := range w.replicas.running {
 		if r.primary != nil {
 			r.primary.transactions.reportOrphans()
