@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 )
@@ -27,7 +29,9 @@ func (a adminService) RunProcedure(request *pb.ProcedureRequest, stream grpc.Ser
 	}
 	ctx := stream.Context()
 	procedure, err := callAgent(ctx, a.server, func(agent *control.Agent, reply func(*pb.Procedure, error)) {
-		agent.StartProcedure(request, reply)
+		cancel := agent.StartProcedure(request, reply)
+		// A request that waits for a control leader must not take effect after its caller has given up.
+		context.AfterFunc(ctx, func() { a.server.runtime.GetLoop(actor.Agent).Post(cancel) })
 	})
 	ticker := time.NewTicker(timing.ProcedurePollInterval)
 	defer ticker.Stop()
