@@ -8,6 +8,14 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 )
 
+func TestStatusDoesNotShowUnreportedShardAsEmpty(t *testing.T) {
+	var output strings.Builder
+	writeShards(&output, &plimsollv1.SiteStatus{Shards: []*plimsollv1.ShardStatus{{Shard: 3}}})
+	if text := output.String(); strings.Contains(text, "0.0") || !strings.Contains(text, "unknown") {
+		t.Errorf("the table is %q, expected an unknown timestamp", text)
+	}
+}
+
 func TestStatusShowsVersionsWhileFirstReleaseLeads(t *testing.T) {
 	leader := &plimsollv1.SiteStatus{Site: "east", NodeId: 2, ControlLeader: 2, Available: true, Nodes: []*plimsollv1.NodeStatus{{Id: 1}, {Id: 2}}}
 	upgraded := &plimsollv1.SiteStatus{
