@@ -143,7 +143,8 @@ func (c *checkpointer) getLimit(shipped kv.Timestamp) kv.Timestamp {
 
 // getStreamLimit keeps the commits that a standby is catching up on, until memory runs short.
 func (c *checkpointer) getStreamLimit(shipped kv.Timestamp) kv.Timestamp {
-	if c.budgets.isNearlyFull() {
+	// Large writes are refused before the deltas are nearly full, so they could never end the wait themselves.
+	if c.budgets.isNearlyFull() || c.budgets.isUnderPressure() && c.budgets.getMaxWriteBytes() != 0 {
 		return kv.MaxTimestamp
 	}
 	return shipped

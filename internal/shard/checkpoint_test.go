@@ -18,7 +18,7 @@ func TestCheckpointLimitPassesCutOnlyWithLiftedLimitAndPressure(t *testing.T) {
 		local, _ := newTestShard(t)
 		local.site.remoteNodes, local.site.LimitLiftedReason = []kv.NodeID{4}, test.liftedReason
 		local.site.progress = &wire.SiteProgress{Cut: cut, Watermark: watermark}
-		c := checkpointer{localShard: local, budgets: &budgets{deltaBytes: 100, usedDeltaBytes: test.usedPercent}}
+		c := checkpointer{localShard: local, budgets: &budgets{deltaBytes: 100 * kv.MaxTransactionBytes, usedDeltaBytes: test.usedPercent * kv.MaxTransactionBytes}}
 		requireEqual(t, fmt.Sprintf("the limit for %+v", test), c.getLimit(shipped), test.expected)
 	}
 }
