@@ -122,4 +122,5 @@ func (w *Worker) maintainPins() {
 		r.checkpoints.collectUnpinned()
 	}
 	w.replicas.tickRetiredReplicas()
+	w.publishHeldSnapshots()
 }

@@ -164,6 +164,9 @@ func TestMovedReplicaServesItsSnapshotsUntilTheirRelease(t *testing.T) {
 			t.Fatal("the moved replica has kept its log")
 		}
 		c.requirePinnedValue(former, pin, "pinned")
+		if held := former.stats.Snapshots.List(); len(held) != 1 || held[0].Timestamp != pin.Timestamp || len(held[0].Shards) != 1 {
+			t.Fatalf("the node announces the snapshots %v, expected the pinned one of its former shard", held)
+		}
 		c.crash(former)
 		c.start(former)
 		if returns {

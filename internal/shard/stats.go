@@ -19,6 +19,7 @@ type Stats struct {
 	// LogReaderBytes is the memory of the replays for change feeds.
 	LogReaderBytes atomic.Int64
 	History        HistoryStarts
+	Snapshots      HeldSnapshots
 }
 
 // GetUsedBytes returns the memory that counts against the workers' budgets.

@@ -313,6 +313,8 @@ type Heartbeat struct {
 	HearsOtherSite bool `protobuf:"varint,10,opt,name=hears_other_site,json=hearsOtherSite,proto3" json:"hears_other_site,omitempty"`
 	// The sender drains because only its peers hear the other site.
 	HasLostOtherSite bool `protobuf:"varint,180,opt,name=has_lost_other_site,json=hasLostOtherSite,proto3" json:"has_lost_other_site,omitempty"`
+	// The pinned snapshots of the sender's replicas. Sent only while nodes are leaving the site.
+	HeldSnapshots []*HeldSnapshot `protobuf:"bytes,181,rep,name=held_snapshots,json=heldSnapshots,proto3" json:"held_snapshots,omitempty"`
 	// The sender drains because its disk is much slower than its peers'.
 	SlowDisk  bool       `protobuf:"varint,15,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
 	DiskUsage *DiskUsage `protobuf:"bytes,16,opt,name=disk_usage,json=diskUsage,proto3" json:"disk_usage,omitempty"`
@@ -457,6 +459,13 @@ func (x *Heartbeat) GetHasLostOtherSite() bool {
 		return x.HasLostOtherSite
 	}
 	return false
+}
+
+func (x *Heartbeat) GetHeldSnapshots() []*HeldSnapshot {
+	if x != nil {
+		return x.HeldSnapshots
+	}
+	return nil
 }
 
 func (x *Heartbeat) GetSlowDisk() bool {
@@ -669,6 +678,59 @@ func (x *NodeSettings) GetProcessId() uint64 {
 	return 0
 }
 
+// HeldSnapshot names shards whose state at a pinned timestamp a node has.
+type HeldSnapshot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldSnapshot) Reset() {
+	*x = HeldSnapshot{}
+	mi := &file_internal_base_wire_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldSnapshot) ProtoMessage() {}
+
+func (x *HeldSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldSnapshot.ProtoReflect.Descriptor instead.
+func (*HeldSnapshot) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HeldSnapshot) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *HeldSnapshot) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 type DiskUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The size of the node's replicas.
@@ -681,7 +743,7 @@ type DiskUsage struct {
 
 func (x *DiskUsage) Reset() {
 	*x = DiskUsage{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[5]
+	mi := &file_internal_base_wire_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +755,7 @@ func (x *DiskUsage) String() string {
 func (*DiskUsage) ProtoMessage() {}
 
 func (x *DiskUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[5]
+	mi := &file_internal_base_wire_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +768,7 @@ func (x *DiskUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskUsage.ProtoReflect.Descriptor instead.
 func (*DiskUsage) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DiskUsage) GetDataBytes() uint64 {
@@ -733,7 +795,7 @@ type NodeReports struct {
 
 func (x *NodeReports) Reset() {
 	*x = NodeReports{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[6]
+	mi := &file_internal_base_wire_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +807,7 @@ func (x *NodeReports) String() string {
 func (*NodeReports) ProtoMessage() {}
 
 func (x *NodeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[6]
+	mi := &file_internal_base_wire_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +820,7 @@ func (x *NodeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReports.ProtoReflect.Descriptor instead.
 func (*NodeReports) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeReports) GetReports() []*ShardReport {
@@ -786,7 +848,7 @@ type SiteUpdate struct {
 
 func (x *SiteUpdate) Reset() {
 	*x = SiteUpdate{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[7]
+	mi := &file_internal_base_wire_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +860,7 @@ func (x *SiteUpdate) String() string {
 func (*SiteUpdate) ProtoMessage() {}
 
 func (x *SiteUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[7]
+	mi := &file_internal_base_wire_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +873,7 @@ func (x *SiteUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteUpdate.ProtoReflect.Descriptor instead.
 func (*SiteUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SiteUpdate) GetTerm() uint64 {
@@ -884,7 +946,7 @@ type CrossSiteHeartbeat struct {
 
 func (x *CrossSiteHeartbeat) Reset() {
 	*x = CrossSiteHeartbeat{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[8]
+	mi := &file_internal_base_wire_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +958,7 @@ func (x *CrossSiteHeartbeat) String() string {
 func (*CrossSiteHeartbeat) ProtoMessage() {}
 
 func (x *CrossSiteHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[8]
+	mi := &file_internal_base_wire_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +971,7 @@ func (x *CrossSiteHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossSiteHeartbeat.ProtoReflect.Descriptor instead.
 func (*CrossSiteHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CrossSiteHeartbeat) GetSite() string {
@@ -1011,7 +1073,7 @@ type CrossSiteDetails struct {
 
 func (x *CrossSiteDetails) Reset() {
 	*x = CrossSiteDetails{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[9]
+	mi := &file_internal_base_wire_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1085,7 @@ func (x *CrossSiteDetails) String() string {
 func (*CrossSiteDetails) ProtoMessage() {}
 
 func (x *CrossSiteDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[9]
+	mi := &file_internal_base_wire_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1098,7 @@ func (x *CrossSiteDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossSiteDetails.ProtoReflect.Descriptor instead.
 func (*CrossSiteDetails) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CrossSiteDetails) GetMembers() []*Member {
@@ -1101,7 +1163,7 @@ type SiteRecord struct {
 
 func (x *SiteRecord) Reset() {
 	*x = SiteRecord{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[10]
+	mi := &file_internal_base_wire_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1175,7 @@ func (x *SiteRecord) String() string {
 func (*SiteRecord) ProtoMessage() {}
 
 func (x *SiteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[10]
+	mi := &file_internal_base_wire_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1188,7 @@ func (x *SiteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRecord.ProtoReflect.Descriptor instead.
 func (*SiteRecord) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SiteRecord) GetMembers() []*Member {
@@ -1160,7 +1222,7 @@ type StandbyOutage struct {
 
 func (x *StandbyOutage) Reset() {
 	*x = StandbyOutage{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[11]
+	mi := &file_internal_base_wire_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1234,7 @@ func (x *StandbyOutage) String() string {
 func (*StandbyOutage) ProtoMessage() {}
 
 func (x *StandbyOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[11]
+	mi := &file_internal_base_wire_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1247,7 @@ func (x *StandbyOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyOutage.ProtoReflect.Descriptor instead.
 func (*StandbyOutage) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StandbyOutage) GetDeadNodes() []uint32 {
@@ -1207,7 +1269,7 @@ type CutPin struct {
 
 func (x *CutPin) Reset() {
 	*x = CutPin{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[12]
+	mi := &file_internal_base_wire_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1281,7 @@ func (x *CutPin) String() string {
 func (*CutPin) ProtoMessage() {}
 
 func (x *CutPin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[12]
+	mi := &file_internal_base_wire_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1294,7 @@ func (x *CutPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutPin.ProtoReflect.Descriptor instead.
 func (*CutPin) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CutPin) GetShard() uint32 {
@@ -1271,7 +1333,7 @@ type LostSource struct {
 
 func (x *LostSource) Reset() {
 	*x = LostSource{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[13]
+	mi := &file_internal_base_wire_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1345,7 @@ func (x *LostSource) String() string {
 func (*LostSource) ProtoMessage() {}
 
 func (x *LostSource) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[13]
+	mi := &file_internal_base_wire_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1358,7 @@ func (x *LostSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSource.ProtoReflect.Descriptor instead.
 func (*LostSource) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LostSource) GetShard() uint32 {
@@ -1350,7 +1412,7 @@ type LostSources struct {
 
 func (x *LostSources) Reset() {
 	*x = LostSources{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[14]
+	mi := &file_internal_base_wire_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1424,7 @@ func (x *LostSources) String() string {
 func (*LostSources) ProtoMessage() {}
 
 func (x *LostSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[14]
+	mi := &file_internal_base_wire_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1437,7 @@ func (x *LostSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSources.ProtoReflect.Descriptor instead.
 func (*LostSources) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LostSources) GetTimeline() uint64 {
@@ -1422,7 +1484,7 @@ type MergeProgress struct {
 
 func (x *MergeProgress) Reset() {
 	*x = MergeProgress{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[15]
+	mi := &file_internal_base_wire_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1496,7 @@ func (x *MergeProgress) String() string {
 func (*MergeProgress) ProtoMessage() {}
 
 func (x *MergeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[15]
+	mi := &file_internal_base_wire_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1509,7 @@ func (x *MergeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeProgress.ProtoReflect.Descriptor instead.
 func (*MergeProgress) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MergeProgress) GetTimeline() uint64 {
@@ -1500,7 +1562,7 @@ type LostChunk struct {
 
 func (x *LostChunk) Reset() {
 	*x = LostChunk{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[16]
+	mi := &file_internal_base_wire_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1574,7 @@ func (x *LostChunk) String() string {
 func (*LostChunk) ProtoMessage() {}
 
 func (x *LostChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[16]
+	mi := &file_internal_base_wire_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1587,7 @@ func (x *LostChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostChunk.ProtoReflect.Descriptor instead.
 func (*LostChunk) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LostChunk) GetFormatVersion() uint32 {
@@ -1607,7 +1669,7 @@ type ApplyReceipt struct {
 
 func (x *ApplyReceipt) Reset() {
 	*x = ApplyReceipt{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[17]
+	mi := &file_internal_base_wire_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1681,7 @@ func (x *ApplyReceipt) String() string {
 func (*ApplyReceipt) ProtoMessage() {}
 
 func (x *ApplyReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[17]
+	mi := &file_internal_base_wire_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1694,7 @@ func (x *ApplyReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyReceipt.ProtoReflect.Descriptor instead.
 func (*ApplyReceipt) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ApplyReceipt) GetClientVersion() uint64 {
@@ -1677,7 +1739,7 @@ type ProcedureCall struct {
 
 func (x *ProcedureCall) Reset() {
 	*x = ProcedureCall{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[18]
+	mi := &file_internal_base_wire_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1751,7 @@ func (x *ProcedureCall) String() string {
 func (*ProcedureCall) ProtoMessage() {}
 
 func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[18]
+	mi := &file_internal_base_wire_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1764,7 @@ func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
 func (*ProcedureCall) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProcedureCall) GetRequest() *plimsollv1.ProcedureRequest {
@@ -1737,7 +1799,7 @@ type ProcedureReply struct {
 
 func (x *ProcedureReply) Reset() {
 	*x = ProcedureReply{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[19]
+	mi := &file_internal_base_wire_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1811,7 @@ func (x *ProcedureReply) String() string {
 func (*ProcedureReply) ProtoMessage() {}
 
 func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[19]
+	mi := &file_internal_base_wire_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1824,7 @@ func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureReply.ProtoReflect.Descriptor instead.
 func (*ProcedureReply) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProcedureReply) GetRequestId() uint64 {
@@ -1798,7 +1860,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xd8\t\n" +
+	"\x16ControlSnapshotRequest\"\x9d\n" +
+	"\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
@@ -1812,7 +1875,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x0epartition_role\x18\t \x01(\x0e2\x1c.plimsoll.wire.PartitionRoleR\rpartitionRole\x12(\n" +
 	"\x10hears_other_site\x18\n" +
 	" \x01(\bR\x0ehearsOtherSite\x12.\n" +
-	"\x13has_lost_other_site\x18\xb4\x01 \x01(\bR\x10hasLostOtherSite\x12\x1b\n" +
+	"\x13has_lost_other_site\x18\xb4\x01 \x01(\bR\x10hasLostOtherSite\x12C\n" +
+	"\x0eheld_snapshots\x18\xb5\x01 \x03(\v2\x1b.plimsoll.wire.HeldSnapshotR\rheldSnapshots\x12\x1b\n" +
 	"\tslow_disk\x18\x0f \x01(\bR\bslowDisk\x127\n" +
 	"\n" +
 	"disk_usage\x18\x10 \x01(\v2\x18.plimsoll.wire.DiskUsageR\tdiskUsage\x12*\n" +
@@ -1842,7 +1906,10 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x17refill_bytes_per_second\x18< \x01(\x04R\x14refillBytesPerSecond\x121\n" +
 	"\x15auto_suspend_delay_ms\x18= \x01(\x04R\x12autoSuspendDelayMs\x12\x1d\n" +
 	"\n" +
-	"process_id\x18> \x01(\x06R\tprocessId\"K\n" +
+	"process_id\x18> \x01(\x06R\tprocessId\"D\n" +
+	"\fHeldSnapshot\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"K\n" +
 	"\tDiskUsage\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x18\x01 \x01(\x04R\tdataBytes\x12\x1f\n" +
@@ -1955,7 +2022,7 @@ func file_internal_base_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_base_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_base_wire_control_proto_goTypes = []any{
 	(PartitionRole)(0),                     // 0: plimsoll.wire.PartitionRole
 	(*ControlRecord)(nil),                  // 1: plimsoll.wire.ControlRecord
@@ -1963,67 +2030,69 @@ var file_internal_base_wire_control_proto_goTypes = []any{
 	(*ControlSnapshotRequest)(nil),         // 3: plimsoll.wire.ControlSnapshotRequest
 	(*Heartbeat)(nil),                      // 4: plimsoll.wire.Heartbeat
 	(*NodeSettings)(nil),                   // 5: plimsoll.wire.NodeSettings
-	(*DiskUsage)(nil),                      // 6: plimsoll.wire.DiskUsage
-	(*NodeReports)(nil),                    // 7: plimsoll.wire.NodeReports
-	(*SiteUpdate)(nil),                     // 8: plimsoll.wire.SiteUpdate
-	(*CrossSiteHeartbeat)(nil),             // 9: plimsoll.wire.CrossSiteHeartbeat
-	(*CrossSiteDetails)(nil),               // 10: plimsoll.wire.CrossSiteDetails
-	(*SiteRecord)(nil),                     // 11: plimsoll.wire.SiteRecord
-	(*StandbyOutage)(nil),                  // 12: plimsoll.wire.StandbyOutage
-	(*CutPin)(nil),                         // 13: plimsoll.wire.CutPin
-	(*LostSource)(nil),                     // 14: plimsoll.wire.LostSource
-	(*LostSources)(nil),                    // 15: plimsoll.wire.LostSources
-	(*MergeProgress)(nil),                  // 16: plimsoll.wire.MergeProgress
-	(*LostChunk)(nil),                      // 17: plimsoll.wire.LostChunk
-	(*ApplyReceipt)(nil),                   // 18: plimsoll.wire.ApplyReceipt
-	(*ProcedureCall)(nil),                  // 19: plimsoll.wire.ProcedureCall
-	(*ProcedureReply)(nil),                 // 20: plimsoll.wire.ProcedureReply
-	(*SiteState)(nil),                      // 21: plimsoll.wire.SiteState
-	(*LogPosition)(nil),                    // 22: plimsoll.wire.LogPosition
-	(*Member)(nil),                         // 23: plimsoll.wire.Member
-	(*plimsollv1.AdmissionStatus)(nil),     // 24: plimsoll.v1.AdmissionStatus
-	(*plimsollv1.ExpiringCertificate)(nil), // 25: plimsoll.v1.ExpiringCertificate
-	(*ShardReport)(nil),                    // 26: plimsoll.wire.ShardReport
-	(*SiteProgress)(nil),                   // 27: plimsoll.wire.SiteProgress
-	(*SiteSummary)(nil),                    // 28: plimsoll.wire.SiteSummary
-	(Timeline_TombstoneState)(0),           // 29: plimsoll.wire.Timeline.TombstoneState
-	(*plimsollv1.ProcedureRequest)(nil),    // 30: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),           // 31: plimsoll.v1.Procedure
+	(*HeldSnapshot)(nil),                   // 6: plimsoll.wire.HeldSnapshot
+	(*DiskUsage)(nil),                      // 7: plimsoll.wire.DiskUsage
+	(*NodeReports)(nil),                    // 8: plimsoll.wire.NodeReports
+	(*SiteUpdate)(nil),                     // 9: plimsoll.wire.SiteUpdate
+	(*CrossSiteHeartbeat)(nil),             // 10: plimsoll.wire.CrossSiteHeartbeat
+	(*CrossSiteDetails)(nil),               // 11: plimsoll.wire.CrossSiteDetails
+	(*SiteRecord)(nil),                     // 12: plimsoll.wire.SiteRecord
+	(*StandbyOutage)(nil),                  // 13: plimsoll.wire.StandbyOutage
+	(*CutPin)(nil),                         // 14: plimsoll.wire.CutPin
+	(*LostSource)(nil),                     // 15: plimsoll.wire.LostSource
+	(*LostSources)(nil),                    // 16: plimsoll.wire.LostSources
+	(*MergeProgress)(nil),                  // 17: plimsoll.wire.MergeProgress
+	(*LostChunk)(nil),                      // 18: plimsoll.wire.LostChunk
+	(*ApplyReceipt)(nil),                   // 19: plimsoll.wire.ApplyReceipt
+	(*ProcedureCall)(nil),                  // 20: plimsoll.wire.ProcedureCall
+	(*ProcedureReply)(nil),                 // 21: plimsoll.wire.ProcedureReply
+	(*SiteState)(nil),                      // 22: plimsoll.wire.SiteState
+	(*LogPosition)(nil),                    // 23: plimsoll.wire.LogPosition
+	(*Member)(nil),                         // 24: plimsoll.wire.Member
+	(*plimsollv1.AdmissionStatus)(nil),     // 25: plimsoll.v1.AdmissionStatus
+	(*plimsollv1.ExpiringCertificate)(nil), // 26: plimsoll.v1.ExpiringCertificate
+	(*ShardReport)(nil),                    // 27: plimsoll.wire.ShardReport
+	(*SiteProgress)(nil),                   // 28: plimsoll.wire.SiteProgress
+	(*SiteSummary)(nil),                    // 29: plimsoll.wire.SiteSummary
+	(Timeline_TombstoneState)(0),           // 30: plimsoll.wire.Timeline.TombstoneState
+	(*plimsollv1.ProcedureRequest)(nil),    // 31: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),           // 32: plimsoll.v1.Procedure
 }
 var file_internal_base_wire_control_proto_depIdxs = []int32{
-	21, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
-	22, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
-	21, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
+	22, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
+	23, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
+	22, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
 	0,  // 3: plimsoll.wire.Heartbeat.partition_role:type_name -> plimsoll.wire.PartitionRole
-	6,  // 4: plimsoll.wire.Heartbeat.disk_usage:type_name -> plimsoll.wire.DiskUsage
-	5,  // 5: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
-	23, // 6: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
-	24, // 7: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
-	25, // 8: plimsoll.wire.Heartbeat.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
-	26, // 9: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
-	27, // 10: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
-	21, // 11: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	28, // 12: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
-	27, // 13: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
-	10, // 14: plimsoll.wire.CrossSiteHeartbeat.details:type_name -> plimsoll.wire.CrossSiteDetails
-	23, // 15: plimsoll.wire.CrossSiteHeartbeat.sender:type_name -> plimsoll.wire.Member
-	23, // 16: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
-	13, // 17: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
-	14, // 18: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
-	5,  // 19: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
-	11, // 20: plimsoll.wire.CrossSiteDetails.receiver_record:type_name -> plimsoll.wire.SiteRecord
-	23, // 21: plimsoll.wire.SiteRecord.members:type_name -> plimsoll.wire.Member
-	14, // 22: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	29, // 23: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	14, // 24: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	29, // 25: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	30, // 26: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	31, // 27: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	6,  // 4: plimsoll.wire.Heartbeat.held_snapshots:type_name -> plimsoll.wire.HeldSnapshot
+	7,  // 5: plimsoll.wire.Heartbeat.disk_usage:type_name -> plimsoll.wire.DiskUsage
+	5,  // 6: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
+	24, // 7: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
+	25, // 8: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
+	26, // 9: plimsoll.wire.Heartbeat.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
+	27, // 10: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
+	28, // 11: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
+	22, // 12: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
+	29, // 13: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
+	28, // 14: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
+	11, // 15: plimsoll.wire.CrossSiteHeartbeat.details:type_name -> plimsoll.wire.CrossSiteDetails
+	24, // 16: plimsoll.wire.CrossSiteHeartbeat.sender:type_name -> plimsoll.wire.Member
+	24, // 17: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
+	14, // 18: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
+	15, // 19: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
+	5,  // 20: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
+	12, // 21: plimsoll.wire.CrossSiteDetails.receiver_record:type_name -> plimsoll.wire.SiteRecord
+	24, // 22: plimsoll.wire.SiteRecord.members:type_name -> plimsoll.wire.Member
+	15, // 23: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
+	30, // 24: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	15, // 25: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	30, // 26: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	31, // 27: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	32, // 28: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_control_proto_init() }
@@ -2039,7 +2108,7 @@ func file_internal_base_wire_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_control_proto_rawDesc), len(file_internal_base_wire_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -128,6 +128,7 @@ func (n *Node) createAgent(config Config, host Host) (err error) {
 		Self: config.Self, InitialState: config.InitialState, LagLimit: config.LagLimit, GetCounters: n.getCounters,
 		Member: config.Member, Build: config.Build, BinaryVersion: config.BinaryVersion, RereplicationDelay: config.RereplicationDelay,
 		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelay: config.AutoSuspendDelay, ConfiguredNodes: config.ConfiguredNodes,
+		ListHeldSnapshots: n.ShardStats.Snapshots.List,
 	})
 	if err != nil {
 		return fmt.Errorf("restore the control agent: %w", err)

@@ -51,6 +51,8 @@ type Config struct {
 	Build string
 	// GetCounters, which may be nil, returns the node's counters for the status.
 	GetCounters func() Counters
+	// ListHeldSnapshots, which may be nil, returns the pinned snapshots of the node's replicas.
+	ListHeldSnapshots func() []*wire.HeldSnapshot
 }
 
 // Counters are a node's totals since its process started, and what it refuses.

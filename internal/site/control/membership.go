@@ -167,7 +167,9 @@ func (l *leader) advanceMembership() {
 	}
 	moves := l.monitor.listMoves()
 	if !slices.ContainsFunc(moves, func(move groupMove) bool { return !move.isDone() }) {
-		l.proposeState(finishMembershipChange(l.state))
+		if l.findLastSnapshotHolder() == 0 {
+			l.proposeState(finishMembershipChange(l.state))
+		}
 		return
 	}
 	copyCounts := map[uint32]int{}
@@ -259,6 +261,9 @@ func (m *shardMonitor) describeMembershipStep() string {
 		if m.state.Mode.Role.IsStandby() && len(m.shards.Leaderless) > 0 && !m.hasAnswered(kv.NodeID(node)) {
 			waiting = fmt.Sprintf("; waiting for node %d, which does not answer: start it, or repeat `plimsoll node remove %[1]d` to give up its disk", node)
 		}
+	}
+	if node := m.findLastSnapshotHolder(); node != 0 && doneCount == len(moves) {
+		waiting = fmt.Sprintf("; waiting for the end of pinned snapshots that only node %d holds: see `plimsoll snapshot list`", node)
 	}
 	return fmt.Sprintf("%d of %d groups have their final replicas%s", doneCount, len(moves), waiting)
 }
