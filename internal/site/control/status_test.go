@@ -77,10 +77,8 @@ func TestCanceledProcedureDoesNotStartWhenMajorityReturns(t *testing.T) {
 			if s.advance(100 * time.Millisecond); isCanceled {
 				cancel()
 			}
-			for _, n := range s.nodes {
-				n.isPaused = false
-			}
-			s.drops = nil
+			// With only one other node, an entry in the survivor's log wins the election.
+			s.nodes[int(survivor.id)%len(s.nodes)].isPaused, s.drops = false, nil
 			s.advance(5 * time.Second)
 			require.Equal(t, isCanceled, s.getLeader().agent.GetState().LimitLiftedReason == "", "canceled: %t, delay: %v", isCanceled, delay)
 		}
