@@ -56,6 +56,8 @@ type epochFetcher struct {
 	// sequenceBase is random, which keeps answers to an earlier process from matching.
 	sequenceBase uint64
 	clock        siteClock
+	// voters is from the latest response of a sequencer. While the control group moves, some are outside its placement.
+	voters []uint64
 
 	// The fetches in (finished, started] are in flight. One that another timeline's sequencer answers finishes unserved.
 	requested, started, finished, served fetchNumber
@@ -252,8 +254,14 @@ func (f *epochFetcher) isFetchDue(callCount int) bool {
 func (f *epochFetcher) sendRequest(usesDataLane bool) {
 	f.sendTime = f.env.Now()
 	request := &wire.EpochRequest{Sequence: f.getSequence(f.started), UsesDataLane: usesDataLane, SendWallTime: f.env.WallTime().UnixNano()}
-	for _, node := range f.site.GetControl().GetNodes() {
+	placed := f.site.GetControl().GetNodes()
+	for _, node := range placed {
 		f.env.Send(kv.NodeID(node), request)
+	}
+	for _, voter := range f.voters {
+		if node := kv.NodeOfReplica(voter); !slices.Contains(placed, uint32(node)) && f.site.FindMember(uint32(node)) != nil {
+			f.env.Send(node, request)
+		}
 	}
 }
 
@@ -284,6 +292,9 @@ func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSampl
 	number := fetchNumber(response.Sequence - f.sequenceBase)
 	if number <= f.finished || number > f.started {
 		return epochSample{}, false
+	}
+	if response.Epoch != 0 {
+		f.voters = response.Voters
 	}
 	answered := f.getFetch(number)
 	leader := answered.addResponse(response)

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -190,4 +191,25 @@ func TestBusyGatewayFetchesOnTheDataLaneUnlessThatStalls(t *testing.T) {
 	h.advance(timing.DataLaneRetryDelay)
 	h.submitWithoutEpoch(newBegin(nil))
 	checkLane("after the retry delay", wire.DataLane, false)
+}
+
+func TestFetchReachesVoterOutsideThePlacement(t *testing.T) {
+	h := newHarness(t, func(_ *Config, site *wire.SiteState) {
+		site.Members, site.Control = append(site.Members, &wire.Member{Id: 4, Site: "east"}), &wire.Placement{Nodes: []uint32{1, 2, 4}}
+	})
+	result := h.submitWithoutEpoch(newBegin(nil))
+	voters := []uint64{kv.NewReplicaID(1, 1), kv.NewReplicaID(2, 1), kv.NewReplicaID(3, 1)}
+	// Nodes 2 and 4 are down.
+	for range 3 {
+		for _, sent := range actortest.Take[*wire.EpochRequest](h.env) {
+			switch sequence := sent.Message.Sequence; sent.To {
+			case 1:
+				h.deliver(1, &wire.EpochResponse{Sequence: sequence, ReplicaId: voters[0], Term: 1, Epoch: 200, Voters: voters, Timeline: testTimeline})
+			case 3:
+				h.deliver(3, &wire.EpochResponse{Sequence: sequence, ReplicaId: voters[2], Term: 1})
+			}
+		}
+		h.env.Advance(h.gateway, timing.EpochRetransmitInterval)
+	}
+	requireEqual(t, "epoch", result.GetBegin().GetReadPoint().GetTimestamp()>>16, 200)
 }

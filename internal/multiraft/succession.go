@@ -67,7 +67,7 @@ func (m *memberSet) getLoad(follower uint64) NodeLoad {
 }
 
 // isEligibleSuccessor keeps the leadership inside the placement even if every node there is
-// draining, because a move cannot finish otherwise, and gateways ask only those nodes for epochs.
+// draining, because a move cannot finish otherwise, and a new gateway asks only those nodes for epochs.
 func (m *memberSet) isEligibleSuccessor(replicaID uint64) bool {
 	switch isPlaced := m.isPlaced(replicaID); {
 	case !m.isSynchronized(replicaID) || !m.isVoter(replicaID):
