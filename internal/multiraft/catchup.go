@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
@@ -14,8 +15,12 @@ const (
 	loadBytesPerProposedByte = 2
 )
 
+// settlingHeartbeatCount is the number of heartbeats after which a new leader knows which followers are current.
+const settlingHeartbeatCount = 3
+
 // loadQueue paces the disk reads for lagging followers. A returning node lags in
 // every group, and serving all of them at once would stall the commits of this node.
+// A group that can commit nothing until such a follower has caught up is exempt (P3).
 type loadQueue struct {
 	env actor.Env
 	log wal.Log
@@ -46,28 +51,44 @@ func (q *loadQueue) tick() {
 }
 
 func (q *loadQueue) maybeStartLoad() {
-	for !q.isRunning && q.usedBytes < maxMessageBytes && len(q.waiting) > 0 {
-		r := q.waiting[0]
-		q.waiting[0], q.waiting = loadRequest{}, q.waiting[1:]
+	for !q.isRunning && len(q.waiting) > 0 {
+		index := slices.IndexFunc(q.waiting, loadRequest.isMajorityLagging)
+		if index < 0 && q.usedBytes >= maxMessageBytes {
+			return
+		}
+		index = max(index, 0)
+		r := q.waiting[index]
+		q.waiting = slices.Delete(q.waiting, index, index+1)
 		if !r.isClosed {
 			q.startLoad(r)
 		}
 	}
 }
 
+// isMajorityLagging reports whether the replica leads, and its majority needs a follower that is not current.
+func (s *replicaState) isMajorityLagging() bool {
+	return s.isRaftLeader() && s.members.followers.heartbeatCount >= settlingHeartbeatCount && !s.members.hasSynchronizedMajority()
+}
+
 func (q *loadQueue) startLoad(r loadRequest) {
+	isPaced, limitBytes := !r.isMajorityLagging(), maxMessageBytes
+	if isPaced {
+		limitBytes = catchUpWindowBytes
+	}
 	first, last := r.log.missedIndex, r.log.getRecentStart()-1
 	var entries []wal.Entry
 	var err error
 	q.isRunning = true
-	q.env.Go(func() { entries, err = q.log.ReadEntries(r.group, first, last, catchUpWindowBytes) }, func() {
+	q.env.Go(func() { entries, err = q.log.ReadEntries(r.group, first, last, limitBytes) }, func() {
 		q.isRunning = false
 		byteCount := 0
 		for _, entry := range entries {
 			byteCount += len(entry.Data)
 		}
-		q.usedBytes += byteCount
-		r.log.window.recordLoad(byteCount, q.env.Now())
+		if isPaced {
+			q.usedBytes += byteCount
+			r.log.window.recordLoad(byteCount, q.env.Now())
+		}
 		if !r.isClosed {
 			r.finishLoad(first, entries, err)
 		}

@@ -68,3 +68,22 @@ func TestCatchUpSurvivesLostMessages(t *testing.T) {
 		t.Fatalf("node 3 has applied %d entries, expected %d", actual, expected)
 	}
 }
+
+func TestCatchUpIsNotPacedIfMajorityNeedsTheFollower(t *testing.T) {
+	// At the paced rate, 128 MiB take 10 s.
+	const tickCount, entryCount, timeout = 512, 8, 3 * time.Second
+	g := startGroup(t)
+	g.isolate(3)
+	g.proposeForTicks(tickCount, entryCount)
+	g.heal()
+	g.advance(time.Second)
+	if count := len(g.nodes[3].applied); count == 0 || count > tickCount*entryCount/4 {
+		t.Fatalf("node 3 has applied %d entries beside a current majority, expected a paced catch-up", count)
+	}
+	g.isolate(2)
+	g.proposeForTicks(1, 1)
+	g.advance(timeout)
+	if actual, expected := len(g.nodes[1].applied), tickCount*entryCount+1; actual != expected {
+		t.Fatalf("the leader has applied %d entries after %v, expected %d", actual, timeout, expected)
+	}
+}
