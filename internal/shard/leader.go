@@ -67,7 +67,8 @@ func (l *leader) maybeProposeMode() {
 		return
 	}
 	isFork := mode.Timeline != l.mode.Timeline
-	if isFork && !mode.ExportsPrepares && l.state.InDoubtCount() > 0 {
+	hasStalePrepares := isFork && !mode.ExportsPrepares && l.state.InDoubtCount() > 0
+	if hasStalePrepares && !mode.Role.IsStandby() {
 		return
 	}
 	// The version of a promotion's Mode is above every term that the standby has had, even on a disk
@@ -77,7 +78,24 @@ func (l *leader) maybeProposeMode() {
 		return
 	}
 	l.mode = l.site.GetModeAfter(l.mode.Timeline)
+	if hasStalePrepares {
+		l.dropStalePrepares()
+	}
 	l.appendRecords().AddMode(l.mode)
+}
+
+// dropStalePrepares precedes the fork to l.mode, in the same entry, so that no query sees its abort records.
+//
+// A site leaves a timeline only without transactions in doubt, so this replica has an old disk, and no participant can answer.
+// A vote up to the fork is above the start of this leader's incarnation, so the shard rolls back below it and gets
+// the true outcome from the primary (H4). A later vote is exported with an unknown outcome.
+func (l *leader) dropStalePrepares() {
+	for prepare := range l.state.ListPrepares() {
+		if uint64(prepare.Timestamp) <= l.mode.ForkTimestamp {
+			l.appendRecords().AddDecision(prepare.ID, 0)
+		}
+	}
+	l.mode.ExportsPrepares = true
 }
 
 // isInRole reports whether both the applied and the newest Mode have role.

@@ -82,6 +82,8 @@ type faultState struct {
 	destroyedShards []uint32
 	// historyLoss is nil unless the primary has lost commits that the standby has.
 	historyLoss *historyLoss
+	// oldPrimaryDisk is the standby machine that has a disk of the primary again, or nil. Its shards' histories differ from the primary's.
+	oldPrimaryDisk *machine
 }
 
 func newFaultState() faultState {

@@ -108,7 +108,9 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 			t.cut, t.visibleCut = max(t.cut, kv.Timestamp(message.Cut)), max(t.visibleCut, kv.Timestamp(message.VisibleCut))
 		}
 	case *wire.HistoryMismatch:
-		s.observeDivergence(from, message)
+		if to != s.faults.oldPrimaryDisk {
+			s.observeDivergence(from, message)
+		}
 	case *wire.Raft:
 		s.observeRaft(from, to, message)
 	case *wire.InDoubt:
