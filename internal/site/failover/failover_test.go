@@ -304,6 +304,32 @@ func TestPromotionFailsIfShardHasNoMajorityAndPrimaryIsUnreachable(t *testing.T)
 	west.requireRole(standbyRole)
 }
 
+func TestPromotionFailsIfShardHasNoMajorityAndPrimaryResumes(t *testing.T) {
+	east, west := newSites(t)
+	west.isShardStalled = true
+	west.start(promote)
+	east.runBoth(timing.RoleChangeTimeout - time.Second)
+	west.requireRole(wire.Role_ROLE_FENCED_STANDBY)
+	east.requireRole(wire.Role_ROLE_FENCED_PRIMARY)
+	east.runBoth(2 * time.Second)
+	west.requireResult(pb.Procedure_FAILED)
+	west.requireRole(standbyRole)
+	east.requireRole(wire.Role_ROLE_PRIMARY)
+}
+
+func TestPromotionOfFencedPrimaryFailsIfShardLosesItsMajority(t *testing.T) {
+	east, west := newSites(t)
+	west.start(promote)
+	east.runBoth(time.Second)
+	east.setLinkCut(true)
+	east.runBoth(timing.LinkTimeout)
+	east.start(promote)
+	east.isShardStalled, east.shardMode = true, &wire.Mode{}
+	east.runBoth(timing.RoleChangeTimeout + time.Second)
+	east.requireResult(pb.Procedure_FAILED)
+	east.requireRole(wire.Role_ROLE_FENCED_PRIMARY)
+}
+
 func TestSwitchoverWaitsForNewsOfStandbyReplicas(t *testing.T) {
 	east, _ := newSites(t)
 	east.state.Remote.ReplicaCount = 1

@@ -102,11 +102,26 @@ func (t *transition) advancePromotion() {
 		// A fenced primary keeps all of its commits, so it waits until they are resolved.
 		if t.isDrained() && (t.getRole().IsStandby() || t.Shards.ResolvedTimestamp >= t.Shards.LastCommit) {
 			t.completePromotion()
-		} else if t.getRole().IsStandby() && t.Shards.PendingCount > 0 && min(t.ProcedureTime, t.LinkSilence) >= timing.RoleChangeTimeout {
-			t.finishProcedure(pb.Procedure_FAILED, "%d shards of site %q have not changed their role within %v, shard %d among them: each needs a majority of its replicas",
-				t.Shards.PendingCount, t.state.Site, timing.RoleChangeTimeout, t.Shards.FirstPending)
-			t.setRole(wire.Role_ROLE_STANDBY)
+		} else if t.ProcedureTime >= timing.RoleChangeTimeout {
+			t.failStalledPromotion()
 		}
+	}
+}
+
+// failStalledPromotion ends a promotion that waits for a shard without a majority. A working link is no
+// reason to wait longer: it cannot repair a shard whose nodes are down, and the other site stays fenced meanwhile.
+func (t *transition) failStalledPromotion() {
+	switch shards := t.Shards; {
+	case shards.PendingCount > 0:
+		t.finishProcedure(pb.Procedure_FAILED, "%d shards of site %q have not changed their role within %v, shard %d among them: each needs a majority of its replicas",
+			shards.PendingCount, t.state.Site, timing.RoleChangeTimeout, shards.FirstPending)
+	case len(shards.Leaderless) > 0:
+		t.finishProcedure(pb.Procedure_FAILED, "%v: each needs a majority of its replicas", t.requireShardLeaders())
+	default:
+		return
+	}
+	if t.getRole().IsStandby() {
+		t.setRole(wire.Role_ROLE_STANDBY)
 	}
 }
 
