@@ -111,3 +111,16 @@ func TestRangesAndWatchesCopyTheirBounds(t *testing.T) {
 	}
 	requireEqual(t, "scanned keys", keys, []string{"a1", "a2", "a3", "a4"})
 }
+
+func TestAssigningAnEarlierValueKeepsLaterCopies(t *testing.T) {
+	var transaction OneShot
+	transaction.Put([]byte("common"), nil)
+	prefix := transaction
+	var copies []OneShot
+	for _, key := range []string{"a", "b"} {
+		transaction.Put([]byte(key), nil)
+		copies, transaction = append(copies, transaction), prefix
+	}
+	require.Equal(t, "common= a=", formatMutations(copies[0].mutations))
+	require.Equal(t, "common= b=", formatMutations(copies[1].mutations))
+}

@@ -34,17 +34,25 @@ func (p *pool) advanceDiscovery(nodes []*node) bool {
 	return d.isFinished
 }
 
-// hasEverySiteAnswered counts only the nodes that know a shard leader. Any other may have missed its site's promotion.
+// hasEverySiteAnswered requires a majority of each site's nodes, because a node that is cut off may have missed
+// its site's promotion. So may one that has just started, which knows no shard leader.
 func hasEverySiteAnswered(nodes []*node) bool {
-	hasAnswered := make(map[string]bool)
+	hasAnswered := make(map[uint32]bool)
 	for _, n := range nodes {
 		if slices.ContainsFunc(n.topology.GetShardLeaders(), func(leader uint32) bool { return leader != 0 }) {
-			hasAnswered[n.topology.Site] = true
+			hasAnswered[n.topology.NodeId] = true
 		}
 	}
 	for _, n := range nodes {
+		// margins has each site's answered nodes minus its others.
+		margins := make(map[string]int)
 		for _, member := range n.topology.GetNodes() {
-			if !hasAnswered[member.Site] {
+			if margins[member.Site]--; hasAnswered[member.Id] {
+				margins[member.Site] += 2
+			}
+		}
+		for _, margin := range margins {
+			if margin <= 0 {
 				return false
 			}
 		}

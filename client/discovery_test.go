@@ -66,3 +66,13 @@ func TestNewClientWorksBesideASilentSite(t *testing.T) {
 	_, err = db.Get(newTestContext(t), []byte("key"))
 	require.NoError(t, err)
 }
+
+func TestOneNodeThatNamesItselfLeaderDoesNotAnswerForItsSite(t *testing.T) {
+	members := []*pb.NodeAddress{{Id: 1, Site: "east"}, {Id: 2, Site: "west"}, {Id: 3, Site: "west"}, {Id: 4, Site: "west"}}
+	var nodes []*node
+	for index, expected := range []bool{false, false, true} {
+		member := members[index]
+		nodes = append(nodes, &node{topology: &pb.GetTopologyResponse{NodeId: member.Id, Site: member.Site, Nodes: members, ShardLeaders: []uint32{member.Id}}})
+		require.Equal(t, expected, hasEverySiteAnswered(nodes), "after %d answers", len(nodes))
+	}
+}

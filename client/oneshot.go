@@ -32,6 +32,8 @@ type memoryOwnership struct {
 	owner *OneShot
 	// generation counts the owner's calls of Reset.
 	generation uint64
+	// elementCount is the owner's number of conditions and mutations. An earlier value that is assigned back to the owner has fewer.
+	elementCount int
 }
 
 // Reset empties the transaction and keeps its memory for reuse.
@@ -40,7 +42,7 @@ func (o *OneShot) Reset() {
 		*o = OneShot{}
 		return
 	}
-	o.memory.generation++
+	o.memory.generation, o.memory.elementCount = o.memory.generation+1, 0
 	*o = OneShot{conditions: o.conditions[:0], mutations: o.mutations[:0], arena: o.arena[:0], memory: o.memory, generation: o.memory.generation}
 }
 
@@ -54,7 +56,7 @@ func (o *OneShot) getFailure() *Error {
 
 // unshareMemory moves the elements of a copy into memory of its own.
 func (o *OneShot) unshareMemory() {
-	if o.memory == nil || o.memory.owner == o && o.generation == o.memory.generation {
+	if o.memory == nil || o.memory.owner == o && o.generation == o.memory.generation && o.countElements() == o.memory.elementCount {
 		return
 	}
 	shared := *o
@@ -69,7 +71,9 @@ func (o *OneShot) unshareMemory() {
 	}
 }
 
-func (o *OneShot) isEmpty() bool { return len(o.conditions) == 0 && len(o.mutations) == 0 }
+func (o *OneShot) countElements() int { return len(o.conditions) + len(o.mutations) }
+
+func (o *OneShot) isEmpty() bool { return o.countElements() == 0 }
 
 // RequireAbsent adds the condition that key does not exist.
 func (o *OneShot) RequireAbsent(key []byte) { o.addCondition(pb.Condition_ABSENT, key, nil, 0) }
@@ -144,7 +148,7 @@ func (o *OneShot) admit(key, value []byte, listLength int) bool {
 	if o.memory == nil {
 		o.memory = &memoryOwnership{owner: o}
 	}
-	o.byteCount += len(key) + len(value)
+	o.byteCount, o.memory.elementCount = o.byteCount+len(key)+len(value), o.countElements()+1
 	if o.failure = checkKeyAndValue(key, value); o.failure == nil {
 		o.failure = checkTransactionSize(listLength+1, o.byteCount)
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/admin/job"
 	"github.com/jinhai-freight/plimsoll/internal/admin/jsonl"
 	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
@@ -88,7 +89,7 @@ func (a *app) exportRows(ctx context.Context, output io.Writer, keyRange client.
 			return err
 		}
 		defer snapshot.Close()
-		return jsonl.Write(output, snapshot.Scan(ctx, keyRange), progress)
+		return jsonl.Write(output, job.OmitRows(snapshot.Scan(ctx, keyRange)), progress)
 	})
 }
 

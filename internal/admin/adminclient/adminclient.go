@@ -9,6 +9,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -127,7 +128,7 @@ func (c *Connection) fetchStatus(ctx context.Context, endpoint string) Reply {
 
 // summarizeError removes the layers that gRPC wraps around the cause of a failed call.
 func summarizeError(err error) string {
-	if status.Code(err) == codes.DeadlineExceeded {
+	if code := status.Code(err); code == codes.DeadlineExceeded || code == codes.Canceled {
 		return "timed out"
 	}
 	message := status.Convert(err).Message()
@@ -144,15 +145,37 @@ func summarizeError(err error) string {
 // FetchAllStatuses asks all endpoints of config concurrently, and returns their replies in order.
 // If those are from one site only, the replies of the other site's further nodes follow.
 func FetchAllStatuses(ctx context.Context, config client.Config) []Reply {
+	startTime := time.Now()
 	replies := fetchStatuses(ctx, config, config.Endpoints)
-	return append(replies, fetchStatuses(ctx, config, listOtherSiteAddresses(ctx, config, replies))...)
+	addresses := listOtherSiteAddresses(ctx, config, replies)
+	ctx, cancel := boundSecondRound(ctx, startTime)
+	defer cancel()
+	return append(replies, fetchStatuses(ctx, config, addresses)...)
+}
+
+// boundAfterFirstReply returns a context that ends timing.AdminStatusTimeout after the first call of recordReply.
+// A node's own timeout excludes its lookup, which never succeeds if the name servers were lost with its site.
+func boundAfterFirstReply(ctx context.Context) (_ context.Context, recordReply, cancel func()) {
+	ctx, cancelContext := context.WithCancel(ctx)
+	return ctx, sync.OnceFunc(func() { time.AfterFunc(timing.AdminStatusTimeout, cancelContext) }), cancelContext
+}
+
+// boundSecondRound allows the lookups of discovered nodes as long as the round since startTime has taken.
+func boundSecondRound(ctx context.Context, startTime time.Time) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, time.Since(startTime)+timing.AdminStatusTimeout)
 }
 
 func fetchStatuses(ctx context.Context, config client.Config, endpoints []string) []Reply {
+	ctx, recordReply, cancel := boundAfterFirstReply(ctx)
+	defer cancel()
 	replies := make([]Reply, len(endpoints))
 	var group sync.WaitGroup
 	for index, endpoint := range endpoints {
-		group.Go(func() { replies[index] = FetchStatus(ctx, config, endpoint) })
+		group.Go(func() {
+			if replies[index] = FetchStatus(ctx, config, endpoint); replies[index].Err == nil {
+				recordReply()
+			}
+		})
 	}
 	group.Wait()
 	return replies

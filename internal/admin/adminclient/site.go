@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
@@ -33,12 +34,11 @@ func (s SiteSelector) String() string {
 }
 
 // ConnectToSite connects to a node of the selected site. It takes the first available node that replies; if there is
-// none, it takes the node with the best RankStatus. Unless the selector has a name, it also waits for the other
+// none, it takes the node with the best RankStatus. Unless the selector names a site or the standby, it also waits for the other
 // site, and takes no site that the other has replaced. It returns the connection that carried the reply,
 // because another would cost three round trips with TLS.
 func ConnectToSite(ctx context.Context, config client.Config, selector SiteSelector) (*Connection, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	startTime := time.Now()
 	search := &siteSearch{config: config, selector: selector, unused: make(map[string]*Connection)}
 	defer func() {
 		for _, connection := range search.unused {
@@ -47,7 +47,10 @@ func ConnectToSite(ctx context.Context, config client.Config, selector SiteSelec
 	}()
 	err := search.askEndpoints(ctx, config.Endpoints)
 	if err == nil && !search.isDecided() {
-		err = search.askEndpoints(ctx, listOtherSiteAddresses(ctx, config, search.replies))
+		addresses := listOtherSiteAddresses(ctx, config, search.replies)
+		ctx, cancel := boundSecondRound(ctx, startTime)
+		defer cancel()
+		err = search.askEndpoints(ctx, addresses)
 	}
 	if err != nil {
 		return nil, err
@@ -73,6 +76,8 @@ type siteSearch struct {
 
 // askEndpoints collects the replies of endpoints until they decide the search.
 func (s *siteSearch) askEndpoints(ctx context.Context, endpoints []string) error {
+	ctx, recordReply, cancel := boundAfterFirstReply(ctx)
+	defer cancel()
 	replies, pendingCount := make(chan Reply, len(endpoints)), 0
 	for _, endpoint := range endpoints {
 		if s.unused[endpoint] != nil {
@@ -86,7 +91,10 @@ func (s *siteSearch) askEndpoints(ctx context.Context, endpoints []string) error
 		go func() { replies <- connection.fetchStatus(ctx, endpoint) }()
 	}
 	for ; pendingCount > 0 && !s.isDecided(); pendingCount-- {
-		s.replies = append(s.replies, <-replies)
+		reply := <-replies
+		if s.replies = append(s.replies, reply); reply.Err == nil {
+			recordReply()
+		}
 	}
 	return nil
 }
@@ -98,7 +106,8 @@ func (s *siteSearch) accepts(siteStatus *plimsollv1.SiteStatus) bool {
 // isDecided ignores a node of the other site that knows no control leader, because it may have missed a promotion.
 func (s *siteSearch) isDecided() bool {
 	best, _ := selectBestReply(s.replies, s.accepts)
-	return best.Status.GetAvailable() && (s.selector.Name != "" || best.Status.OtherSite == "" || slices.ContainsFunc(s.replies, func(reply Reply) bool {
+	mayBeReplaced := s.selector.Name == "" && s.selector.Role != plimsollv1.SiteRole_STANDBY
+	return best.Status.GetAvailable() && (!mayBeReplaced || best.Status.OtherSite == "" || slices.ContainsFunc(s.replies, func(reply Reply) bool {
 		return reply.Status.GetSite() == best.Status.OtherSite && reply.Status.ControlLeader != 0
 	}))
 }

@@ -51,6 +51,8 @@ func ReleaseSnapshots(ctx context.Context, config client.Config, ids []uint64) (
 
 // callAllEndpoints runs call concurrently for each endpoint of config, and returns the errors.
 func callAllEndpoints(ctx context.Context, config client.Config, call func(ctx context.Context, index int, connection *Connection) error) []error {
+	ctx, recordReply, cancel := boundAfterFirstReply(ctx)
+	defer cancel()
 	failures := make([]error, len(config.Endpoints))
 	var group sync.WaitGroup
 	for index, endpoint := range config.Endpoints {
@@ -63,6 +65,8 @@ func callAllEndpoints(ctx context.Context, config client.Config, call func(ctx c
 			}
 			if err != nil {
 				failures[index] = fmt.Errorf("%s: %s", endpoint, summarizeError(err))
+			} else {
+				recordReply()
 			}
 		})
 	}

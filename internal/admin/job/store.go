@@ -3,6 +3,8 @@ package job
 import (
 	"context"
 	"fmt"
+	"iter"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -32,6 +34,21 @@ func findHeader(read ReadKeys, name string) (header jobRow, definition *Definiti
 		}
 	}
 	return jobRow{}, nil, err
+}
+
+// firstReleaseRowPattern matches the keys of the jobs that start at deployment version 1.
+var firstReleaseRowPattern = regexp.MustCompile(`^` + regexp.QuoteMeta(kv.FirstReleaseJobKeyPrefix) + `(` + RestoreName + `|[a-z]+-[0-9a-f]{16})(/|$)`)
+
+// OmitRows returns rows without those of jobs, which a scan returns if they have started at deployment version 1.
+func OmitRows(rows iter.Seq2[client.Row, error]) iter.Seq2[client.Row, error] {
+	return func(yield func(client.Row, error) bool) {
+		for row, err := range rows {
+			isJobRow := kv.IsJobKeyOfAnyRelease(row.Key) && firstReleaseRowPattern.Match(row.Key)
+			if !isJobRow && !yield(row, err) {
+				return
+			}
+		}
+	}
 }
 
 // List returns the unfinished jobs, which may be running.

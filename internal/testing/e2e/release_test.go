@@ -95,7 +95,11 @@ func TestReleaseUpgradesUnderLoad(t *testing.T) {
 	restartSequentially(current, "4", "1")
 	current.waitForOutput("mixed versions", "status", "--check")
 	current.expectFailure("mixed versions", "status", "--check", "--strict")
-	current.expectFailure("supports only deployment version", "upgrade", "finalize")
+	// The first release prints no deployment version.
+	previousVersion := max(runForJSON[struct {
+		Value version.Deployment `json:"deployment_version"`
+	}](previous, "version").Value, version.V1)
+	current.expectFailure(fmt.Sprint("supports only deployment version ", previousVersion), "upgrade", "finalize")
 	restartSequentially(current, "2", "3", "5")
 	waitForBenchmarks()
 	restartSequentially(previous, "1", "2", "3", "4", "5")
