@@ -1,0 +1,17 @@
+# Imitates volume snapshots of data directories. Source it after common.sh. The nodes must be stopped.
+
+# save_disks NODE_ID...
+save_disks() {
+	local node
+	for node; do run_step cp -a "$cluster/data/node-$node" "$directory/saved-node-$node"; done
+}
+# revert_disks NODE_ID... overwrites the files in place. They keep their inodes, so a node cannot detect the rollback.
+revert_disks() {
+	local node path
+	for node; do
+		while IFS= read -r path; do
+			[ -e "$directory/saved-node-$node/$path" ] || run_step rm -r "$cluster/data/node-$node/$path"
+		done < <(find "$cluster/data/node-$node" -depth -mindepth 1 -printf '%P\n')
+		run_step cp -a "$directory/saved-node-$node/." "$cluster/data/node-$node"
+	done
+}
