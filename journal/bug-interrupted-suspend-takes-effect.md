@@ -4,9 +4,9 @@
 
 **Symptom.** After `local kill 1 3` the command printed nothing. It was interrupted, and the limit was lifted as soon as the nodes had restarted.
 
-**Cause.** The node kept offering the request to any leader for 5 s after its caller had gone. A leader that had just lost its majority also put it into its log.
+**Cause.** The node kept offering the request to any leader for 5 s after its caller had gone.
 
-**Fix.** The end of the call stops the repeats, and a leader proposes no procedure while most of its voters are dead. The command says what it waits for. A request that a leader has logged before it noticed the failure can still take effect, as the error says.
+**Fix.** The end of the call stops the repeats. The command says what it waits for. A request that a leader has logged before it noticed the failure can still take effect, as the error says. A further check for a live majority in the leader proved redundant, because a replica stops leading without one.
 
 **Cost.** None.
 

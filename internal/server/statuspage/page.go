@@ -19,6 +19,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/admin/health"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 )
@@ -96,12 +97,12 @@ func serveDocument[Document siteDocument | overview](load func(context.Context) 
 	}
 }
 
-// fetchOtherSite prefers a node through which its site is available.
+// fetchOtherSite prefers a node through which its site is available, and ignores one that is no member.
 func (p *Page) fetchOtherSite(ctx context.Context) (document siteDocument, isFound bool) {
 	nodes := p.config.OtherSiteNodes
 	for attempt := 0; attempt < len(nodes) && ctx.Err() == nil; attempt++ {
 		index := p.remoteIndex.Load()
-		if fetched, err := nodes[int(index)%len(nodes)].fetchSite(ctx); err == nil && fetched.Status != nil {
+		if fetched, err := nodes[int(index)%len(nodes)].fetchSite(ctx); err == nil && fetched.Status != nil && !health.IsFromNonMember(fetched.Status.SiteStatus) {
 			if document, isFound = fetched, true; fetched.Status.Available {
 				break
 			}

@@ -62,7 +62,7 @@ func TestStatusNamesNodeThatAloneHasLostOtherSite(t *testing.T) {
 
 func TestCanceledProcedureDoesNotStartWhenMajorityReturns(t *testing.T) {
 	for _, isCanceled := range []bool{false, true} {
-		// Without a delay, the request reaches a leader that has not stepped down yet.
+		// Without a delay, the survivor is still Raft's leader.
 		for _, delay := range []time.Duration{0, 2 * time.Second} {
 			s := newSite(t, config.Primary, 3)
 			survivor := s.getLeader()

@@ -58,7 +58,7 @@ function drawChart(title, samples, format, ...series) {
 
 // primary is undefined if no site answers as the primary. Only a primary measures any of this.
 export function drawCharts(primary) {
-  if (!primary) return [createElement("p", { class: "card label notice" }, "No primary site answers, so the commit rate, latency and standby lag are unknown.")];
+  if (!primary) return [createElement("p", { class: "card label notice" }, "This node hears from no primary site, so the commit rate, latency and standby lag are unknown.")];
   const { status } = primary;
   const samples = primary.samples ?? [];
   return [
