@@ -61,5 +61,5 @@ func (a *Agent) maybeRestartAsStandby(from kv.NodeID, heartbeat *wire.CrossSiteH
 func placeGroups(state *wire.SiteState, shardCount int) {
 	nodes, domains := state.ListLocalNodes(), getFailureDomains(state)
 	state.Shards = placement.PlaceShards(shardCount, nodes, domains, int(state.ReplicaCount))
-	state.Control = placement.PlaceControlGroup(nil, nodes, domains)
+	state.Control = placement.PlaceControlGroup(nil, nodes, domains, placement.InitialControlReplicaCount)
 }

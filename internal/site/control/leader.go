@@ -92,6 +92,7 @@ func (l *leader) tick() {
 		l.advanceMembership()
 	}
 	l.maybeUpdateMembers()
+	l.maybeGrowControlGroup()
 	l.maybeRereplicate()
 	l.maybeRaiseStateVersion()
 	l.sendStatus()

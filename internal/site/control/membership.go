@@ -59,7 +59,7 @@ func setMembershipTarget(state, next *wire.SiteState, target *wire.MembershipTar
 	domains := getFailureDomains(next)
 	target.EffectiveReplicaCount = min(state.GetEffectiveReplicaCount(), next.ReplicaCount)
 	target.Shards = placement.Rebalance(state.Shards, nodes, domains, int(next.ReplicaCount))
-	target.Control = placement.PlaceControlGroup(state.Control, nodes, domains)
+	target.Control = placement.PlaceControlGroup(state.Control, nodes, domains, placement.CountControlReplicas(next.ReplicaCount))
 	next.MembershipTarget = target
 	next.MembershipProcedure = &pb.Procedure{
 		Id: next.Version, Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_RUNNING,
@@ -168,7 +168,9 @@ func (l *leader) advanceMembership() {
 	moves := l.monitor.listMoves()
 	if !slices.ContainsFunc(moves, func(move groupMove) bool { return !move.isDone() }) {
 		if l.findLastSnapshotHolder() == 0 {
-			l.proposeState(finishMembershipChange(l.state))
+			next := finishMembershipChange(l.state)
+			next.MembershipProcedure.Message += l.describeSkippedNodes(next)
+			l.proposeState(next)
 		}
 		return
 	}
@@ -242,6 +244,16 @@ func finishMembershipChange(state *wire.SiteState) *wire.SiteState {
 	next.MembershipTarget, next.MembershipProcedure.State = nil, pb.Procedure_SUCCEEDED
 	next.MembershipProcedure.Message = fmt.Sprintf("site %q has %d replicas per shard on nodes %v", next.Site, next.ReplicaCount, next.ListLocalNodes())
 	return next
+}
+
+// describeSkippedNodes names the dead members that the finished change in state has left without replicas, or returns "".
+func (n *nodeView) describeSkippedNodes(state *wire.SiteState) string {
+	replicaCounts := countReplicas(state.Shards)
+	skipped := slices.DeleteFunc(state.ListLocalNodes(), func(node kv.NodeID) bool { return replicaCounts[node] > 0 || !n.detector.isDead(node) })
+	if len(skipped) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", except on nodes %v, which do not answer", skipped)
 }
 
 func (m *shardMonitor) describeMembershipStep() string {

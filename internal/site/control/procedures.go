@@ -79,6 +79,9 @@ func (a *Agent) findProcedure(started *pb.Procedure) *pb.Procedure {
 		}
 	}
 	replaced := withMessage(started, "a later procedure has replaced this one; see `plimsoll status`")
+	if later := a.state.MembershipProcedure; later.GetKind() == pb.ProcedureKind_REREPLICATE && isRunning(later) && isMembershipChange(started.Kind) {
+		replaced.Message = "an automatic move has replaced this procedure: " + later.Message
+	}
 	replaced.State = pb.Procedure_FAILED
 	return replaced
 }
@@ -164,16 +167,18 @@ func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wi
 			return nil, procedure, nil
 		}
 	}
-	switch request.Kind {
-	case pb.ProcedureKind_ADD_NODES, pb.ProcedureKind_REMOVE_NODES, pb.ProcedureKind_SET_REPLICA_COUNT:
+	if isMembershipChange(request.Kind) {
 		return startMembershipChange(l.state, request, l.detector.liveness.Dead)
-	default:
-		l.monitor.aggregateShards()
-		l.updateProgress()
-		observation := l.observe()
-		observation.MayWait = mayWait
-		return failover.Start(l.state, request, observation)
 	}
+	l.monitor.aggregateShards()
+	l.updateProgress()
+	observation := l.observe()
+	observation.MayWait = mayWait
+	return failover.Start(l.state, request, observation)
+}
+
+func isMembershipChange(kind pb.ProcedureKind) bool {
+	return kind == pb.ProcedureKind_ADD_NODES || kind == pb.ProcedureKind_REMOVE_NODES || kind == pb.ProcedureKind_SET_REPLICA_COUNT
 }
 
 func (l *leader) sendDeferredReply() {

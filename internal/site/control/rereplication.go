@@ -55,11 +55,10 @@ func (r *rereplicator) recordConditions(conditions map[kv.NodeID]nodeCondition, 
 	r.nodes = nodes
 }
 
-// planChange returns the state that starts or redirects a move, or nil. It never interferes with an operator's procedure.
+// planChange returns the state that starts or redirects a move, or nil.
 func (r *rereplicator) planChange(state *wire.SiteState, delay, now time.Duration) *wire.SiteState {
 	r.obstacle = ""
-	isOperatorActive := isRunning(state.SiteProcedure) || isRunning(state.MembershipProcedure) && state.MembershipProcedure.Kind != pb.ProcedureKind_REREPLICATE
-	if delay == 0 || state.ReplicaCount < minRereplicatedCount || isOperatorActive {
+	if delay == 0 || state.ReplicaCount < minRereplicatedCount || isRunning(state.SiteProcedure) {
 		return nil
 	}
 	shards, control := state.Shards, []*wire.Placement{state.Control}
@@ -68,8 +67,11 @@ func (r *rereplicator) planChange(state *wire.SiteState, delay, now time.Duratio
 	}
 	replicaCounts, domains := countReplicas(slices.Concat(shards, control)), getFailureDomains(state)
 	nodes := r.listUsableNodes(replicaCounts, delay, now)
+	if isRunning(state.MembershipProcedure) && state.MembershipProcedure.Kind != pb.ProcedureKind_REREPLICATE {
+		return r.redirectProcedure(state, replicaCounts, nodes)
+	}
 	if len(nodes) < int(state.ReplicaCount) {
-		r.obstacle = fmt.Sprintf("%d nodes remain for %d replicas per shard", len(nodes), state.ReplicaCount)
+		r.obstacle = describeNodeShortage(state, nodes)
 		return nil
 	}
 	hasEmptyNode := slices.ContainsFunc(nodes, func(node kv.NodeID) bool { return replicaCounts[node] == 0 })
@@ -86,6 +88,37 @@ func (r *rereplicator) planChange(state *wire.SiteState, delay, now time.Duratio
 		return nil
 	}
 	return next
+}
+
+// redirectProcedure returns the state in which an operator's membership change no longer waits for a node that has been dead for the
+// delay, or nil. replicaCounts is that of its target. A removal whose nodes are needed in place of the dead one is given up.
+func (r *rereplicator) redirectProcedure(state *wire.SiteState, replicaCounts map[kv.NodeID]int, usable []kv.NodeID) *wire.SiteState {
+	dead := slices.DeleteFunc(slices.Sorted(maps.Keys(replicaCounts)), func(node kv.NodeID) bool { return slices.Contains(usable, node) })
+	if len(dead) == 0 {
+		return nil
+	}
+	next, previous := state.CloneSuccessor(), state.MembershipProcedure
+	target := &wire.MembershipTarget{Leaving: next.MembershipTarget.Leaving, Lost: next.MembershipTarget.Lost}
+	remaining := slices.DeleteFunc(slices.Clone(usable), func(node kv.NodeID) bool { return slices.Contains(target.Leaving, uint32(node)) })
+	switch {
+	case len(remaining) >= int(state.ReplicaCount):
+		setMembershipTarget(state, next, target, remaining, &pb.ProcedureRequest{Kind: previous.Kind, RequestId: previous.RequestId})
+		next.MembershipProcedure.Id = previous.Id
+	case len(usable) >= int(state.ReplicaCount):
+		setMembershipTarget(state, next, &wire.MembershipTarget{}, usable, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REREPLICATE})
+		next.MembershipProcedure.Message = fmt.Sprintf("nodes %v stay in the site, because nodes %v are dead; %s", target.Leaving, dead, next.MembershipProcedure.Message)
+	default:
+		r.obstacle = describeNodeShortage(state, usable)
+		return nil
+	}
+	if r.obstacle = r.findDiskShortage(state.Shards, next.MembershipTarget.Shards); r.obstacle != "" {
+		return nil
+	}
+	return next
+}
+
+func describeNodeShortage(state *wire.SiteState, nodes []kv.NodeID) string {
+	return fmt.Sprintf("%d nodes remain for %d replicas per shard", len(nodes), state.ReplicaCount)
 }
 
 // listUsableNodes keeps a node that has replicas until it has been dead for delay. A restart loop thus causes no copies.

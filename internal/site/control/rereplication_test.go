@@ -106,3 +106,28 @@ func TestReplicasSpreadOnceAllNodesHaveFailureDomains(t *testing.T) {
 	test.finishMove(1, 32)
 	test.expectPlan(false, time.Hour)
 }
+
+func TestRemovalContinuesWithoutDeadNodeOrIsGivenUp(t *testing.T) {
+	for nodeCount, expectedKind := range map[kv.NodeID]pb.ProcedureKind{5: pb.ProcedureKind_REMOVE_NODES, 4: pb.ProcedureKind_REREPLICATE} {
+		test := newRereplicationTest(t, nodeCount)
+		test.disk.SpareBytes = 1e13
+		test.expectPlan(false, time.Hour)
+		request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_REMOVE_NODES, RequestId: 7, Nodes: []*pb.NodeDescription{{Id: 4}}}
+		state, removal, err := startMembershipChange(test.state, request, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		test.state = state
+		test.expectPlan(false, time.Hour)
+		test.expectPlan(false, testDelay-time.Second, 3)
+		test.expectPlan(true, time.Second, 3)
+		test.expectPlan(false, time.Hour, 3)
+		procedure, isContinued := test.state.MembershipProcedure, expectedKind == removal.Kind
+		if procedure.Kind != expectedKind || (procedure.Id == removal.Id) != isContinued || strings.Contains(procedure.Message, "nodes [3] are dead") == isContinued {
+			t.Errorf("with %d nodes, the procedure is {%v} after {%v}, expected the kind %v", nodeCount, procedure, removal, expectedKind)
+		}
+		if test.finishMove(3, 0); (test.state.FindMember(4) == nil) != isContinued {
+			t.Errorf("with %d nodes, the members are %v", nodeCount, test.state.ListLocalNodes())
+		}
+	}
+}

@@ -21,7 +21,7 @@ func TestReplicasAreSpreadOverFailureDomains(t *testing.T) {
 		for _, groups := range [][]*wire.Placement{
 			PlaceShards(shardCount, nodes, domains, 3),
 			Rebalance(PlaceShards(shardCount, listNodes(len(nodes)+1), nil, 3), nodes, domains, 3),
-			{PlaceControlGroup(nil, nodes, domains), PlaceControlGroup(PlaceControlGroup(nil, nodes, nil), nodes, domains)},
+			{PlaceControlGroup(nil, nodes, domains, 3), PlaceControlGroup(PlaceControlGroup(nil, nodes, nil, 3), nodes, domains, 3)},
 		} {
 			for _, group := range groups {
 				used := map[string]bool{}

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// controlReplicaCount is the size of a control group in a site with enough nodes.
-	controlReplicaCount = 3
+	// InitialControlReplicaCount is the size of a new control group in a site with enough nodes. All releases must agree on it.
+	InitialControlReplicaCount = 3
 	// replicationPeerCount is the number of nodes on which a leader's followers are. Fewer
 	// peers mean fewer packets, and more peers a thinner spread of a failed node's load.
 	replicationPeerCount = 6
@@ -43,9 +43,15 @@ func PlaceShards(shardCount int, nodes []kv.NodeID, domains Domains, replicaCoun
 	return Rebalance(shards, nodes, domains, replicaCount)
 }
 
-// PlaceControlGroup returns a placement on nodes that keeps as much of current,
+// CountControlReplicas returns the size at which a control group survives as many failures as shards with replicaCount replicas.
+func CountControlReplicas(replicaCount uint32) int {
+	toleratedFailureCount := (int(replicaCount) - 1) / 2
+	return max(InitialControlReplicaCount, 2*toleratedFailureCount+1)
+}
+
+// PlaceControlGroup returns a placement on up to controlReplicaCount of nodes that keeps as much of current,
 // which may be nil, as possible.
-func PlaceControlGroup(current *wire.Placement, nodes []kv.NodeID, domains Domains) *wire.Placement {
+func PlaceControlGroup(current *wire.Placement, nodes []kv.NodeID, domains Domains, controlReplicaCount int) *wire.Placement {
 	rule := newDomainRule(nodes, domains, controlReplicaCount)
 	return &wire.Placement{Nodes: rule.selectAllowed(append(keepNodes(current, nodes), toWireIDs(nodes)...), controlReplicaCount)}
 }
