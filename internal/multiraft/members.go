@@ -28,6 +28,13 @@ func (s *siteView) canLead(node kv.NodeID) bool {
 	return !s.IsDead(node) && !slices.Contains(s.Liveness.DrainingPeers, uint32(node))
 }
 
+func (s *siteView) isWithdrawn(node kv.NodeID) bool {
+	if node == s.Self {
+		return s.Liveness.Withdrawn
+	}
+	return slices.Contains(s.Liveness.WithdrawnPeers, uint32(node))
+}
+
 // memberSet is what one replica knows about the members of its group. It decides
 // membership changes and who should lead (succession.go), and has no side effects.
 type memberSet struct {

@@ -49,6 +49,25 @@ func (m *memberSet) selectSuccessor(now time.Duration) (successor uint64) {
 			successor = follower.id
 		}
 	}
+	if successor == 0 && m.site.isWithdrawn(m.site.Self) {
+		return m.selectDrainingSuccessor(now)
+	}
+	return successor
+}
+
+// selectDrainingSuccessor is for a withdrawn leader without an eligible successor. A draining node is slow, but
+// some nodes cannot reach a withdrawn one at all. Even that serves as a step toward a voter that this leader cannot reach.
+func (m *memberSet) selectDrainingSuccessor(now time.Duration) (successor uint64) {
+	hasUnreachableVoter := slices.ContainsFunc(m.applied.Voters, m.site.IsOnDeadNode)
+	for _, follower := range m.followers.synchronized {
+		switch {
+		case !m.isVoter(follower.id) || !m.isPlaced(follower.id) || m.site.IsOnDeadNode(follower.id):
+		case !m.site.isWithdrawn(kv.NodeOfReplica(follower.id)):
+			return follower.id
+		case hasUnreachableVoter && now-follower.since >= timing.WithdrawnHandoverDelay:
+			successor = follower.id
+		}
+	}
 	return successor
 }
 

@@ -13,6 +13,10 @@ const (
 	// UnheardTimeout is the time that a peer gets to hear this node again, after
 	// it has said that it does not. It covers a restart or a pause of this node.
 	UnheardTimeout = 200 * time.Millisecond
+	// FlappingInterval is the longest time between the silences of a peer that counts as flapping, and how long it then counts as dead.
+	FlappingInterval = time.Second
+	// DataStallHoldTime is how long a peer counts as dead after its data connection has stalled.
+	DataStallHoldTime = 4 * time.Second
 	// FirstContactTimeout is the time that a new peer gets to connect.
 	FirstContactTimeout = time.Second
 	// NodeFailureTimeout is how long a peer must be dead or draining until a promotion stops waiting for

@@ -13,6 +13,8 @@ const (
 	_ = nonNegative(ShardReportTimeout - 4*ReportRepeatInterval)
 	_ = nonNegative(ControlLeaderTimeout - 4*MaxUpdateInterval)
 	_ = nonNegative(LinkTimeout - 4*MaxUpdateInterval)
+	_ = nonNegative(DataStallHoldTime - 2*SameSiteAckTimeout)
+	_ = nonNegative(FlappingInterval - 2*NodeSilenceTimeout)
 	_ = nonNegative(PrimarySilenceTimeout - 2*MaxUpdateInterval)
 	_ = nonNegative(AnnouncementLifetime - 3*MaxAnnouncementInterval)
 	_ = nonNegative(StreamAckTimeout - 4*StreamAckInterval)

@@ -20,6 +20,8 @@ const (
 	RebalanceInterval = 50 * time.Millisecond
 	// RebalanceDelay is how long a preferred follower must have kept up before it gets the leadership.
 	RebalanceDelay = 2 * time.Second
+	// WithdrawnHandoverDelay is how long a withdrawn follower must have kept up before a withdrawn leader hands over to it.
+	WithdrawnHandoverDelay = time.Second
 	// LearnerPromotionDelay is how long a learner must keep up before it becomes a voter.
 	LearnerPromotionDelay = 300 * time.Millisecond
 	JoinRequestInterval   = 250 * time.Millisecond

@@ -296,6 +296,8 @@ type Heartbeat struct {
 	// The sender has recently had a heartbeat from the receiver.
 	HearsReceiver bool `protobuf:"varint,1,opt,name=hears_receiver,json=hearsReceiver,proto3" json:"hears_receiver,omitempty"`
 	Draining      bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	// As in Liveness. Earlier releases do not send it.
+	Withdrawn bool `protobuf:"varint,190,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// How long a write to the sender's log takes.
 	WriteLatencyMs uint32 `protobuf:"varint,3,opt,name=write_latency_ms,json=writeLatencyMs,proto3" json:"write_latency_ms,omitempty"`
 	// Zero if the sender has lost its state.
@@ -387,6 +389,13 @@ func (x *Heartbeat) GetHearsReceiver() bool {
 func (x *Heartbeat) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *Heartbeat) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
 	}
 	return false
 }
@@ -1860,11 +1869,12 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\x9d\n" +
+	"\x16ControlSnapshotRequest\"\xbc\n" +
 	"\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
+	"\twithdrawn\x18\xbe\x01 \x01(\bR\twithdrawn\x12(\n" +
 	"\x10write_latency_ms\x18\x03 \x01(\rR\x0ewriteLatencyMs\x12#\n" +
 	"\rstate_version\x18\x04 \x01(\x04R\fstateVersion\x12!\n" +
 	"\fcommit_count\x18\x05 \x01(\x04R\vcommitCount\x12%\n" +

@@ -1856,6 +1856,8 @@ type Liveness struct {
 	DrainingPeers []uint32 `protobuf:"varint,3,rep,packed,name=draining_peers,json=drainingPeers,proto3" json:"draining_peers,omitempty"`
 	// This node cannot reach a peer that goes on serving. It drains, and refuses clients.
 	Withdrawn bool `protobuf:"varint,4,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// The draining peers that have withdrawn.
+	WithdrawnPeers []uint32 `protobuf:"varint,5,rep,packed,name=withdrawn_peers,json=withdrawnPeers,proto3" json:"withdrawn_peers,omitempty"`
 	// This node's disk was restored, and the standby may have later commits than the whole site. It refuses clients.
 	HasUncheckedRestore bool `protobuf:"varint,100,opt,name=has_unchecked_restore,json=hasUncheckedRestore,proto3" json:"has_unchecked_restore,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -1918,6 +1920,13 @@ func (x *Liveness) GetWithdrawn() bool {
 		return x.Withdrawn
 	}
 	return false
+}
+
+func (x *Liveness) GetWithdrawnPeers() []uint32 {
+	if x != nil {
+		return x.WithdrawnPeers
+	}
+	return nil
 }
 
 func (x *Liveness) GetHasUncheckedRestore() bool {
@@ -2049,8 +2058,10 @@ func (*StateConfirmed) Descriptor() ([]byte, []int) {
 // ConnectionLost tells the local agent that the transport lost its control
 // connection from or to a node, or was refused one.
 type ConnectionLost struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// It was the data connection instead, because what this node sent on it stayed unacknowledged.
+	IsDataStall   bool `protobuf:"varint,2,opt,name=is_data_stall,json=isDataStall,proto3" json:"is_data_stall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2090,6 +2101,13 @@ func (x *ConnectionLost) GetNode() uint32 {
 		return x.Node
 	}
 	return 0
+}
+
+func (x *ConnectionLost) GetIsDataStall() bool {
+	if x != nil {
+		return x.IsDataStall
+	}
+	return false
 }
 
 // EpochRequest goes from a gateway to every node of SiteState.control.
@@ -2798,12 +2816,13 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fShardBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\rR\x04node\"\xb3\x01\n" +
+	"\x04node\x18\x03 \x01(\rR\x04node\"\xdc\x01\n" +
 	"\bLiveness\x12\x12\n" +
 	"\x04dead\x18\x01 \x03(\rR\x04dead\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12%\n" +
 	"\x0edraining_peers\x18\x03 \x03(\rR\rdrainingPeers\x12\x1c\n" +
-	"\twithdrawn\x18\x04 \x01(\bR\twithdrawn\x122\n" +
+	"\twithdrawn\x18\x04 \x01(\bR\twithdrawn\x12'\n" +
+	"\x0fwithdrawn_peers\x18\x05 \x03(\rR\x0ewithdrawnPeers\x122\n" +
 	"\x15has_unchecked_restore\x18d \x01(\bR\x13hasUncheckedRestore\"\xae\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\rR\apercent\x12*\n" +
@@ -2812,9 +2831,10 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0equeue_delay_us\x18\x04 \x01(\rR\fqueueDelayUs\x12\x1f\n" +
 	"\vmay_balance\x18\x05 \x01(\bR\n" +
 	"mayBalance\"\x10\n" +
-	"\x0eStateConfirmed\"$\n" +
+	"\x0eStateConfirmed\"H\n" +
 	"\x0eConnectionLost\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\"v\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
+	"\ris_data_stall\x18\x02 \x01(\bR\visDataStall\"v\n" +
 	"\fEpochRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
 	"\x0euses_data_lane\x18\x02 \x01(\bR\fusesDataLane\x12$\n" +

@@ -72,6 +72,14 @@ func (r *Runtime) NewReceiver() transport.Receiver {
 
 // ReportConnectionLost implements transport.Handler.
 func (r *Runtime) ReportConnectionLost(node kv.NodeID) {
-	lost := event{from: r.config.Node, message: &wire.ConnectionLost{Node: uint32(node)}}
-	r.loops[actor.Agent].mailbox.put(dropOnOverflow, 0, lost)
+	r.notifyAgent(&wire.ConnectionLost{Node: uint32(node)})
+}
+
+// ReportDataStall implements transport.Handler.
+func (r *Runtime) ReportDataStall(node kv.NodeID) {
+	r.notifyAgent(&wire.ConnectionLost{Node: uint32(node), IsDataStall: true})
+}
+
+func (r *Runtime) notifyAgent(lost *wire.ConnectionLost) {
+	r.loops[actor.Agent].mailbox.put(dropOnOverflow, 0, event{from: r.config.Node, message: lost})
 }

@@ -225,6 +225,7 @@ func (t *Transport) receiveFrames(key inboundKey, reader *bufio.Reader) error {
 				t.config.Logger.Error("closing a peer connection", "peer", key.from, "error", err)
 			}
 			if err != nil {
+				t.maybeReportDataStall(key.from, key.lane, err)
 				return err
 			}
 			byteCount += length

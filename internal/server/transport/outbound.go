@@ -234,6 +234,7 @@ func (c *outbound) dialAndSend() (established bool, err error) {
 	}
 	stream, err := c.performHandshake(socket)
 	if err != nil {
+		c.transport.maybeReportDataStall(c.peer.node, c.lane, err)
 		return false, err
 	}
 	c.stats.DialCount.Add(1)
@@ -334,6 +335,7 @@ func (c *outbound) writeFrames(current *session, frames frameQueue) error {
 		}
 		if _, err := current.stream.Write(encoded); err != nil {
 			c.stats.DroppedBytes.Add(uint64(frames.byteCount))
+			c.transport.maybeReportDataStall(c.peer.node, c.lane, err)
 			return err
 		}
 		frames.byteCount -= len(chunk)

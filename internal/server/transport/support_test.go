@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,6 +32,8 @@ type testNode struct {
 	outbox   *Outbox
 	received [laneCount]chan receivedMessage
 	lost     chan kv.NodeID
+	// stalledNode is the argument of the latest ReportDataStall.
+	stalledNode atomic.Uint32
 }
 
 func (n *testNode) NewReceiver() Receiver {
@@ -50,6 +53,8 @@ func (n *testNode) ReportConnectionLost(node kv.NodeID) {
 	default:
 	}
 }
+
+func (n *testNode) ReportDataStall(node kv.NodeID) { n.stalledNode.Store(uint32(node)) }
 
 func newTestConfig(node kv.NodeID) Config {
 	return Config{Node: node, DeploymentID: testDeploymentID, Logger: slog.New(slog.DiscardHandler)}

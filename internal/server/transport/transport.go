@@ -18,12 +18,14 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"maps"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/flush"
@@ -53,6 +55,9 @@ type Handler interface {
 	// ReportConnectionLost is called when the current control connection from or
 	// to node ends, or when node refuses one. It must not block.
 	ReportConnectionLost(node kv.NodeID)
+	// ReportDataStall is called when a data connection to node, which is in this site, ends
+	// because what was sent on it stayed unacknowledged. It must not block.
+	ReportDataStall(node kv.NodeID)
 }
 
 // Authenticator provides mutual TLS between nodes.
@@ -174,6 +179,13 @@ func (t *Transport) isDroppingFrom(node kv.NodeID) bool {
 func (t *Transport) reportConnectionLost(node kv.NodeID, lane wire.Lane) {
 	if lane == wire.ControlLane && t.lifetime.Err() == nil && !t.isDroppingFrom(node) {
 		t.handler.ReportConnectionLost(node)
+	}
+}
+
+// maybeReportDataStall takes the error of a read or write on a connection with node. The kernel returns its timeout to only one of them.
+func (t *Transport) maybeReportDataStall(node kv.NodeID, lane wire.Lane, err error) {
+	if p := t.findPeer(node); p != nil && p.profile == &sameSiteProfile && lane == wire.DataLane && errors.Is(err, syscall.ETIMEDOUT) {
+		t.handler.ReportDataStall(node)
 	}
 }
 

@@ -171,6 +171,7 @@ func TestSenderAbandonsAConnectionThatMakesNoProgress(t *testing.T) {
 		t.Fatal(err)
 	}
 	waitUntil(t, "the connection is abandoned", func() bool { return sender.GetStats(wire.DataLane).DroppedBytes.Load() > 0 })
+	waitUntil(t, "the stall is reported", func() bool { return sender.stalledNode.Load() == 2 })
 }
 
 func TestFilterDropsTrafficInOneDirection(t *testing.T) {

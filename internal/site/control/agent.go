@@ -142,7 +142,11 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.Heartbeat:
 		a.receiveHeartbeat(from, message)
 	case *wire.ConnectionLost:
-		a.detector.recordConnectionLoss(kv.NodeID(message.Node))
+		if message.IsDataStall {
+			a.detector.recordDataStall(kv.NodeID(message.Node))
+		} else {
+			a.detector.recordConnectionLoss(kv.NodeID(message.Node))
+		}
 		a.publishLiveness()
 	case *wire.ShardReports:
 		a.reporter.record(message.Reports, a.env.Now())

@@ -62,6 +62,7 @@ type peer struct {
 	// last reached all nodes that this one reaches.
 	partitionRole wire.PartitionRole
 	connectedAt   time.Duration
+	exclusion     exclusion
 }
 
 func newDetector(env actor.Env, log wal.Log, self kv.NodeID, nodes []kv.NodeID) *detector {
@@ -135,6 +136,9 @@ func (d *detector) tick() bool {
 		if d.canLead(p.node) {
 			p.workingAt = d.clock
 		}
+		if d.isDead(p.node) {
+			p.exclusion.deadAt = d.clock
+		}
 	}
 	d.assignPartitionRoles()
 	d.updateOtherSiteContact()
@@ -149,9 +153,15 @@ func (d *detector) recordHeartbeat(p *peer, heartbeat *wire.Heartbeat) bool {
 	wasSilent := d.clock >= p.heardUntil
 	p.timer.recordHeartbeat(heartbeat, d.env.Now())
 	p.last, p.heardUntil = heartbeat, d.clock+timing.NodeSilenceTimeout+time.Duration(heartbeat.ExtraIntervalMs)*time.Millisecond
-	if heartbeat.HearsReceiver {
+	if wasSilent {
+		d.recordSilence(p)
+	}
+	switch {
+	case d.isExcluded(p):
+		p.aliveUntil = 0
+	case heartbeat.HearsReceiver:
 		p.aliveUntil = p.heardUntil
-	} else {
+	default:
 		p.aliveUntil = min(p.aliveUntil, d.clock+timing.UnheardTimeout)
 	}
 	return wasSilent
@@ -165,7 +175,7 @@ func (d *detector) recordConnectionLoss(node kv.NodeID) {
 
 // updateLiveness reports whether the verdict has changed.
 func (d *detector) updateLiveness() bool {
-	var dead, draining, controlDraining []uint32
+	var dead, draining, controlDraining, withdrawn []uint32
 	ownRole := wire.PartitionRole_PARTITION_ROLE_NONE
 	for _, p := range d.peers {
 		if d.clock >= p.aliveUntil {
@@ -176,6 +186,9 @@ func (d *detector) updateLiveness() bool {
 		if p.last.GetDraining() {
 			draining = append(draining, uint32(p.node))
 		}
+		if p.last.GetWithdrawn() {
+			withdrawn = append(withdrawn, uint32(p.node))
+		}
 		if p.last.GetDraining() || p.partitionRole != wire.PartitionRole_PARTITION_ROLE_NONE {
 			controlDraining = append(controlDraining, uint32(p.node))
 		}
@@ -184,12 +197,14 @@ func (d *detector) updateLiveness() bool {
 	isDraining := d.isStopping || d.isDiskSpaceLow || d.otherSite.isLostAlone || d.disk.isSlow(d.clock) || d.network.isSlow(d.clock) || isWithdrawn ||
 		d.restore.isCatchingUp
 	isControlDraining := isDraining || ownRole != wire.PartitionRole_PARTITION_ROLE_NONE
-	if d.liveness.Withdrawn == isWithdrawn && d.liveness.HasUncheckedRestore == d.hasUncheckedRestore &&
+	if d.liveness.Withdrawn == isWithdrawn && slices.Equal(d.liveness.WithdrawnPeers, withdrawn) && d.liveness.HasUncheckedRestore == d.hasUncheckedRestore &&
 		hasVerdict(d.liveness, dead, isDraining, draining) && hasVerdict(d.controlLiveness, dead, isControlDraining, controlDraining) {
 		return false
 	}
-	d.liveness = &wire.Liveness{Dead: dead, Draining: isDraining, DrainingPeers: draining, Withdrawn: isWithdrawn, HasUncheckedRestore: d.hasUncheckedRestore}
-	d.controlLiveness = &wire.Liveness{Dead: dead, Draining: isControlDraining, DrainingPeers: controlDraining}
+	d.liveness = &wire.Liveness{
+		Dead: dead, Draining: isDraining, DrainingPeers: draining, Withdrawn: isWithdrawn, WithdrawnPeers: withdrawn, HasUncheckedRestore: d.hasUncheckedRestore,
+	}
+	d.controlLiveness = &wire.Liveness{Dead: dead, Draining: isControlDraining, DrainingPeers: controlDraining, Withdrawn: isWithdrawn, WithdrawnPeers: withdrawn}
 	return true
 }
 
@@ -255,7 +270,8 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 	p.nextHeartbeat = a.env.Now().Truncate(interval) + interval
 	a.env.Send(p.node, &wire.Heartbeat{
 		ExtraIntervalMs: uint32(extraInterval.Milliseconds()), Settings: a.settings, Build: a.config.Build, ChangedMember: a.changedMember,
-		HearsReceiver: d.clock < p.heardUntil, Draining: d.liveness.Draining, Dead: d.liveness.Dead, PartitionRole: p.partitionRole,
+		HearsReceiver: d.clock < p.heardUntil && !d.isExcluded(p), Draining: d.liveness.Draining, Withdrawn: d.liveness.Withdrawn,
+		Dead: d.liveness.Dead, PartitionRole: p.partitionRole,
 		HearsOtherSite: d.hearsOtherSite(), HasLostOtherSite: d.otherSite.isLostAlone, DiskUsage: a.diskUsage, ExpiringCertificates: a.expiringCertificates,
 		WriteLatencyMs: uint32(d.disk.getReportedLatency().Milliseconds()), SlowDisk: d.disk.isSlow(d.clock), StateVersion: a.getStateVersion(),
 		CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes, HistoryStartUnixMs: counters.HistoryStartUnixMs,
@@ -268,7 +284,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 
 // publishLiveness tells the node's actors about a new verdict.
 func (a *Agent) publishLiveness() {
-	wasDraining := a.detector.liveness.Draining
+	previous := a.detector.liveness
 	if !a.detector.updateLiveness() {
 		return
 	}
@@ -277,7 +293,7 @@ func (a *Agent) publishLiveness() {
 		"withdrawn", liveness.Withdrawn, "slow_disk", a.detector.disk.isSlow(a.detector.clock), "slow_network", a.detector.network.isSlow(a.detector.clock))
 	a.host.SetLiveness(a.detector.controlLiveness)
 	a.env.Send(a.config.Self, liveness)
-	if liveness.Draining != wasDraining {
+	if liveness.Draining != previous.Draining || liveness.Withdrawn != previous.Withdrawn {
 		a.sendHeartbeats(true)
 	}
 }

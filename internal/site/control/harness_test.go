@@ -38,6 +38,8 @@ type testNode struct {
 	agent                  *Agent
 	isPaused, isLogStalled bool
 	inbox                  []delivery
+	// isInboxHeld delays the messages from other agents.
+	isInboxHeld bool
 	// sendDelay applies to the messages to other agents.
 	sendDelay time.Duration
 	// received holds what the node's other actors were sent.
@@ -111,7 +113,7 @@ func (s *testSite) settle() {
 				continue
 			}
 			n.inbox = slices.DeleteFunc(n.inbox, func(d delivery) bool {
-				isDue := d.remainingDelay <= 0
+				isDue := d.remainingDelay <= 0 && (!n.isInboxHeld || d.from == n.id)
 				if isDue {
 					n.agent.Receive(d.from, d.message)
 				}
