@@ -132,7 +132,7 @@ func TestNodesDieWithTheirOwner(t *testing.T) {
 	t.Parallel()
 	parent := t.TempDir()
 	owner := exec.CommandContext(t.Context(), localclustertest.BuildBinary(t), "bench", "--data-parent", parent,
-		"--rate", "1", "--scale", "0.001", "--duration", "5m", "--shards", "1", "--primary-nodes", "1", "--no-standby")
+		"--rate", "1", "--scale", "0.001", "--duration", "5m", "--shards", "2", "--primary-nodes", "1", "--no-standby")
 	require.NoError(t, owner.Start())
 	var c commandLine
 	waitUntil(t, func() (bool, string) {
