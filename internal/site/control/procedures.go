@@ -11,7 +11,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
-	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 const maxPendingCalls = 64
@@ -124,16 +123,10 @@ func (q *callQueue) completeCall(reply *wire.ProcedureReply) {
 	})
 }
 
-// hasLiveMajority is false for a leader that is about to step down. What it proposes would take effect when its voters return.
-func (l *leader) hasLiveMajority() bool {
-	voters := l.group.replica.ListMembers().Voters
-	return len(placement.Subtract(voters, l.detector.liveness.Dead)) > len(voters)/2
-}
-
 // receiveCall drops a call that it cannot decide yet. The caller repeats it.
 func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 	request := call.Request
-	if request == nil || l.isProposingState || call.ModeVersion != l.state.Mode.Version || !l.hasLiveMajority() {
+	if request == nil || l.isProposingState || call.ModeVersion != l.state.Mode.Version {
 		return
 	}
 	next, procedure, err := l.startProcedure(request, call.MayWait)
