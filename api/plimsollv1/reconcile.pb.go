@@ -105,7 +105,10 @@ type LostTransaction struct {
 	// was committed before deployment version 2, or a shard's part is missing.
 	Conditional *bool `protobuf:"varint,20,opt,name=conditional,proto3,oneof" json:"conditional,omitempty"`
 	// The transaction was a step of a job, such as a restore, which repeats it when it is run again.
-	FromJob       bool `protobuf:"varint,21,opt,name=from_job,json=fromJob,proto3" json:"from_job,omitempty"`
+	FromJob bool `protobuf:"varint,21,opt,name=from_job,json=fromJob,proto3" json:"from_job,omitempty"`
+	// The commit order ascends by this, then by commit_timestamp. The timestamps of other
+	// deployments, and of a timeline that was abandoned for its sibling, are not comparable with later ones.
+	OrderGroup    int64 `protobuf:"zigzag64,22,opt,name=order_group,json=orderGroup,proto3" json:"order_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +239,13 @@ func (x *LostTransaction) GetFromJob() bool {
 		return x.FromJob
 	}
 	return false
+}
+
+func (x *LostTransaction) GetOrderGroup() int64 {
+	if x != nil {
+		return x.OrderGroup
+	}
+	return 0
 }
 
 type ListLostTransactionsRequest struct {
@@ -418,7 +428,7 @@ type LostTransactionSummary struct {
 	FirstCommitUnixMs int64  `protobuf:"varint,5,opt,name=first_commit_unix_ms,json=firstCommitUnixMs,proto3" json:"first_commit_unix_ms,omitempty"`
 	LastCommitUnixMs  int64  `protobuf:"varint,6,opt,name=last_commit_unix_ms,json=lastCommitUnixMs,proto3" json:"last_commit_unix_ms,omitempty"`
 	// The order of the IDs, in which ListLostTransactions returns the entries, is not the commit order.
-	// In that, the entries from a backup come first, and each group ascends by commit_timestamp.
+	// See LostTransaction.order_group.
 	NeedsSorting  bool `protobuf:"varint,7,opt,name=needs_sorting,json=needsSorting,proto3" json:"needs_sorting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -511,7 +521,7 @@ type SettleLostTransactionsRequest struct {
 	Ids []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
 	// APPLIED or DISMISSED. A request to dismiss waits for the standby, unless the lag limit is lifted.
 	State LostTransaction_State `protobuf:"varint,2,opt,name=state,proto3,enum=plimsoll.v1.LostTransaction_State" json:"state,omitempty"`
-	// Apply an entry although it puts or deletes a key that has changed since the fork.
+	// Apply an entry although it puts or deletes a key that has changed since the fork, or a site that has not rejoined may have dismissed it.
 	Overwrite bool `protobuf:"varint,3,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
 	// Like overwrite, but only for entries that are known to have had no conditions and no reads.
 	OverwriteUnconditional bool `protobuf:"varint,4,opt,name=overwrite_unconditional,json=overwriteUnconditional,proto3" json:"overwrite_unconditional,omitempty"`
@@ -834,7 +844,7 @@ var File_api_plimsollv1_reconcile_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\n" +
-	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xf5\x04\n" +
+	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\x96\x05\n" +
 	"\x0fLostTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x12\x1a\n" +
@@ -850,7 +860,9 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\fchanged_keys\x18\v \x03(\fR\vchangedKeys\x12'\n" +
 	"\x0foutcome_unknown\x18\f \x01(\bR\x0eoutcomeUnknown\x12%\n" +
 	"\vconditional\x18\x14 \x01(\bH\x00R\vconditional\x88\x01\x01\x12\x19\n" +
-	"\bfrom_job\x18\x15 \x01(\bR\afromJob\"G\n" +
+	"\bfrom_job\x18\x15 \x01(\bR\afromJob\x12\x1f\n" +
+	"\vorder_group\x18\x16 \x01(\x12R\n" +
+	"orderGroup\"G\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\v\n" +

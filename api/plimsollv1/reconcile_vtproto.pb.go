@@ -35,6 +35,7 @@ func (m *LostTransaction) CloneVT() *LostTransaction {
 	r.Complete = m.Complete
 	r.OutcomeUnknown = m.OutcomeUnknown
 	r.FromJob = m.FromJob
+	r.OrderGroup = m.OrderGroup
 	if rhs := m.TransactionId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -311,6 +312,13 @@ func (m *LostTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OrderGroup != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.OrderGroup)<<1)^uint64((m.OrderGroup>>63))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.FromJob {
 		i--
@@ -1032,6 +1040,9 @@ func (m *LostTransaction) SizeVT() (n int) {
 	if m.FromJob {
 		n += 3
 	}
+	if m.OrderGroup != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.OrderGroup))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1636,6 +1647,27 @@ func (m *LostTransaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FromJob = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrderGroup", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.OrderGroup = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3211,6 +3243,27 @@ func (m *LostTransaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FromJob = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrderGroup", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.OrderGroup = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1565,8 +1565,11 @@ type LostChunk struct {
 	OutcomeUnknown bool   `protobuf:"varint,8,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
 	// The shard's vote, if the part was an undecided prepare. Zero from a release before deployment version 3.
 	VoteTimestamp uint64 `protobuf:"varint,9,opt,name=vote_timestamp,json=voteTimestamp,proto3" json:"vote_timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A restore zeroes fork_timestamp. These are its earlier value, and the number of restores. Zero from a release before deployment version 3.
+	OriginalForkTimestamp uint64 `protobuf:"varint,10,opt,name=original_fork_timestamp,json=originalForkTimestamp,proto3" json:"original_fork_timestamp,omitempty"`
+	RestoreCount          uint32 `protobuf:"varint,11,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LostChunk) Reset() {
@@ -1662,6 +1665,20 @@ func (x *LostChunk) GetVoteTimestamp() uint64 {
 	return 0
 }
 
+func (x *LostChunk) GetOriginalForkTimestamp() uint64 {
+	if x != nil {
+		return x.OriginalForkTimestamp
+	}
+	return 0
+}
+
+func (x *LostChunk) GetRestoreCount() uint32 {
+	if x != nil {
+		return x.RestoreCount
+	}
+	return 0
+}
+
 // ApplyReceipt is a system row that every `reconcile apply` to one key writes, on the condition of the row's version.
 type ApplyReceipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1672,8 +1689,13 @@ type ApplyReceipt struct {
 	// The highest positions in the commit order among the applied entries that put or deleted the key, and that added to it.
 	ReplacementPosition uint64 `protobuf:"varint,3,opt,name=replacement_position,json=replacementPosition,proto3" json:"replacement_position,omitempty"`
 	AddPosition         uint64 `protobuf:"varint,4,opt,name=add_position,json=addPosition,proto3" json:"add_position,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The order groups of those two entries. The positions are their commit timestamps.
+	ReplacementGroup int64 `protobuf:"zigzag64,5,opt,name=replacement_group,json=replacementGroup,proto3" json:"replacement_group,omitempty"`
+	AddGroup         int64 `protobuf:"zigzag64,6,opt,name=add_group,json=addGroup,proto3" json:"add_group,omitempty"`
+	// Replaces the receipt's own version if a transaction other than an apply has written it.
+	ApplyVersion  *uint64 `protobuf:"varint,7,opt,name=apply_version,json=applyVersion,proto3,oneof" json:"apply_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ApplyReceipt) Reset() {
@@ -1730,6 +1752,27 @@ func (x *ApplyReceipt) GetReplacementPosition() uint64 {
 func (x *ApplyReceipt) GetAddPosition() uint64 {
 	if x != nil {
 		return x.AddPosition
+	}
+	return 0
+}
+
+func (x *ApplyReceipt) GetReplacementGroup() int64 {
+	if x != nil {
+		return x.ReplacementGroup
+	}
+	return 0
+}
+
+func (x *ApplyReceipt) GetAddGroup() int64 {
+	if x != nil {
+		return x.AddGroup
+	}
+	return 0
+}
+
+func (x *ApplyReceipt) GetApplyVersion() uint64 {
+	if x != nil && x.ApplyVersion != nil {
+		return *x.ApplyVersion
 	}
 	return 0
 }
@@ -1989,7 +2032,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
 	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\x12W\n" +
 	"\x13finished_tombstones\x18\x03 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\x12finishedTombstones\x12#\n" +
-	"\rpending_count\x18( \x01(\x04R\fpendingCount\"\xbb\x02\n" +
+	"\rpending_count\x18( \x01(\x04R\fpendingCount\"\x98\x03\n" +
 	"\tLostChunk\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12%\n" +
@@ -2000,12 +2043,19 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"chunkCount\x12\x12\n" +
 	"\x04data\x18\a \x01(\fR\x04data\x12'\n" +
 	"\x0foutcome_unknown\x18\b \x01(\bR\x0eoutcomeUnknown\x12%\n" +
-	"\x0evote_timestamp\x18\t \x01(\x04R\rvoteTimestamp\"\xc1\x01\n" +
+	"\x0evote_timestamp\x18\t \x01(\x04R\rvoteTimestamp\x126\n" +
+	"\x17original_fork_timestamp\x18\n" +
+	" \x01(\x04R\x15originalForkTimestamp\x12#\n" +
+	"\rrestore_count\x18\v \x01(\rR\frestoreCount\"\xc7\x02\n" +
 	"\fApplyReceipt\x12%\n" +
 	"\x0eclient_version\x18\x01 \x01(\x04R\rclientVersion\x124\n" +
 	"\x16client_version_unknown\x18\x02 \x01(\bR\x14clientVersionUnknown\x121\n" +
 	"\x14replacement_position\x18\x03 \x01(\x04R\x13replacementPosition\x12!\n" +
-	"\fadd_position\x18\x04 \x01(\x04R\vaddPosition\"\x86\x01\n" +
+	"\fadd_position\x18\x04 \x01(\x04R\vaddPosition\x12+\n" +
+	"\x11replacement_group\x18\x05 \x01(\x12R\x10replacementGroup\x12\x1b\n" +
+	"\tadd_group\x18\x06 \x01(\x12R\baddGroup\x12(\n" +
+	"\rapply_version\x18\a \x01(\x04H\x00R\fapplyVersion\x88\x01\x01B\x10\n" +
+	"\x0e_apply_version\"\x86\x01\n" +
 	"\rProcedureCall\x127\n" +
 	"\arequest\x18\x01 \x01(\v2\x1d.plimsoll.v1.ProcedureRequestR\arequest\x12!\n" +
 	"\fmode_version\x18\x02 \x01(\x04R\vmodeVersion\x12\x19\n" +
@@ -2112,6 +2162,7 @@ func file_internal_base_wire_control_proto_init() {
 	}
 	file_internal_base_wire_raft_proto_init()
 	file_internal_base_wire_site_proto_init()
+	file_internal_base_wire_control_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

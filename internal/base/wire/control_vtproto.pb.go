@@ -492,6 +492,8 @@ func (m *LostChunk) CloneVT() *LostChunk {
 	r.ChunkCount = m.ChunkCount
 	r.OutcomeUnknown = m.OutcomeUnknown
 	r.VoteTimestamp = m.VoteTimestamp
+	r.OriginalForkTimestamp = m.OriginalForkTimestamp
+	r.RestoreCount = m.RestoreCount
 	if rhs := m.Participants; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -522,6 +524,12 @@ func (m *ApplyReceipt) CloneVT() *ApplyReceipt {
 	r.ClientVersionUnknown = m.ClientVersionUnknown
 	r.ReplacementPosition = m.ReplacementPosition
 	r.AddPosition = m.AddPosition
+	r.ReplacementGroup = m.ReplacementGroup
+	r.AddGroup = m.AddGroup
+	if rhs := m.ApplyVersion; rhs != nil {
+		tmpVal := *rhs
+		r.ApplyVersion = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2029,6 +2037,16 @@ func (m *LostChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreCount))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.OriginalForkTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginalForkTimestamp))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.VoteTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoteTimestamp))
 		i--
@@ -2116,6 +2134,21 @@ func (m *ApplyReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ApplyVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ApplyVersion))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.AddGroup != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.AddGroup)<<1)^uint64((m.AddGroup>>63))))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.ReplacementGroup != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ReplacementGroup)<<1)^uint64((m.ReplacementGroup>>63))))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.AddPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddPosition))
@@ -2849,6 +2882,12 @@ func (m *LostChunk) SizeVT() (n int) {
 	if m.VoteTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VoteTimestamp))
 	}
+	if m.OriginalForkTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginalForkTimestamp))
+	}
+	if m.RestoreCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2870,6 +2909,15 @@ func (m *ApplyReceipt) SizeVT() (n int) {
 	}
 	if m.AddPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddPosition))
+	}
+	if m.ReplacementGroup != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ReplacementGroup))
+	}
+	if m.AddGroup != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.AddGroup))
+	}
+	if m.ApplyVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ApplyVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6533,6 +6581,44 @@ func (m *LostChunk) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalForkTimestamp", wireType)
+			}
+			m.OriginalForkTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginalForkTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreCount", wireType)
+			}
+			m.RestoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6661,6 +6747,68 @@ func (m *ApplyReceipt) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacementGroup", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ReplacementGroup = int64(v)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddGroup", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.AddGroup = int64(v)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ApplyVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10534,6 +10682,44 @@ func (m *LostChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalForkTimestamp", wireType)
+			}
+			m.OriginalForkTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginalForkTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreCount", wireType)
+			}
+			m.RestoreCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10662,6 +10848,68 @@ func (m *ApplyReceipt) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacementGroup", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ReplacementGroup = int64(v)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddGroup", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.AddGroup = int64(v)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ApplyVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
