@@ -39,9 +39,11 @@ func (e *exporter) serveDiff(from kv.NodeID, request *wire.DiffRequest) {
 		if err != nil {
 			e.jobs.fail(err)
 		}
-		replayIndex := e.checkpoints.replayIndex
+		replayIndex, snapshot := e.checkpoints.replayIndex, e.store.Freeze()
 		return rowdiff.Offer{
-			Snapshot: e.store.Freeze(), InitialPosition: initialPosition,
+			Snapshot: snapshot, InitialPosition: initialPosition,
+			// Without this proof of common commits, the target compares all rows (H5).
+			History:    e.state.DescribeHistory(0, snapshot.Timestamp()),
 			OnProgress: func() { e.raft.Supervisor.HoldLog(from, replayIndex) },
 		}, true
 	})
