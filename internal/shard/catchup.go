@@ -23,6 +23,8 @@ const (
 	// They share one window, and the source retains its whole log until a copy ends.
 	maxFullCopyCount = 2
 	maxDeclinedCount = 50
+	// maxFallbackCount is how often followers may decline before a learner returns to the leader. It outlasts a requested checkpoint.
+	maxFallbackCount = 20
 )
 
 // importer replaces a base that is stale or behind the log, with a row diff from a peer or from the primary site.
@@ -48,6 +50,8 @@ type catchUp struct {
 	sourceHistory   *wire.History
 	// receivedBytes and expectedBytes are as in a wire.ShardReport.
 	receivedBytes, expectedBytes uint64
+	// isFallback means that the source is a follower in place of the leader.
+	isFallback bool
 	// refill is set if the source is in the primary site.
 	refill *refill
 }
@@ -60,6 +64,9 @@ type repairState struct {
 	stalePeers   []kv.NodeID
 	attemptCount int
 	nextAttempt  time.Duration
+	// failedLeader has broken off a diff, and is avoided for fallbackCount more attempts.
+	failedLeader  kv.NodeID
+	fallbackCount int
 }
 
 // invalidateBase is called when the entry at index makes the base stale. l is the current leader, or nil.
@@ -82,7 +89,8 @@ func (i *importer) maybeStartCatchUp(role leadership, fetchCount int) {
 			return
 		}
 		i.repair.attemptCount++
-		i.startCatchUp(&catchUp{}, source, func(err error) { i.finishCatchUp(source, err) })
+		leader, isBehindLog := i.raft.Snapshot.GetSource()
+		i.startCatchUp(&catchUp{isFallback: isBehindLog && source != leader}, source, func(err error) { i.finishCatchUp(source, err) })
 	} else if role.standby != nil && role.standby.mayStartRefill() {
 		i.startRefill(role.standby)
 	}
@@ -90,8 +98,11 @@ func (i *importer) maybeStartCatchUp(role leadership, fetchCount int) {
 
 // findPeerSource returns a replica of this site to copy a checkpoint from, if one is needed.
 func (i *importer) findPeerSource(isLeader bool) (kv.NodeID, bool) {
-	if source, isNeeded := i.raft.Snapshot.GetSource(); isNeeded || !i.state.IsStale() {
-		return source, isNeeded
+	if leader, isNeeded := i.raft.Snapshot.GetSource(); isNeeded {
+		return cmp.Or(i.findFallbackSource(leader), leader), true
+	}
+	if !i.state.IsStale() {
+		return 0, false
 	}
 	var peers []kv.NodeID
 	for _, voter := range i.raft.AppliedPosition().Voters {
@@ -107,6 +118,35 @@ func (i *importer) findPeerSource(isLeader bool) (kv.NodeID, bool) {
 	return peers[i.repair.attemptCount%len(peers)], true
 }
 
+// findFallbackSource returns the follower that a learner copies from after a diff from leader has failed, or zero.
+// A leader with a damaged table stops at every copy, and its group has no majority without it until the learner
+// votes. A voter needs no fallback, because it can elect another leader.
+func (i *importer) findFallbackSource(leader kv.NodeID) kv.NodeID {
+	if leader != i.repair.failedLeader || i.repair.fallbackCount == 0 || i.raft.Snapshot.IsNeededAsVoter() || !i.site.isPlacedHere(i.shard) {
+		return 0
+	}
+	followers := slices.DeleteFunc(slices.Clone(i.site.Shards[i.shard].Nodes), func(placed uint32) bool {
+		node := kv.NodeID(placed)
+		return node == leader || node == i.site.self || i.site.isDead(node)
+	})
+	if len(followers) == 0 {
+		return 0
+	}
+	return kv.NodeID(followers[i.repair.attemptCount%len(followers)])
+}
+
+// recordFailure chooses between the leader and a follower for the attempt after c, which has failed with err.
+func (r *repairState) recordFailure(c *catchUp, source kv.NodeID, err error) {
+	switch {
+	case !c.isFallback && c.receivedBytes > 0:
+		r.failedLeader, r.fallbackCount = source, maxFallbackCount
+	case c.isFallback && c.receivedBytes == 0 && errors.Is(err, rowdiff.ErrDeclined):
+		r.fallbackCount = max(r.fallbackCount-1, 0)
+	case c.isFallback:
+		r.fallbackCount = 0
+	}
+}
+
 func (i *importer) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) {
 	since, history := i.findCommonTimestamp(), i.state.GetHistory()
 	i.env.Logger().Debug("fetching a row diff", "shard", i.shard, "source", source, "since", since)
@@ -116,6 +156,9 @@ func (i *importer) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) 
 	if c.refill != nil {
 		pacer = i.pacers.GetCrossSite()
 		request.Timeline, request.Timestamp, request.History = c.refill.timeline, uint64(c.refill.timestamp), i.describeHistoryEnd()
+	} else if c.isFallback {
+		// With a MinIndex, only a replica that is current in its term answers.
+		request.MinIndex = max(i.repair.staleIndex, i.raft.AppliedPosition().Index+1)
 	} else if !i.raft.Snapshot.IsNeededAsVoter() {
 		request.MinIndex = i.repair.staleIndex
 	}
@@ -189,6 +232,7 @@ func (i *importer) finishCatchUp(source kv.NodeID, err error) {
 		metadata, err = i.checkDiffMetadata(source, minIndex)
 	}
 	if err != nil {
+		i.repair.recordFailure(i.catchUp, source, err)
 		i.cancelCatchUp(err)
 	} else {
 		i.installDiff(metadata)

@@ -28,7 +28,8 @@ type Export struct {
 	// changed continues where the last request ended.
 	changed *changedKeys
 	// imageView is the view whose image was offered, or nil.
-	imageView *sharedView
+	imageView   *sharedView
+	imageReader ImageReader
 }
 
 // NewExport returns a source for the state of snapshot.

@@ -18,7 +18,13 @@ const minImageBytes = 64 << 20
 type ImageSource interface {
 	// GetImageBytes returns the size of the image, or zero if there is none.
 	GetImageBytes() int64
-	// ReadImage fills data from an offset of the image.
+	// NewImageReader returns a reader that is valid as long as the View.
+	NewImageReader() ImageReader
+}
+
+// ImageReader reads an image in order, and may repeat parts. It is not safe for concurrent use.
+type ImageReader interface {
+	// ReadImage fills data from an offset of the image. It fails if the stored rows are damaged.
 	ReadImage(data []byte, offset int64) error
 }
 
@@ -39,8 +45,8 @@ type ImageWriter interface {
 
 // offerImage describes the image of the snapshot's base in response, and keeps it for later requests.
 func (export *Export) offerImage(response *responseBuilder) {
-	if _, isSource := export.snapshot.view.View.(ImageSource); isSource && export.imageView == nil {
-		export.imageView = export.snapshot.view.acquire()
+	if source, isSource := export.snapshot.view.View.(ImageSource); isSource && export.imageView == nil {
+		export.imageView, export.imageReader = export.snapshot.view.acquire(), source.NewImageReader()
 	}
 	if view := export.imageView; view != nil {
 		response.ImageBytes, response.ImageTimestamp = view.View.(ImageSource).GetImageBytes(), uint64(view.timestamp)
@@ -56,14 +62,14 @@ func (export *Export) serveImage(request *diffpb.ImageRequest, response *respons
 		return fmt.Errorf("offset %d is outside the image of %d bytes", request.Offset, source.GetImageBytes())
 	}
 	response.Image = make([]byte, min(int64(response.remainingBytes), source.GetImageBytes()-request.Offset))
-	return source.ReadImage(response.Image, request.Offset)
+	return export.imageReader.ReadImage(response.Image, request.Offset)
 }
 
 // Close releases the image without blocking. No request may be running.
 func (export *Export) Close() {
 	if export.imageView != nil {
 		export.imageView.release()
-		export.imageView = nil
+		export.imageView, export.imageReader = nil, nil
 	}
 }
 

@@ -15,8 +15,16 @@ func (v *view) GetImageBytes() int64 {
 	return v.tables.GetImageBytes()
 }
 
-func (v *view) ReadImage(data []byte, offset int64) error {
-	return v.withRows(func() error { return v.tables.ReadImage(data, offset) })
+// imageReader implements storage.ImageReader.
+type imageReader struct {
+	view   *view
+	tables *tiers.ImageReader
+}
+
+func (v *view) NewImageReader() storage.ImageReader { return imageReader{v, v.tables.NewImageReader()} }
+
+func (r imageReader) ReadImage(data []byte, offset int64) error {
+	return r.view.withRows(func() error { return r.tables.ReadImage(data, offset) })
 }
 
 // imageWriter implements storage.ImageWriter.

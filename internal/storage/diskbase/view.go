@@ -3,8 +3,10 @@ package diskbase
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -49,7 +51,7 @@ func (v *view) ReadMeta() ([]storage.Meta, error) {
 				return nil, err
 			}
 			if computeChecksum(value) != entry.Checksum {
-				return nil, fmt.Errorf("%s is corrupt: checksum mismatch", v.base.getPath(entry.File))
+				return nil, v.reportReadFailure(fmt.Errorf("%s is corrupt: checksum mismatch", v.base.getPath(entry.File)))
 			}
 		}
 		meta = append(meta, storage.Meta{Key: string(entry.Key), Value: value})
@@ -65,8 +67,17 @@ func (v *view) withRows(read func() error) error {
 		if v.isReleased {
 			return storage.ErrClosed
 		}
-		return read()
+		return v.reportReadFailure(read())
 	})
+}
+
+// reportReadFailure returns err, which may be nil. If that means unreadable data, it also reports it
+// to the engine, because a caller that only retries, as a row diff does, would never succeed.
+func (v *view) reportReadFailure(err error) error {
+	if err != nil && !errors.Is(err, storage.ErrClosed) && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
+		v.base.engine.reportFailure(fmt.Errorf("read %s: %w", v.base.directory, err))
+	}
+	return err
 }
 
 func (v *view) isInLevels(key []byte) bool {

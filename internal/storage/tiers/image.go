@@ -41,19 +41,51 @@ func (version *Version) GetImageBytes() int64 {
 	return byteCount
 }
 
-// ReadImage fills data, which must end within the image, from offset.
-func (version *Version) ReadImage(data []byte, offset int64) error {
-	header := version.getImageHeader()
+// ImageReader reads the image of a Version. It verifies the tables, because their receiver could only reject them.
+type ImageReader struct {
+	version *Version
+	// verifier has checked verifiedBytes of version.files[fileIndex], and all earlier files.
+	verifier      table.Verifier
+	fileIndex     int
+	verifiedBytes int64
+}
+
+// NewImageReader returns a reader that is valid while the caller holds version.
+func (version *Version) NewImageReader() *ImageReader { return &ImageReader{version: version} }
+
+// ReadImage fills data, which must end within the image, from offset. It verifies the part that continues the earlier reads.
+func (r *ImageReader) ReadImage(data []byte, offset int64) error {
+	header := r.version.getImageHeader()
 	data = data[copy(data, header[min(offset, int64(len(header))):]):]
 	offset = max(offset-int64(len(header)), 0)
-	for _, f := range version.files {
+	for index, f := range r.version.files {
 		part := data[:min(int64(len(data)), max(f.FileBytes-offset, 0))]
 		if err := f.ReadStored(part, offset); err != nil {
 			return err
 		}
+		if repeatedBytes := r.verifiedBytes - offset; index == r.fileIndex && repeatedBytes >= 0 && repeatedBytes < int64(len(part)) {
+			if err := r.verifyNextPart(part[repeatedBytes:]); err != nil {
+				return fmt.Errorf("%s: %w", r.version.tree.getPath(f.Number), err)
+			}
+		}
 		data, offset = data[len(part):], max(offset-f.FileBytes, 0)
 	}
 	return nil
+}
+
+func (r *ImageReader) verifyNextPart(part []byte) error {
+	var yielder background.Yielder
+	for step := range slices.Chunk(part, imageStepBytes) {
+		if err := r.verifier.Append(step); err != nil {
+			return err
+		}
+		yielder.Yield()
+	}
+	if r.verifiedBytes += int64(len(part)); r.verifiedBytes < r.version.files[r.fileIndex].FileBytes {
+		return nil
+	}
+	r.fileIndex, r.verifiedBytes = r.fileIndex+1, 0
+	return r.verifier.Finish()
 }
 
 // ImageWriter copies an image into an empty Tree, which does not compact meanwhile.
