@@ -4,28 +4,8 @@ import (
 	"os"
 	"unsafe"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
-
-	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
-
-// getAlignment returns the unit of direct reads of file.
-func getAlignment(file vfs.File) int {
-	if file.Fd() == vfs.InvalidFd {
-		return 1
-	}
-	var status unix.Statx_t
-	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
-	if err != nil || status.Dio_offset_align == 0 {
-		return maxAlignment // Linux reports it since 6.1.
-	}
-	return int(status.Dio_offset_align)
-}
-
-func setDirect(file vfs.File) bool {
-	return getAlignment(file) <= maxAlignment && fsutil.SetDirectIO(file, true)
-}
 
 // controlBlock is struct iocb of linux/aio_abi.h on a little-endian machine. The opcode of a read is zero.
 type controlBlock struct {

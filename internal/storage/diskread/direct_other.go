@@ -2,11 +2,7 @@
 
 package diskread
 
-import (
-	"errors"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-)
+import "errors"
 
 // queue is never created: asynchronous I/O needs Linux.
 type queue struct{}
@@ -15,6 +11,3 @@ func startQueue() (*queue, error) { return nil, errors.ErrUnsupported }
 func (*queue) enqueue([]*Request) {}
 func (*queue) poll()              {}
 func (*queue) stop() error        { return nil }
-
-func getAlignment(vfs.File) int { return 1 }
-func setDirect(vfs.File) bool   { return false }

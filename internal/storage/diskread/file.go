@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
 // File names an immutable file, which its first read opens. It is safe for concurrent use.
@@ -36,23 +38,34 @@ func (reader *Reader) NewFile(fs vfs.FS, path string) *File {
 // GetPath returns the path that was passed to NewFile.
 func (file *File) GetPath() string { return file.path }
 
-func (file *File) acquireHandle() (*handle, error) {
-	if retained := file.retained.Load(); retained != nil {
+// retainHandle returns the handle that stays open until Close, or nil if the Reader has no descriptor left for one.
+func (file *File) retainHandle() (*handle, error) {
+	if retained := file.retained.Load(); retained != nil || !file.reader.descriptors.TryAcquire(1) {
 		return retained, nil
 	}
+	created, err := file.openHandle()
+	if err != nil {
+		file.reader.descriptors.Release(1)
+		return nil, err
+	}
+	if !file.retained.CompareAndSwap(nil, created) {
+		created.close()
+		file.reader.descriptors.Release(1)
+	}
+	return file.retained.Load(), nil
+}
+
+func (file *File) openHandle() (*handle, error) {
 	// Callers read ahead themselves.
 	opened, err := file.fs.Open(file.path, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
-	created := &handle{file: opened, descriptor: opened.Fd(), alignment: getAlignment(opened)}
+	created := &handle{file: opened, descriptor: opened.Fd(), alignment: fsutil.GetDirectIOAlignment(opened)}
 	created.enableDirectReads = sync.OnceValue(func() bool {
-		created.isDirect.Store(setDirect(opened))
+		created.isDirect.Store(fsutil.EnableDirectIO(opened, maxAlignment))
 		return created.isDirect.Load()
 	})
-	if file.reader.descriptors.TryAcquire(1) && !file.retained.CompareAndSwap(nil, created) {
-		file.reader.descriptors.Release(1)
-	}
 	return created, nil
 }
 
@@ -62,17 +75,14 @@ func (file *File) IsOpenForQueue() bool {
 	return retained != nil && retained.isDirect.Load()
 }
 
-// releaseHandle accepts nil.
-func (file *File) releaseHandle(acquired *handle) {
-	if acquired != nil && acquired != file.retained.Load() {
-		_ = acquired.file.Close() // Nothing was written.
-	}
+func (h *handle) close() {
+	_ = h.file.Close() // Nothing was written.
 }
 
 // Close requires that no read of file is running.
 func (file *File) Close() {
 	if retained := file.retained.Swap(nil); retained != nil {
-		file.releaseHandle(retained)
+		retained.close()
 		file.reader.descriptors.Release(1)
 	}
 }

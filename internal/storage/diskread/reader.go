@@ -7,6 +7,7 @@
 package diskread
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -58,12 +59,16 @@ func (request *Request) Release() {
 	*request = Request{}
 }
 
-// prepare opens the file and widens the read to its alignment.
+// prepare sets err, or else handle if the file can stay open.
 func (request *Request) prepare() {
-	request.Data = nil
-	if request.handle, request.err = request.File.acquireHandle(); request.err != nil {
-		return
+	request.Data, request.target = nil, nil
+	if request.handle, request.err = request.File.retainHandle(); request.handle != nil {
+		request.alignTarget()
 	}
+}
+
+// alignTarget widens the read to the alignment of handle.
+func (request *Request) alignTarget() {
 	alignment := int64(request.handle.alignment)
 	request.targetOffset = request.Offset / alignment * alignment
 	end := (request.Offset + int64(request.Length) + alignment - 1) / alignment * alignment
@@ -94,11 +99,34 @@ func (request *Request) readSynchronously() {
 	request.complete(request.handle.file.ReadAt(request.target, request.targetOffset))
 }
 
+// readWithTemporaryHandle opens the file only for this read. It releases one of Reader.temporaryDescriptors.
+func (request *Request) readWithTemporaryHandle(isCold bool) {
+	reader, readBytes := request.File.reader, 0
+	opened, err := request.File.openHandle()
+	if err == nil {
+		if isCold && reader.queue != nil {
+			opened.enableDirectReads()
+		}
+		request.handle = opened
+		request.alignTarget()
+		reader.readBytes.Add(uint64(len(request.target)))
+		readBytes, err = opened.file.ReadAt(request.target, request.targetOffset)
+		opened.close()
+	}
+	reader.temporaryDescriptors.Release(1)
+	if request.handle == nil {
+		request.err = err
+		request.call.finishRequest()
+		return
+	}
+	request.complete(readBytes, err)
+}
+
 // Reader is safe for concurrent use.
 type Reader struct {
-	// descriptors counts the files that stay open between reads.
-	descriptors   *semaphore.Weighted
-	parallelReads *semaphore.Weighted
+	// descriptors counts the files that stay open between reads, and temporaryDescriptors those that are open for one.
+	descriptors, temporaryDescriptors *semaphore.Weighted
+	parallelReads                     *semaphore.Weighted
 
 	bypassOnce        sync.Once
 	bypassesPageCache atomic.Bool
@@ -111,9 +139,15 @@ type Reader struct {
 	readCount, readBytes atomic.Uint64
 }
 
-// NewReader returns a Reader that keeps at most maxOpenFileCount files open. Others are opened for each read.
+// NewReader returns a Reader that has at most maxOpenFileCount files open, or two if that is more.
+// Most of them stay open. The other files are opened for each read, which waits for a descriptor.
 func NewReader(maxOpenFileCount int) *Reader {
-	return &Reader{descriptors: semaphore.NewWeighted(int64(maxOpenFileCount)), parallelReads: semaphore.NewWeighted(maxParallelReadCount)}
+	temporaryCount := min(max(maxOpenFileCount/8, 1), maxParallelReadCount)
+	return &Reader{
+		descriptors:          semaphore.NewWeighted(int64(max(maxOpenFileCount-temporaryCount, 1))),
+		temporaryDescriptors: semaphore.NewWeighted(int64(temporaryCount)),
+		parallelReads:        semaphore.NewWeighted(maxParallelReadCount),
+	}
 }
 
 // BypassPageCache switches to batched direct reads for good. Only its first call
@@ -163,6 +197,14 @@ func (reader *Reader) Read(requests ...*Request) error {
 		switch {
 		case request.err != nil:
 			request.call.finishRequest()
+		case request.handle == nil:
+			// The holders of these descriptors wait only for the disk, so this cannot deadlock.
+			_ = reader.temporaryDescriptors.Acquire(context.Background(), 1) // The context never ends.
+			if isCold && index < len(requests)-1 {
+				go request.readWithTemporaryHandle(isCold)
+			} else {
+				request.readWithTemporaryHandle(isCold)
+			}
 		case isCold && reader.queue != nil && request.handle.enableDirectReads() && !isAlone:
 			direct = append(direct, request)
 		case isCold && index < len(requests)-1 && reader.parallelReads.TryAcquire(1):
@@ -178,9 +220,6 @@ func (reader *Reader) Read(requests ...*Request) error {
 		reader.queue.enqueue(direct)
 	}
 	done.Wait()
-	for _, request := range requests {
-		request.File.releaseHandle(request.handle)
-	}
 	return FindError(requests)
 }
 

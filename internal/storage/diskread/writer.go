@@ -13,7 +13,7 @@ import (
 // would only cost CPU time. It returns false if the file needs that cache.
 // The writer falls back to the cache from the first write that is not aligned, which is usually the last.
 func NewDirectWriter(file vfs.File) (io.Writer, bool) {
-	if !setDirect(file) {
+	if !fsutil.EnableDirectIO(file, maxAlignment) {
 		return file, false
 	}
 	return &directWriter{file: file, isDirect: true}, true

@@ -253,7 +253,7 @@ func (l *FileLog) resumeLastSegment(tail logTail) (*segmentWriter, error) {
 		return nil, errors.Join(err, segment.file.Close())
 	}
 	l.syncedSize = tail.endOffset
-	fsutil.SetDirectIO(segment.file, true)
+	fsutil.EnableDirectIO(segment.file, blockSize)
 	return segment, nil
 }
 

@@ -105,8 +105,8 @@ func (l *FileLog) allocateSegment(sequence uint64) (*segmentWriter, error) {
 	if err != nil {
 		return nil, errors.Join(err, segment.file.Close())
 	}
-	// Direct I/O saves CPU time and leaves the page cache to the tables. A file system without it stays buffered.
-	fsutil.SetDirectIO(segment.file, true)
+	// Direct I/O saves CPU time and leaves the page cache to the tables. A file system without it, or with larger sectors, stays buffered.
+	fsutil.EnableDirectIO(segment.file, blockSize)
 	return segment, nil
 }
 

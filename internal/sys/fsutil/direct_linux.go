@@ -19,3 +19,24 @@ func SetDirectIO(file vfs.File, isDirect bool) bool {
 	}
 	return err == nil
 }
+
+// GetDirectIOAlignment returns the unit of direct reads and writes of file.
+func GetDirectIOAlignment(file vfs.File) int {
+	// Linux reports the alignment since 6.1, and supported no larger sectors before.
+	const defaultAlignment = 4096
+	if file.Fd() == vfs.InvalidFd {
+		return 1
+	}
+	var status unix.Statx_t
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
+	if err != nil || status.Dio_offset_align == 0 {
+		return defaultAlignment
+	}
+	return int(status.Dio_offset_align)
+}
+
+// EnableDirectIO is SetDirectIO for a caller whose reads and writes are multiples of alignment.
+// It returns false if the device needs a larger unit, for which the kernel would accept the flag and refuse the I/O.
+func EnableDirectIO(file vfs.File, alignment int) bool {
+	return GetDirectIOAlignment(file) <= alignment && SetDirectIO(file, true)
+}
