@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -92,17 +93,31 @@ func wrapSyncError(path string, err error) error {
 	return &syncError{path: path, cause: err}
 }
 
-// writeDurably writes data at offset and syncs it.
+// writeDurably writes data at offset and syncs it. If a signal interrupts the sync, it
+// repeats the write too, so that the result does not depend on what became of the dirty pages.
 func writeDurably(file vfs.File, path string, data []byte, offset int64) error {
-	if _, err := file.WriteAt(data, offset); err != nil {
-		return fmt.Errorf("wal: write %d bytes at offset %d of %s: %w", len(data), offset, path, err)
+	for {
+		if _, err := file.WriteAt(data, offset); err != nil {
+			return fmt.Errorf("wal: write %d bytes at offset %d of %s: %w", len(data), offset, path, err)
+		}
+		if err := file.SyncData(); !errors.Is(err, syscall.EINTR) {
+			return wrapSyncError(path, err)
+		}
 	}
-	return wrapSyncError(path, file.SyncData())
+}
+
+// retryInterrupted repeats a system call that a signal has interrupted. Only package os does that by itself.
+func retryInterrupted(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, syscall.EINTR) {
+			return err
+		}
+	}
 }
 
 // allocateFile reserves size bytes for file, where the file system supports that.
 func allocateFile(file vfs.File, size int64) error {
-	if err := file.Preallocate(0, size); err != nil {
+	if err := retryInterrupted(func() error { return file.Preallocate(0, size) }); err != nil {
 		if errors.Is(err, errors.ErrUnsupported) {
 			return nil
 		}
@@ -113,7 +128,7 @@ func allocateFile(file vfs.File, size int64) error {
 	if err != nil || info.Size() >= size || file.Fd() == vfs.InvalidFd {
 		return err
 	}
-	return extendFile(file.Fd(), size)
+	return retryInterrupted(func() error { return extendFile(file.Fd(), size) })
 }
 
 // fileIdentity tells a file from a copy of it. It is zero where it is unknown.
