@@ -269,6 +269,7 @@ func (s *server) openStorage(options Options) error {
 				pacer.WaitToCompact(byteCount, urgency)
 			}
 		},
+		IsSpaceLow: func() bool { return s.log.GetStats().LowSpace },
 		// The default budget leaves as much memory again to the operating system.
 		PageCacheBytes: int64(s.budgets.Memory),
 		// Half of the descriptors are left to connections and the log.

@@ -3,6 +3,7 @@ package diskbase
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,8 @@ type compactor struct {
 	// runStep returns false if nothing more is due.
 	runStep                func() bool
 	isRunning, isRequested atomic.Bool
+	// nextReclaimTime delays the merges for low disk space after one has filled the disk. Only runStep uses it.
+	nextReclaimTime time.Time
 }
 
 func newCompactor(scheduler *compactionScheduler, runStep func() bool) *compactor {
@@ -70,7 +73,9 @@ func (b *base) runInBackground(description string, job func() error) bool {
 
 func (b *base) runCompactionStep() (hasRun bool) {
 	hasSucceeded := b.runInBackground("compact", func() (err error) {
+		maxOutputBytes, isSpaceLow := b.getReclaimBudget()
 		hasRun, err = b.tree.Compact(tiers.CompactionOptions{
+			IsSpaceLow: isSpaceLow, MaxOutputBytes: maxOutputBytes,
 			HasOlderRows: b.state.Load().hasLevels(), Poll: b.newPoll(),
 			Apply: func(edit *tiers.Edit) error { return b.commitEdit(edit, func(*state) error { return nil }) },
 		})
@@ -80,13 +85,28 @@ func (b *base) runCompactionStep() (hasRun bool) {
 		if isTableWriteRefused(err) {
 			// The output has been deleted, which leaves the space to the log and to checkpoints.
 			b.engine.options.Logger.Warn("the disk is too full for a compaction", "directory", b.directory)
-			hasRun, err = false, nil
+			hasRun, err, b.compactor.nextReclaimTime = false, nil, time.Now().Add(fullDiskRetryDelay)
 			time.AfterFunc(fullDiskRetryDelay, b.retryCompaction)
 		}
 		b.compactionFailure.Store(&err)
 		return err
 	})
 	return hasSucceeded && hasRun
+}
+
+// getReclaimBudget returns how much a merge may write to free the space of deleted rows, or false if none is needed now.
+func (b *base) getReclaimBudget() (maxOutputBytes int64, isNeeded bool) {
+	options := &b.engine.options
+	if options.IsSpaceLow == nil || !options.IsSpaceLow() || time.Now().Before(b.compactor.nextReclaimTime) {
+		return 0, false
+	}
+	usage, err := options.FS.GetDiskUsage(b.directory)
+	if err != nil {
+		// A merge that fills the disk is abandoned.
+		return math.MaxInt64, true
+	}
+	// The log, checkpoints and other merges need the rest.
+	return int64(usage.AvailBytes / 2), true
 }
 
 // isTableWriteRefused reports whether a full disk has ended a step before it changed the base.

@@ -73,13 +73,15 @@ type Options struct {
 	SizeDivisor      int64
 	UsesSeveralCores bool
 	Logger           *slog.Logger
-	// OnFailure is called from any goroutine when background work fails or finds
-	// corruption. It must not block; the node should stop.
+	// OnFailure is called from any goroutine when background work fails, or any read
+	// finds corruption. It must not block; the node should stop.
 	OnFailure func(error)
 	// WaitToWrite may delay a batch's write of byteCount bytes to a table or key list.
 	WaitToWrite func(byteCount int)
 	// WaitToCompact does so for a compaction, less the nearer urgency is to 1. The default is WaitToWrite.
 	WaitToCompact func(byteCount int, urgency float64)
+	// IsSpaceLow, if not nil, is called from any goroutine. While it returns true, a commit starts the merges that deletions allow.
+	IsSpaceLow func() bool
 	// FS replaces the operating system's file system in tests.
 	FS vfs.FS
 }

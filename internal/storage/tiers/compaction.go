@@ -54,6 +54,9 @@ func (plan *mergePlan) removeInputs(draft *layout) (uint64, error) {
 type CompactionOptions struct {
 	// HasOlderRows is set while Builder.FinishOldest may still add rows, which deletions and Adds then apply to.
 	HasOlderRows bool
+	// IsSpaceLow puts the merges first that free the space of deleted rows, if their output is at most MaxOutputBytes.
+	IsSpaceLow     bool
+	MaxOutputBytes int64
 	// Poll is called for each key. An error ends the compaction.
 	Poll func() error
 	// Apply must pass its argument to Tree.Apply.
@@ -66,7 +69,13 @@ func (tree *Tree) Compact(options CompactionOptions) (bool, error) {
 	version, hasImageWriter := tree.current.Acquire(), tree.hasImageWriter
 	tree.mutex.Unlock()
 	defer version.Release()
-	plan := version.planMerge()
+	var plan mergePlan
+	if options.IsSpaceLow {
+		plan = version.planReclaimingMerge(options.MaxOutputBytes)
+	}
+	if len(plan.inputs) == 0 {
+		plan = version.planMerge()
+	}
 	if len(plan.inputs) == 0 || hasImageWriter {
 		return false, nil
 	}
