@@ -26,8 +26,8 @@ type loadQueue struct {
 type loadBatch struct {
 	keys    [][]byte
 	waiters []loadWaiter
-	// maxValueBytes is the longest value that any waiter can use.
-	maxValueBytes int
+	// maxValueBytes has, for each of keys, the longest value that its waiter can use.
+	maxValueBytes []int
 }
 
 type loadWaiter struct {
@@ -44,12 +44,19 @@ func (q *loadQueue) load(keys [][]byte, resume func(*storage.Load)) {
 
 // loadUpTo is load, except that it may skip values that are longer than maxValueBytes.
 func (q *loadQueue) loadUpTo(maxValueBytes int, keys [][]byte, resume func(*storage.Load)) {
+	q.loadWithLimits(keys, func([]byte) int { return maxValueBytes }, resume)
+}
+
+// loadWithLimits is loadUpTo with a limit for each key.
+func (q *loadQueue) loadWithLimits(keys [][]byte, getMaxValueBytes func(key []byte) int, resume func(*storage.Load)) {
 	if len(q.batches) == 0 || len(q.batches[len(q.batches)-1].keys) >= maxLoadKeyCount {
 		q.batches = append(q.batches, loadBatch{})
 	}
 	batch := &q.batches[len(q.batches)-1]
 	batch.keys, batch.waiters = append(batch.keys, keys...), append(batch.waiters, loadWaiter{resume, q.env.Now()})
-	batch.maxValueBytes = max(batch.maxValueBytes, maxValueBytes)
+	for _, key := range keys {
+		batch.maxValueBytes = append(batch.maxValueBytes, getMaxValueBytes(key))
+	}
 	q.waiterCount++
 	q.flushTask.schedule()
 }

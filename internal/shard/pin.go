@@ -80,19 +80,18 @@ func (s *pinServer) readPinned(rd *read) {
 	request := rd.request
 	s.awaitPinnedState(rd.from, request, request.Timestamp, request.Timeline, func() {
 		rd.markSlow()
-		if failure := s.snapshots.startJob(request.Timestamp, request.Timeline, rd.readSnapshot, rd.finish); failure != wire.Failure_FAILURE_NONE {
-			rd.fail(failure)
-		}
+		rd.server.scans.startPinnedRead(rd, s.snapshots)
 	})
 }
 
 // readSnapshot performs the whole read on snapshot. It blocks.
 func (rd *read) readSnapshot(snapshot *storage.Snapshot) error {
 	if rd.request.Range != nil {
-		return rd.setRows(snapshot.Scan(toRange(rd.request.Range), int(rd.request.RowLimit), rd.admitRow))
+		return rd.runScan(snapshot.NewScan(toRange(rd.request.Range), int(rd.request.RowLimit), rd.admitRow))
 	}
 	for _, key := range rd.request.Keys {
 		row, found, err := snapshot.Get(key)
+		rd.recordRowSize(len(row.Value))
 		if rd.addValue(row, found); err != nil || rd.isFull() {
 			return err
 		}

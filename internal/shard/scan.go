@@ -32,14 +32,17 @@ type pendingScan struct {
 // megabytes even if it returns nothing, so a burst of jobs would take the node's memory and cores.
 type scanQueue struct {
 	runningCount, maxRunningCount int
-	waiting                       []*read
+	// waiting resumes the reads that found the queue saturated.
+	waiting []func()
 }
 
 // scanQueues keeps the scans of replicas that have met large rows from delaying the others.
-type scanQueues struct{ smallRows, largeRows scanQueue }
+// Reads of pinned snapshots have their own queues, so that a backup delays no other scan.
+type scanQueues struct{ smallRows, largeRows, pinnedSmallRows, pinnedLargeRows scanQueue }
 
 func newScanQueues() scanQueues {
-	return scanQueues{smallRows: scanQueue{maxRunningCount: maxRunningScanJobs}, largeRows: scanQueue{maxRunningCount: 1}}
+	smallRows, largeRows := scanQueue{maxRunningCount: maxRunningScanJobs}, scanQueue{maxRunningCount: 1}
+	return scanQueues{smallRows: smallRows, largeRows: largeRows, pinnedSmallRows: smallRows, pinnedLargeRows: largeRows}
 }
 
 // scanBatcher runs a replica's scans as background jobs.
@@ -49,6 +52,8 @@ type scanBatcher struct {
 	pending []pendingScan
 	// hasLargeRows describes the rows that the last scans have met.
 	hasLargeRows bool
+	// hasLargePinnedRows does so for the last read of a pinned snapshot.
+	hasLargePinnedRows bool
 }
 
 func (s *scanBatcher) getQueue() *scanQueue {
@@ -60,11 +65,15 @@ func (s *scanBatcher) getQueue() *scanQueue {
 
 func (queue *scanQueue) isSaturated() bool { return queue.runningCount >= queue.maxRunningCount }
 
+func (queue *scanQueue) isFull() bool {
+	return len(queue.waiting) >= queue.maxRunningCount*maxWaitingScansPerJob
+}
+
 func (queue *scanQueue) finishJob() {
 	for queue.runningCount--; !queue.isSaturated() && len(queue.waiting) > 0; {
 		next := queue.waiting[0]
 		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
-		next.run()
+		next()
 	}
 }
 
@@ -82,12 +91,12 @@ func (rd *read) scan() {
 
 func (s *scanBatcher) addScan(rd *read, keyRange kv.Range) {
 	queue := s.getQueue()
-	if s.jobs.count >= maxJobCount || len(queue.waiting) >= queue.maxRunningCount*maxWaitingScansPerJob {
+	if s.jobs.count >= maxJobCount || queue.isFull() {
 		rd.fail(wire.Failure_FAILURE_OVERLOADED)
 		return
 	}
 	if queue.isSaturated() {
-		queue.waiting = append(queue.waiting, rd)
+		queue.waiting = append(queue.waiting, rd.run)
 		return
 	}
 	scan, ok := s.store.NewScan(keyRange, rd.at, int(rd.request.RowLimit), rd.admitRow)
@@ -113,7 +122,7 @@ func (s *scanBatcher) startScans() {
 	queue.runningCount++
 	s.jobs.run(func() (err error) {
 		for _, pending := range scans {
-			err = errors.Join(err, pending.read.setRows(pending.job.Run()))
+			err = errors.Join(err, pending.read.runScan(pending.job))
 		}
 		return err
 	}, func() {
@@ -125,9 +134,39 @@ func (s *scanBatcher) startScans() {
 	})
 }
 
+// startPinnedRead reads from one of snapshots, as soon as its queue allows another job.
+func (s *scanBatcher) startPinnedRead(rd *read, snapshots *snapshotSet) {
+	queue := &s.queues.pinnedSmallRows
+	if s.hasLargePinnedRows {
+		queue = &s.queues.pinnedLargeRows
+	}
+	if queue.isFull() {
+		rd.fail(wire.Failure_FAILURE_OVERLOADED)
+		return
+	}
+	if queue.isSaturated() {
+		queue.waiting = append(queue.waiting, func() { s.startPinnedRead(rd, snapshots) })
+		return
+	}
+	failure := snapshots.startJob(rd.request.Timestamp, rd.request.Timeline, rd.readSnapshot, func() {
+		s.hasLargePinnedRows = rd.hasMetLargeRow
+		rd.finish()
+		queue.finishJob()
+	})
+	if failure != wire.Failure_FAILURE_NONE {
+		rd.fail(failure)
+		return
+	}
+	queue.runningCount++
+}
+
+func (rd *read) recordRowSize(rowBytes int) {
+	rd.hasMetLargeRow = rd.hasMetLargeRow || rowBytes > maxAlwaysLoadedBytes
+}
+
 // admitRow is the read's storage.SizeLimit.
 func (rd *read) admitRow(rowBytes int) bool {
-	rd.hasMetLargeRow = rd.hasMetLargeRow || rowBytes > maxAlwaysLoadedBytes
+	rd.recordRowSize(rowBytes)
 	if rd.isFull() || rd.excludeIfTooLarge(rowBytes) {
 		return false
 	}
@@ -135,7 +174,10 @@ func (rd *read) admitRow(rowBytes int) bool {
 	return true
 }
 
-func (rd *read) setRows(rows []kv.Row, nextKey []byte, err error) error {
+// runScan sets the result from job. It blocks.
+func (rd *read) runScan(job *storage.Scan) error {
+	rows, nextKey, err := job.Run()
+	rd.recordRowSize(job.GetNextRowBytes())
 	converted := make([]plimsollv1.Row, len(rows))
 	rd.result.Rows, rd.result.NextKey = make([]*plimsollv1.Row, len(rows)), nextKey
 	for i, row := range rows {

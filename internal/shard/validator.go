@@ -138,14 +138,18 @@ func isSatisfied(condition *plimsollv1.Condition, exists bool, value []byte, ver
 	}
 }
 
-// getMaxEvaluatedBytes returns a length above which a value is no integer and equals that of no condition.
-// Loading such values would let one small request take gigabytes. Small ones are worth caching in any case.
-func getMaxEvaluatedBytes(t *transaction) int {
-	maxBytes := 2 << 10
+// newValueLimits returns, for a load of keyCount keys, the length above which a key's value is no integer and equals that
+// of no condition. Loading such values would let one small request take gigabytes. Small ones are worth caching in any case.
+func newValueLimits(t *transaction, keyCount int) func(key []byte) int {
+	const minSmallValueBytes, maxSmallValueBytes, totalSmallValueBytes = 64, 2 << 10, 4 << 20
+	smallValueBytes := min(max(totalSmallValueBytes/keyCount, minSmallValueBytes), maxSmallValueBytes)
+	comparedBytes := map[string]int{}
 	for _, condition := range t.request.Conditions {
-		maxBytes = max(maxBytes, len(condition.Value))
+		if len(condition.Value) > smallValueBytes {
+			comparedBytes[string(condition.Key)] = max(comparedBytes[string(condition.Key)], len(condition.Value))
+		}
 	}
-	return maxBytes
+	return func(key []byte) int { return max(smallValueBytes, comparedBytes[string(key)]) }
 }
 
 // listEvaluatedKeys returns the keys whose rows evaluate reads.

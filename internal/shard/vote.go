@@ -225,5 +225,5 @@ func (l *primaryLeader) loadRows(t *transaction, missingKeys [][]byte) {
 		missingKeys = listEvaluatedKeys(t)
 	}
 	t.hasLoaded = true
-	l.reads.loads.loadUpTo(getMaxEvaluatedBytes(t), missingKeys, func(loaded *storage.Load) { l.tryVote(t, loaded) })
+	l.reads.loads.loadWithLimits(missingKeys, newValueLimits(t, len(missingKeys)), func(loaded *storage.Load) { l.tryVote(t, loaded) })
 }

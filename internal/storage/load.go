@@ -26,7 +26,9 @@ type Load struct {
 	// lookup is nil unless RunStep has started one.
 	lookup Lookup
 
+	// maxValueBytes applies to the keys that are not in raisedLimits.
 	maxValueBytes int
+	raisedLimits  map[string]int
 	skippedRows   map[string]SkippedRow
 
 	readsAhead bool

@@ -121,13 +121,18 @@ func LimitBytes(byteLimit int) SizeLimit {
 
 // Scan returns the first rows of r, and the key of the next row or nil. A rowLimit of zero and a nil sizeLimit are no limits.
 func (snapshot *Snapshot) Scan(r kv.Range, rowLimit int, sizeLimit SizeLimit) (rows []kv.Row, nextKey []byte, err error) {
+	return snapshot.scanRows(r, rowLimit, sizeLimit, new(int))
+}
+
+// scanRows is Scan, and sets nextRowBytes to the size of the row of nextKey.
+func (snapshot *Snapshot) scanRows(r kv.Range, rowLimit int, sizeLimit SizeLimit, nextRowBytes *int) (rows []kv.Row, nextKey []byte, err error) {
 	if rowLimit == 0 || rowLimit > maxForegroundRowCount {
 		snapshot.delta.sortInBackground()
 	}
 	var copier rowCopier
 	err = snapshot.visitRows(r, func(row kv.Row) bool {
 		if rowLimit > 0 && len(rows) >= rowLimit || sizeLimit != nil && !sizeLimit(len(row.Key)+len(row.Value)) {
-			nextKey = bytes.Clone(row.Key)
+			nextKey, *nextRowBytes = bytes.Clone(row.Key), len(row.Key)+len(row.Value)
 			return false
 		}
 		if rows == nil {
@@ -185,6 +190,8 @@ type Scan struct {
 	keyRange  kv.Range
 	rowLimit  int
 	sizeLimit SizeLimit
+
+	nextRowBytes int
 }
 
 // NewScan prepares a Snapshot.Scan of r at a timestamp, or returns false if that
@@ -195,14 +202,27 @@ func (s *Store) NewScan(r kv.Range, at kv.Timestamp, rowLimit int, sizeLimit Siz
 	if !ok {
 		return nil, false
 	}
-	return &Scan{snapshot, kv.Range{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}, rowLimit, sizeLimit}, true
+	return newScan(snapshot, r, rowLimit, sizeLimit), true
+}
+
+// NewScan prepares a Scan of r. The caller must call Run once.
+func (snapshot *Snapshot) NewScan(r kv.Range, rowLimit int, sizeLimit SizeLimit) *Scan {
+	return newScan(snapshot.clone(), r, rowLimit, sizeLimit)
+}
+
+// newScan takes over snapshot.
+func newScan(snapshot *Snapshot, r kv.Range, rowLimit int, sizeLimit SizeLimit) *Scan {
+	return &Scan{snapshot: snapshot, keyRange: kv.Range{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}, rowLimit: rowLimit, sizeLimit: sizeLimit}
 }
 
 // Run reads the rows. It blocks.
 func (scan *Scan) Run() (rows []kv.Row, nextKey []byte, err error) {
 	defer scan.snapshot.Close()
-	return scan.snapshot.Scan(scan.keyRange, scan.rowLimit, scan.sizeLimit)
+	return scan.snapshot.scanRows(scan.keyRange, scan.rowLimit, scan.sizeLimit, &scan.nextRowBytes)
 }
+
+// GetNextRowBytes returns the size of the row at which Run has stopped, and which it had to read for its key, or zero.
+func (scan *Scan) GetNextRowBytes() int { return scan.nextRowBytes }
 
 // rowCopier copies rows into shared buffers that double in size.
 type rowCopier struct{ buffer []byte }

@@ -72,6 +72,9 @@ func (env *Env) Go(job, done func()) {
 	}
 }
 
+// CountHeldJobs returns the number of jobs that wait for HoldsJobs to be reset.
+func (env *Env) CountHeldJobs() int { return len(env.heldJobs) / 2 }
+
 // Post implements actor.Env. The event runs in Flush.
 func (env *Env) Post(event func()) { env.events = append(env.events, event) }
 
