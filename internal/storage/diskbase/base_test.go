@@ -45,7 +45,16 @@ func TestOpenRejectsDamagedBase(t *testing.T) {
 	} {
 		t.Run(test.expectedText, func(t *testing.T) {
 			fs := vfs.NewMem()
-			engine, b := openTestBase(t, Options{FS: fs, Gate: version.NewGate(test.version)})
+			options, failureCount := Options{FS: fs, Gate: version.NewGate(test.version)}, 0
+			// Only metadata is read through a view, which also reports the damage to the engine.
+			if test.expectedText == ".meta is corrupt" {
+				options.OnFailure = func(err error) {
+					failureCount++
+					require.ErrorContains(t, err, test.expectedText)
+				}
+				defer func() { require.Equal(t, 1, failureCount) }()
+			}
+			engine, b := openTestBase(t, options)
 			require.NoError(t, errors.Join(commitStep(b, 1), b.Close()))
 			test.damage(t, fs)
 			b, err := engine.OpenBase(0)

@@ -36,7 +36,9 @@ func runInBothFormats(t *testing.T, test func(t *testing.T, gate *version.Gate))
 func openTestEngine(t *testing.T, options Options) *Engine {
 	t.Helper()
 	options.CacheBytes, options.Logger = 1<<20, slog.New(slog.DiscardHandler)
-	options.OnFailure = func(err error) { t.Errorf("engine failure: %v", err) }
+	if options.OnFailure == nil {
+		options.OnFailure = func(err error) { t.Errorf("engine failure: %v", err) }
+	}
 	engine, err := Open("/data", options)
 	require.NoError(t, err)
 	return engine
