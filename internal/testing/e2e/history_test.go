@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 )
@@ -172,9 +173,12 @@ func TestRestoredPrimaryRegainsReconciliationEntriesFromStandby(t *testing.T) {
 	s.expectRepair([]string{"common", "shipped"}, []string{"unshipped"})
 }
 
-// The previous release records no incarnations, so nothing proves which rows the sites have in common.
+// The first release records no incarnations, so nothing proves which rows the sites have in common.
 func TestReleaseDataWithLostHistoryIsComparedByRows(t *testing.T) {
 	previous, current := startRelease(t, "--standby-replicas", "3")
+	if previous.getBinaryVersion() > version.V1 {
+		t.Skip("needs the first release as -release-binary")
+	}
 	cluster, err := localcluster.Open(current.directory, localclustertest.BuildBinary(t))
 	require.NoError(t, err)
 	s := historyScenario{current, cluster, cluster.NodeIDsOf("east"), cluster.NodeIDsOf("west")}
