@@ -159,6 +159,7 @@ func (s *simulation) checkRepaired(p *process, loss diskLoss) error {
 	}
 	isPrimary := s.waitForRoles(p) == site
 	if err := s.checkReplicas(site); err != nil {
+		s.releaseAwaitedSnapshots(site)
 		return err
 	}
 	isLastCopyOfMembers := s.faults.hasChangedMembers[site] && len(s.listMembers(site)) == 1
