@@ -50,7 +50,14 @@ func (a adminService) SettleLostTransactions(ctx context.Context, request *pb.Se
 	if err != nil {
 		return nil, err
 	}
-	response, err := a.getReconciliationLog().Settle(ctx, request)
+	log := a.getReconciliationLog()
+	log.MayLackDismissals, err = queryAgent(ctx, a.server, func(agent *control.Agent) bool {
+		return reconcile.MayLackDismissals(agent.GetState(), agent.GetStatus())
+	})
+	if err != nil {
+		return nil, err
+	}
+	response, err := log.Settle(ctx, request)
 	if err == nil && request.State == pb.LostTransaction_DISMISSED {
 		err = a.waitForStandby(ctx, before.Timeline)
 	}

@@ -69,8 +69,19 @@ func (c *Connection) ListLostPages(ctx context.Context, request *plimsollv1.List
 	}
 }
 
+func (c *Connection) listOrderGroups(ctx context.Context) ([]reconcile.OrderGroup, error) {
+	var index reconcile.OrderIndex
+	for page, err := range c.ListLostPages(ctx, &plimsollv1.ListLostTransactionsRequest{Limit: reconcile.MaxPageSize, OmitValues: true, OmitChangedKeys: true}) {
+		if err != nil {
+			return nil, err
+		}
+		index.AddPage(page)
+	}
+	return index.Groups, nil
+}
+
 // ListLostPagesInCommitOrder is like ListLostPages, for a log with the given summary. If the order of the IDs
-// is not the commit order, it reads the whole log twice, and a page may exceed request.Limit.
+// is not the commit order, it reads the whole log at least twice, and a page may exceed request.Limit.
 func (c *Connection) ListLostPagesInCommitOrder(
 	ctx context.Context, request *plimsollv1.ListLostTransactionsRequest, summary *plimsollv1.LostTransactionSummary,
 ) iter.Seq2[[]*plimsollv1.LostTransaction, error] {
@@ -90,7 +101,14 @@ func (c *Connection) ListLostPagesInCommitOrder(
 				return request.PendingOnly && entry.State != plimsollv1.LostTransaction_PENDING
 			}), nil)
 		}
-		for _, sorter := range []reconcile.Sorter{{SelectsRestored: true}, {}} {
+		groups, err := c.listOrderGroups(ctx)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for _, group := range groups {
+			sorter := reconcile.Sorter{Group: group.Number}
+			unfiltered.After = group.After
 			for page, err := range c.ListLostPages(ctx, unfiltered) {
 				if err != nil {
 					yield(nil, err)
@@ -98,6 +116,9 @@ func (c *Connection) ListLostPagesInCommitOrder(
 				}
 				if !yieldPage(sorter.AddPage(page)) {
 					return
+				}
+				if len(page) > 0 && reconcile.CompareIDs(page[len(page)-1].Id, group.Last) > 0 {
+					break
 				}
 			}
 			if !yieldPage(sorter.Flush()) {

@@ -11,6 +11,13 @@ func GetParentTimestampLimit(fork kv.Timestamp) kv.Timestamp {
 	return (fork.Epoch() + epochGap).Timestamp() - 1
 }
 
+// GetOrderGroup returns the major sort key of a commit at timestamp that left the history at fork. It is the commit's
+// epoch stripe, but below the stripes of every timeline that began at or after fork. An abandoned sibling's
+// commits thus precede those that the kept timeline loses later, although their timestamps may be higher.
+func GetOrderGroup(fork, timestamp kv.Timestamp) int64 {
+	return int64(min(timestamp.Epoch(), fork.Epoch()+epochGap-epochStripeSize) / epochStripeSize)
+}
+
 // FindOriginTimeline returns the timeline that acknowledged a lost commit at timestamp, which
 // left timelines at fork. holder is the timeline of the site that held the commit, and may have begun later.
 func FindOriginTimeline(timelines []*wire.Timeline, holder uint64, fork, timestamp kv.Timestamp) uint64 {

@@ -5,28 +5,12 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// restoredPosition is the position of every entry for which IsRestored holds.
-const restoredPosition = 1
-
-// getPosition returns the position of entry in the commit order, as receipts record it.
-func getPosition(entry *pb.LostTransaction) uint64 {
-	if IsRestored(entry) {
-		return restoredPosition
-	}
-	return entry.CommitTimestamp
-}
-
-// checkOrder returns an error if an entry above position has written the key of mutation, unless both writes are Adds.
-func checkOrder(mutation *pb.Mutation, position uint64, receipt *wire.ApplyReceipt) error {
-	latest := receipt.ReplacementPosition
-	if mutation.Kind != pb.Mutation_ADD {
-		latest = max(latest, receipt.AddPosition)
-	}
-	if latest > position {
-		return fmt.Errorf("a later entry, with the commit timestamp %d, has already been applied to key %q; dismiss this one", latest, mutation.Key)
+// checkOrder returns an error if an entry after current has written the key of mutation, unless both writes are Adds.
+func checkOrder(mutation *pb.Mutation, current position, receipt storedReceipt) error {
+	if latest := receipt.findSuccessor(mutation.Kind); current.isBefore(latest) {
+		return fmt.Errorf("a later entry, with the commit timestamp %d, has already been applied to key %q; dismiss this one", latest.timestamp, mutation.Key)
 	}
 	return nil
 }
@@ -49,18 +33,19 @@ func findConflict(mutation *pb.Mutation, state keyState) error {
 	}
 }
 
-// checkOverwrite returns nil if request permits entry in spite of conflict.
-func checkOverwrite(conflict error, entry *pb.LostTransaction, request *pb.SettleLostTransactionsRequest) error {
+// mayOverwrite reports whether request permits entry in spite of any conflict.
+func mayOverwrite(entry *pb.LostTransaction, request *pb.SettleLostTransactionsRequest) bool {
+	return request.Overwrite || request.OverwriteUnconditional && entry.Conditional != nil && !*entry.Conditional
+}
+
+// explainConflict returns the refusal of entry for conflict.
+func explainConflict(conflict error, entry *pb.LostTransaction) error {
 	const advice = "conditions or reads, so its client may have repeated it; dismiss it, or pass its ID with --overwrite"
 	switch {
-	case request.Overwrite:
-		return nil
 	case entry.Conditional == nil:
 		return fmt.Errorf("%w, and the transaction may have had %s", conflict, advice)
 	case *entry.Conditional:
 		return fmt.Errorf("%w, and the transaction had %s", conflict, advice)
-	case request.OverwriteUnconditional:
-		return nil
 	default:
 		return fmt.Errorf("%w; pass --overwrite to undo that", conflict)
 	}
@@ -68,7 +53,10 @@ func checkOverwrite(conflict error, entry *pb.LostTransaction, request *pb.Settl
 
 // planApply adds entry's mutations to commit, with their receipts and with
 // conditions that fail if states, which has one element per mutation, is outdated.
-func planApply(commit *pb.CommitRequest, entry *pb.LostTransaction, states []keyState, request *pb.SettleLostTransactionsRequest) error {
+// If isContended is set, only a write that would cause a refusal fails them, so clients cannot starve
+// the apply. The receipts then lack client versions, which recordClientVersions supplies.
+func planApply(commit *pb.CommitRequest, entry *pb.LostTransaction, states []keyState, request *pb.SettleLostTransactionsRequest, isContended bool) error {
+	ignoresConflicts := mayOverwrite(entry, request)
 	commit.Mutations = append(commit.Mutations, entry.Mutations...)
 	for index, mutation := range entry.Mutations {
 		state := states[index]
@@ -79,19 +67,20 @@ func planApply(commit *pb.CommitRequest, entry *pb.LostTransaction, states []key
 			// A repeated Put shows as a conflict, but a repeated Add does not.
 			return fmt.Errorf("the entry is a step of a job that adds to key %q, and does so again when it is repeated; dismiss it, or pass its ID with --overwrite", mutation.Key)
 		}
-		conflict := findConflict(mutation, state)
-		if conflict != nil {
-			if err := checkOverwrite(conflict, entry, request); err != nil {
-				return err
-			}
+		if conflict := findConflict(mutation, state); conflict != nil && !ignoresConflicts {
+			return explainConflict(conflict, entry)
 		}
-		// Once a key has changed for every entry, further writes by clients do not matter, so they cannot starve the apply.
-		isVersionExact := state.getClientVersion() <= state.highestFork && state.getChange() != keyPossiblyDeleted
-		addReceipt(commit, mutation, getPosition(entry), state, isVersionExact)
+		// Once a key has changed for every entry, further writes by clients do not matter.
+		clientVersion, isKnown := state.getRecordableVersion()
+		isVersionExact := isKnown && clientVersion <= state.highestFork && (!isContended || !ignoresConflicts && mutation.Kind != pb.Mutation_ADD)
+		receipt := storedReceipt{state.receipt.CloneVT(), state.receipt.rowVersion}
+		receipt.ClientVersion, receipt.ClientVersionUnknown, receipt.ApplyVersion = clientVersion, !isVersionExact, nil
+		receipt.raisePosition(mutation.Kind, getPosition(entry))
+		receipt.addToCommit(commit, kv.AppendReceiptKey(nil, mutation.Key))
 		switch {
 		case isVersionExact:
 			requireUnchangedKey(commit, mutation.Key, state)
-		case conflict == nil:
+		case !ignoresConflicts:
 			requireNoNewConflict(commit, mutation, state)
 		}
 	}
@@ -104,7 +93,7 @@ func requireUnchangedKey(commit *pb.CommitRequest, key []byte, state keyState) {
 	}
 }
 
-// requireNoNewConflict is for a changed key, so mutation either deletes an absent row or adds to a present one.
+// requireNoNewConflict is for a mutation that deletes an absent row, or adds to a row that is present or has not been deleted.
 func requireNoNewConflict(commit *pb.CommitRequest, mutation *pb.Mutation, state keyState) {
 	switch {
 	case mutation.Kind == pb.Mutation_DELETE:
@@ -116,24 +105,11 @@ func requireNoNewConflict(commit *pb.CommitRequest, mutation *pb.Mutation, state
 	}
 }
 
-// addReceipt records the write of an entry at position. Its condition serializes the applies to one key.
-func addReceipt(commit *pb.CommitRequest, mutation *pb.Mutation, position uint64, state keyState, isVersionExact bool) {
-	receipt := &wire.ApplyReceipt{ClientVersionUnknown: !isVersionExact, ReplacementPosition: position}
-	if isVersionExact {
-		receipt.ClientVersion = state.getClientVersion()
-	}
-	if mutation.Kind == pb.Mutation_ADD {
-		receipt.ReplacementPosition, receipt.AddPosition = state.receipt.ReplacementPosition, max(state.receipt.AddPosition, position)
-	}
-	key := kv.AppendReceiptKey(nil, mutation.Key)
-	requireVersion(commit, key, state.receiptVersion)
-	commit.Mutations = append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: wire.Marshal(receipt)})
-}
-
 // addForkReceipts keeps a binary of deployment version 2 from taking the writes of entry for those of clients.
-func addForkReceipts(commit *pb.CommitRequest, entry *pb.LostTransaction, states []keyState) {
+// If mayRace is set, it omits the replacements, whose receipts would hide a racing write.
+func addForkReceipts(commit *pb.CommitRequest, entry *pb.LostTransaction, states []keyState, mayRace bool) {
 	for index, mutation := range entry.Mutations {
-		if state := states[index]; state.getChange() == keyUnchanged {
+		if state := states[index]; state.getChange() == keyUnchanged && (!mayRace || mutation.Kind == pb.Mutation_ADD) {
 			integer := parseIntegerOrZero(mutation.Value)
 			if mutation.Kind == pb.Mutation_ADD {
 				integer = state.row.integer + mutation.Amount

@@ -1,8 +1,8 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -35,12 +35,15 @@ type rowSummary struct {
 	integer int64
 }
 
+func summarizeRow(value *pb.Value) rowSummary {
+	return rowSummary{value.Version, parseIntegerOrZero(value.Value)}
+}
+
 // keyState is the current state of a key that an entry writes.
 type keyState struct {
 	row, tombstone rowSummary
 	// receipt tells the writes of entries from those of clients, because each apply gives it the key's version.
-	receipt        *wire.ApplyReceipt
-	receiptVersion uint64
+	receipt storedReceipt
 	// forkReceipt is the receipt of deployment version 2 for the entry's fork. It has
 	// the key's version and integer while only entries have written the key since that fork.
 	forkReceipt rowSummary
@@ -48,22 +51,33 @@ type keyState struct {
 	fork, highestFork uint64
 	// hasTombstones means that every deletion since the fork raises the tombstone's version.
 	hasTombstones bool
+	// tombstoneStart is the lowest fork since which that holds, or zero if there is none.
+	tombstoneStart uint64
 }
 
 // getClientVersion returns an upper bound of the version at which a client has last written or deleted the key.
 func (state keyState) getClientVersion() uint64 {
 	recorded := state.receipt.ClientVersion
 	if state.receipt.ClientVersionUnknown {
-		recorded = state.receiptVersion
+		recorded = state.receipt.getApplyVersion()
 	}
 	switch lastWrite := (rowSummary{max(state.row.version, state.tombstone.version), state.row.integer}); {
-	case lastWrite.version <= state.receiptVersion:
+	case lastWrite.version <= state.receipt.getApplyVersion():
 		return recorded
 	case lastWrite == state.forkReceipt:
 		return max(recorded, state.fork)
 	default:
 		return lastWrite.version
 	}
+}
+
+// getRecordableVersion returns the client version for the next receipt, and false if there is no bound below that receipt's version.
+func (state keyState) getRecordableVersion() (uint64, bool) {
+	if state.row.version == 0 && !state.hasTombstones {
+		// A deletion without a tombstone precedes the recording.
+		return max(state.getClientVersion(), state.tombstoneStart), state.tombstoneStart != 0
+	}
+	return state.getClientVersion(), true
 }
 
 func (state keyState) getChange() keyChange {
@@ -91,16 +105,13 @@ func (log Log) readKeyStates(ctx context.Context, entries ...*pb.LostTransaction
 	// The order matters. A condition on a tombstone then covers every deletion after the
 	// read of its key, and a timeline that still records has had no tombstone swept.
 	states := make([]keyState, len(keys)/rowsPerKey)
-	err := log.readRows(ctx, keys, func(index int, value *pb.Value) error {
-		state, summary := &states[index/rowsPerKey], rowSummary{value.Version, parseIntegerOrZero(value.Value)}
+	err := log.readRows(ctx, nil, keys, func(index int, value *pb.Value) error {
+		state, summary := &states[index/rowsPerKey], summarizeRow(value)
 		switch index % rowsPerKey {
 		case 0:
 			state.tombstone = summary
 		case 1:
-			state.receipt, state.receiptVersion = &wire.ApplyReceipt{}, value.Version
-			if err := state.receipt.UnmarshalVT(value.Value); err != nil {
-				return fmt.Errorf("the receipt %q is malformed: %w", keys[index], err)
-			}
+			return state.receipt.decode(keys[index], value)
 		case 2:
 			state.forkReceipt = summary
 		default:
@@ -115,9 +126,12 @@ func (log Log) readKeyStates(ctx context.Context, entries ...*pb.LostTransaction
 	if err != nil {
 		return nil, err
 	}
-	var highestFork uint64
+	var highestFork, tombstoneStart uint64
 	for _, timeline := range timelines {
 		highestFork = max(highestFork, timeline.ForkTimestamp)
+		if timeline.Tombstones == wire.Timeline_RECORDING {
+			tombstoneStart = min(cmp.Or(tombstoneStart, timeline.ForkTimestamp), timeline.ForkTimestamp)
+		}
 	}
 	rest := states
 	for _, entry := range entries {
@@ -125,16 +139,17 @@ func (log Log) readKeyStates(ctx context.Context, entries ...*pb.LostTransaction
 		for index := range entry.Mutations {
 			state := &rest[index]
 			state.fork, state.highestFork, state.hasTombstones = entry.ForkTimestamp, max(highestFork, entry.ForkTimestamp), hasTombstones
+			state.tombstoneStart = tombstoneStart
 		}
 		rest = rest[len(entry.Mutations):]
 	}
 	return states, nil
 }
 
-// readRows passes the latest value of each key to visit, in order.
-func (log Log) readRows(ctx context.Context, keys [][]byte, visit func(index int, value *pb.Value) error) error {
+// readRows passes the value of each key at point, or the latest if that is nil, to visit, in order.
+func (log Log) readRows(ctx context.Context, point *pb.ReadPoint, keys [][]byte, visit func(index int, value *pb.Value) error) error {
 	for index := 0; index < len(keys); {
-		response, err := log.Call(ctx, &pb.Request{Get: &pb.GetRequest{Keys: keys[index:min(len(keys), index+rowsPerRead)]}})
+		response, err := log.Call(ctx, &pb.Request{Get: &pb.GetRequest{Keys: keys[index:min(len(keys), index+rowsPerRead)], ReadPoint: point.CloneVT()}})
 		if err != nil {
 			return err
 		}

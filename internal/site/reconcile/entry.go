@@ -57,6 +57,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	var completeShards []kv.ShardID
 	var dependencies []kv.Dependency
 	var votes []uint64
+	var chunks []*wire.LostChunk
 	hasDecidedPart := false
 	for index, row := range rows {
 		if isMark(row) {
@@ -71,7 +72,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 		if index == 0 || chunk.ForkTimestamp < entry.ForkTimestamp {
 			entry.Timeline, entry.ForkTimestamp = chunk.Timeline, chunk.ForkTimestamp
 		}
-		participants, votes = chunk.Participants, append(votes, getVoteBound(id, chunk))
+		participants, votes, chunks = chunk.Participants, append(votes, getVoteBound(id, chunk)), append(chunks, chunk)
 		hasDecidedPart = hasDecidedPart || !chunk.OutcomeUnknown
 		entry.CommitUnixMs, entry.OutcomeUnknown = time.Unix(0, chunk.WallTime).UnixMilli(), entry.OutcomeUnknown || chunk.OutcomeUnknown
 		if shard := kv.ShardID(binary.BigEndian.Uint16(row.Key[entryPrefixBytes:])); shard != current.shard {
@@ -101,6 +102,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	if entry.Complete && !hasDecidedPart {
 		entry.CommitTimestamp = slices.Max(votes)
 	}
+	entry.OrderGroup = computeOrderGroup(chunks, entry.CommitTimestamp)
 	entry.OutcomeUnknown = entry.OutcomeUnknown && !entry.Complete
 	entry.Conditional = combineDependencies(dependencies, entry.Complete)
 	return entry, nil

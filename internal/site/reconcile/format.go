@@ -20,7 +20,7 @@
 //     Without them, an absent key counts as deleted since the fork.
 //   - This package's own transactions never become entries. If a failover loses
 //     an apply, it loses the mark with it, and the original entry is pending again.
-//     A lost dismissal is merged.
+//     A lost dismissal is merged. Until then, the entries that it may concern need an explicit overwrite.
 package reconcile
 
 import (
@@ -39,7 +39,7 @@ import (
 )
 
 // A row's key is keyPrefix, the entry's hash tag in hexadecimal, a closing brace,
-// a shard and a chunk index. So entries are in commit order, and each is on one shard.
+// a shard and a chunk index. So entries ascend by timestamp, and each is on one shard.
 const (
 	keyPrefix = kv.ReconciliationKeyPrefix + "{"
 	tagBytes  = 8 + kv.TxnIDBytes + 8

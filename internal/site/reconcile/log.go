@@ -25,6 +25,8 @@ type Log struct {
 	Call func(context.Context, *pb.Request) (*pb.Response, error)
 	// GetTimelines returns the site's history.
 	GetTimelines func(context.Context) ([]*wire.Timeline, error)
+	// MayLackDismissals means that the other site may hold dismissals that the latest failover has lost.
+	MayLackDismissals bool
 	// Gate has the deployment version.
 	Gate *version.Gate
 	// Scheduler, unless it is nil, replaces goroutines and the real clock.
@@ -91,7 +93,7 @@ func (log Log) Summarize(ctx context.Context) (*pb.LostTransactionSummary, error
 		}
 		for _, entry := range page.Transactions {
 			addToSummary(summary, entry)
-			summary.NeedsSorting, previous = summary.NeedsSorting || previous != nil && isBefore(entry, previous), entry
+			summary.NeedsSorting, previous = summary.NeedsSorting || previous != nil && getPosition(entry).isBefore(getPosition(previous)), entry
 		}
 		if request.After = page.Next; page.Next == "" {
 			return summary, nil
@@ -111,6 +113,24 @@ func addToSummary(summary *pb.LostTransactionSummary, entry *pb.LostTransaction)
 		}
 		summary.FirstCommitUnixMs = min(cmp.Or(summary.FirstCommitUnixMs, entry.CommitUnixMs), entry.CommitUnixMs)
 		summary.LastCommitUnixMs = max(summary.LastCommitUnixMs, entry.CommitUnixMs)
+	}
+}
+
+// scanEntries passes the entries in keys to visit, a page at a time.
+func (log Log) scanEntries(ctx context.Context, keys kv.Range, visit func(page []*pb.LostTransaction) error) error {
+	for {
+		entries, hasMore, err := log.readEntries(ctx, keys, defaultPageSize)
+		if err != nil {
+			return err
+		}
+		if err := visit(entries); err != nil || !hasMore {
+			return err
+		}
+		rest, err := getRangeAfter(entries[len(entries)-1].Id)
+		if err != nil {
+			return err
+		}
+		keys.Start = rest.Start
 	}
 }
 

@@ -28,6 +28,8 @@ type memorySite struct {
 	mutex   sync.Mutex
 	rows    map[string]*pb.Value
 	version uint64
+	// snapshots has the rows just below each commit, by their timestamp.
+	snapshots map[uint64]map[string]*pb.Value
 	// beforeCommit, unless it is nil, runs once before the next commit.
 	beforeCommit func()
 	// commitError replaces the response to a successful commit.
@@ -38,6 +40,7 @@ func newMemorySite(t *testing.T) *memorySite {
 	s := &memorySite{t: t, rows: map[string]*pb.Value{}, version: 1000, timelines: []*wire.Timeline{
 		{Id: 1}, {Id: 2, ForkTimestamp: firstFork, Tombstones: wire.Timeline_RECORDING}, {Id: 3, ForkTimestamp: secondFork, Tombstones: wire.Timeline_RECORDING},
 	}}
+	s.snapshots = map[uint64]map[string]*pb.Value{}
 	s.log = Log{Call: s.serveRequest, GetTimelines: func(context.Context) ([]*wire.Timeline, error) { return s.timelines, nil }}
 	return s
 }
@@ -52,16 +55,20 @@ func (s *memorySite) serveRequest(_ context.Context, request *pb.Request) (*pb.R
 	defer s.mutex.Unlock()
 	switch {
 	case request.Get != nil:
-		response := &pb.GetResponse{}
+		response, rows := &pb.GetResponse{}, s.rows
+		if timestamp := request.Get.ReadPoint.GetTimestamp(); timestamp != 0 {
+			rows = s.snapshots[timestamp]
+		}
 		for _, key := range request.Get.Keys {
-			row := s.rows[string(key)]
+			row := rows[string(key)]
 			response.Values = append(response.Values, &pb.Value{Version: row.GetVersion(), Value: row.GetValue()})
 		}
 		return &pb.Response{Get: response}, nil
 	case request.Scan != nil:
 		return &pb.Response{Scan: s.scanRows(kv.Range{Start: request.Scan.Range.Start, End: request.Scan.Range.End})}, nil
 	case request.Commit != nil:
-		return &pb.Response{}, s.commit(request.Commit)
+		err := s.commit(request.Commit)
+		return &pb.Response{Commit: &pb.CommitResponse{CommitTimestamp: s.version}}, err
 	default:
 		return &pb.Response{Begin: &pb.BeginResponse{ReadPoint: &pb.ReadPoint{Timestamp: s.version}}}, nil
 	}
@@ -95,6 +102,7 @@ func (s *memorySite) commit(request *pb.CommitRequest) error {
 			return newFailure(pb.Error_CONDITION_FAILED, condition.Key)
 		}
 	}
+	s.snapshots[s.version] = maps.Clone(s.rows)
 	s.version++
 	for _, mutation := range request.Mutations {
 		switch key := string(mutation.Key); mutation.Kind {

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // settledEntries maps the mark key of each entry that is known to be settled to the key
@@ -92,6 +93,14 @@ func (c *Collector) findChunks(s *source, marks [][]byte) {
 		}
 		c.findChunks(s, marks[1:])
 	})
+}
+
+// MayLackDismissals reports whether the primary with the given state and status may still merge dismissals from the other site.
+func MayLackDismissals(state *wire.SiteState, status *pb.SiteStatus) bool {
+	// In the other states, the old primary has caught up, or has been replaced or detached.
+	isAwaited := state.GetLimitState() == wire.LimitState_LIMIT_CATCHING_UP || state.GetLimitState() == wire.LimitState_LIMIT_SUSPENDED
+	_, hasRejoined := wire.ListDescendants(state.GetRemote().GetTimelines(), state.GetMode().GetTimeline())
+	return status.GetUnmergedLostBatchCount() > 0 || isAwaited && (!hasRejoined || status.GetUnreportedShardCount() > 0)
 }
 
 // appendMergedRows appends the writes to the log by which commit has dismissed entries and, if

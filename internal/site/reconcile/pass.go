@@ -33,19 +33,24 @@ func (log Log) Settle(ctx context.Context, request *pb.SettleLostTransactionsReq
 		return nil, err
 	}
 	pass := &settlePass{log: log, request: request, blockers: Blockers{}}
-	if prefixes := pass.selectEntries(); len(prefixes) > 0 {
-		keys := kv.Range{Start: slices.MinFunc(prefixes, bytes.Compare), End: kv.PrefixRange(slices.MaxFunc(prefixes, bytes.Compare)).End}
-		if pass.isApplying() && bytes.Compare(unchecked.Start, keys.Start) < 0 {
-			keys.Start = unchecked.Start
-		}
-		restoredKeys := keys
-		if pass.isApplying() && request.CheckedUpTo == "" {
-			restoredKeys = KeyRange()
-		}
-		if err := pass.run(ctx, restoredKeys, Sorter{SelectsRestored: true}); err != nil {
+	if pass.isApplying() && log.MayLackDismissals && !request.Overwrite {
+		timelines, err := log.GetTimelines(ctx)
+		if err != nil {
 			return nil, err
 		}
-		if err := pass.run(ctx, keys, Sorter{}); err != nil {
+		if latest := timelines[len(timelines)-1]; !latest.Lossless {
+			pass.unconfirmedFork = latest.ForkTimestamp
+		}
+	}
+	if prefixes := pass.selectEntries(); len(prefixes) > 0 {
+		keys := kv.Range{Start: slices.MinFunc(prefixes, bytes.Compare), End: kv.PrefixRange(slices.MaxFunc(prefixes, bytes.Compare)).End}
+		if pass.isApplying() {
+			keys.Start = slices.MinFunc([][]byte{keys.Start, unchecked.Start}, bytes.Compare)
+			err = pass.applyInOrder(ctx, keys)
+		} else {
+			err = log.scanEntries(ctx, keys, func(page []*pb.LostTransaction) error { return pass.settleEntries(ctx, page) })
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -65,6 +70,8 @@ type settlePass struct {
 	results       []error
 	resultIndexes map[string]int
 	blockers      Blockers
+	// unconfirmedFork is the fork that may have lost dismissals of the entries of lower forks, or zero.
+	unconfirmedFork uint64
 }
 
 func (p *settlePass) isApplying() bool { return p.request.State == pb.LostTransaction_APPLIED }
@@ -84,33 +91,88 @@ func (p *settlePass) selectEntries() (prefixes [][]byte) {
 	return prefixes
 }
 
-func (p *settlePass) run(ctx context.Context, keys kv.Range, sorter Sorter) error {
-	for {
-		entries, hasMore, err := p.log.readEntries(ctx, keys, defaultPageSize)
-		if err != nil {
-			return err
-		}
-		if err := p.settleEntries(ctx, sorter.AddPage(entries)); err != nil {
-			return err
-		}
-		if hasMore {
-			rest, err := getRangeAfter(entries[len(entries)-1].Id)
-			if err != nil {
-				return err
+// applyInOrder applies the selected entries, which are in keys.
+func (p *settlePass) applyInOrder(ctx context.Context, keys kv.Range) error {
+	indexed := keys
+	if p.request.CheckedUpTo == "" {
+		indexed = KeyRange()
+	}
+	var index OrderIndex
+	var firstPending, lastApplied, lastSelected position
+	err := p.log.scanEntries(ctx, indexed, func(page []*pb.LostTransaction) error {
+		index.AddPage(page)
+		for _, entry := range page {
+			current := getPosition(entry)
+			if _, isSelected := p.resultIndexes[entry.Id]; isSelected && lastSelected.isBefore(current) {
+				lastSelected = current
 			}
-			keys.Start = rest.Start
-		} else if end := p.findDeferredEnd(sorter); bytes.Compare(end, keys.End) > 0 {
-			keys = kv.Range{Start: keys.End, End: end}
-		} else {
-			return p.settleEntries(ctx, sorter.Flush())
+			if entry.State == pb.LostTransaction_PENDING && (firstPending == position{} || current.isBefore(firstPending)) {
+				firstPending = current
+			}
+			if entry.State == pb.LostTransaction_APPLIED && lastApplied.isBefore(current) {
+				lastApplied = current
+			}
 		}
+		return nil
+	})
+	if err == nil && p.request.CheckedUpTo == "" && firstPending != (position{}) && firstPending.isBefore(lastApplied) {
+		err = p.recordMissingPositions(ctx, index.Groups)
+	}
+	for _, group := range index.Groups {
+		if err != nil || group.Number > lastSelected.group {
+			break
+		}
+		groupKeys := group.getKeys(indexed)
+		if group.Number == lastSelected.group && bytes.Compare(keys.End, groupKeys.End) < 0 && bytes.Compare(keys.End, groupKeys.Start) > 0 {
+			groupKeys.End = keys.End
+		}
+		err = p.scanGroup(ctx, groupKeys, group.Number, p.settleEntries)
+	}
+	return err
+}
+
+// recordMissingPositions makes the receipts name each applied entry that has overtaken a pending one. They
+// may not if a release before deployment version 3 has applied it, or if it is from a backup. groups cover the whole log.
+func (p *settlePass) recordMissingPositions(ctx context.Context, groups []OrderGroup) error {
+	pending := Blockers{}
+	visit := func(ctx context.Context, entries []*pb.LostTransaction) error {
+		for _, entry := range entries {
+			if entry.State == pb.LostTransaction_PENDING {
+				pending.Add(entry)
+			} else if entry.State == pb.LostTransaction_APPLIED && pending.Check(entry) != nil {
+				if err := p.log.recordPosition(ctx, entry); err != nil {
+					return fmt.Errorf("record the position of the applied entry %s: %w", entry.Id, err)
+				}
+			}
+		}
+		return nil
+	}
+	for _, group := range groups {
+		if err := p.scanGroup(ctx, group.getKeys(KeyRange()), group.Number, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanGroup passes the entries of an order group in keys to visit in commit order, with those beyond keys that precede a selected one.
+func (p *settlePass) scanGroup(ctx context.Context, keys kv.Range, group int64, visit func(context.Context, []*pb.LostTransaction) error) error {
+	for sorter := (Sorter{Group: group}); ; {
+		if err := p.log.scanEntries(ctx, keys, func(page []*pb.LostTransaction) error { return visit(ctx, sorter.AddPage(page)) }); err != nil {
+			return err
+		}
+		end := p.findDeferredEnd(sorter)
+		if bytes.Compare(end, keys.End) <= 0 {
+			return visit(ctx, sorter.Flush())
+		}
+		keys = kv.Range{Start: keys.End, End: end}
 	}
 }
 
 // findDeferredEnd returns the key up to which entries can precede one that is still to be applied, or nil.
 func (p *settlePass) findDeferredEnd(sorter Sorter) []byte {
 	for _, entry := range slices.Backward(sorter.deferred) {
-		if _, isSelected := p.resultIndexes[entry.Id]; isSelected && p.isApplying() {
+		if _, isSelected := p.resultIndexes[entry.Id]; isSelected {
 			return entryID{timestamp: kv.Timestamp(entry.CommitTimestamp) + 1}.getPrefix()
 		}
 	}
@@ -168,8 +230,16 @@ func (p *settlePass) admitEntry(entry *pb.LostTransaction) bool {
 	if !isSelected {
 		return false
 	}
-	p.results[index] = cmp.Or(checkEntry(entry, p.request.State), p.blockers.Check(entry))
+	p.results[index] = cmp.Or(checkEntry(entry, p.request.State), p.checkLostDismissal(entry), p.blockers.Check(entry))
 	return p.results[index] == nil
+}
+
+// checkLostDismissal returns an error if the other site may hold a dismissal of entry.
+func (p *settlePass) checkLostDismissal(entry *pb.LostTransaction) error {
+	if entry.ForkTimestamp < p.unconfirmedFork {
+		return errors.New("the entry is from before the last failover, so the old primary may have dismissed it; rejoin that site first, or pass the entry's ID with --overwrite")
+	}
+	return nil
 }
 
 // isCommutative holds for an Add without bounds.

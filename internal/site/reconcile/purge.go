@@ -36,7 +36,7 @@ func (log Log) Purge(ctx context.Context, request *pb.PurgeLostTransactionsReque
 			commit.Conditions = append(commit.Conditions, &pb.Condition{Kind: pb.Condition_PRESENT, Key: row.Key})
 		}
 	}
-	return response, log.retryCommit(ctx, func() error { return log.commit(ctx, commit.CloneVT()) })
+	return response, log.commitWithRetries(ctx, commit)
 }
 
 // planPurge returns the deletions for rows, which are whole entries, and the number of entries that they purge.

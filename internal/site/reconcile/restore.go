@@ -22,7 +22,7 @@ func (log Log) Restore(ctx context.Context, request *pb.RestoreLostTransactionsR
 		}
 		commit.Mutations[index] = &pb.Mutation{Kind: pb.Mutation_PUT, Key: row.Key, Value: value}
 	}
-	return log.retryCommit(ctx, func() error { return log.commit(ctx, commit) })
+	return log.commitWithRetries(ctx, commit)
 }
 
 // convertRestoredRow returns the value to store for row. Versions are not
@@ -39,6 +39,7 @@ func convertRestoredRow(row *pb.Row) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	chunk.ForkTimestamp = 0
+	restoreCount, fork := getChunkOrigin(chunk)
+	chunk.ForkTimestamp, chunk.RestoreCount, chunk.OriginalForkTimestamp = 0, restoreCount+1, fork
 	return wire.Marshal(chunk), nil
 }

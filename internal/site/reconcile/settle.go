@@ -56,7 +56,7 @@ func (log Log) settleEntry(ctx context.Context, entry *pb.LostTransaction, reque
 	}
 	mark := id.getMarkKey()
 	for attempt := 1; ; {
-		err := log.retryCommit(ctx, func() error { return log.commitSettlement(ctx, entry, mark, request) })
+		err := log.retryCommit(ctx, func() error { return log.commitSettlement(ctx, entry, mark, request, attempt > 1) })
 		switch failure := getFailure(err); {
 		case failure.GetCode() != pb.Error_CONDITION_FAILED:
 			return err
@@ -74,6 +74,14 @@ func (log Log) settleEntry(ctx context.Context, entry *pb.LostTransaction, reque
 
 func isReceiptOfEntry(key []byte, entry *pb.LostTransaction) bool {
 	return slices.ContainsFunc(entry.Mutations, func(mutation *pb.Mutation) bool { return bytes.Equal(key, kv.AppendReceiptKey(nil, mutation.Key)) })
+}
+
+// commitWithRetries is for a request that depends on no reads.
+func (log Log) commitWithRetries(ctx context.Context, request *pb.CommitRequest) error {
+	return log.retryCommit(ctx, func() error {
+		_, err := log.commit(ctx, request.CloneVT())
+		return err
+	})
 }
 
 // retryCommit repeats commit after a conflict or throttling, which write nothing.
@@ -97,29 +105,36 @@ func getFailure(err error) *pb.Error {
 	return nil
 }
 
-func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, mark []byte, request *pb.SettleLostTransactionsRequest) error {
+func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, mark []byte, request *pb.SettleLostTransactionsRequest, isContended bool) error {
 	commit := &pb.CommitRequest{
 		Conditions: []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: mark}},
 		Mutations:  []*pb.Mutation{{Kind: pb.Mutation_PUT, Key: mark, Value: []byte{byte(request.State)}}},
 	}
-	if request.State == pb.LostTransaction_APPLIED {
-		states, err := log.readKeyStates(ctx, entry)
-		if err != nil {
-			return err
-		}
-		if refusal := planApply(commit, entry, states, request); refusal != nil {
-			// Another request may have applied this entry and its successors.
-			return cmp.Or(log.requireNoMark(ctx, mark), refusal)
-		}
-		if !log.Gate.Allows(version.V3) {
-			addForkReceipts(commit, entry, states)
-		}
+	if request.State != pb.LostTransaction_APPLIED {
+		_, err := log.commit(ctx, commit)
+		return err
 	}
-	return log.commit(ctx, commit)
+	states, err := log.readKeyStates(ctx, entry)
+	if err != nil {
+		return err
+	}
+	if refusal := planApply(commit, entry, states, request, isContended); refusal != nil {
+		// Another request may have applied this entry and its successors.
+		return cmp.Or(log.requireNoMark(ctx, mark), refusal)
+	}
+	if !log.Gate.Allows(version.V3) {
+		addForkReceipts(commit, entry, states, isContended && mayOverwrite(entry, request))
+	}
+	point, err := log.commit(ctx, commit)
+	if err == nil && isContended {
+		// The entry is applied in any case. After an error its keys count as changed, which can only refuse later entries.
+		_ = log.recordClientVersions(ctx, entry, states, point)
+	}
+	return err
 }
 
 func (log Log) requireNoMark(ctx context.Context, mark []byte) error {
-	return log.readRows(ctx, [][]byte{mark}, func(_ int, value *pb.Value) error {
+	return log.readRows(ctx, nil, [][]byte{mark}, func(_ int, value *pb.Value) error {
 		if value.Version != 0 {
 			return errSettledConcurrently
 		}
@@ -127,18 +142,18 @@ func (log Log) requireNoMark(ctx context.Context, mark []byte) error {
 	})
 }
 
-// commit runs request as a transaction with a reserved ID.
-func (log Log) commit(ctx context.Context, request *pb.CommitRequest) error {
+// commit runs request as a transaction with a reserved ID, and returns its timeline and commit timestamp.
+func (log Log) commit(ctx context.Context, request *pb.CommitRequest) (*pb.ReadPoint, error) {
 	begin, err := log.Call(ctx, &pb.Request{Begin: &pb.BeginRequest{}})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	point := begin.Begin.ReadPoint
 	request.TransactionId = newTransactionID(kv.Timestamp(point.Timestamp).Epoch(), log.getScheduler().Random())
 	request.ReadPoint = &pb.ReadPoint{Timeline: point.Timeline}
-	_, err = log.Call(ctx, &pb.Request{Commit: request})
+	response, err := log.Call(ctx, &pb.Request{Commit: request})
 	if failure := getFailure(err); err != nil && (failure == nil || failure.Code == pb.Error_OUTCOME_UNKNOWN) {
-		return unknownOutcomeError{err}
+		return nil, unknownOutcomeError{err}
 	}
-	return err
+	return &pb.ReadPoint{Timeline: point.Timeline, Timestamp: response.GetCommit().GetCommitTimestamp()}, err
 }

@@ -5,26 +5,49 @@ import (
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
-// IsRestored reports whether entry is from a backup. Such entries precede all
-// of this deployment's in the commit order, although their timestamps may be higher.
-func IsRestored(entry *pb.LostTransaction) bool { return entry.ForkTimestamp == 0 }
-
-// isBefore reports whether left precedes right in the commit order by more than their transaction IDs.
-func isBefore(left, right *pb.LostTransaction) bool {
-	if IsRestored(left) != IsRestored(right) {
-		return IsRestored(left)
-	}
-	return left.CommitTimestamp < right.CommitTimestamp
+// OrderGroup has the bounds of the IDs of the entries with one order_group.
+type OrderGroup struct {
+	Number int64
+	// After is the ID of the entry that was listed before the group's first, or empty. Last is the ID of the group's last.
+	After, Last string
 }
 
-// Sorter puts either the restored or the other entries of consecutive pages into commit order. The log is in the order of its IDs,
+// OrderIndex finds the order groups in consecutive pages of the log. A Sorter for each group in turn then gives all entries in commit order.
+type OrderIndex struct {
+	// Groups ascends by Number.
+	Groups []OrderGroup
+	lastID string
+}
+
+// AddPage extends Groups by the entries of page.
+func (x *OrderIndex) AddPage(page []*pb.LostTransaction) {
+	for _, entry := range page {
+		index, isKnown := slices.BinarySearchFunc(x.Groups, entry.OrderGroup, func(group OrderGroup, number int64) int { return cmp.Compare(group.Number, number) })
+		if !isKnown {
+			x.Groups = slices.Insert(x.Groups, index, OrderGroup{Number: entry.OrderGroup, After: x.lastID})
+		}
+		x.Groups[index].Last, x.lastID = entry.Id, entry.Id
+	}
+}
+
+// getKeys returns the part of indexed, the range that the index covers, that has the entries of group.
+func (group OrderGroup) getKeys(indexed kv.Range) kv.Range {
+	if after, err := parseEntryID(group.After); err == nil {
+		indexed.Start = kv.PrefixRange(after.getPrefix()).End
+	}
+	last, _ := parseEntryID(group.Last)
+	return kv.Range{Start: indexed.Start, End: kv.PrefixRange(last.getPrefix()).End}
+}
+
+// Sorter puts one order group's entries of consecutive pages into commit order. The log is in the order of its IDs,
 // and the ID of an entry that was merged from undecided prepares is below its commit timestamp.
 // Sorter holds only such entries, so its memory is bounded by the prepares that were in doubt.
 type Sorter struct {
-	// SelectsRestored chooses the entries. Two passes over the log, the first with it set, give all in commit order.
-	SelectsRestored bool
+	// Group is the order_group of the entries that are not dropped.
+	Group int64
 	// deferred ascends by commit timestamp.
 	deferred []*pb.LostTransaction
 }
@@ -35,7 +58,7 @@ func (s *Sorter) AddPage(page []*pb.LostTransaction) []*pb.LostTransaction {
 		return nil
 	}
 	lastID, _ := parseEntryID(page[len(page)-1].Id)
-	entries := slices.DeleteFunc(slices.Concat(s.deferred, page), func(entry *pb.LostTransaction) bool { return IsRestored(entry) != s.SelectsRestored })
+	entries := slices.DeleteFunc(slices.Concat(s.deferred, page), func(entry *pb.LostTransaction) bool { return entry.OrderGroup != s.Group })
 	slices.SortStableFunc(entries, func(left, right *pb.LostTransaction) int {
 		return cmp.Compare(left.CommitTimestamp, right.CommitTimestamp)
 	})

@@ -337,13 +337,48 @@ var mutants = []mutant{
 	},
 	{
 		name: "P8 an earlier apply counts as a change", test: "TestReconciliationApply",
-		original:    `case lastWrite.version <= state.receiptVersion:`,
+		original:    `case lastWrite.version <= state.receipt.getApplyVersion():`,
 		replacement: `case false:`,
 	},
 	{
 		name: "P8 an apply ignores a concurrent successor", test: "TestApplyThatRacesWithItsSuccessorIsRefused",
-		original:    `requireVersion(commit, key, state.receiptVersion)`,
+		original:    `requireVersion(commit, key, r.rowVersion)`,
 		replacement: ``,
+	},
+	{
+		name: "P8 a receipt of deployment version 2 is ignored", test: "TestReceiptsOfDeploymentVersion2AreReadAndWrittenUntilVersion3",
+		original:    `case lastWrite == state.forkReceipt:`,
+		replacement: `case false:`,
+	},
+	{
+		name: "P8 an abandoned sibling is ordered by its timestamps", test: "TestEntryOfAbandonedSiblingPrecedesLaterLossesOfKeptTimeline",
+		original:    `min(timestamp.Epoch(), fork.Epoch()+epochGap-epochStripeSize)`,
+		replacement: `timestamp.Epoch()`,
+	},
+	{
+		name: "P8 restores are not counted", test: "TestEntriesOfSuccessiveDeploymentsKeepTheirOrder",
+		original:    `0, restoreCount+1, fork`,
+		replacement: `0, min(restoreCount, 1), fork`,
+	},
+	{
+		name: "P8 a restored entry's write counts as a change", test: "TestWriteOfRestoredEntryIsAChangeOnlyWithoutTombstones",
+		original:    `state.tombstoneStart != 0`,
+		replacement: `false`,
+	},
+	{
+		name: "P8 an apply without a receipt has no position", test: "TestEntryIsRefusedBehindOneThatWasAppliedWithoutReceipt",
+		original:    `err = p.recordMissingPositions(ctx, index.Groups)`,
+		replacement: `err = nil`,
+	},
+	{
+		name: "P8 clients starve an apply", test: "TestClientsCannotStarveApplyOfManyKeys",
+		original:    `mark, request, attempt > 1)`,
+		replacement: `mark, request, false)`,
+	},
+	{
+		name: "P8 an apply precedes the merge of a lost dismissal", test: "TestEntryOfEarlierForkNeedsOverwriteWhileDismissalsMayBeMissing",
+		original:    `entry.ForkTimestamp < p.unconfirmedFork`,
+		replacement: `false`,
 	},
 	{
 		name: "P8 a lost dismissal is dropped", test: "TestLostDismissalIsMergedAndLostApplyIsNot",

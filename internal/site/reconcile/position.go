@@ -1,0 +1,51 @@
+package reconcile
+
+import (
+	"cmp"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+)
+
+// orderGroupsPerDeployment exceeds every result of failover.GetOrderGroup.
+const orderGroupsPerDeployment = 1 << 16
+
+// position is an entry's rank in the commit order. One with the timestamp zero is unset, and precedes all others.
+type position struct {
+	group     int64
+	timestamp uint64
+}
+
+func getPosition(entry *pb.LostTransaction) position {
+	return position{entry.OrderGroup, entry.CommitTimestamp}
+}
+
+func (p position) isBefore(other position) bool {
+	if p.timestamp == 0 || other.timestamp == 0 {
+		return other.timestamp != 0
+	}
+	return cmp.Or(cmp.Compare(p.group, other.group), cmp.Compare(p.timestamp, other.timestamp)) < 0
+}
+
+// getChunkOrigin returns how often chunk has been restored, and its fork in the deployment that lost it.
+func getChunkOrigin(chunk *wire.LostChunk) (restoreCount uint32, fork uint64) {
+	if chunk.ForkTimestamp != 0 {
+		return 0, chunk.ForkTimestamp
+	}
+	// A release before deployment version 3 has recorded neither field.
+	return max(chunk.RestoreCount, 1), chunk.OriginalForkTimestamp
+}
+
+// computeOrderGroup returns the order group of an entry with the given chunks. Each restore moves it before the groups of one more deployment.
+func computeOrderGroup(chunks []*wire.LostChunk, commitTimestamp uint64) (group int64) {
+	for index, chunk := range chunks {
+		restoreCount, fork := getChunkOrigin(chunk)
+		chunkGroup := failover.GetOrderGroup(kv.Timestamp(fork), kv.Timestamp(commitTimestamp)) - int64(restoreCount)*orderGroupsPerDeployment
+		if index == 0 || chunkGroup < group {
+			group = chunkGroup
+		}
+	}
+	return group
+}
