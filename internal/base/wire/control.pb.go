@@ -1334,10 +1334,12 @@ type LostSource struct {
 	Leader     uint32                 `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	BatchCount uint32                 `protobuf:"varint,3,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
 	// The shard is in the standby site.
-	Remote        bool `protobuf:"varint,4,opt,name=remote,proto3" json:"remote,omitempty"`
-	BaseStale     bool `protobuf:"varint,5,opt,name=base_stale,json=baseStale,proto3" json:"base_stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Remote    bool `protobuf:"varint,4,opt,name=remote,proto3" json:"remote,omitempty"`
+	BaseStale bool `protobuf:"varint,5,opt,name=base_stale,json=baseStale,proto3" json:"base_stale,omitempty"`
+	// The SiteState.abandoned_timelines of the shard's site.
+	AbandonedTimelines []*Timeline `protobuf:"bytes,6,rep,name=abandoned_timelines,json=abandonedTimelines,proto3" json:"abandoned_timelines,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LostSource) Reset() {
@@ -1403,6 +1405,13 @@ func (x *LostSource) GetBaseStale() bool {
 		return x.BaseStale
 	}
 	return false
+}
+
+func (x *LostSource) GetAbandonedTimelines() []*Timeline {
+	if x != nil {
+		return x.AbandonedTimelines
+	}
+	return nil
 }
 
 // LostSources goes from a primary's control leader to the collector on its
@@ -2011,7 +2020,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x06CutPin\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause\"\x92\x01\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xdc\x01\n" +
 	"\n" +
 	"LostSource\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
@@ -2020,7 +2029,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"batchCount\x12\x16\n" +
 	"\x06remote\x18\x04 \x01(\bR\x06remote\x12\x1d\n" +
 	"\n" +
-	"base_stale\x18\x05 \x01(\bR\tbaseStale\"\xc9\x01\n" +
+	"base_stale\x18\x05 \x01(\bR\tbaseStale\x12H\n" +
+	"\x13abandoned_timelines\x18\x06 \x03(\v2\x17.plimsoll.wire.TimelineR\x12abandonedTimelines\"\xc9\x01\n" +
 	"\vLostSources\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
 	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\x12F\n" +
@@ -2114,9 +2124,10 @@ var file_internal_base_wire_control_proto_goTypes = []any{
 	(*ShardReport)(nil),                    // 27: plimsoll.wire.ShardReport
 	(*SiteProgress)(nil),                   // 28: plimsoll.wire.SiteProgress
 	(*SiteSummary)(nil),                    // 29: plimsoll.wire.SiteSummary
-	(Timeline_TombstoneState)(0),           // 30: plimsoll.wire.Timeline.TombstoneState
-	(*plimsollv1.ProcedureRequest)(nil),    // 31: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),           // 32: plimsoll.v1.Procedure
+	(*Timeline)(nil),                       // 30: plimsoll.wire.Timeline
+	(Timeline_TombstoneState)(0),           // 31: plimsoll.wire.Timeline.TombstoneState
+	(*plimsollv1.ProcedureRequest)(nil),    // 32: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),           // 33: plimsoll.v1.Procedure
 }
 var file_internal_base_wire_control_proto_depIdxs = []int32{
 	22, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
@@ -2142,17 +2153,18 @@ var file_internal_base_wire_control_proto_depIdxs = []int32{
 	5,  // 20: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
 	12, // 21: plimsoll.wire.CrossSiteDetails.receiver_record:type_name -> plimsoll.wire.SiteRecord
 	24, // 22: plimsoll.wire.SiteRecord.members:type_name -> plimsoll.wire.Member
-	15, // 23: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	30, // 24: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	15, // 25: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	30, // 26: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	31, // 27: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	32, // 28: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	30, // 23: plimsoll.wire.LostSource.abandoned_timelines:type_name -> plimsoll.wire.Timeline
+	15, // 24: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
+	31, // 25: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	15, // 26: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	31, // 27: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	32, // 28: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	33, // 29: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_control_proto_init() }

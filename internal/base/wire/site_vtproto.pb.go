@@ -170,6 +170,13 @@ func (m *SiteState) CloneVT() *SiteState {
 		copy(tmpContainer, rhs)
 		r.RemovedNodes = tmpContainer
 	}
+	if rhs := m.AbandonedTimelines; rhs != nil {
+		tmpContainer := make([]*Timeline, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.AbandonedTimelines = tmpContainer
+	}
 	if rhs := m.SiteProcedure; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *plimsollv1.Procedure }); ok {
 			r.SiteProcedure = vtpb.CloneVT()
@@ -1031,6 +1038,20 @@ func (m *SiteState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AbandonedTimelines) > 0 {
+		for iNdEx := len(m.AbandonedTimelines) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AbandonedTimelines[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.Attachment != nil {
 		size, err := m.Attachment.MarshalToSizedBufferVT(dAtA[:i])
@@ -3273,6 +3294,12 @@ func (m *SiteState) SizeVT() (n int) {
 	if m.Attachment != nil {
 		l = m.Attachment.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.AbandonedTimelines) > 0 {
+		for _, e := range m.AbandonedTimelines {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5614,6 +5641,40 @@ func (m *SiteState) UnmarshalVT(dAtA []byte) error {
 				m.Attachment = &Attachment{}
 			}
 			if err := m.Attachment.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedTimelines", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbandonedTimelines = append(m.AbandonedTimelines, &Timeline{})
+			if err := m.AbandonedTimelines[len(m.AbandonedTimelines)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -11529,6 +11590,40 @@ func (m *SiteState) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Attachment = &Attachment{}
 			}
 			if err := m.Attachment.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedTimelines", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbandonedTimelines = append(m.AbandonedTimelines, &Timeline{})
+			if err := m.AbandonedTimelines[len(m.AbandonedTimelines)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
