@@ -9,7 +9,7 @@
 **Fix.** A new timeline's epochs start 2^34 above its fork. The collector therefore attributes a commit below that to the timeline that both histories had at the fork.
 Labelling in the shard would have made the replicas of different releases disagree on their batches.
 
-**Remaining.** If one site was promoted twice without a rejoin, and both timelines are abandoned, the commits of the first name the second. Entries that exist keep their label.
+**Remaining.** If one site was promoted twice without a rejoin, and both timelines are abandoned, the commits of the first named the second, until [another fix](bug-twice-promoted-entry-timeline.md). Entries that exist keep their label.
 
 **Cost.** None.
 

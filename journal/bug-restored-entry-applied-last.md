@@ -9,7 +9,7 @@
 **Fix.** Restored entries, which have no fork, precede all others. An apply scans for them first. The log's summary says whether the IDs are out of commit order,
 and only then do `list`, `export` and `--all` read the log twice and sort it. New IDs would have orphaned the marks, and would not have helped logs that are already restored.
 
-**Remaining.** Entries that were restored from two successive deployments are ordered by their timestamps among themselves.
+**Remaining.** Entries that were restored from two successive deployments were still ordered by their timestamps, until [another fix](bug-two-restores-reorder.md).
 
 **Cost.** An apply by ID scans the whole log once more, and `export` and `--all` count it first.
 

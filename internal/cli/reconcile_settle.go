@@ -38,7 +38,9 @@ applied in commit order. These are refused and listed:
   - without --overwrite, an entry that would undo a client's write or deletion
     since the fork;
   - without its ID and --overwrite, a job's step that adds to a key, because
-    running the job again repeats that step.
+    running the job again repeats that step;
+  - likewise, until the old primary has rejoined or been replaced, an entry from
+    before the last failover, because that site may have dismissed it.
 
 The original reads and conditions are not checked again. So --all --overwrite
 still refuses a conflicting entry that had any, or may have: name it by its ID.`,
@@ -210,6 +212,10 @@ func resolveTransactionIDs(ctx context.Context, connection *adminclient.Connecti
 	}
 	if len(entryIDs) == 0 {
 		return nil
+	}
+	// This call joins the entries that are parts of one transaction.
+	if _, err := connection.SummarizeLostTransactions(ctx, &pb.SummarizeLostTransactionsRequest{}); err != nil {
+		return err
 	}
 	for page, err := range connection.ListLostPages(ctx, &pb.ListLostTransactionsRequest{Limit: reconcile.MaxPageSize, OmitValues: true, OmitChangedKeys: true}) {
 		if err != nil {

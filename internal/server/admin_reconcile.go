@@ -29,6 +29,15 @@ func (a adminService) getReconciliationLog() reconcile.Log {
 	}
 }
 
+// getWritableReconciliationLog returns a Log that may apply and join entries.
+func (a adminService) getWritableReconciliationLog(ctx context.Context) (log reconcile.Log, err error) {
+	log = a.getReconciliationLog()
+	log.MayLackDismissals, err = queryAgent(ctx, a.server, func(agent *control.Agent) bool {
+		return reconcile.MayLackDismissals(agent.GetState(), agent.GetStatus())
+	})
+	return log, err
+}
+
 func convertLogError(err error) error {
 	if _, isInvalid := errors.AsType[reconcile.InvalidRequestError](err); isInvalid {
 		return status.Error(codes.InvalidArgument, err.Error())
@@ -42,7 +51,11 @@ func (a adminService) ListLostTransactions(ctx context.Context, request *pb.List
 }
 
 func (a adminService) SummarizeLostTransactions(ctx context.Context, _ *pb.SummarizeLostTransactionsRequest) (*pb.LostTransactionSummary, error) {
-	return a.getReconciliationLog().Summarize(ctx)
+	log, err := a.getWritableReconciliationLog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return log.Summarize(ctx)
 }
 
 func (a adminService) SettleLostTransactions(ctx context.Context, request *pb.SettleLostTransactionsRequest) (*pb.SettleLostTransactionsResponse, error) {
@@ -50,10 +63,7 @@ func (a adminService) SettleLostTransactions(ctx context.Context, request *pb.Se
 	if err != nil {
 		return nil, err
 	}
-	log := a.getReconciliationLog()
-	log.MayLackDismissals, err = queryAgent(ctx, a.server, func(agent *control.Agent) bool {
-		return reconcile.MayLackDismissals(agent.GetState(), agent.GetStatus())
-	})
+	log, err := a.getWritableReconciliationLog(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -198,7 +198,7 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 func (l *leader) takeCrossSiteDetails() *wire.CrossSiteDetails {
 	now, schedule := l.env.Now(), &l.crossSiteHeartbeats
 	schedule.nextDetails, schedule.lostBatchCount = now+timing.CrossSiteDetailsInterval, l.monitor.shards.LostBatchCount
-	details := &wire.CrossSiteDetails{Pin: l.monitor.findShardPin(), LostSources: l.monitor.table.listLostSources()}
+	details := &wire.CrossSiteDetails{Pin: l.monitor.findShardPin(), LostSources: l.monitor.listLocalLostSources()}
 	details.Timeline, details.UnreportedShardCount = l.state.Mode.Timeline, l.monitor.countUnreportedShards()
 	if now >= schedule.nextMembers || l.state.Version != schedule.membersVersion {
 		details.Members, schedule.nextMembers, schedule.membersVersion = l.state.ListMembers(true), now+timing.CrossSiteMembersInterval, l.state.Version

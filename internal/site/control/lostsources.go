@@ -12,12 +12,20 @@ import (
 // count only while it is a standby of this timeline, because only then can this
 // site tell which of its commits are lost.
 func (m *shardMonitor) listLostSources() []*wire.LostSource {
-	sources := m.table.listLostSources()
+	sources := m.listLocalLostSources()
 	if m.link.getStandbyProgress(m.state.Mode.Timeline) != nil {
 		for _, source := range m.link.details.GetLostSources() {
 			remote := source.CloneVT()
 			remote.Remote, sources = true, append(sources, remote)
 		}
+	}
+	return sources
+}
+
+func (m *shardMonitor) listLocalLostSources() []*wire.LostSource {
+	sources := m.table.listLostSources()
+	for _, source := range sources {
+		source.AbandonedTimelines = m.state.AbandonedTimelines
 	}
 	return sources
 }

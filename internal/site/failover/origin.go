@@ -1,6 +1,8 @@
 package failover
 
 import (
+	"cmp"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -20,13 +22,17 @@ func GetOrderGroup(fork, timestamp kv.Timestamp) int64 {
 
 // FindOriginTimeline returns the timeline that acknowledged a lost commit at timestamp, which
 // left timelines at fork. holder is the timeline of the site that held the commit, and may have begun later.
-func FindOriginTimeline(timelines []*wire.Timeline, holder uint64, fork, timestamp kv.Timestamp) uint64 {
+// abandoned is that site's SiteState.AbandonedTimelines.
+func FindOriginTimeline(timelines, abandoned []*wire.Timeline, holder uint64, fork, timestamp kv.Timestamp) uint64 {
 	if timestamp <= GetParentTimestampLimit(fork) {
 		for _, timeline := range timelines {
 			if IsInHistory(timelines, timeline.Id, fork) {
 				return timeline.Id
 			}
 		}
+	}
+	if descendants, isAbandoned := wire.ListDescendants(abandoned, holder); isAbandoned {
+		return cmp.Or(wire.FindTimelineAt(abandoned[:len(abandoned)-len(descendants)], timestamp), holder)
 	}
 	return holder
 }

@@ -97,6 +97,10 @@ func (t *transition) followRemote() {
 		// A site that was initialized again has closed timestamps of the first timeline, but none of its commits.
 		divergence = 0
 	}
+	// A shard labels its lost commits with the last of these. See FindOriginTimeline.
+	if abandoned := t.state.Timelines[countCommonTimelines(t.state.Timelines, t.state.Remote.Timelines):]; len(abandoned) > 1 {
+		t.edit().AbandonedTimelines = abandoned
+	}
 	t.enterTimeline(wire.Role_ROLE_STANDBY, t.state.Remote.Timelines, divergence)
 	t.setLimit(wire.LimitState_LIMIT_ENFORCED, "")
 }

@@ -244,10 +244,10 @@ func (c *Collector) decodeBatches(s *source, batches []*wire.LostBatch) {
 	var rows []*pb.Mutation
 	var digests []uint64
 	var err error
-	shard, timelines := s.Shard, c.state.Timelines
+	shard, timelines, abandoned := s.Shard, c.state.Timelines, s.AbandonedTimelines
 	s.sequence, s.batchCount, s.isBusy = batches[len(batches)-1].Sequence, uint32(len(batches)), true
 	c.env.Go(func() {
-		rows, err = convertBatches(shard, batches, timelines)
+		rows, err = convertBatches(shard, batches, timelines, abandoned)
 		digests = listDigests(batches)
 	}, func() {
 		if err != nil {
@@ -269,7 +269,7 @@ func listDigests(batches []*wire.LostBatch) (digests []uint64) {
 }
 
 // convertBatches returns the rows for the commits in batches that timelines does not contain.
-func convertBatches(shard uint32, batches []*wire.LostBatch, timelines []*wire.Timeline) ([]*pb.Mutation, error) {
+func convertBatches(shard uint32, batches []*wire.LostBatch, timelines, abandoned []*wire.Timeline) ([]*pb.Mutation, error) {
 	var rows []*pb.Mutation
 	for _, lost := range batches {
 		if lost.Batch == nil {
@@ -289,7 +289,7 @@ func convertBatches(shard uint32, batches []*wire.LostBatch, timelines []*wire.T
 			case lost.Diverged:
 				rows = appendRows(rows, shard, lost, lost.Batch.Timeline, commit)
 			default:
-				origin := failover.FindOriginTimeline(timelines, lost.Batch.Timeline, kv.Timestamp(lost.ForkTimestamp), commit.Timestamp)
+				origin := failover.FindOriginTimeline(timelines, abandoned, lost.Batch.Timeline, kv.Timestamp(lost.ForkTimestamp), commit.Timestamp)
 				rows = appendRows(rows, shard, lost, origin, commit)
 			}
 		}

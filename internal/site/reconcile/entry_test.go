@@ -23,7 +23,7 @@ func (store testStore) merge(t *testing.T, shard uint32, timeline, forkTimestamp
 		encoded = kv.AppendCommit(encoded, commit)
 	}
 	lost := &wire.LostBatch{ForkTimestamp: forkTimestamp, Batch: &wire.ChangeBatch{Timeline: timeline, Commits: new(wire.Scratch).Compress(nil, encoded)}}
-	rows, err := convertBatches(shard, []*wire.LostBatch{lost}, []*wire.Timeline{{Id: 1}, {Id: 2, ForkTimestamp: 100}})
+	rows, err := convertBatches(shard, []*wire.LostBatch{lost}, []*wire.Timeline{{Id: 1}, {Id: 2, ForkTimestamp: 100}}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,6 +8,7 @@
 // Invariants:
 //   - A row's key depends only on the commit timestamp, the transaction's ID and fingerprint,
 //     and the shard, so merging a commit again, or the other site's copy of it, changes nothing.
+//     Undecided prepares lack that timestamp, so Summarize moves them to their commit's entry.
 //   - A commit that the current timeline contains is never merged.
 //   - A shard discards a lost batch only after both sites hold its rows. It replaces
 //     a base with lost rows only by one that makes its site's next cut include them.

@@ -82,8 +82,21 @@ func getRangeAfter(id string) (kv.Range, error) {
 	return keys, nil
 }
 
-// Summarize counts all entries.
+// Summarize counts all entries. As a read repair, it joins those that are parts of one transaction.
 func (log Log) Summarize(ctx context.Context) (*pb.LostTransactionSummary, error) {
+	finder := splitFinder{undecided: map[lostRequest]kv.Timestamp{}}
+	summary, err := log.countEntries(ctx, finder.addEntry)
+	// A dismissal that is merged after a join would name an ID that no longer exists.
+	if err != nil || len(finder.found) == 0 || log.MayLackDismissals {
+		return summary, err
+	}
+	// The log stays readable on a primary that refuses writes, and the next call repeats the repair.
+	_ = log.joinEntries(ctx, finder.found)
+	return log.countEntries(ctx, func(*pb.LostTransaction) {})
+}
+
+// countEntries also passes each entry to visit.
+func (log Log) countEntries(ctx context.Context, visit func(*pb.LostTransaction)) (*pb.LostTransactionSummary, error) {
 	summary := &pb.LostTransactionSummary{}
 	var previous *pb.LostTransaction
 	for request := (&pb.ListLostTransactionsRequest{Limit: MaxPageSize, OmitChangedKeys: true}); ; {
@@ -92,6 +105,7 @@ func (log Log) Summarize(ctx context.Context) (*pb.LostTransactionSummary, error
 			return nil, err
 		}
 		for _, entry := range page.Transactions {
+			visit(entry)
 			addToSummary(summary, entry)
 			summary.NeedsSorting, previous = summary.NeedsSorting || previous != nil && getPosition(entry).isBefore(getPosition(previous)), entry
 		}

@@ -24,6 +24,8 @@ type memorySite struct {
 	t         *testing.T
 	log       Log
 	timelines []*wire.Timeline
+	// abandonedTimelines belongs to the site whose batches are merged.
+	abandonedTimelines []*wire.Timeline
 
 	mutex   sync.Mutex
 	rows    map[string]*pb.Value
@@ -139,7 +141,7 @@ func newWrite(timestamp kv.Timestamp, statement string) kv.Commit {
 func (s *memorySite) mergeBatch(shard uint32, lost *wire.LostBatch, timeline uint64, commit kv.Commit) string {
 	s.t.Helper()
 	lost.Batch = &wire.ChangeBatch{Timeline: timeline, Commits: new(wire.Scratch).Compress(nil, kv.AppendCommit(nil, commit))}
-	rows, err := convertBatches(shard, []*wire.LostBatch{lost}, s.timelines)
+	rows, err := convertBatches(shard, []*wire.LostBatch{lost}, s.timelines, s.abandonedTimelines)
 	if err != nil {
 		s.t.Fatal(err)
 	}

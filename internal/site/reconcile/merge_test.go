@@ -18,7 +18,7 @@ func TestLostDismissalIsMergedAndLostApplyIsNot(t *testing.T) {
 	expectedKey := entryID{timestamp: kv.Timestamp(pb.LostTransaction_DISMISSED)}.getMarkKey()
 	for _, isDiverged := range []bool{false, true} {
 		lost := &wire.LostBatch{ForkTimestamp: 100, Diverged: isDiverged, Batch: &wire.ChangeBatch{Timeline: 1, Commits: new(wire.Scratch).Compress(nil, encoded)}}
-		rows, err := convertBatches(0, []*wire.LostBatch{lost}, []*wire.Timeline{{Id: 1}, {Id: 2, ForkTimestamp: 100}})
+		rows, err := convertBatches(0, []*wire.LostBatch{lost}, []*wire.Timeline{{Id: 1}, {Id: 2, ForkTimestamp: 100}}, nil)
 		if err != nil || len(rows) != 1 || !bytes.Equal(rows[0].Key, expectedKey) {
 			t.Fatalf("with diverged %t, got the rows %v and error %v, expected only the dismissal", isDiverged, rows, err)
 		}

@@ -109,3 +109,13 @@ func TestEntryOfEarlierForkNeedsOverwriteWhileDismissalsMayBeMissing(t *testing.
 	s.requireApply("", false, s.mergeWrite(210, "put other 1"))
 	s.requireApply("", true, older)
 }
+
+func TestEntryNamesItsOwnOfSeveralAbandonedTimelines(t *testing.T) {
+	laterFork := kv.Epoch(3<<33).Timestamp() + 10
+	for timestamp, expected := range map[kv.Timestamp]uint64{firstFork + 1: 1, laterFork: 8, kv.Epoch(7 << 33).Timestamp(): 9} {
+		s := newMemorySite(t)
+		s.abandonedTimelines = []*wire.Timeline{{Id: 8, ForkTimestamp: firstFork + 1}, {Id: 9, ForkTimestamp: uint64(laterFork)}}
+		s.mergeBatch(0, &wire.LostBatch{ForkTimestamp: firstFork}, 9, newWrite(timestamp, "put k 1"))
+		require.Equal(t, expected, s.getFirstEntry().Timeline, "the timeline of the commit at %v", timestamp)
+	}
+}

@@ -381,6 +381,16 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
+		name: "P8 a transaction stays two entries", test: "TestUndecidedPartJoinsTheEntryOfItsCommit",
+		original:    `case isDecided && hasUndecided:`,
+		replacement: `case false && hasUndecided:`,
+	},
+	{
+		name: "P8 an entry names the last abandoned timeline", test: "TestEntryNamesItsOwnOfSeveralAbandonedTimelines",
+		original:    `wire.ListDescendants(abandoned, holder)`,
+		replacement: `wire.ListDescendants(nil, holder)`,
+	},
+	{
 		name: "P8 a lost dismissal is dropped", test: "TestLostDismissalIsMergedAndLostApplyIsNot",
 		original:    `isMarkKey && bytes.Equal(mutation.Payload,`,
 		replacement: `false && bytes.Equal(mutation.Payload,`,

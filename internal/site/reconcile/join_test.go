@@ -1,0 +1,52 @@
+package reconcile
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// mergePart merges one shard's part of a transaction on shards 0 and 1.
+func (s *memorySite) mergePart(shard uint32, isUndecided bool, part kv.Commit) string {
+	part.ID, part.Participants = kv.TxnID{High: 7}, kv.ShardList(nil).Append(0).Append(1)
+	return s.mergeBatch(shard, &wire.LostBatch{ForkTimestamp: firstFork, OutcomeUnknown: isUndecided}, 1, part)
+}
+
+func (s *memorySite) requirePendingCount(expected, expectedIncomplete int) {
+	s.t.Helper()
+	summary, err := s.log.Summarize(s.t.Context())
+	require.NoError(s.t, err)
+	require.EqualValues(s.t, expected, summary.PendingCount)
+	require.EqualValues(s.t, expectedIncomplete, summary.IncompleteCount)
+}
+
+func TestUndecidedPartJoinsTheEntryOfItsCommit(t *testing.T) {
+	s := newMemorySite(t)
+	s.mergePart(0, true, newWrite(150, "add a 1"))
+	s.requirePendingCount(1, 1)
+	decided := s.mergePart(1, false, newWrite(160, "add b 1"))
+	s.requirePendingCount(1, 0)
+	s.requireApply("", false, decided)
+
+	// Another collector merges the prepare again.
+	s.mergePart(0, true, newWrite(150, "add a 1"))
+	s.requirePendingCount(0, 0)
+	s.requireValue("a", "1")
+	s.requireValue("b", "1")
+}
+
+func TestJoinKeepsDismissalOfUndecidedPart(t *testing.T) {
+	s := newMemorySite(t)
+	undecided, err := parseEntryID(s.mergePart(0, true, newWrite(150, "add a 1")))
+	require.NoError(t, err)
+	decided := s.mergePart(1, false, newWrite(160, "add b 1"))
+	s.beforeCommit = func() {
+		s.setRow(string(undecided.getMarkKey()), string([]byte{byte(pb.LostTransaction_DISMISSED)}), s.version)
+	}
+	s.requirePendingCount(1, 1)
+	s.requireApply("incomplete", true, decided)
+}
