@@ -35,3 +35,26 @@ func TestExpiryTakesLinearTimeInAnyRenewalOrder(t *testing.T) {
 	// The minimum of several runs excludes pauses of the machine.
 	require.Less(t, min(measureExpiry(true), measureExpiry(true), measureExpiry(true)), 30*measureExpiry(false))
 }
+
+func TestSearchSkipsOwnOverlappingRangesAtOnce(t *testing.T) {
+	measureSearches := func(isOverlapping bool) time.Duration {
+		table, owner := NewAdvisory(time.Second), Owner{Token: 1}
+		for index := range 4000 {
+			keys := kv.Range{Start: fmt.Appendf(nil, "a/%04d", index), End: fmt.Appendf(nil, "a/%04d~", index)}
+			if isOverlapping {
+				keys.End = []byte("z")
+			}
+			requested := kv.EncodeRangeLock(keys)
+			require.True(t, table.TryAcquire(table.FindLockName(requested, owner), requested, owner, 0))
+		}
+		start := time.Now()
+		for range 5000 {
+			if name, found := table.FindRangeLock([]byte("a/3000"), owner.Token, 0); found {
+				t.Fatalf("found the owner's own lock %q", name)
+			}
+		}
+		return time.Since(start)
+	}
+	// The minimum of several runs excludes pauses of the machine.
+	require.Less(t, min(measureSearches(true), measureSearches(true), measureSearches(true)), 30*measureSearches(false)+10*time.Millisecond)
+}

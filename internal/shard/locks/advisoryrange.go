@@ -38,7 +38,7 @@ func (a *Advisory) FindRangeLock(key []byte, token, maxPriority uint64) (name []
 }
 
 func (a *Advisory) findRangeLock(query span, token, maxPriority uint64) ([]byte, bool) {
-	name, found := a.ranges.find(query, maxPriority, func(name string) bool { return a.keys[name].owner.Token != token })
+	name, found := a.ranges.find(query, maxPriority, token)
 	return []byte(name), found
 }
 
@@ -48,7 +48,7 @@ func (a *Advisory) coverRange(name string, requested []byte) {
 		lock := a.keys[name]
 		lock.requestedRange = bytes.Clone(requested)
 		keys, _ := kv.DecodeRangeLock(lock.requestedRange)
-		lock.covered = a.ranges.insert(span{Range: keys}, lock.owner.Priority, name)
+		lock.covered = a.ranges.insertOwned(span{Range: keys}, lock.owner.Priority, lock.owner.Token, name)
 		a.rangeNames[ownedRange{lock.owner.Token, string(requested)}] = name
 	}
 }

@@ -28,13 +28,15 @@ type interval[V comparable] struct {
 	span
 	rank  uint64
 	value V
+	// owner is zero, or lets a search skip the interval.
+	owner uint64
 
 	// priority is random. It balances the tree, and its low half orders the intervals with equal starts.
 	priority uint64
 	children [2]*interval[V]
-	// These summarize the subtree: the span that ends last, and the lowest rank.
-	furthest *span
-	minRank  uint64
+	// These summarize the subtree: the span that ends last, the lowest rank, and the owner of all intervals or else zero.
+	furthest           *span
+	minRank, soleOwner uint64
 }
 
 // intervalTree finds a span that overlaps another and has at most a given rank. It is
@@ -46,27 +48,31 @@ type intervalTree[V comparable] struct {
 }
 
 func (t *intervalTree[V]) insert(bounds span, rank uint64, value V) *interval[V] {
-	added := &interval[V]{span: bounds, rank: rank, value: value, priority: t.random.Uint64()}
+	return t.insertOwned(bounds, rank, 0, value)
+}
+
+func (t *intervalTree[V]) insertOwned(bounds span, rank, owner uint64, value V) *interval[V] {
+	added := &interval[V]{span: bounds, rank: rank, value: value, owner: owner, priority: t.random.Uint64()}
 	t.root = t.root.insert(added)
 	return added
 }
 
 func (t *intervalTree[V]) remove(removed *interval[V]) { t.root = t.root.remove(removed) }
 
-// find returns the first value that overlaps query, has a rank of at most maxRank, and satisfies accept unless that is nil.
-func (t *intervalTree[V]) find(query span, maxRank uint64, accept func(V) bool) (value V, found bool) {
-	if match := t.root.find(&query, maxRank, accept); match != nil {
+// find returns the first value that overlaps query, has a rank of at most maxRank, and does not belong to skippedOwner unless that is zero.
+func (t *intervalTree[V]) find(query span, maxRank, skippedOwner uint64) (value V, found bool) {
+	if match := t.root.find(&query, maxRank, skippedOwner); match != nil {
 		return match.value, true
 	}
 	return value, false
 }
 
-func (n *interval[V]) find(query *span, maxRank uint64, accept func(V) bool) *interval[V] {
-	for ; n != nil && n.minRank <= maxRank && n.furthest.reaches(query.Start); n = n.children[1] {
-		if match := n.children[0].find(query, maxRank, accept); match != nil || !query.reaches(n.Start) {
+func (n *interval[V]) find(query *span, maxRank, skippedOwner uint64) *interval[V] {
+	for ; n != nil && n.minRank <= maxRank && (skippedOwner == 0 || n.soleOwner != skippedOwner) && n.furthest.reaches(query.Start); n = n.children[1] {
+		if match := n.children[0].find(query, maxRank, skippedOwner); match != nil || !query.reaches(n.Start) {
 			return match
 		}
-		if n.rank <= maxRank && n.reaches(query.Start) && (accept == nil || accept(n.value)) {
+		if n.rank <= maxRank && n.reaches(query.Start) && (skippedOwner == 0 || n.owner != skippedOwner) {
 			return n
 		}
 	}
@@ -99,7 +105,7 @@ func (n *interval[V]) remove(removed *interval[V]) *interval[V] {
 	}
 	side := n.selectChild(removed)
 	n.children[side] = n.children[side].remove(removed)
-	if n.furthest != &removed.span && (n.minRank < removed.rank || n.minRank == n.rank) {
+	if n.furthest != &removed.span && (n.minRank < removed.rank || n.minRank == n.rank) && n.soleOwner == n.owner {
 		return n
 	}
 	return n.updateSummary()
@@ -120,7 +126,7 @@ func mergeIntervals[V comparable](left, right *interval[V]) *interval[V] {
 
 // updateSummary returns n.
 func (n *interval[V]) updateSummary() *interval[V] {
-	n.furthest, n.minRank = &n.span, n.rank
+	n.furthest, n.minRank, n.soleOwner = &n.span, n.rank, n.owner
 	for _, child := range n.children {
 		if child != nil {
 			n.includeSummary(child)
@@ -131,6 +137,9 @@ func (n *interval[V]) updateSummary() *interval[V] {
 
 func (n *interval[V]) includeSummary(child *interval[V]) {
 	n.minRank = min(n.minRank, child.minRank)
+	if child.soleOwner != n.soleOwner {
+		n.soleOwner = 0
+	}
 	if n.furthest != child.furthest && len(n.furthest.End) > 0 && child.furthest.reaches(n.furthest.End) {
 		n.furthest = child.furthest
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 func TestIntervalTreeAgreesWithLinearSearch(t *testing.T) {
-	const keyCount, rankCount = 40, 20
+	const keyCount, rankCount, ownerCount = 40, 20, 3
 	random := rand.New(rand.NewPCG(1, 2))
 	drawSpan := func() span {
 		start := byte(random.IntN(keyCount))
@@ -31,16 +31,16 @@ func TestIntervalTreeAgreesWithLinearSearch(t *testing.T) {
 			tree.remove(elements[index])
 			elements = slices.Delete(elements, index, index+1)
 		} else {
-			elements = append(elements, tree.insert(drawSpan(), random.Uint64N(rankCount), value))
+			elements = append(elements, tree.insertOwned(drawSpan(), random.Uint64N(rankCount), random.Uint64N(ownerCount), value))
 		}
-		query, maxRank := drawSpan(), random.Uint64N(rankCount)
+		query, maxRank, skippedOwner := drawSpan(), random.Uint64N(rankCount), random.Uint64N(ownerCount)
 		var expected []int
 		for _, element := range elements {
-			if element.rank <= maxRank && (contains(element.span, query.Start) || contains(query, element.Start)) {
+			if element.rank <= maxRank && (skippedOwner == 0 || element.owner != skippedOwner) && (contains(element.span, query.Start) || contains(query, element.Start)) {
 				expected = append(expected, element.value)
 			}
 		}
-		if actual, found := tree.find(query, maxRank, nil); found != (len(expected) > 0) || found && !slices.Contains(expected, actual) {
+		if actual, found := tree.find(query, maxRank, skippedOwner); found != (len(expected) > 0) || found && !slices.Contains(expected, actual) {
 			t.Fatalf("find(%v, %d) = %d, %t, expected one of %v", query, maxRank, actual, found, expected)
 		}
 	}

@@ -166,7 +166,7 @@ func (t *Table[H]) FindConflict(claim *Claim) (holder H, key []byte, found bool)
 		if holder, found = t.findKeyConflict(mutation.Key, getMode(mutation)); found {
 			return holder, mutation.Key, true
 		}
-		if holder, found = t.ranges.find(newKeySpan(mutation.Key), math.MaxUint64, nil); found {
+		if holder, found = t.ranges.find(newKeySpan(mutation.Key), math.MaxUint64, 0); found {
 			return holder, mutation.Key, true
 		}
 	}
@@ -203,7 +203,7 @@ func (t *Table[H]) FindWriter(key []byte, at kv.Timestamp) (holder H, found bool
 func (t *Table[H]) FindRangeWriter(ranges kv.RangeSet, at kv.Timestamp) (holder H, found bool) {
 	t.indexWrites(at)
 	for _, keys := range ranges {
-		if holder, found = t.writes.find(span{Range: keys}, uint64(at), nil); found {
+		if holder, found = t.writes.find(span{Range: keys}, uint64(at), 0); found {
 			break
 		}
 	}
