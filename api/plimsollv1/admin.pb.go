@@ -561,8 +561,10 @@ type NodeStatus struct {
 	UptimeMs uint64 `protobuf:"varint,21,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// The certificates that expire within 30 days, or have expired. Empty for a dead node.
 	ExpiringCertificates []*ExpiringCertificate `protobuf:"bytes,110,rep,name=expiring_certificates,json=expiringCertificates,proto3" json:"expiring_certificates,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// ca.crt and tokens.json, if they have been invalid or unreadable for 10 s. The node refuses the callers that depend on them.
+	InvalidCredentialsFiles []string `protobuf:"bytes,210,rep,name=invalid_credentials_files,json=invalidCredentialsFiles,proto3" json:"invalid_credentials_files,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -703,6 +705,13 @@ func (x *NodeStatus) GetUptimeMs() uint64 {
 func (x *NodeStatus) GetExpiringCertificates() []*ExpiringCertificate {
 	if x != nil {
 		return x.ExpiringCertificates
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetInvalidCredentialsFiles() []string {
+	if x != nil {
+		return x.InvalidCredentialsFiles
 	}
 	return nil
 }
@@ -1515,7 +1524,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"9\n" +
 	"\vPeerRefusal\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xe8\x04\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa5\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -1535,7 +1544,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"lagLimitMs\x12:\n" +
 	"\tadmission\x18\x14 \x01(\v2\x1c.plimsoll.v1.AdmissionStatusR\tadmission\x12\x1b\n" +
 	"\tuptime_ms\x18\x15 \x01(\x04R\buptimeMs\x12U\n" +
-	"\x15expiring_certificates\x18n \x03(\v2 .plimsoll.v1.ExpiringCertificateR\x14expiringCertificates\"\xe5\x01\n" +
+	"\x15expiring_certificates\x18n \x03(\v2 .plimsoll.v1.ExpiringCertificateR\x14expiringCertificates\x12;\n" +
+	"\x19invalid_credentials_files\x18\xd2\x01 \x03(\tR\x17invalidCredentialsFiles\"\xe5\x01\n" +
 	"\x13ExpiringCertificate\x129\n" +
 	"\x04kind\x18\x01 \x01(\x0e2%.plimsoll.v1.ExpiringCertificate.KindR\x04kind\x12\x1f\n" +
 	"\vclient_name\x18\x02 \x01(\tR\n" +

@@ -319,7 +319,10 @@ type ProcedureRequest struct {
 	// REJOIN, for the nodes whose disks are lost, and SUSPEND_STANDBY, for those that will restart.
 	Nodes []*NodeDescription `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// For SET_REPLICA_COUNT.
-	ReplicaCount  uint32 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	ReplicaCount uint32 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// The Procedure.id that an earlier call has reported. The request then only follows that procedure, and never
+	// starts one. Set it when reconnecting, because a site remembers only 16 request IDs beside those of its latest procedures.
+	ProcedureId   uint64 `protobuf:"varint,7,opt,name=procedure_id,json=procedureId,proto3" json:"procedure_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +399,13 @@ func (x *ProcedureRequest) GetReplicaCount() uint32 {
 	return 0
 }
 
+func (x *ProcedureRequest) GetProcedureId() uint64 {
+	if x != nil {
+		return x.ProcedureId
+	}
+	return 0
+}
+
 // Procedure is replicated in the site's control group, so it continues when the
 // caller or any node fails.
 type Procedure struct {
@@ -411,7 +421,9 @@ type Procedure struct {
 	Timeline      uint64 `protobuf:"fixed64,6,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	ForkTimestamp uint64 `protobuf:"varint,7,opt,name=fork_timestamp,json=forkTimestamp,proto3" json:"fork_timestamp,omitempty"`
 	// For PROMOTE. A dry run gives the window that applies if the primary does not answer.
-	LossWindow    *LossWindow `protobuf:"bytes,8,opt,name=loss_window,json=lossWindow,proto3" json:"loss_window,omitempty"`
+	LossWindow *LossWindow `protobuf:"bytes,8,opt,name=loss_window,json=lossWindow,proto3" json:"loss_window,omitempty"`
+	// With FAILED: the procedure has ended and may have succeeded, but the site does not know its result.
+	ResultUnknown bool `protobuf:"varint,9,opt,name=result_unknown,json=resultUnknown,proto3" json:"result_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +514,13 @@ func (x *Procedure) GetLossWindow() *LossWindow {
 	return nil
 }
 
+func (x *Procedure) GetResultUnknown() bool {
+	if x != nil {
+		return x.ResultUnknown
+	}
+	return false
+}
+
 // LossWindow contains every acknowledged commit that a promotion lost. All such
 // commits are above Procedure.fork_timestamp.
 type LossWindow struct {
@@ -585,7 +604,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x125\n" +
 	"\x17cross_site_peer_address\x18\x04 \x01(\tR\x14crossSitePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12%\n" +
-	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xe9\x01\n" +
+	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\x8c\x02\n" +
 	"\x10ProcedureRequest\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -593,7 +612,8 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x14\n" +
 	"\x05force\x18\x04 \x01(\bR\x05force\x122\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x1c.plimsoll.v1.NodeDescriptionR\x05nodes\x12#\n" +
-	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\"\x8a\x03\n" +
+	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\x12!\n" +
+	"\fprocedure_id\x18\a \x01(\x04R\vprocedureId\"\xb1\x03\n" +
 	"\tProcedure\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
@@ -604,7 +624,8 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\x12%\n" +
 	"\x0efork_timestamp\x18\a \x01(\x04R\rforkTimestamp\x128\n" +
 	"\vloss_window\x18\b \x01(\v2\x17.plimsoll.v1.LossWindowR\n" +
-	"lossWindow\"S\n" +
+	"lossWindow\x12%\n" +
+	"\x0eresult_unknown\x18\t \x01(\bR\rresultUnknown\"S\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPLANNED\x10\x01\x12\v\n" +

@@ -53,6 +53,7 @@ func (m *ProcedureRequest) CloneVT() *ProcedureRequest {
 	r.DryRun = m.DryRun
 	r.Force = m.Force
 	r.ReplicaCount = m.ReplicaCount
+	r.ProcedureId = m.ProcedureId
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeDescription, len(rhs))
 		for k, v := range rhs {
@@ -84,6 +85,7 @@ func (m *Procedure) CloneVT() *Procedure {
 	r.Timeline = m.Timeline
 	r.ForkTimestamp = m.ForkTimestamp
 	r.LossWindow = m.LossWindow.CloneVT()
+	r.ResultUnknown = m.ResultUnknown
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -218,6 +220,11 @@ func (m *ProcedureRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProcedureId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProcedureId))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ReplicaCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
 		i--
@@ -298,6 +305,16 @@ func (m *Procedure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResultUnknown {
+		i--
+		if m.ResultUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.LossWindow != nil {
 		size, err := m.LossWindow.MarshalToSizedBufferVT(dAtA[:i])
@@ -464,6 +481,9 @@ func (m *ProcedureRequest) SizeVT() (n int) {
 	if m.ReplicaCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaCount))
 	}
+	if m.ProcedureId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProcedureId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -499,6 +519,9 @@ func (m *Procedure) SizeVT() (n int) {
 	if m.LossWindow != nil {
 		l = m.LossWindow.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ResultUnknown {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -907,6 +930,25 @@ func (m *ProcedureRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcedureId", wireType)
+			}
+			m.ProcedureId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProcedureId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1122,6 +1164,26 @@ func (m *Procedure) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResultUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1672,6 +1734,25 @@ func (m *ProcedureRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcedureId", wireType)
+			}
+			m.ProcedureId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProcedureId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1891,6 +1972,26 @@ func (m *Procedure) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResultUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

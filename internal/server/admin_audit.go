@@ -71,6 +71,7 @@ func (a *auditor) wrapService(description grpc.ServiceDesc) *grpc.ServiceDesc {
 			switch {
 			case stream.record == nil || stream.procedure != nil && stream.procedure.State == pb.Procedure_RUNNING:
 				// A procedure continues after its call has ended, so its result is unknown.
+			case stream.procedure.GetResultUnknown():
 			case stream.procedure == nil:
 				a.recordResult(stream.record, err)
 			case stream.procedure.State == pb.Procedure_FAILED:

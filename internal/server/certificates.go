@@ -12,7 +12,7 @@ const (
 	certificateWarningPeriod = 30 * 24 * time.Hour
 )
 
-// announceExpiringCertificates updates pb.NodeStatus.ExpiringCertificates on every node of the site.
+// announceExpiringCertificates updates pb.NodeStatus.ExpiringCertificates and InvalidCredentialsFiles on every node of the site.
 func (s *server) announceExpiringCertificates() {
 	var expiring []*pb.ExpiringCertificate
 	checkExpiry := func(kind pb.ExpiringCertificate_Kind, clientName string, expiry time.Time) {
@@ -26,5 +26,9 @@ func (s *server) announceExpiringCertificates() {
 	if client, found := s.credentials.FindFirstClientExpiry(); found {
 		checkExpiry(pb.ExpiringCertificate_CLIENT, client.Name, client.Expiry)
 	}
-	s.runtime.GetLoop(actor.Agent).Post(func() { s.node.Agent.SetExpiringCertificates(expiring) })
+	invalidFiles, _ := s.credentials.ListInvalidFiles()
+	s.runtime.GetLoop(actor.Agent).Post(func() {
+		s.node.Agent.SetExpiringCertificates(expiring)
+		s.node.Agent.SetInvalidCredentialsFiles(invalidFiles)
+	})
 }

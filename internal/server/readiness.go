@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/health"
@@ -13,6 +14,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/config/security"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 )
 
@@ -26,6 +28,12 @@ const (
 type readiness struct{ anySite, primary error }
 
 func (s *server) checkReadiness(ctx context.Context) readiness {
+	if s.credentials != nil {
+		if names, refusesClients := s.credentials.ListInvalidFiles(); refusesClients {
+			err := fmt.Errorf("%w: %s", security.ErrInvalidFile, strings.Join(names, ", "))
+			return readiness{err, err}
+		}
+	}
 	siteStatus, statusErr := s.getSiteStatus(ctx)
 	state, err := queryAgent(ctx, s, (*control.Agent).GetState)
 	if err = errors.Join(statusErr, err); err == nil {

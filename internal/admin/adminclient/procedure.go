@@ -51,6 +51,9 @@ func RunProcedureVia(ctx context.Context, config client.Config, connection *Conn
 			onProgress(procedure)
 		}
 		lastReport, lastMessage = time.Now(), procedure.Message
+		// From now on a repeat only follows the procedure, which another request may have started.
+		request = request.CloneVT()
+		request.ProcedureId = procedure.Id
 	}
 	for {
 		var procedure *plimsollv1.Procedure

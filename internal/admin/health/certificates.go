@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -16,6 +17,22 @@ const (
 // A node without a valid chain keeps its connections, but can open or accept no other.
 func checkExpiredCertificates(site *pb.SiteStatus) (predicate, nextStep string) {
 	return describeCertificates(site, func(c *pb.ExpiringCertificate) bool { return c.HasExpired && c.Kind != pb.ExpiringCertificate_CLIENT })
+}
+
+func checkCredentialsFiles(site *pb.SiteStatus) (predicate, nextStep string) {
+	var names []string
+	var nodes []uint32
+	for _, node := range site.GetNodes() {
+		if invalid := node.GetInvalidCredentialsFiles(); len(invalid) > 0 {
+			names, nodes = append(names, invalid...), append(nodes, node.GetId())
+		}
+	}
+	if len(nodes) == 0 {
+		return "", ""
+	}
+	slices.Sort(names)
+	return fmt.Sprintf("refuses the callers that depend on an invalid or unreadable %s, on node %s", strings.Join(slices.Compact(names), " or "), FormatIDs(nodes)),
+		"copy the file to the node again, check its owner and mode, and repeat `plimsoll status`"
 }
 
 // newExpiryCheck returns a check of the certificates of kind that checkExpiredCertificates does not report.

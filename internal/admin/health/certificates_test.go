@@ -13,3 +13,9 @@ func TestAuthorityIsAWarningUntilItHasExpired(t *testing.T) {
 		})
 	}
 }
+
+func TestInvalidCredentialsFileIsAProblem(t *testing.T) {
+	expectFinding(t, Kind{"invalid_credentials_file", Problem}, "tokens.json, on node 1", func(s *pb.SiteStatus) {
+		s.Nodes[0].InvalidCredentialsFiles = []string{"tokens.json"}
+	})
+}

@@ -18,6 +18,7 @@ var siteRules = []siteRule{
 	{Kind{"diverged_history", Problem}, checkHistory},
 	{Kind{"fenced", Problem}, checkFence},
 	{Kind{"expired_certificate", Problem}, checkExpiredCertificates},
+	{Kind{"invalid_credentials_file", Problem}, checkCredentialsFiles},
 	{Kind{"peer_refusal", Problem}, checkPeerRefusals},
 	{Kind{"other_site_conflict", Problem}, checkOtherSiteSettings},
 	{Kind{"low_disk_space", Problem}, checkDiskSpace},

@@ -674,6 +674,8 @@ type SiteState struct {
 	AbandonedTimelines  []*Timeline           `protobuf:"bytes,140,rep,name=abandoned_timelines,json=abandonedTimelines,proto3" json:"abandoned_timelines,omitempty"`
 	SiteProcedure       *plimsollv1.Procedure `protobuf:"bytes,17,opt,name=site_procedure,json=siteProcedure,proto3" json:"site_procedure,omitempty"`
 	MembershipProcedure *plimsollv1.Procedure `protobuf:"bytes,18,opt,name=membership_procedure,json=membershipProcedure,proto3" json:"membership_procedure,omitempty"`
+	// The last procedures that were replaced in the two fields above or took one step, the oldest first. Earlier releases add none.
+	PastProcedures []*plimsollv1.Procedure `protobuf:"bytes,210,rep,name=past_procedures,json=pastProcedures,proto3" json:"past_procedures,omitempty"`
 	// Set exactly while membership_procedure is running.
 	MembershipTarget *MembershipTarget `protobuf:"bytes,19,opt,name=membership_target,json=membershipTarget,proto3" json:"membership_target,omitempty"`
 	// The nodes that the running rejoin has been told are lost. Empty from the fork on.
@@ -888,6 +890,13 @@ func (x *SiteState) GetSiteProcedure() *plimsollv1.Procedure {
 func (x *SiteState) GetMembershipProcedure() *plimsollv1.Procedure {
 	if x != nil {
 		return x.MembershipProcedure
+	}
+	return nil
+}
+
+func (x *SiteState) GetPastProcedures() []*plimsollv1.Procedure {
+	if x != nil {
+		return x.PastProcedures
 	}
 	return nil
 }
@@ -2688,7 +2697,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xb1\v\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xf3\v\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -2717,7 +2726,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x11rejected_timeline\x18\x10 \x01(\x06R\x10rejectedTimeline\x12I\n" +
 	"\x13abandoned_timelines\x18\x8c\x01 \x03(\v2\x17.plimsoll.wire.TimelineR\x12abandonedTimelines\x12=\n" +
 	"\x0esite_procedure\x18\x11 \x01(\v2\x16.plimsoll.v1.ProcedureR\rsiteProcedure\x12I\n" +
-	"\x14membership_procedure\x18\x12 \x01(\v2\x16.plimsoll.v1.ProcedureR\x13membershipProcedure\x12L\n" +
+	"\x14membership_procedure\x18\x12 \x01(\v2\x16.plimsoll.v1.ProcedureR\x13membershipProcedure\x12@\n" +
+	"\x0fpast_procedures\x18\xd2\x01 \x03(\v2\x16.plimsoll.v1.ProcedureR\x0epastProcedures\x12L\n" +
 	"\x11membership_target\x18\x13 \x01(\v2\x1f.plimsoll.wire.MembershipTargetR\x10membershipTarget\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x15 \x03(\rR\tlostNodes\x12<\n" +
@@ -2971,30 +2981,31 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	6,  // 11: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
 	29, // 12: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
 	29, // 13: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	16, // 14: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
-	12, // 15: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
-	10, // 16: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
-	28, // 17: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
-	4,  // 18: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 19: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	6,  // 20: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	8,  // 21: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	1,  // 22: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	14, // 23: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	13, // 24: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
-	11, // 25: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
-	8,  // 26: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	8,  // 27: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	19, // 28: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	18, // 29: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
-	2,  // 30: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	30, // 31: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	26, // 32: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	29, // 14: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
+	16, // 15: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	12, // 16: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
+	10, // 17: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
+	28, // 18: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	4,  // 19: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 20: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	6,  // 21: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	8,  // 22: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	1,  // 23: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	14, // 24: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	13, // 25: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
+	11, // 26: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
+	8,  // 27: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	8,  // 28: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	19, // 29: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	18, // 30: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
+	2,  // 31: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	30, // 32: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	26, // 33: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }

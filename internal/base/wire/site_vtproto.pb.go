@@ -191,6 +191,17 @@ func (m *SiteState) CloneVT() *SiteState {
 			r.MembershipProcedure = proto.Clone(rhs).(*plimsollv1.Procedure)
 		}
 	}
+	if rhs := m.PastProcedures; rhs != nil {
+		tmpContainer := make([]*plimsollv1.Procedure, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *plimsollv1.Procedure }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*plimsollv1.Procedure)
+			}
+		}
+		r.PastProcedures = tmpContainer
+	}
 	if rhs := m.LostNodes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1038,6 +1049,32 @@ func (m *SiteState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PastProcedures) > 0 {
+		for iNdEx := len(m.PastProcedures) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.PastProcedures[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.PastProcedures[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if len(m.AbandonedTimelines) > 0 {
 		for iNdEx := len(m.AbandonedTimelines) - 1; iNdEx >= 0; iNdEx-- {
@@ -3298,6 +3335,18 @@ func (m *SiteState) SizeVT() (n int) {
 	if len(m.AbandonedTimelines) > 0 {
 		for _, e := range m.AbandonedTimelines {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.PastProcedures) > 0 {
+		for _, e := range m.PastProcedures {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -5676,6 +5725,48 @@ func (m *SiteState) UnmarshalVT(dAtA []byte) error {
 			m.AbandonedTimelines = append(m.AbandonedTimelines, &Timeline{})
 			if err := m.AbandonedTimelines[len(m.AbandonedTimelines)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PastProcedures", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PastProcedures = append(m.PastProcedures, &plimsollv1.Procedure{})
+			if unmarshal, ok := interface{}(m.PastProcedures[len(m.PastProcedures)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.PastProcedures[len(m.PastProcedures)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -11625,6 +11716,48 @@ func (m *SiteState) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.AbandonedTimelines = append(m.AbandonedTimelines, &Timeline{})
 			if err := m.AbandonedTimelines[len(m.AbandonedTimelines)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PastProcedures", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PastProcedures = append(m.PastProcedures, &plimsollv1.Procedure{})
+			if unmarshal, ok := interface{}(m.PastProcedures[len(m.PastProcedures)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.PastProcedures[len(m.PastProcedures)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -83,9 +84,12 @@ func (c *Credentials) verifyOwnCertificate() error {
 }
 
 // PeerServerConfig is for the peer listener. It admits only nodes of this
-// deployment; IdentifyPeer then says which.
+// deployment; IdentifyPeer then says which. After ErrInvalidFile it admits none, and neither does PeerDialConfig.
 func (c *Credentials) PeerServerConfig() *tls.Config {
 	return c.newServerConfig(tls.RequireAnyClientCert, func(state tls.ConnectionState) error {
+		if _, err := c.authorities.getCurrent(); err != nil {
+			return err
+		}
 		_, err := c.verifyAnyNode(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
 		return err
 	})
@@ -102,6 +106,9 @@ func (c *Credentials) PeerDialConfig(peer kv.NodeID) *tls.Config {
 		// bundle and compares host names instead of node IDs.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
+			if _, err := c.authorities.getCurrent(); err != nil {
+				return err
+			}
 			return c.verifyNode(state.PeerCertificates, x509.ExtKeyUsageServerAuth, peer)
 		},
 	}
@@ -157,6 +164,18 @@ func (c *Credentials) Authenticate(state *tls.ConnectionState, authorization str
 		return Identity{}, fmt.Errorf("%w: %w", ErrStaleCertificate, err)
 	}
 	return identity, nil
+}
+
+// ListInvalidFiles returns the names of the files for which Authenticate returns ErrInvalidFile.
+// refusesClients is false if that concerns only tokens, and the node knew none.
+func (c *Credentials) ListInvalidFiles() (names []string, refusesClients bool) {
+	if _, err := c.authorities.getCurrent(); err != nil {
+		names, refusesClients = append(names, filepath.Base(c.authorities.path)), true
+	}
+	if tokens, err := c.tokens.getCurrent(); err != nil {
+		names, refusesClients = append(names, filepath.Base(c.tokens.path)), refusesClients || len(tokens) > 0
+	}
+	return names, refusesClients
 }
 
 func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType, verify func(tls.ConnectionState) error) *tls.Config {

@@ -74,3 +74,15 @@ func TestInvalidFileStopsAuthenticatingClientsUntilRepaired(t *testing.T) {
 		}
 	})
 }
+
+func TestInvalidBundleRefusesNewPeerConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDeployment(t, "a")
+		node, state := d.loadNode(t, 1), *loadConnectionState(t, d.NodePath(2))
+		require.NoError(t, os.Truncate(d.CABundlePath(), 20))
+		require.NoError(t, node.PeerServerConfig().VerifyConnection(state), "a half-copied file")
+		time.Sleep(10 * time.Second)
+		require.ErrorIs(t, node.PeerServerConfig().VerifyConnection(state), ErrInvalidFile)
+		require.ErrorIs(t, node.PeerDialConfig(2).VerifyConnection(state), ErrInvalidFile)
+	})
+}

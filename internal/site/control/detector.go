@@ -278,7 +278,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 		Admission: counters.Admission, UptimeMs: uint64(a.env.Now().Milliseconds()),
 		SendTimeNs: int64(a.env.Now()), EchoTimeNs: int64(p.timer.getEchoTime(a.env.Now())),
 		RoundTripNs: int64(d.network.roundTrip), SlowNetwork: d.network.isSlow(d.clock), CheckedProcessId: a.getCheckedProcessID(p), IsProcessUnchecked: !a.isProcessChecked,
-		HasUncheckedRestore: d.restore.isMarked, HeldSnapshots: a.listHeldSnapshots(),
+		HasUncheckedRestore: d.restore.isMarked, HeldSnapshots: a.listHeldSnapshots(), InvalidCredentialsFiles: a.invalidCredentialsFiles,
 	})
 }
 

@@ -181,6 +181,7 @@ func (l *leader) proposeState(next *wire.SiteState) {
 		next.InstanceId = l.env.Random() | 1
 	}
 	next.RemovedNodes = l.listRemovedNodes(next.ListMembers(true), l.state.RemovedNodes, listMemberIDs(l.state.ListMembers(true)))
+	recordReplacedProcedures(l.state, next)
 	failover.StampSummary(l.state, next)
 	l.isProposingState = l.group.propose(&wire.ControlRecord{State: next, MinStateVersion: getMinStateVersion(l.state, next)})
 }

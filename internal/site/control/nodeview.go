@@ -19,8 +19,9 @@ type nodeView struct {
 	// settings is what the node announces about itself.
 	settings *wire.NodeSettings
 	// diskUsage is nil before SetDiskUsage.
-	diskUsage            *wire.DiskUsage
-	expiringCertificates []*pb.ExpiringCertificate
+	diskUsage               *wire.DiskUsage
+	expiringCertificates    []*pb.ExpiringCertificate
+	invalidCredentialsFiles []string
 
 	// state is the newest committed state that the node has seen, from its replica or from a leader.
 	state *wire.SiteState
@@ -95,6 +96,9 @@ func (n *nodeView) adoptProgress(update *wire.SiteProgress, isChecked bool) bool
 
 // SetDiskUsage replaces what the node announces about its disk.
 func (n *nodeView) SetDiskUsage(usage *wire.DiskUsage) { n.diskUsage = usage }
+
+// SetInvalidCredentialsFiles replaces the file names that the node announces.
+func (n *nodeView) SetInvalidCredentialsFiles(names []string) { n.invalidCredentialsFiles = names }
 
 // SetExpiringCertificates replaces what the node announces about its certificates.
 func (n *nodeView) SetExpiringCertificates(certificates []*pb.ExpiringCertificate) {

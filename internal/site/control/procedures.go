@@ -77,12 +77,7 @@ func (a *Agent) findProcedure(started *pb.Procedure) *pb.Procedure {
 			return procedure
 		}
 	}
-	replaced := withMessage(started, "a later procedure has replaced this one; see `plimsoll status`")
-	if later := a.state.MembershipProcedure; later.GetKind() == pb.ProcedureKind_REREPLICATE && isRunning(later) && isMembershipChange(started.Kind) {
-		replaced.Message = "an automatic move has replaced this procedure: " + later.Message
-	}
-	replaced.State = pb.Procedure_FAILED
-	return replaced
+	return findProcedureByID(a.state, started)
 }
 
 // callQueue repeats a node's pendingCalls until the control leader replies.
@@ -139,6 +134,8 @@ func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 		procedure = &pb.Procedure{Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED, Message: err.Error()}
 	case request.DryRun && next != nil:
 		next, procedure.Id, procedure.State = nil, 0, pb.Procedure_PLANNED
+	case next != nil && procedure.Id == 0:
+		addPastProcedure(next, procedure)
 	}
 	reply := &wire.ProcedureReply{RequestId: request.RequestId, Procedure: procedure}
 	if next == nil {
@@ -155,7 +152,10 @@ func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 }
 
 func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wire.SiteState, *pb.Procedure, error) {
-	for _, procedure := range []*pb.Procedure{l.state.SiteProcedure, l.state.MembershipProcedure} {
+	if request.ProcedureId != 0 {
+		return nil, findProcedureByID(l.state, &pb.Procedure{Id: request.ProcedureId, Kind: request.Kind, RequestId: request.RequestId}), nil
+	}
+	for _, procedure := range listProcedures(l.state) {
 		if procedure != nil && procedure.RequestId == request.RequestId {
 			return nil, procedure, nil
 		}

@@ -121,11 +121,14 @@ func (n *nodeView) listNodeStatuses(own Counters) []*pb.NodeStatus {
 		hasSlowNetwork := n.detector.network.isSlow(n.detector.clock)
 		settings, build, uptime := n.settings, n.config.Build, uint64(n.env.Now().Milliseconds())
 		certificates, hasLostOtherSite := n.expiringCertificates, n.detector.otherSite.isLostAlone
+		invalidFiles := n.invalidCredentialsFiles
 		if p := n.detector.findPeer(node); p != nil {
 			settings, build, uptime = p.getSettings(), p.last.GetBuild(), p.last.GetUptimeMs()
+			certificates, invalidFiles = nil, nil
 			counters = Counters{p.last.GetCommitCount(), p.last.GetElectionCount(), p.last.GetCatchUpBytes(), p.last.GetHistoryStartUnixMs(), nil}
 			if !n.detector.isDead(node) {
 				counters.Admission, certificates = p.last.GetAdmission(), p.last.GetExpiringCertificates()
+				invalidFiles = p.last.GetInvalidCredentialsFiles()
 			}
 			hasSlowNetwork = p.last.GetSlowNetwork() && !n.detector.isDead(node)
 			hasLostOtherSite = p.last.GetHasLostOtherSite() && !n.detector.isDead(node)
@@ -134,7 +137,7 @@ func (n *nodeView) listNodeStatuses(own Counters) []*pb.NodeStatus {
 		nodes = append(nodes, &pb.NodeStatus{
 			Id: uint32(node), Alive: !n.detector.isDead(node), SlowDisk: hasSlowDisk, SlowNetwork: hasSlowNetwork,
 			LostOtherSite: hasLostOtherSite, Leaving: slices.Contains(n.state.MembershipTarget.GetLeaving(), uint32(node)),
-			Admission: counters.Admission, UptimeMs: uptime, ExpiringCertificates: certificates,
+			Admission: counters.Admission, UptimeMs: uptime, ExpiringCertificates: certificates, InvalidCredentialsFiles: invalidFiles,
 			CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes, HistoryStartUnixMs: counters.HistoryStartUnixMs,
 			BinaryVersion: settings.GetBinaryVersion(), Build: build, LagLimitMs: settings.GetLagLimitMs(),
 		})
