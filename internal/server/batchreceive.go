@@ -121,7 +121,7 @@ func (b *batchStream) decodeRequest(encoded []byte, reservation *requestReservat
 		}
 	}
 	request := &pb.Request{}
-	return request, b.frontend.requests.decode(encoded, request, reservation)
+	return request, b.frontend.requests.decode(b.stream.ctx, encoded, request, reservation)
 }
 
 func (b *batchStream) submitGroup(group callGroup) error {

@@ -40,7 +40,8 @@ func getExchange(request *http.Request) *httpExchange {
 	return request.Context().Value(httpExchangeKey{}).(*httpExchange)
 }
 
-// readBody reserves memory for a large body before it reads it. One of unknown length counts as maxBytes.
+// readBody reserves memory for a large body before it reads it. One of unknown length
+// counts as maxBytes in its caller's share, and takes from the shared budget only as it arrives.
 func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
 	exchange, length := getExchange(request), request.ContentLength
 	// A client whose upload is cut short reports a broken connection instead of the refusal.
@@ -58,10 +59,23 @@ func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int64)
 		if int64(len(body)) > maxBytes {
 			return refuse(newBodyLimitError(maxBytes))
 		}
-		if exchange.reservation, err = exchange.requests.reserve(request.Context(), length); err != nil {
+		reserve := exchange.requests.reserve
+		if request.ContentLength < 0 {
+			reserve = exchange.requests.reserveIdentityShare
+		}
+		if exchange.reservation, err = reserve(request.Context(), length); err != nil {
 			return refuse(err)
 		}
-		body, err = readRemainingBody(writer, io.LimitReader(request.Body, length), slices.Grow(body, int(max(request.ContentLength, 0))))
+		buffer, source := bytes.NewBuffer(slices.Grow(body, int(max(request.ContentLength, 0)))), io.LimitReader(request.Body, length)
+		for isComplete := false; !isComplete && err == nil; {
+			if err := exchange.requests.extendReservation(request.Context(), &exchange.reservation, transferChunkBytes); err != nil {
+				exchange.requests.release(&exchange.reservation)
+				_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(timing.TransferChunkTimeout)) // The refusal is sent in any case.
+				return refuse(err)
+			}
+			isComplete, err = readBodyChunk(writer, source, buffer)
+		}
+		body = buffer.Bytes()
 	}
 	if err != nil {
 		return nil, convertError(&pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: "read the request body: " + err.Error()})
@@ -79,18 +93,16 @@ func newBodyLimitError(maxBytes int64) error {
 	return convertError(&pb.Error{Code: pb.Error_LIMIT_EXCEEDED, Message: fmt.Sprintf("the request body exceeds the limit of %d bytes", maxBytes)})
 }
 
-func readRemainingBody(writer http.ResponseWriter, source io.Reader, prefix []byte) ([]byte, error) {
-	controller, body := http.NewResponseController(writer), bytes.NewBuffer(prefix)
-	for {
-		if err := controller.SetReadDeadline(time.Now().Add(timing.TransferChunkTimeout)); err != nil {
-			return nil, err
-		}
-		if _, err := io.CopyN(body, source, transferChunkBytes); errors.Is(err, io.EOF) {
-			return body.Bytes(), controller.SetReadDeadline(time.Time{})
-		} else if err != nil {
-			return nil, err
-		}
+// readBodyChunk appends up to transferChunkBytes of source to body.
+func readBodyChunk(writer http.ResponseWriter, source io.Reader, body *bytes.Buffer) (isComplete bool, err error) {
+	controller := http.NewResponseController(writer)
+	if err := controller.SetReadDeadline(time.Now().Add(timing.TransferChunkTimeout)); err != nil {
+		return false, err
 	}
+	if _, err = io.CopyN(body, source, transferChunkBytes); errors.Is(err, io.EOF) {
+		return true, controller.SetReadDeadline(time.Time{})
+	}
+	return false, err
 }
 
 // readJSONBody is readBody, and also reserves the memory that decoding the body's arrays takes.
@@ -103,7 +115,7 @@ func readJSONBody(writer http.ResponseWriter, request *http.Request) ([]byte, er
 	if elementCount > grpccodec.MaxElementCount {
 		return nil, convertError(&pb.Error{Code: pb.Error_LIMIT_EXCEEDED, Message: grpccodec.ErrTooManyElements.Error()})
 	}
-	if failure := exchange.requests.reserveElements(&exchange.reservation, elementCount); failure != nil {
+	if failure := exchange.requests.reserveElements(request.Context(), &exchange.reservation, elementCount); failure != nil {
 		return nil, convertError(failure)
 	}
 	return body, nil

@@ -9,6 +9,8 @@ import (
 const (
 	// adminReserveDivisor is the part of a quota that only the role admin may use.
 	adminReserveDivisor = 16
+	// minAdminReserve admits a continuous backup beside one other feed.
+	minAdminReserve = 2
 	// With a share factor of N, a holder gets N/(N+1) of what the other holders have left.
 	defaultShareFactor = 7
 	feedShareFactor    = 3
@@ -42,7 +44,7 @@ func (q *quota) tryAcquire(holder quotaHolder) bool {
 	defer q.mutex.Unlock()
 	freeCount := q.limit - q.totalCount
 	if holder.identity.Role != security.RoleAdmin {
-		freeCount -= q.limit / adminReserveDivisor
+		freeCount -= max(q.limit/adminReserveDivisor, minAdminReserve)
 	}
 	if q.counts[holder] >= q.shareFactor*freeCount {
 		return false

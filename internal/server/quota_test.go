@@ -41,3 +41,25 @@ func TestWaitForRequestBudgetTimesOut(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestRequestAboveTheHeadroomDoesNotBlockSmallerOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := newRequestBudget(minRequestBytes)
+		reserveAsNewCaller := func(byteCount int64) (requestReservation, error) {
+			c := &caller{session: &session{requestBytes: newRequestSemaphores(minRequestBytes, 0)}}
+			return budget.reserve(context.WithValue(t.Context(), callerKey{}, c), byteCount)
+		}
+		held, err := reserveAsNewCaller(minRequestBytes)
+		require.NoError(t, err)
+		results := make(chan error)
+		go func() {
+			_, err := reserveAsNewCaller(minRequestBytes)
+			results <- err
+		}()
+		synctest.Wait()
+		_, err = reserveAsNewCaller(20_000)
+		require.NoError(t, err)
+		budget.release(&held)
+		require.NoError(t, <-results)
+	})
+}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"strings"
 
@@ -20,6 +21,9 @@ import (
 const (
 	maxAnonymousCallsPerConnection = 8
 	maxAnonymousMessageBytes       = 1 << 10
+	// A call keeps its metadata while it is open. A node admits maxLargeMetadataCallCount with more than maxSmallMetadataBytes.
+	maxSmallMetadataBytes     = 2 << 10
+	maxLargeMetadataCallCount = 256
 )
 
 // maxReflectionCount bounds the memory of reflection's responses, which contain whole file descriptors.
@@ -36,7 +40,7 @@ type registrar struct {
 	*grpc.Server
 	server *server
 
-	connections, calls, feeds, reflections *quota
+	connections, calls, feeds, reflections, largeMetadataCalls *quota
 }
 
 func newRegistrar(grpcServer *grpc.Server, s *server) registrar {
@@ -46,6 +50,8 @@ func newRegistrar(grpcServer *grpc.Server, s *server) registrar {
 		calls:       newQuota("open calls", s.connectionLimits.callCount, defaultShareFactor),
 		feeds:       newQuota("change feeds", s.node.Feeds.GetFeedCountLimit(), feedShareFactor),
 		reflections: newQuota("reflection streams", maxReflectionCount, defaultShareFactor),
+
+		largeMetadataCalls: newQuota("health calls with large metadata", maxLargeMetadataCallCount, defaultShareFactor),
 	}
 }
 
@@ -97,6 +103,18 @@ func getMaxMessageBytes(role security.Role) int {
 	}
 }
 
+// measureMetadata returns the size of a call's metadata, as HTTP/2 defines that of a header list.
+func measureMetadata(ctx context.Context) (byteCount int) {
+	const fieldOverheadBytes = 32
+	fields, _ := metadata.FromIncomingContext(ctx) // A server's call always has metadata.
+	for name, values := range fields {
+		for _, value := range values {
+			byteCount += len(name) + len(value) + fieldOverheadBytes
+		}
+	}
+	return byteCount
+}
+
 func (r registrar) findOrigin(stream grpc.ServerStream) callOrigin {
 	remote, _ := peer.FromContext(stream.Context()) // A server's call always has a peer.
 	origin := callOrigin{conn: connlimit.FindConn(remote.LocalAddr), connections: r.connections}
@@ -121,7 +139,11 @@ func (r registrar) limitMethod(name string, method grpc.StreamDesc) grpc.StreamH
 		if err := s.checkDeployment(metadata.ValueFromIncomingContext(ctx, kv.DeploymentHeader)); err != nil {
 			return err
 		}
+		quotas := quotas
 		if role == noRole {
+			if measureMetadata(ctx) > maxSmallMetadataBytes {
+				quotas = []*quota{r.largeMetadataCalls}
+			}
 			defer origin.conn.AnonymousCallCount.Add(-1)
 			if origin.conn.AnonymousCallCount.Add(1) > maxAnonymousCallsPerConnection {
 				return convertError(&pb.Error{Code: pb.Error_THROTTLED, Message: fmt.Sprintf("the limit of %d open calls is reached", maxAnonymousCallsPerConnection)})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
@@ -21,75 +22,132 @@ const (
 	decodedElementBytes = 128
 	// sharedHeadroomBytes admits the largest transaction while another identity holds all that it may.
 	sharedHeadroomBytes = kv.MaxTransactionBytes + 1<<20
+	budgetPollInterval  = 20 * time.Millisecond
 )
 
 var errTooManyLargeRequests = &pb.Error{Code: pb.Error_THROTTLED, Message: "the node is overloaded: too many large requests are in flight"}
 
 // requestBudget bounds the memory of large requests, from before their bytes are read until they are answered.
 type requestBudget struct {
-	// limitBytes bounds the encoded bytes of one identity. Those of all may be higher by sharedHeadroomBytes.
+	// limitBytes bounds the encoded bytes of one identity.
 	limitBytes int64
-	// A request waits for its identity's semaphore and then for encoded. It never waits for decoded.
-	encoded, decoded *semaphore.Weighted
-	// anonymous is the semaphore of the only identity without TLS.
-	anonymous *semaphore.Weighted
+	// A request takes bytes from its identity's semaphores and then from shared, which are larger by sharedHeadroomBytes.
+	shared *requestSemaphores
+	// anonymous belongs to the only identity without TLS.
+	anonymous *requestSemaphores
 	// bufferedBytes is what flow control lets the clients of waiting requests send.
 	bufferedBytes atomic.Int64
+}
+
+// requestSemaphores bounds the large requests of one identity, or of all. A request waits for encoded, but never for decoded.
+type requestSemaphores struct{ encoded, decoded *semaphore.Weighted }
+
+func newRequestSemaphores(limitBytes, headroomBytes int64) *requestSemaphores {
+	return &requestSemaphores{
+		encoded: semaphore.NewWeighted(limitBytes + headroomBytes),
+		decoded: semaphore.NewWeighted(max(limitBytes, grpccodec.MaxElementCount*decodedElementBytes) + headroomBytes),
+	}
 }
 
 // requestReservation is a share of a requestBudget. The zero value is empty.
 type requestReservation struct {
 	encodedBytes, decodedBytes int64
-	// identityShare has encodedBytes too.
-	identityShare *semaphore.Weighted
+	// identityShare has those bytes too, and also pendingBytes, which extendReservation can add to encodedBytes.
+	identityShare *requestSemaphores
+	pendingBytes  int64
 }
 
 func newRequestBudget(limitBytes int64) *requestBudget {
-	return &requestBudget{
-		limitBytes: limitBytes, encoded: semaphore.NewWeighted(limitBytes + sharedHeadroomBytes), anonymous: semaphore.NewWeighted(limitBytes),
-		decoded: semaphore.NewWeighted(max(limitBytes, grpccodec.MaxElementCount*decodedElementBytes)),
-	}
+	return &requestBudget{limitBytes: limitBytes, shared: newRequestSemaphores(limitBytes, sharedHeadroomBytes), anonymous: newRequestSemaphores(limitBytes, 0)}
 }
 
-// reserve waits, in arrival order and for at most timing.RequestBudgetTimeout, until the caller
+func (b *requestBudget) getIdentityShare(ctx context.Context) *requestSemaphores {
+	if c := getCaller(ctx); c != nil {
+		return c.session.requestBytes
+	}
+	return b.anonymous
+}
+
+// reserve waits, for at most timing.RequestBudgetTimeout, until the caller
 // in ctx may send a message of byteCount bytes. Its error is a gRPC status.
 func (b *requestBudget) reserve(ctx context.Context, byteCount int64) (requestReservation, error) {
-	reservation := requestReservation{encodedBytes: min(byteCount, b.limitBytes), identityShare: b.anonymous}
-	if c := getCaller(ctx); c != nil {
-		reservation.identityShare = c.session.requestBytes
-	}
 	ctx, cancel := context.WithTimeout(ctx, timing.RequestBudgetTimeout)
 	defer cancel()
-	if b.acquireBytes(ctx, reservation.identityShare, reservation.encodedBytes) {
-		if b.acquireBytes(ctx, b.encoded, reservation.encodedBytes) {
-			return reservation, nil
-		}
-		reservation.identityShare.Release(reservation.encodedBytes)
+	reservation, err := b.reserveIdentityShare(ctx, byteCount)
+	if err == nil {
+		err = b.extendReservation(ctx, &reservation, byteCount)
 	}
-	return requestReservation{}, convertError(errTooManyLargeRequests)
+	if err != nil {
+		b.release(&reservation)
+	}
+	return reservation, err
+}
+
+// reserveIdentityShare is the first step of reserve, for a message of at most maxBytes. It takes nothing from other identities.
+func (b *requestBudget) reserveIdentityShare(ctx context.Context, maxBytes int64) (requestReservation, error) {
+	reservation := requestReservation{pendingBytes: min(maxBytes, b.limitBytes), identityShare: b.getIdentityShare(ctx)}
+	if !b.acquireBytes(ctx, reservation.identityShare.encoded, reservation.pendingBytes, true) {
+		return requestReservation{}, convertError(errTooManyLargeRequests)
+	}
+	return reservation, nil
+}
+
+// extendReservation takes up to byteCount of the reservation's pendingBytes from the shared budget.
+func (b *requestBudget) extendReservation(ctx context.Context, reservation *requestReservation, byteCount int64) error {
+	byteCount = min(byteCount, reservation.pendingBytes)
+	// One identity can keep a request above the headroom waiting, so that must not queue ahead of smaller ones.
+	if byteCount > 0 && !b.acquireBytes(ctx, b.shared.encoded, byteCount, byteCount <= sharedHeadroomBytes) {
+		return convertError(errTooManyLargeRequests)
+	}
+	reservation.encodedBytes += byteCount
+	reservation.pendingBytes -= byteCount
+	return nil
 }
 
 // acquireBytes refuses only a request that would have to wait, so that one identity's waiters do not exclude another.
-func (b *requestBudget) acquireBytes(ctx context.Context, source *semaphore.Weighted, byteCount int64) bool {
+// With isQueued it waits in arrival order. Otherwise it polls, and later requests can overtake it.
+func (b *requestBudget) acquireBytes(ctx context.Context, source *semaphore.Weighted, byteCount int64, isQueued bool) bool {
 	if source.TryAcquire(byteCount) {
 		return true
 	}
 	windowBytes := min(byteCount, streamWindowBytes)
 	defer b.bufferedBytes.Add(-windowBytes)
-	return b.bufferedBytes.Add(windowBytes) <= 2*b.limitBytes && source.Acquire(ctx, byteCount) == nil
+	if b.bufferedBytes.Add(windowBytes) > 2*b.limitBytes {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.RequestBudgetTimeout)
+	defer cancel()
+	if isQueued {
+		return source.Acquire(ctx, byteCount) == nil
+	}
+	for !source.TryAcquire(byteCount) {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(budgetPollInterval):
+		}
+	}
+	return true
 }
 
-func (b *requestBudget) reserveElements(reservation *requestReservation, elementCount int) *pb.Error {
-	byteCount := int64(elementCount) * decodedElementBytes
-	if !b.decoded.TryAcquire(byteCount) {
+// reserveElements does not wait.
+func (b *requestBudget) reserveElements(ctx context.Context, reservation *requestReservation, elementCount int) *pb.Error {
+	byteCount, identityShare := int64(elementCount)*decodedElementBytes, b.getIdentityShare(ctx)
+	if !identityShare.decoded.TryAcquire(byteCount) {
 		return errTooManyLargeRequests
 	}
-	reservation.decodedBytes += byteCount
+	if !b.shared.decoded.TryAcquire(byteCount) {
+		identityShare.decoded.Release(byteCount)
+		return errTooManyLargeRequests
+	}
+	if reservation.decodedBytes += byteCount; byteCount > 0 {
+		reservation.identityShare = identityShare
+	}
 	return nil
 }
 
 // decode fills message, which then aliases encoded, and adds the memory of its lists to reservation.
-func (b *requestBudget) decode(encoded []byte, message proto.Message, reservation *requestReservation) *pb.Error {
+func (b *requestBudget) decode(ctx context.Context, encoded []byte, message proto.Message, reservation *requestReservation) *pb.Error {
 	if len(encoded) > maxSmallMessageBytes {
 		elementCount, err := grpccodec.CountElements(encoded, message.ProtoReflect().Descriptor())
 		if errors.Is(err, grpccodec.ErrMalformed) {
@@ -97,7 +155,7 @@ func (b *requestBudget) decode(encoded []byte, message proto.Message, reservatio
 		} else if err != nil {
 			return &pb.Error{Code: pb.Error_LIMIT_EXCEEDED, Message: err.Error()}
 		}
-		if failure := b.reserveElements(reservation, elementCount); failure != nil {
+		if failure := b.reserveElements(ctx, reservation, elementCount); failure != nil {
 			return failure
 		}
 	}
@@ -110,11 +168,10 @@ func (b *requestBudget) decode(encoded []byte, message proto.Message, reservatio
 // release empties reservation.
 func (b *requestBudget) release(reservation *requestReservation) {
 	if *reservation != (requestReservation{}) {
-		b.encoded.Release(reservation.encodedBytes)
-		if reservation.identityShare != nil {
-			reservation.identityShare.Release(reservation.encodedBytes)
-		}
-		b.decoded.Release(reservation.decodedBytes)
+		b.shared.encoded.Release(reservation.encodedBytes)
+		b.shared.decoded.Release(reservation.decodedBytes)
+		reservation.identityShare.encoded.Release(reservation.encodedBytes + reservation.pendingBytes)
+		reservation.identityShare.decoded.Release(reservation.decodedBytes)
 		*reservation = requestReservation{}
 	}
 }

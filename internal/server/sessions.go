@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
@@ -46,7 +44,7 @@ type session struct {
 	callOrigin
 	identity security.Identity
 	// requestBytes bounds the identity's part of the requestBudget, over all of its sessions.
-	requestBytes *semaphore.Weighted
+	requestBytes *requestSemaphores
 	// These are guarded by sessionTable.mutex.
 	callers            map[*caller]struct{}
 	hasConnectionQuota bool
@@ -83,13 +81,13 @@ type sessionTable struct {
 	mutex    sync.Mutex
 	sessions map[*connlimit.Conn]map[sessionKey]*session
 	// requestBytes has at most one entry per issued token or certificate name.
-	requestBytes map[security.Identity]*semaphore.Weighted
+	requestBytes map[security.Identity]*requestSemaphores
 }
 
 func newSessionTable(credentials *security.Credentials, requestLimitBytes int64) *sessionTable {
 	return &sessionTable{
 		credentials: credentials, requestLimitBytes: requestLimitBytes,
-		sessions: map[*connlimit.Conn]map[sessionKey]*session{}, requestBytes: map[security.Identity]*semaphore.Weighted{},
+		sessions: map[*connlimit.Conn]map[sessionKey]*session{}, requestBytes: map[security.Identity]*requestSemaphores{},
 	}
 }
 
@@ -100,7 +98,7 @@ func (t *sessionTable) addCaller(c *caller, origin callOrigin) {
 	key := sessionKey{origin.authorization, c.identity}
 	if c.session = t.sessions[origin.conn][key]; c.session == nil {
 		if t.requestBytes[c.identity] == nil {
-			t.requestBytes[c.identity] = semaphore.NewWeighted(t.requestLimitBytes)
+			t.requestBytes[c.identity] = newRequestSemaphores(t.requestLimitBytes, 0)
 		}
 		if t.sessions[origin.conn] == nil {
 			t.sessions[origin.conn] = map[sessionKey]*session{}

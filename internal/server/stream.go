@@ -20,7 +20,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/sys/connlimit"
 )
 
-// A connection is closed if it moves less than transferChunkBytes of a large message in timing.TransferChunkTimeout.
+// A connection is closed if it moves less than transferChunkBytes of a message in timing.TransferChunkTimeout.
 const transferChunkBytes = 1 << 20
 
 // gRPC reports when it has freed a buffer only if that is large enough to pool.
@@ -69,7 +69,7 @@ func (s *limitedStream) RecvMsg(message any) (err error) {
 	if err != nil {
 		return err
 	}
-	if failure := s.requests.decode(encoded, message.(proto.Message), &s.reservation); failure != nil {
+	if failure := s.requests.decode(s.ctx, encoded, message.(proto.Message), &s.reservation); failure != nil {
 		return convertError(failure)
 	}
 	return nil
@@ -98,6 +98,8 @@ func (s *limitedStream) readMessage(maxUnreservedBytes int) (encoded []byte, res
 		return nil, reservation, err
 	}
 	if length <= maxUnreservedBytes {
+		timer := time.AfterFunc(timing.TransferChunkTimeout, s.closeConnection)
+		defer timer.Stop()
 		// The copy is allocated only once the bytes have arrived.
 		buffers, err := s.reader.Read(length)
 		defer buffers.Free()

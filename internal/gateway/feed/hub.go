@@ -23,11 +23,12 @@ import (
 )
 
 // A node's memory for feeds is divided into minFeedCount to maxFeedCount equal shares.
+// A caller gets only a part of them, which must be at least two thirds.
 const (
-	minFeedCount = 8
-	maxFeedCount = 64
+	minFeedCount = 12
+	maxFeedCount = 96
 	// maxFeedBytes bounds one share.
-	maxFeedBytes = 32 << 20
+	maxFeedBytes = 64 << 20 / 3
 )
 
 // Config describes a node's Hub.
