@@ -10,4 +10,4 @@
 
 **Cost.** Three protobuf fields that earlier releases ignore, and up to 16 procedures in the site state.
 
-**Tests.** `control`: `TestRepeatedRequestDoesNotUndoLaterProcedure` and `TestReplacedProcedureKeepsItsResult`. The scenario `switchover-runs-twice`.
+**Tests.** `control`: `TestRepeatedRequestDoesNotUndoLaterProcedure` and `TestReplacedProcedureKeepsItsResult`.
