@@ -17,13 +17,13 @@ func TestShardThatMovedInALostHistoryKeepsBothMajorities(t *testing.T) {
 	runSeeds(t, options, (*simulation).splitShard, 4)
 }
 
-func (s *simulation) splitShard(p *process) {
+// moveShardOffMajority crashes two nodes of shard 0 in turn, and waits for the moves. It returns them with their earlier disks and replica IDs.
+func (s *simulation) moveShardOffMajority(p *process) (majority []*machine, backups []*disk, replicaIDs []uint64) {
 	p.sleep(3 * time.Second)
 	s.waitForEast(p, "the placement", func(state *wire.SiteState) bool { return state.MembershipTarget == nil && s.checkReplicas(east) == nil })
 	replicas := s.monitor.siteStates[east].Shards[0].Nodes
-	majority := []*machine{s.machines[replicas[1]-1], s.machines[replicas[2]-1]}
-	backups := s.copyDisks(p, majority, false)
-	var replicaIDs []uint64
+	majority = []*machine{s.machines[replicas[1]-1], s.machines[replicas[2]-1]}
+	backups = s.copyDisks(p, majority, false)
 	for _, m := range majority {
 		group, _ := m.disk.GetGroup(0)
 		replicaIDs = append(replicaIDs, group.ReplicaID)
@@ -32,6 +32,11 @@ func (s *simulation) splitShard(p *process) {
 			return state.MembershipTarget == nil && !slices.Contains(state.Shards[0].Nodes, uint32(m.settings.ID))
 		})
 	}
+	return majority, backups, replicaIDs
+}
+
+func (s *simulation) splitShard(p *process) {
+	majority, backups, replicaIDs := s.moveShardOffMajority(p)
 	// Without a control group, the rolled-back replicas log a second history but commit no transaction.
 	reconnect := s.dropMessages(func(from, to *machine, message wire.Message) bool {
 		raft, _ := message.(*wire.Raft)
@@ -53,8 +58,13 @@ func (s *simulation) splitShard(p *process) {
 	}
 
 	// The operator gives up the rolled-back majority, with what it has committed between the reconnection and the fence.
-	startFromBackups(majority, diskWiped, backups)
-	s.recordHistoryLoss(loss)
+	s.giveUpMajority(p, majority)
+}
+
+// giveUpMajority wipes majority, and runs `node recover` and `promote`.
+func (s *simulation) giveUpMajority(p *process, majority []*machine) {
+	startFromBackups(majority, diskWiped, make([]*disk, len(majority)))
+	s.recordHistoryLoss(s.faults.historyLoss)
 	p.sleep(3 * time.Second)
 	s.orderRecovery(s.listMembers(east), &pb.ReformGroupsRequest{})
 	s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true}, func(state *wire.SiteState) bool { return state.Fence == nil })

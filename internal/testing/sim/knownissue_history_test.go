@@ -1,0 +1,329 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/feed"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
+)
+
+// checkScriptAlone is checkScript without the workload's clients and the final phases, for a script that makes its own check.
+func checkScriptAlone(options Options, script func(*simulation, *process)) error {
+	endOfScript := &Violation{}
+	err := checkScript(options, func(s *simulation, p *process) {
+		s.faults.clientsPausedUntil = math.MaxInt64
+		p.sleep(3 * time.Second)
+		script(s, p)
+		panic(endOfScript)
+	})
+	if errors.Is(err, endOfScript) {
+		return nil
+	}
+	return err
+}
+
+// checkSeeds returns the first failure of check among the seeds 0 to 3, for a bug that does not show in every deployment.
+func checkSeeds(check func(seed uint64) error) (err error) {
+	for seed := uint64(0); seed < 4 && err == nil; seed++ {
+		err = check(seed)
+	}
+	return err
+}
+
+// tryPut repeats a transaction that puts keys through m, and reports whether it is acknowledged within 10 s.
+func (s *simulation) tryPut(p *process, m *machine, keys ...[]byte) bool {
+	for deadline := s.now + 10*time.Second; s.now < deadline; p.sleep(pollInterval) {
+		request := &pb.CommitRequest{}
+		for _, key := range keys {
+			request.Mutations = append(request.Mutations, newPut(key, nil))
+		}
+		if (&client{sim: s, process: p, fixedGateway: m, primarySite: m.settings.Site}).commit(request) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *simulation) requirePut(p *process, m *machine, keys ...[]byte) {
+	if !s.tryPut(p, m, keys...) {
+		s.fail("setup", "node %d has not acknowledged a put of %q", m.settings.ID, keys)
+	}
+}
+
+// findKeyOfFirstShard returns a key whose hash tag has one byte, so that its marker is on the same shard.
+func (s *simulation) findKeyOfFirstShard(prefix string) []byte {
+	for tag := '0'; ; tag++ {
+		if key := fmt.Appendf(nil, "%s{%c}", prefix, tag); kv.ShardOfKey(key, s.scenario.deployment.ShardCount) == 0 {
+			return key
+		}
+	}
+}
+
+// readConvergedState follows the runbook until the sites have converged, and returns their data.
+func (s *simulation) readConvergedState(p *process) finalState {
+	s.healFaults()
+	s.waitForRoles(p)
+	return s.readFinalState(p)
+}
+
+func (final finalState) hasRow(key []byte) bool {
+	return slices.ContainsFunc(final.rows, func(row *pb.Row) bool { return slices.Equal(row.Key, key) })
+}
+
+// listEntriesOfKeys returns the entries of the reconciliation log that write any of keys.
+func (s *simulation) listEntriesOfKeys(final finalState, keys ...[]byte) []*pb.LostTransaction {
+	return slices.DeleteFunc(s.decodeEntries(final), func(entry *pb.LostTransaction) bool {
+		return !slices.ContainsFunc(entry.Mutations, func(mutation *pb.Mutation) bool {
+			return slices.ContainsFunc(keys, func(key []byte) bool { return slices.Equal(key, mutation.Key) })
+		})
+	})
+}
+
+// The standby's disk is restored from a copy that lacks a transaction, and the standby is promoted.
+// In the control, it has never confirmed that transaction, so the primary cannot merge it into its tables.
+func TestCommitLostWithStandbyDiskIsExportedWhole(t *testing.T) {
+	t.Parallel()
+	checkExport := func(isConfirmed bool) error {
+		return checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
+			keys, restoreStandby := [][]byte{formatKey(paddingPrefix, 0), formatKey(paddingPrefix, 1)}, saveDisks(s.listMachines(west)...)
+			isLinkCut := !isConfirmed
+			healLink := s.dropMessages(func(from, to *machine, message wire.Message) bool {
+				return isLinkCut && isBetweenSites(from, to, message)
+			})
+			s.requirePut(p, s.machines[0], keys...)
+			for range 3 {
+				p.sleep(2 * time.Second)
+				s.skipped += 6 * time.Minute
+			}
+			isLinkCut = true
+			p.sleep(2 * time.Second)
+			restoreStandby()
+			p.sleep(3 * time.Second)
+			s.promoteWithoutLink(p)
+			healLink()
+			entries := s.listEntriesOfKeys(s.readConvergedState(p), keys...)
+			if entryCount := len(entries); entryCount != 1 || !entries[0].Complete {
+				s.fail("P8 export", "the transaction has %d entries, of which %d are incomplete", entryCount, len(slices.DeleteFunc(entries, (*pb.LostTransaction).GetComplete)))
+			}
+		})
+	}
+	require.NoError(t, checkExport(false))
+	knownissue.RequireFailure(t, `^P8 export at .*: the transaction has 2 entries, of which 2 are incomplete$`, checkExport(true))
+}
+
+// West is promoted, which fences east, and the link is cut. East is promoted too, except in the control, gets a write, and then rejoins.
+func TestFirstLossWindowCoversCommitsOfSitePromotedSecond(t *testing.T) {
+	t.Parallel()
+	checkWindow := func(promotesBoth bool) error {
+		return checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
+			s.requireProcedure(p, s.listMachines(west)[0], pb.ProcedureKind_PROMOTE)
+			window, healLink := s.monitor.timelineOrder[1].lossWindow, s.dropMessages(isBetweenSites)
+			p.sleep(5 * time.Second)
+			if promotesBoth {
+				s.requireProcedure(p, s.machines[0], pb.ProcedureKind_PROMOTE)
+			}
+			key, sendUnixMs := formatKey(paddingPrefix, 0), wallClockStart.Add(s.getClock()).UnixMilli()
+			isAcknowledged := s.tryPut(p, s.machines[0], key)
+			healLink()
+			isLost := !s.readConvergedState(p).hasRow(key) && isAcknowledged
+			if isLost && window.Bound != pb.LossWindow_OPEN_ENDED && sendUnixMs > window.EndUnixMs {
+				s.fail("P7 loss window", "a lost commit is outside the window with the bound %v", window.Bound)
+			}
+		})
+	}
+	require.NoError(t, checkWindow(false))
+	knownissue.RequireFailure(t, `^P7 loss window at .*: a lost commit is outside the window with the bound (EMPTY|FENCE)$`, checkWindow(true))
+}
+
+// The replicas of one shard are rolled back past a cross-shard commit. The operator keeps the primary's history, or the standby's in the control.
+func TestKeptHistoryOfPrimaryHasWholeTransactions(t *testing.T) {
+	t.Parallel()
+	options := Options{hasLargePrimary: true, standbyShapes: []siteShape{{1, 1}}}
+	for ; ; options.Seed++ {
+		s := newSimulation(options)
+		s.createDeployment()
+		if keys, _ := s.findDistantKeys(); keys != nil {
+			break
+		}
+	}
+	checkAtomicity := func(survivor string) error {
+		return checkScriptAlone(options, func(s *simulation, p *process) {
+			flags, shards := s.findDistantKeys()
+			// readFinalState overwrites the flags.
+			keys := [][]byte{append([]byte(paddingPrefix), flags[0]...), append([]byte(paddingPrefix), flags[1]...)}
+			var replicas []*machine
+			for _, id := range s.monitor.siteStates[east].Shards[shards[0]].Nodes {
+				replicas = append(replicas, s.machines[id-1])
+			}
+			backups := s.copyDisks(p, replicas, false)
+			s.requirePut(p, replicas[0], keys...)
+			p.sleep(time.Second)
+			for _, m := range s.listMachines(east) {
+				m.crash(true)
+			}
+			first := s.monitor.timelineOrder[0]
+			s.recordHistoryLoss(&historyLoss{survivor: survivor, cut: first.cut, sequencerTerm: first.sequencerTerm})
+			startFromBackups(replicas, diskRolledBack, backups)
+			for _, m := range s.listMachines(east) {
+				m.start()
+			}
+			s.requireFence(p)
+			s.promoteSurvivor(p)
+			s.repeatProcedure(p, getOtherSite(survivor), &pb.ProcedureRequest{Kind: pb.ProcedureKind_REJOIN}, func(state *wire.SiteState) bool {
+				return state.Mode.Role.IsStandby() && len(state.Timelines) > 1
+			})
+			if final := s.readConvergedState(p); final.hasRow(keys[0]) != final.hasRow(keys[1]) {
+				s.fail("P2 atomicity", "only one of the rows %q exists", keys)
+			}
+		})
+	}
+	require.NoError(t, checkAtomicity(west))
+	knownissue.RequireFailure(t, `^P2 atomicity at .*: only one of the rows`, checkAtomicity(east))
+}
+
+// `node recover` gives up two nodes, which then start while they cannot reach the survivors. In the control, their disks are empty.
+func TestLostNodesWithOldDisksServeNoStaleRead(t *testing.T) {
+	t.Parallel()
+	checkRead := func(diskKind string) error {
+		return checkScriptAlone(Options{standbyShapes: []siteShape{{}}}, func(s *simulation, p *process) {
+			lost, survivors, key := s.machines[:2], s.listMachines(east)[2:], s.findKeyOfFirstShard(paddingPrefix)
+			for _, m := range lost {
+				m.crash(true)
+			}
+			backups := s.copyDisks(p, lost, false)
+			s.recordHistoryLoss(&historyLoss{survivor: east, isSplit: true})
+			for range 4 {
+				p.sleep(time.Second)
+				s.orderRecovery(survivors, &pb.ReformGroupsRequest{LostNodes: []uint32{1, 2}})
+			}
+			s.requirePut(p, survivors[0], key)
+			s.dropMessages(func(from, to *machine, _ wire.Message) bool {
+				return slices.Contains(lost, from) != slices.Contains(lost, to)
+			})
+			startFromBackups(lost, diskKind, backups)
+			for deadline := s.now + 15*time.Second; s.now < deadline; p.sleep(pollInterval) {
+				response := awaitResult(p, clientTimeout, func(complete func(*pb.Response)) {
+					s.submitUnrecorded(lost[0], &pb.Request{Get: &pb.GetRequest{Keys: [][]byte{key}}}, complete)
+				})
+				if read := response.GetGet(); read != nil && !read.Values[0].Found {
+					s.fail("P4 stale read", "a lost node reports the acknowledged row %q as absent", key)
+				}
+			}
+		})
+	}
+	require.NoError(t, checkRead(diskWiped))
+	knownissue.RequireFailure(t, `^P4 stale read at .*: a lost node reports the acknowledged row`, checkRead(diskRolledBack))
+}
+
+// submitUnrecorded runs request on m's gateway, and leaves it out of the history's checks.
+func (s *simulation) submitUnrecorded(m *machine, request *pb.Request, reply gateway.SinkFunc) {
+	g := m.instance.node.Gateway
+	m.instance.loops[actor.Gateway].Post(func() { g.Submit(g.NewCall(request, reply, gateway.CallOptions{})) })
+}
+
+// checkChoiceOfMajority rolls two nodes back to before their shard's move. The operator keeps the other majority, as the runbook
+// describes. The row that write commits must then be live or exported. write must call rollBack, which crashes the site and starts those two nodes.
+func checkChoiceOfMajority(seed uint64, write func(s *simulation, p *process, key []byte, rollBack func() *machine)) error {
+	options := Options{Seed: seed, hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{}}}
+	return checkScriptAlone(options, func(s *simulation, p *process) {
+		majority, backups, _ := s.moveShardOffMajority(p)
+		key := s.findKeyOfFirstShard(paddingPrefix)
+		write(s, p, key, func() *machine {
+			for _, m := range s.listMachines(east) {
+				m.crash(true)
+			}
+			s.recordHistoryLoss(&historyLoss{survivor: east, isSplit: true})
+			startFromBackups(majority, diskRolledBack, backups)
+			p.sleep(3 * time.Second)
+			return majority[0]
+		})
+		for _, m := range s.listMachines(east) {
+			m.start()
+		}
+		s.waitForEast(p, "the fence", func(state *wire.SiteState) bool { return slices.Contains(state.Fence.GetSplitShards(), 0) })
+		p.sleep(5 * time.Second)
+		s.giveUpMajority(p, majority)
+		if final := s.readConvergedState(p); !final.hasRow(key) && len(s.listEntriesOfKeys(final, key)) == 0 {
+			s.fail("P8 export", "the acknowledged row %q is neither live nor exported", key)
+		}
+	})
+}
+
+const lostRowPattern = `^P8 export at .*: the acknowledged row .* is neither live nor exported$`
+
+func TestChoiceBetweenTwoMajoritiesExportsCommitsOfTheOther(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkChoiceOfMajority(0, func(s *simulation, p *process, key []byte, rollBack func() *machine) {
+		s.requirePut(p, s.machines[0], key)
+		p.sleep(time.Second)
+		rollBack()
+	}))
+	knownissue.RequireFailure(t, lostRowPattern, checkChoiceOfMajority(0, func(s *simulation, p *process, key []byte, rollBack func() *machine) {
+		s.requirePut(p, rollBack(), key)
+	}))
+}
+
+// The majority that is kept has prepared an acknowledged cross-shard commit. The rolled-back leader answers the other
+// shard's query with an abort, although the site is fenced. In the control, the decision arrives before the crash.
+func TestRolledBackMajorityAbortsNoCommitOfTheKeptOne(t *testing.T) {
+	t.Parallel()
+	checkCommit := func(seed uint64, crashDelay time.Duration) error {
+		return checkChoiceOfMajority(seed, func(s *simulation, p *process, _ []byte, rollBack func() *machine) {
+			s.requirePut(p, s.machines[0], s.listKeysOfDifferentShards(paddingPrefix)...)
+			p.sleep(crashDelay)
+			rollBack()
+		})
+	}
+	require.NoError(t, checkSeeds(func(seed uint64) error { return checkCommit(seed, time.Second) }))
+	knownissue.RequireFailure(t, lostRowPattern, checkSeeds(func(seed uint64) error { return checkCommit(seed, 0) }))
+}
+
+// A consumer resumes a token of an unknown timeline on a healthy primary, and opens a new stream after each timeout.
+func TestConsumerWithShortTimeoutLearnsOfDivergedHistory(t *testing.T) {
+	t.Parallel()
+	checkRefusal := func(timeout time.Duration) error {
+		return checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
+			const streamCount = 20
+			i, position := s.machines[0].instance, kv.FeedPosition{Timeline: s.monitor.timelineOrder[0].getID() + 1, Timestamp: 1}
+			for range streamCount {
+				var opened *feed.Feed
+				failure := awaitResult(p, timeout, func(complete func(*pb.Error)) {
+					i.loops[actor.Gateway].Post(func() {
+						var refusal *pb.Error
+						if opened, refusal = i.node.Feeds.Open(&pb.WatchRequest{ResumeToken: position.EncodeToken()}); refusal != nil {
+							complete(refusal)
+							return
+						}
+						opened.Next(func(window *feed.Window, failure *pb.Error) {
+							if window != nil {
+								s.fail("P11 feed", "a token of an unknown timeline was accepted")
+							}
+							complete(failure)
+						})
+					})
+				})
+				if failure.GetCode() == pb.Error_HISTORY_DIVERGED {
+					return
+				} else if failure != nil {
+					s.fail("setup", "the stream ended with {%v}", failure)
+				}
+				i.loops[actor.Gateway].Post(opened.Close)
+			}
+			s.fail("P11 feed", "%d streams timed out after %v, expected HISTORY_DIVERGED", streamCount, timeout)
+		})
+	}
+	require.NoError(t, checkRefusal(5*time.Second))
+	knownissue.RequireFailure(t, `^P11 feed at .*: 20 streams timed out after 1.5s`, checkRefusal(1500*time.Millisecond))
+}
