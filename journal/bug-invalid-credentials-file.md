@@ -6,7 +6,7 @@
 
 **Cause.** The previous contents, which were meant to bridge a half-copied file, never expired.
 
-**Fix.** After 10 s the node answers `UNAVAILABLE` to the clients that depend on the file, so Go clients use another node. Peers keep the previous `ca.crt`, because refusing them would turn one bad copy into a loss of quorum. A node key of the retired authority therefore opens the peer port until the file is repaired.
+**Fix.** After 10 s the node answers `UNAVAILABLE` to the clients that depend on the file, so Go clients use another node. Peers keep the previous `ca.crt`, because refusing them would turn one bad copy into a loss of quorum. [New peer connections](bug-retired-node-key-while-ca-invalid.md) are refused.
 
 **Cost.** Availability: an invalid file on all nodes stops those clients until it is repaired.
 
