@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
@@ -35,6 +36,8 @@ type Archive struct {
 	// runs has the present segments from listStart on.
 	runs      []changelog.Run
 	listStart uint64
+	// lastBaseSequence is the highest of any base, and lastUnfinishedSequence that of one that is marked as unfinished.
+	lastBaseSequence, lastUnfinishedSequence uint64
 }
 
 // UnreadableBase is a base whose manifest could not be read.
@@ -64,9 +67,38 @@ func OpenArchive(ctx context.Context, store objectstore.Store) (*Archive, error)
 			a.Bases, a.listStart = append(a.Bases, base), sequence
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			a.UnreadableBases = append(a.UnreadableBases, UnreadableBase{sequence, err})
+		} else if err := a.classifyBaseWithoutManifest(ctx, sequence); err != nil {
+			return nil, err
 		}
+		a.lastBaseSequence = sequence
 	}
 	return a, cmp.Or(ctx.Err(), a.Refresh(ctx))
+}
+
+// classifyBaseWithoutManifest records a base as unfinished if it has the marker, and as unreadable if it has only
+// data files. Below the oldest complete base, those are the remainder of a removal.
+func (a *Archive) classifyBaseWithoutManifest(ctx context.Context, sequence uint64) error {
+	directory, hasDataFile := a.getBaseDirectory(sequence), false
+	for entry, err := range directory.List(ctx, "") {
+		if err != nil {
+			return err
+		}
+		// A manifest has appeared since it was looked up.
+		if entry.Name == unfinishedMarkerName || entry.Name == manifestName {
+			a.lastUnfinishedSequence = sequence
+			return nil
+		}
+		hasDataFile = hasDataFile || strings.HasPrefix(entry.Name, "shard-")
+	}
+	if hasDataFile && len(a.Bases) > 0 {
+		a.UnreadableBases = append(a.UnreadableBases, UnreadableBase{sequence, fmt.Errorf("%s is missing", directory.Join(manifestName))})
+	}
+	return nil
+}
+
+// CanAddBaseAfter is false while the log, which has lost its last segments, is behind a base that was stored earlier.
+func (a *Archive) CanAddBaseAfter(previous changelog.Header) bool {
+	return previous.Sequence >= a.lastBaseSequence
 }
 
 func (a *Archive) getBaseDirectory(sequence uint64) objectstore.Store {
@@ -126,7 +158,12 @@ func (a *Archive) Refresh(ctx context.Context) error {
 		a.runs = changelog.AppendRun(a.runs, run)
 	}
 	if len(a.runs) == 0 && len(a.Bases) > 0 {
-		return fmt.Errorf("%s is damaged: segment %d is missing", a.Log.Store, a.listStart)
+		if a.listStart == 1 {
+			return fmt.Errorf("%s is damaged: segment %d is missing", a.Log.Store, a.GetNewestBase().LogStart.Sequence)
+		}
+		// The log does not reach the newest base, but may continue the older ones.
+		a.listStart = 1
+		return a.Refresh(ctx)
 	}
 	if len(runs) > 0 {
 		a.Last, err = a.Log.FindLastReadable(ctx, a.runs[len(a.runs)-1])

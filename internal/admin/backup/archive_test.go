@@ -286,3 +286,67 @@ func TestFrozenBackupWithoutDigestsRestoresAndContinues(t *testing.T) {
 	require.NoError(t, errors.Join(os.CopyFS(a.directory, os.DirFS(version148423dDirectory)), os.WriteFile(a.getSegmentPath(3), other, 0o600)))
 	require.ErrorContains(t, verifyLocation(t, a.directory), "from another backup")
 }
+
+// damageLastByte changes a block of a record file, and leaves its header and its size.
+func damageLastByte(t *testing.T, path string) {
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	contents[len(contents)-1] ^= 1
+	require.NoError(t, os.WriteFile(path, contents, 0o600))
+}
+
+func TestPruneReadsTheBaseThatItReliesOn(t *testing.T) {
+	a := newTestArchive(t, testStartTime)
+	damageLastByte(t, a.getBasePath(10, "shard-0000-000000"))
+	require.ErrorContains(t, a.open().Prune(t.Context(), a.last, time.Hour), "is damaged")
+	a.requireBases(6, 10)
+}
+
+func TestOlderBaseReplacesADamagedOne(t *testing.T) {
+	t.Parallel()
+	a := newTestArchive(t, testStartTime)
+	damageLastByte(t, a.getBasePath(10, "shard-0000-000000"))
+	damageLastByte(t, a.getBasePath(6, "shard-0000-000000"))
+	location := openLocation(t, a.directory)
+	_, err := Verify(t.Context(), location, changelog.Point{Timestamp: 130}, new(bulk.Progress))
+	require.NoError(t, err)
+	require.ErrorContains(t, verifyLocation(t, a.directory), "the latest state is intact")
+	target := openTarget(t, startEmptyCluster(t))
+	result, err := Restore(t.Context(), target, location, RestoreOptions{}, new(bulk.Progress))
+	require.NoError(t, err)
+	require.Equal(t, client.Timestamp(130), result.Timestamp)
+	requireRows(t, target.DB, map[string]string{"key": ""})
+
+	// The base of an earlier chain is no replacement.
+	a.addChain()
+	damageLastByte(t, a.getBasePath(15, "shard-0000-000000"))
+	_, err = Verify(t.Context(), location, changelog.Point{Timestamp: 170}, new(bulk.Progress))
+	require.ErrorContains(t, err, "is damaged")
+}
+
+func TestNewestBaseWithoutItsLogAffectsOnlyItsStates(t *testing.T) {
+	a := newTestArchive(t, testStartTime)
+	for sequence := uint64(10); sequence <= 13; sequence++ {
+		require.NoError(t, os.Remove(a.getSegmentPath(sequence)))
+	}
+	a.requireState(changelog.Point{Timestamp: 85}, 85)
+	a.requireRefusal(changelog.Point{}, "000000000010")
+}
+
+func TestMissingBaseAfterAGapDoesNotSelectTheOlderChain(t *testing.T) {
+	a := newTestArchive(t, testStartTime)
+	a.addChain()
+	require.NoError(t, os.Remove(a.getBasePath(15, manifestName)))
+	a.requireRefusal(changelog.Point{}, "000000000015/manifest.json is missing")
+	require.NoError(t, os.RemoveAll(a.getBasePath(15, "")))
+	a.requireRefusal(changelog.Point{}, "the base after it is missing")
+	require.NoError(t, openLocation(t, a.getBasePath(15, "")).Create(t.Context(), unfinishedMarkerName, []byte(unfinishedMarkerText)))
+	a.requireState(changelog.Point{}, 130)
+}
+
+func TestTimestampAfterAGapMustNameACommit(t *testing.T) {
+	a := newTestArchive(t, testStartTime)
+	a.addChain()
+	a.requireState(changelog.Point{Timestamp: 160}, 160)
+	a.requireRefusal(changelog.Point{Timestamp: 155}, "names no commit")
+}

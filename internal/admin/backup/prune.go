@@ -50,23 +50,26 @@ func (a *Archive) CountExpiredBases(last changelog.Header, retention time.Durati
 	return slices.Max(append(a.listRetentionStarts(last, retention), 0))
 }
 
-// Prune removes what is older than a base that it has just found intact and that covers the start of the
+// Prune removes what is older than a base that it has just read in full and that covers the start of the
 // retention, and the bases up to the segment last that are marked as unfinished. It never removes
 // anything for being unknown or unreadable. The log goes last, so an interruption leaves no base without it.
 func (a *Archive) Prune(ctx context.Context, last changelog.Header, retention time.Duration) error {
+	sequences, err := a.listBaseSequences(ctx)
+	if err != nil {
+		return err
+	}
 	var retainedSequence uint64
 	var checkErr error
 	for _, index := range slices.Backward(a.listRetentionStarts(last, retention)) {
 		err := a.checkStored(ctx, a.Bases[index])
+		if err == nil && len(sequences) > 0 && sequences[0] < a.Bases[index].LogStart.Sequence {
+			err = a.Bases[index].checkContents(ctx)
+		}
 		if err == nil {
 			retainedSequence, a.Bases = a.Bases[index].LogStart.Sequence, a.Bases[index:]
 			break
 		}
 		checkErr = errors.Join(checkErr, fmt.Errorf("the bases before %s are kept: %w", a.Bases[index].store, err))
-	}
-	sequences, err := a.listBaseSequences(ctx)
-	if err != nil {
-		return err
 	}
 	for _, sequence := range sequences {
 		if directory := a.getBaseDirectory(sequence); sequence < retainedSequence {

@@ -30,7 +30,7 @@ func Restore(ctx context.Context, target job.Target, store objectstore.Store, op
 	if err != nil {
 		return Result{}, err
 	}
-	state, err := findRestoredState(ctx, store, options.To, unfinished)
+	state, err := findRestoredState(ctx, store, options, unfinished)
 	if err != nil {
 		return Result{}, err
 	}

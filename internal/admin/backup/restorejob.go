@@ -27,14 +27,19 @@ type restoredState struct {
 	requested changelog.Point
 }
 
-// findRestoredState returns the state at point. If unfinished, which may be nil, was started with the same point,
+// findRestoredState returns the state at options.To. If unfinished, which may be nil, was started with the same point,
 // that is its state, although the same time may select a later timestamp once the log has grown.
-func findRestoredState(ctx context.Context, store objectstore.Store, point changelog.Point, unfinished *job.Definition) (*restoredState, error) {
+func findRestoredState(ctx context.Context, store objectstore.Store, options RestoreOptions, unfinished *job.Definition) (*restoredState, error) {
+	point := options.To
 	description, selected := cmp.Or(unfinished, new(job.Definition)).Description, point
 	if strings.HasSuffix(description, requestSeparator+point.String()) {
 		selected = changelog.Point{}
 	}
 	state, err := findState(ctx, store, selected, description)
+	if err == nil && unfinished == nil {
+		// A part must not read the shards of all others.
+		state, err = state.selectIntactBase(ctx, options.Part != (Part{}))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -20,6 +21,8 @@ const concurrentFileCount = 8
 type Snapshot struct {
 	manifest
 	store objectstore.Store
+	// damage is what checkContents has found.
+	damage error
 }
 
 func newRowRecord(key, value []byte) recordfile.Record {
@@ -39,7 +42,7 @@ func (s *Snapshot) readFile(ctx context.Context, file dataFile, filter recordfil
 		return err
 	}
 	if reader.Checksum() != file.SHA256 {
-		return fmt.Errorf("%s is damaged: its header has the SHA-256 %s, expected %s", s.store.Join(file.Name), reader.Checksum(), file.SHA256)
+		return fmt.Errorf("%s is %w: its header has the SHA-256 %s, expected %s", s.store.Join(file.Name), recordfile.ErrDamaged, reader.Checksum(), file.SHA256)
 	}
 	return reader.Read(ctx, filter, consume)
 }
@@ -69,6 +72,21 @@ func (s *Snapshot) verifyFiles(ctx context.Context, progress *bulk.Progress) err
 		return s.readFile(ctx, files[index], recordfile.KeyRange{}, func(recordfile.Record) error { return nil })
 	})
 }
+
+// checkContents is verifyFiles, but does not read a snapshot again that it has found damaged.
+func (s *Snapshot) checkContents(ctx context.Context) error {
+	if s.damage != nil {
+		return s.damage
+	}
+	err := s.verifyFiles(ctx, new(bulk.Progress))
+	if errors.Is(err, recordfile.ErrDamaged) {
+		s.damage = err
+	}
+	return err
+}
+
+// IsKnownDamaged reports whether Archive.Prune has found a damaged file in the snapshot.
+func (s *Snapshot) IsKnownDamaged() bool { return s.damage != nil }
 
 // runConcurrently calls process with each index below count, at most limit at a time, and stops at the first error.
 func runConcurrently(ctx context.Context, count, limit int, process func(ctx context.Context, index int) error) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
@@ -58,6 +59,55 @@ func findState(ctx context.Context, store objectstore.Store, point changelog.Poi
 		}
 	}
 	return archive.FindState(ctx, point)
+}
+
+// FindFallback returns the same state from the preceding base, or nil if the log does not connect the two.
+func (s *State) FindFallback(ctx context.Context) (*State, error) {
+	if s.archive == nil {
+		return nil, nil
+	}
+	index := slices.Index(s.archive.Bases, s.Base)
+	if index < 1 {
+		return nil, nil
+	}
+	base := s.archive.Bases[index-1]
+	last, err := s.archive.FindLogEnd(ctx, base)
+	if err != nil || last.Chain != s.Base.LogStart.Chain || last.Sequence < s.Span.Last || base.Timestamp > s.Position.Timestamp {
+		return nil, err
+	}
+	return s.archive.newState(base, s.Position, s.Span.Last), nil
+}
+
+// findPassingState returns the first of s and its fallbacks for which check succeeds, and the error of check for s.
+// The state is nil if there is none.
+func (s *State) findPassingState(ctx context.Context, check func(*State) error) (*State, error) {
+	checkErr := check(s)
+	if checkErr == nil {
+		return s, nil
+	}
+	fallback, err := s.FindFallback(ctx)
+	if fallback != nil {
+		fallback, _ = fallback.findPassingState(ctx, check)
+	}
+	return fallback, errors.Join(checkErr, err)
+}
+
+// selectIntactBase returns the same state from the newest base that is intact. A restore cannot change its
+// base once it has loaded rows. So if there is a choice, the files are read beforehand, or with checksOnlySizes listed.
+func (s *State) selectIntactBase(ctx context.Context, checksOnlySizes bool) (*State, error) {
+	if fallback, err := s.FindFallback(ctx); fallback == nil {
+		return s, err
+	}
+	state, err := s.findPassingState(ctx, func(state *State) error {
+		if err := state.archive.checkStored(ctx, state.Base); err != nil || checksOnlySizes {
+			return err
+		}
+		return state.Base.checkContents(ctx)
+	})
+	if state == nil {
+		return nil, err
+	}
+	return state, nil
 }
 
 func (s *State) hasLog() bool { return s.Span.First > 0 }

@@ -19,11 +19,12 @@ func Verify(ctx context.Context, store objectstore.Store, point changelog.Point,
 	if err != nil {
 		return Result{}, err
 	}
-	if err := state.verifyFiles(ctx, progress); err != nil {
-		return Result{}, err
+	state, damage := state.findPassingState(ctx, func(state *State) error { return state.verifyFiles(ctx, progress) })
+	if state == nil {
+		return Result{}, damage
 	}
 	if point.IsZero() && state.archive != nil {
-		if err := state.archive.verifyOlderFiles(ctx, progress); err != nil {
+		if err := errors.Join(damage, state.archive.verifyOlderFiles(ctx, progress)); err != nil {
 			return Result{}, fmt.Errorf("the latest state is intact, but the backup is damaged: %w", err)
 		}
 	}

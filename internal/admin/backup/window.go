@@ -94,9 +94,11 @@ func (a *Archive) FindState(ctx context.Context, point changelog.Point) (*State,
 	}
 	if len(covering) > 0 {
 		window := covering[len(covering)-1]
+		// The history before a gap may have issued timestamps above the end of its log.
+		followsGap := window.last.Chain != windows[0].last.Chain
 		for _, base := range slices.Backward(window.bases) {
 			state, err := a.findStateAfter(ctx, base, point)
-			if state != nil && err == nil && point.Time.IsZero() && hasRepeatedTimestamps(windows) {
+			if state != nil && err == nil && point.Time.IsZero() && (followsGap || hasRepeatedTimestamps(windows)) {
 				err = state.checkNamesCommit(ctx, window)
 			}
 			if state != nil || err != nil {
@@ -126,7 +128,7 @@ func (s *State) checkNamesCommit(ctx context.Context, window Window) error {
 	if err := s.log.Read(ctx, span, recordfile.KeyRange{}, func(recordfile.Record) { isKnown = true }); err != nil || isKnown {
 		return err
 	}
-	return fmt.Errorf("%s names no commit of the period %s, and another history has issued the same timestamps: pass a time", changelog.Point{Timestamp: timestamp}, window)
+	return fmt.Errorf("%s names no commit of the period %s, and another history may have issued the same timestamps: pass a time", changelog.Point{Timestamp: timestamp}, window)
 }
 
 // findLatestState refuses to return an older state if damage hides the latest one.
@@ -148,7 +150,7 @@ func (a *Archive) findLatestState(ctx context.Context) (*State, error) {
 	return a.newState(base, last.End, last.Sequence), nil
 }
 
-// checkChainEndsAt returns nil if the segment after last starts a chain. last is zero if the log does not reach the newest base.
+// checkChainEndsAt returns nil if the segment after last starts a chain, and a later base is unfinished. last is zero if the log does not reach the newest base.
 func (a *Archive) checkChainEndsAt(ctx context.Context, last changelog.Header) error {
 	sequence := last.Sequence + 1
 	if last.Sequence == 0 {
@@ -161,7 +163,10 @@ func (a *Archive) checkChainEndsAt(ctx context.Context, last changelog.Header) e
 	if last.Sequence == 0 || !next.StartsChain() {
 		return fmt.Errorf("a segment of %s from %d on is missing, damaged or from another backup", a.Log.Store, sequence)
 	}
-	return a.Log.CheckFollows(next, last)
+	if err := a.Log.CheckFollows(next, last); err != nil || a.lastUnfinishedSequence > sequence {
+		return err
+	}
+	return fmt.Errorf("%s has a gap before segment %d, and the base after it is missing", a.Log.Store, sequence)
 }
 
 // findStateAfter returns nil if point is before base or after the end of its log.

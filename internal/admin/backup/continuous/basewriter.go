@@ -62,7 +62,9 @@ func (w *baseWriter) pruneIfDue(ctx context.Context, last changelog.Header) erro
 }
 
 func (w *baseWriter) addBaseIfDue(ctx context.Context, last changelog.Header) error {
-	if w.status.hasBase(last.Chain) && last.End.Time.Sub(w.archive.GetNewestBase().SnapshotTime) < w.options.BaseInterval {
+	newest := w.archive.GetNewestBase()
+	isCurrent := w.status.hasBase(last.Chain) && !newest.IsKnownDamaged() && last.End.Time.Sub(newest.SnapshotTime) < w.options.BaseInterval
+	if isCurrent || !w.archive.CanAddBaseAfter(last) {
 		return nil
 	}
 	source, snapshotTime, err := w.openSource(ctx, w.options.Standby, last)

@@ -97,6 +97,12 @@ func TestBackupRecoversFromDamagedFiles(t *testing.T) {
 		func(archive *backup.Archive) error {
 			return os.Truncate(filepath.Join(location, "base", changelog.FormatName(archive.GetNewestBase().LogStart.Sequence), "manifest.json"), 20)
 		},
+		func(archive *backup.Archive) (err error) {
+			for sequence := archive.GetNewestBase().LogStart.Sequence - 1; sequence <= archive.Last.Sequence; sequence++ {
+				err = errors.Join(err, os.Remove(getSegmentPath(sequence)))
+			}
+			return err
+		},
 	} {
 		stop := source.startBackup()
 		source.writeRound(round)

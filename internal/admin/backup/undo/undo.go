@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"time"
 
@@ -191,7 +192,15 @@ func (w *window) loadPage(ctx context.Context, keys kv.Range, pageBytes int) (*p
 	if len(page.rows) == 0 {
 		return page, nil
 	}
-	if err := cmp.Or(w.before.Read(ctx, page.keys, page.applyOldRecord), w.archive.Refresh(ctx)); err != nil {
+	if err := w.before.Read(ctx, page.keys, page.applyOldRecord); err != nil {
+		fallback, fallbackErr := w.before.FindFallback(ctx)
+		if fallback == nil {
+			return nil, errors.Join(err, fallbackErr)
+		}
+		w.before = fallback
+		return w.loadPage(ctx, keys, pageBytes)
+	}
+	if err := w.archive.Refresh(ctx); err != nil {
 		return nil, err
 	}
 	w.laterSpans[len(w.laterSpans)-1].Last = w.archive.Last.Sequence
