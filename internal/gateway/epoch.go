@@ -56,6 +56,8 @@ type epochFetcher struct {
 	// sequenceBase is random, which keeps answers to an earlier process from matching.
 	sequenceBase uint64
 	clock        siteClock
+	// initialOrigin is the wall time minus the monotonic time at the start.
+	initialOrigin int64
 	// voters is from the latest response of a sequencer. While the control group moves, some are outside its placement.
 	voters []uint64
 
@@ -88,7 +90,7 @@ type epochFetcher struct {
 }
 
 func newEpochFetcher(env actor.Env, self kv.NodeID) *epochFetcher {
-	return &epochFetcher{env: env, self: self, sequenceBase: env.Random()}
+	return &epochFetcher{env: env, self: self, sequenceBase: env.Random(), initialOrigin: env.WallTime().UnixNano() - int64(env.Now())}
 }
 
 func (f *epochFetcher) setSite(site *wire.SiteState) { f.site = site }
@@ -236,7 +238,8 @@ func (f *epochFetcher) maybeStartFetch(callCount int) bool {
 	f.sharedStarted.Store(uint64(f.started))
 	fetch := f.getFetch(f.started)
 	fetch.requestTimes, f.requestTimes = f.requestTimes, fetch.requestTimes[:0]
-	fetch.startTime, fetch.startWallTime, fetch.responses = f.env.Now(), f.env.WallTime().UnixNano()+f.clock.correction, fetch.responses[:0]
+	fetch.startTime, fetch.responses = f.env.Now(), fetch.responses[:0]
+	fetch.startWallTime = wire.ClampWallTime(f.env.WallTime(), f.env.Now(), f.clock.minOrigin, f.clock.maxOrigin)
 	f.assignDueWorkers(fetch)
 	// Under load, the data connections send a packet per flush interval anyway.
 	fetch.usesDataLane = f.env.GetFlushIntervals().FetchesShareWrites && f.env.Now() >= f.dataLaneRetryTime
@@ -253,7 +256,7 @@ func (f *epochFetcher) isFetchDue(callCount int) bool {
 
 func (f *epochFetcher) sendRequest(usesDataLane bool) {
 	f.sendTime = f.env.Now()
-	request := &wire.EpochRequest{Sequence: f.getSequence(f.started), UsesDataLane: usesDataLane, SendWallTime: f.env.WallTime().UnixNano()}
+	request := &wire.EpochRequest{Sequence: f.getSequence(f.started), UsesDataLane: usesDataLane, SendWallTime: f.initialOrigin + int64(f.sendTime)}
 	placed := f.site.GetControl().GetNodes()
 	for _, node := range placed {
 		f.env.Send(kv.NodeID(node), request)
@@ -282,7 +285,7 @@ func (f *epochFetcher) tick() {
 func (f *epochFetcher) compareClock(node kv.NodeID, response *wire.EpochResponse) {
 	isOwnFetch := fetchNumber(response.Sequence-f.sequenceBase) <= f.started
 	if isOwnFetch && node != f.self && response.RequestWallTime != 0 {
-		offset := clockOffset{node, response.WallTime - f.env.WallTime().UnixNano(), response.WallTime - response.RequestWallTime}
+		offset := clockOffset{node, response.WallTime - int64(f.env.Now()), response.WallTime - (response.RequestWallTime - f.initialOrigin)}
 		f.clock.addOffset(offset, f.site.GetControl().GetNodes())
 	}
 }
@@ -335,7 +338,7 @@ func (f *epochFetcher) answerWorkers(fetch *epochFetch, leader *wire.EpochRespon
 	for _, request := range fetch.workers {
 		f.env.Send(f.self, &wire.FreshEpoch{
 			Worker: request.Worker, Sequence: request.Sequence, Epoch: leader.Epoch, Timeline: leader.Timeline, FetchWallTime: wallTime,
-			ClockCorrection: f.clock.correction,
+			MinClockOrigin: f.clock.minOrigin, MaxClockOrigin: f.clock.maxOrigin,
 		})
 	}
 	fetch.workers = fetch.workers[:0]

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -37,8 +38,41 @@ func TestFreshEpochHasTheTimeOfMostClocks(t *testing.T) {
 			h.deliver(1, &wire.FreshEpochRequest{Worker: 2, Sequence: 1})
 			h.advance(timing.TickInterval)
 			fresh := takeMessages[*wire.FreshEpoch](h, 1)[0].Message
-			require.Equal(t, test.expectedCorrection, time.Duration(fresh.ClockCorrection))
+			corrected := wire.ClampWallTime(h.env.WallTime(), h.env.Now(), fresh.MinClockOrigin, fresh.MaxClockOrigin)
+			require.Equal(t, test.expectedCorrection, time.Unix(0, corrected).Sub(h.env.WallTime()))
 			require.WithinDuration(t, h.env.WallTime().Add(test.expectedCorrection), time.Unix(0, fresh.FetchWallTime), timing.TickInterval)
 		})
+	}
+}
+
+// steppedEnv has a wall clock that is ahead by step.
+type steppedEnv struct {
+	actor.Env
+	step time.Duration
+}
+
+func (env steppedEnv) WallTime() time.Time { return env.Env.WallTime().Add(env.step) }
+
+func TestLocalClockStepIsCorrectedWhileOneNodeIsSilent(t *testing.T) {
+	for _, step := range []time.Duration{-time.Hour, time.Hour} {
+		h := newHarness(t)
+		fetcher := newEpochFetcher(h.env, 1)
+		fetcher.setSite(h.gateway.site)
+		startFetch := func(respondingNodes ...kv.NodeID) (startWallTime int64) {
+			fetcher.reset()
+			fetcher.requestFetch()
+			require.True(t, fetcher.maybeStartFetch(0))
+			request := takeMessages[*wire.EpochRequest](h, 3)[0].Message
+			for _, node := range respondingNodes {
+				fetcher.compareClock(node, &wire.EpochResponse{Sequence: request.Sequence, RequestWallTime: request.SendWallTime, WallTime: h.env.WallTime().UnixNano()})
+			}
+			return fetcher.getFetch(fetcher.started).startWallTime
+		}
+		startFetch(2, 3)
+		fetcher.env = steppedEnv{h.env, step}
+		for range 2 {
+			h.env.Clock += time.Second
+			require.Equal(t, h.env.WallTime().UnixNano(), startFetch(2), "after a step of %s", step)
+		}
 	}
 }

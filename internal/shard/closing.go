@@ -20,7 +20,8 @@ func (w *Worker) receiveFreshEpoch(fresh *wire.FreshEpoch) {
 	for _, r := range w.replicas.running {
 		if l := r.primary; l != nil && l.isCurrent() && l.isPrimaryOf(fresh.Timeline) && fresh.Sequence >= l.firstEpochSequence {
 			l.epochSequence = max(l.epochSequence, fresh.Sequence)
-			l.raiseToEpoch(kv.Epoch(fresh.Epoch).Timestamp(), fresh.FetchWallTime, fresh.ClockCorrection)
+			wallTime := wire.ClampWallTime(l.env.WallTime(), l.env.Now(), fresh.MinClockOrigin, fresh.MaxClockOrigin)
+			l.raiseToEpoch(kv.Epoch(fresh.Epoch).Timestamp(), fresh.FetchWallTime, wallTime)
 		}
 	}
 }
@@ -71,9 +72,9 @@ func (l *primaryLeader) isCloseNeeded() bool {
 }
 
 // raiseToEpoch raises maxTimestamp to a fresh epoch and closes that timestamp.
-func (l *primaryLeader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime, clockCorrection int64) {
+func (l *primaryLeader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime, wallTime int64) {
 	l.maxTimestamp, l.hasFreshEpoch = max(l.maxTimestamp, timestamp), true
-	l.closing.newest = closeRecord{timestamp, fetchWallTime, l.env.WallTime().UnixNano() + clockCorrection}
+	l.closing.newest = closeRecord{timestamp, fetchWallTime, wallTime}
 	// One close record at a time keeps a stalled log from growing.
 	if closed := l.state.Closed(); l.isCloseNeeded() && l.closing.closed <= closed && timestamp > closed {
 		l.appendClose()

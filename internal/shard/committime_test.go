@@ -40,9 +40,10 @@ func TestCommitTimeIncludesTheClockCorrection(t *testing.T) {
 	c.drops = func(from *testNode, message wire.Message) bool {
 		request, isEpochRequest := message.(*wire.FreshEpochRequest)
 		if isEpochRequest {
+			origin := from.env.WallTime().Add(time.Hour - from.env.Now()).UnixNano()
 			from.worker.Receive(from.id, &wire.FreshEpoch{
 				Worker: request.Worker, Sequence: request.Sequence, Epoch: uint64(c.issueTimestamp().Epoch()),
-				Timeline: from.site.state.Mode.Timeline, ClockCorrection: int64(time.Hour),
+				Timeline: from.site.state.Mode.Timeline, MinClockOrigin: origin, MaxClockOrigin: origin,
 			})
 		}
 		return isEpochRequest

@@ -1859,10 +1859,11 @@ type FreshEpoch struct {
 	Timeline uint64 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// When the fetch was sent, in Unix nanoseconds.
 	FetchWallTime int64 `protobuf:"varint,5,opt,name=fetch_wall_time,json=fetchWallTime,proto3" json:"fetch_wall_time,omitempty"`
-	// The nanoseconds to add to this node's wall time, so that it agrees with most of the site's clocks. fetch_wall_time includes them.
-	ClockCorrection int64 `protobuf:"zigzag64,6,opt,name=clock_correction,json=clockCorrection,proto3" json:"clock_correction,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The arguments of ClampWallTime that make this node's wall time agree with most of the site's clocks, as fetch_wall_time does.
+	MinClockOrigin int64 `protobuf:"fixed64,6,opt,name=min_clock_origin,json=minClockOrigin,proto3" json:"min_clock_origin,omitempty"`
+	MaxClockOrigin int64 `protobuf:"fixed64,7,opt,name=max_clock_origin,json=maxClockOrigin,proto3" json:"max_clock_origin,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FreshEpoch) Reset() {
@@ -1930,9 +1931,16 @@ func (x *FreshEpoch) GetFetchWallTime() int64 {
 	return 0
 }
 
-func (x *FreshEpoch) GetClockCorrection() int64 {
+func (x *FreshEpoch) GetMinClockOrigin() int64 {
 	if x != nil {
-		return x.ClockCorrection
+		return x.MinClockOrigin
+	}
+	return 0
+}
+
+func (x *FreshEpoch) GetMaxClockOrigin() int64 {
+	if x != nil {
+		return x.MaxClockOrigin
 	}
 	return 0
 }
@@ -2109,15 +2117,16 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
-	"not_before\x18\x03 \x01(\x03R\tnotBefore\"\xc5\x01\n" +
+	"not_before\x18\x03 \x01(\x03R\tnotBefore\"\xee\x01\n" +
 	"\n" +
 	"FreshEpoch\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12&\n" +
-	"\x0ffetch_wall_time\x18\x05 \x01(\x03R\rfetchWallTime\x12)\n" +
-	"\x10clock_correction\x18\x06 \x01(\x12R\x0fclockCorrection*\xbf\x02\n" +
+	"\x0ffetch_wall_time\x18\x05 \x01(\x03R\rfetchWallTime\x12(\n" +
+	"\x10min_clock_origin\x18\x06 \x01(\x10R\x0eminClockOrigin\x12(\n" +
+	"\x10max_clock_origin\x18\a \x01(\x10R\x0emaxClockOrigin*\xbf\x02\n" +
 	"\aFailure\x12\x10\n" +
 	"\fFAILURE_NONE\x10\x00\x12\x16\n" +
 	"\x12FAILURE_NOT_LEADER\x10\x01\x12\x16\n" +

@@ -561,7 +561,8 @@ func (m *FreshEpoch) CloneVT() *FreshEpoch {
 	r.Epoch = m.Epoch
 	r.Timeline = m.Timeline
 	r.FetchWallTime = m.FetchWallTime
-	r.ClockCorrection = m.ClockCorrection
+	r.MinClockOrigin = m.MinClockOrigin
+	r.MaxClockOrigin = m.MaxClockOrigin
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2101,10 +2102,17 @@ func (m *FreshEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ClockCorrection != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockCorrection)<<1)^uint64((m.ClockCorrection>>63))))
+	if m.MaxClockOrigin != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MaxClockOrigin))
 		i--
-		dAtA[i] = 0x30
+		dAtA[i] = 0x39
+	}
+	if m.MinClockOrigin != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MinClockOrigin))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.FetchWallTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FetchWallTime))
@@ -2788,8 +2796,11 @@ func (m *FreshEpoch) SizeVT() (n int) {
 	if m.FetchWallTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FetchWallTime))
 	}
-	if m.ClockCorrection != 0 {
-		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ClockCorrection))
+	if m.MinClockOrigin != 0 {
+		n += 9
+	}
+	if m.MaxClockOrigin != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6473,26 +6484,25 @@ func (m *FreshEpoch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockCorrection", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinClockOrigin", wireType)
 			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.MinClockOrigin = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
-			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
-			m.ClockCorrection = int64(v)
+			m.MinClockOrigin = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClockOrigin", wireType)
+			}
+			m.MaxClockOrigin = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MaxClockOrigin = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10153,26 +10163,25 @@ func (m *FreshEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockCorrection", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinClockOrigin", wireType)
 			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.MinClockOrigin = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
-			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
-			m.ClockCorrection = int64(v)
+			m.MinClockOrigin = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClockOrigin", wireType)
+			}
+			m.MaxClockOrigin = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MaxClockOrigin = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
