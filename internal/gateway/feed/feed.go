@@ -127,10 +127,42 @@ func (f *Feed) tick() {
 	f.pollLimit()
 	for _, shard := range f.fetchers {
 		if f.isRunning() {
-			f.failure = shard.checkSources()
+			f.failure = f.refineExpiry(shard.checkSources())
 		}
 	}
 	f.advance()
+}
+
+// refineExpiry replaces the expiry of a start that belongs to another history, which the incarnations
+// prove for longer than the commits are retained. It returns nil while a shard may still name its incarnation.
+func (f *Feed) refineExpiry(failure *pb.Error) *pb.Error {
+	if failure.GetCode() != pb.Error_HISTORY_EXPIRED || !f.start.hasProof || f.position.Timeline != 0 {
+		return failure
+	}
+	var proof uint64
+	for _, shard := range f.fetchers {
+		reply := shard.getFirstReply()
+		if reply == nil && shard.checkSources() == nil {
+			return nil
+		}
+		incarnation := reply.GetPreviousIncarnation()
+		if f.start.isPartial() {
+			incarnation = reply.GetIncarnation()
+		}
+		if incarnation == 0 {
+			return failure
+		}
+		proof += incarnation
+	}
+	if proof != f.start.Proof {
+		return f.newOtherHistoryError()
+	}
+	return failure
+}
+
+func (f *Feed) newOtherHistoryError() *pb.Error {
+	return newError(pb.Error_HISTORY_DIVERGED, "the resume token belongs to another history than timestamp %v of site %q: disks were restored or initialized again, or a shard was recovered",
+		f.start.Timestamp, f.view.site.Site)
 }
 
 // advance sends the requests that are due, and answers the consumer if it can.
@@ -249,8 +281,7 @@ func (f *Feed) buildWindow() (*Window, *pb.Error) {
 	window := &Window{Start: f.position, End: end}
 	if isFirst {
 		if window.Start = f.describeStart(end); f.start.hasProof && window.Start.Proof != f.start.Proof {
-			return nil, newError(pb.Error_HISTORY_DIVERGED, "the resume token belongs to another history than timestamp %v of site %q: disks were restored or initialized again, or a shard was recovered",
-				f.start.Timestamp, f.view.site.Site)
+			return nil, f.newOtherHistoryError()
 		}
 		if end.Timestamp == after {
 			window.End = window.Start

@@ -229,3 +229,21 @@ func TestAdvancingStandbyReportsUnknownPositionAsStalled(t *testing.T) {
 		t.Error("the feed is not stalled, so its client would never ask the primary")
 	}
 }
+
+func TestExpiredTokenOfAnotherHistoryIsDiverged(t *testing.T) {
+	f := newFixture(t)
+	incarnation := uint64(testIncarnation)
+	f.editReply = func(_ kv.NodeID, request *wire.FetchChanges, reply *wire.Changes) bool {
+		if request.Shard == 0 {
+			reply.Status, reply.PreviousIncarnation = wire.Changes_EXPIRED, incarnation
+		} else if f.requestCount < 50 {
+			reply.Status = wire.Changes_PENDING
+		}
+		return true
+	}
+	f.requireNext(f.open(newResumeRequest(testTimeline, 1, 70)), 0, pb.Error_HISTORY_DIVERGED)
+	f.requireNext(f.open(newResumeRequest(testTimeline, 2*testIncarnation, 70)), 0, pb.Error_HISTORY_EXPIRED)
+	// A replica that has dropped the incarnation proves nothing.
+	incarnation = 0
+	f.requireNext(f.open(newResumeRequest(testTimeline, 1, 70)), 0, pb.Error_HISTORY_EXPIRED)
+}

@@ -112,6 +112,14 @@ func (f *fetcher) acceptReply(from kv.NodeID, reply *wire.Changes) {
 	f.selector.recordSuccess(from, reply.IsBehind)
 }
 
+// getFirstReply returns a reply with the incarnations at the feed's start, or nil. No reply must have been released.
+func (f *fetcher) getFirstReply() *wire.Changes {
+	if f.hasReply {
+		return f.replies[0]
+	}
+	return f.gap
+}
+
 // checkSources returns an error once it is futile to wait for a replica.
 func (f *fetcher) checkSources() *pb.Error {
 	hasTimedOut := f.selector.hasTimedOut(f.view.env.Now())
