@@ -70,6 +70,18 @@ func (log Log) FindLastReadable(ctx context.Context, run Run) (Header, error) {
 	return Header{}, nil
 }
 
+// FindFirstReadable returns the header of the first segment of runs from first on that is intact and still present, or the zero Header.
+func (log Log) FindFirstReadable(ctx context.Context, runs []Run, first uint64) (Header, error) {
+	for _, run := range runs {
+		for sequence := max(run.First, first); sequence <= run.Last; sequence++ {
+			if header, err := log.ReadHeader(ctx, sequence); !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
+				return header, err
+			}
+		}
+	}
+	return Header{}, nil
+}
+
 // Search returns the first sequence number in [first, end) whose header satisfies isReached, or else end.
 // A damaged segment counts as its next readable successor, so it affects only the results that need it.
 func (log Log) Search(ctx context.Context, first, end uint64, isReached func(Header) (bool, error)) (uint64, error) {

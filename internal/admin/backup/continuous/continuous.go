@@ -44,6 +44,14 @@ type Options struct {
 	Logger          *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
+
+	// Tests set these. They default to time.Now and backup.MaxClockOffset.
+	getLocalTime   func() time.Time
+	maxClockOffset time.Duration
+}
+
+func (o Options) getMaxClockOffset() time.Duration {
+	return cmp.Or(o.maxClockOffset, backup.MaxClockOffset)
 }
 
 // Run backs up db to store until ctx ends. It retries after every error that can pass.
@@ -51,6 +59,9 @@ func Run(ctx context.Context, db *client.Client, store objectstore.Store, option
 	if min(options.Retention, options.BaseInterval, options.SegmentInterval) <= 0 {
 		return fmt.Errorf("the retention (%s), the base interval (%s) and the segment interval (%s) must be positive",
 			options.Retention, options.BaseInterval, options.SegmentInterval)
+	}
+	if options.getLocalTime == nil {
+		options.getLocalTime = time.Now
 	}
 	archive, err := backup.OpenArchive(ctx, store)
 	if err != nil {
@@ -68,7 +79,7 @@ func Run(ctx context.Context, db *client.Client, store objectstore.Store, option
 		// The last segment is damaged, and the feed's position with it.
 		log.previous = changelog.Header{Sequence: sequence}
 	}
-	log.previous.DeploymentID = db.DeploymentID()
+	log.previous.DeploymentID, log.clock.getLocalTime = db.DeploymentID(), options.getLocalTime
 	bases := &baseWriter{db: db, archive: archive, options: options, status: status}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, loop := range []func(context.Context) error{log.followFeed, log.storeSegments, bases.maintainBases, status.reportLag} {

@@ -19,12 +19,15 @@ const (
 	queuedBatchCount   = 8
 	// feedStreamCount connections carry the feed. See journal/point-in-time-recovery.md.
 	feedStreamCount = 4
+	// clockProbeTimeout is how long a primary that does not report its time delays a stream.
+	clockProbeTimeout = 2 * time.Second
 )
 
 var (
 	// errReinitialized ends the backup, whose latest state would otherwise become that of an empty deployment.
-	errReinitialized = errors.New("the deployment was initialized again after the end of this backup: restore the backup if you need its rows, and back up to a new location")
+	errReinitialized = errors.New("the deployment was initialized again, or has lost the whole history of this backup: restore the backup if you need its rows, and back up to a new location")
 	errClockSetBack  = errors.New("the primary's clocks were set back")
+	errClockJumped   = errors.New("the primary's clocks have jumped into the future")
 )
 
 // logWriter appends the change feed to the log. Segments are encoded and sent concurrently, and appear in order.
@@ -39,6 +42,7 @@ type logWriter struct {
 	hasGap bool
 	// frozenDuration counts the segment intervals in which the timestamps have advanced since the time last did.
 	frozenDuration time.Duration
+	clock          feedClock
 	queue          chan *encodedSegment
 }
 
@@ -55,7 +59,7 @@ func (w *logWriter) followFeed(ctx context.Context) error {
 	for {
 		err := w.readStream(ctx)
 		isDiverged := errors.Is(err, client.ErrHistoryDiverged)
-		if w.previous.Token != nil && !w.hasGap && (isDiverged || errors.Is(err, client.ErrHistoryExpired) || errors.Is(err, errClockSetBack)) {
+		if w.previous.Token != nil && !w.hasGap && (isDiverged || errors.Is(err, client.ErrHistoryExpired) || errors.Is(err, errClockSetBack) || errors.Is(err, errClockJumped)) {
 			cause := err
 			if err = nil; isDiverged {
 				err = w.checkNotReinitialized(ctx)
@@ -77,16 +81,52 @@ func (w *logWriter) checkNotReinitialized(ctx context.Context) error {
 	first, err := backup.ProbeFeed(ctx, w.db, client.WatchOptions{StartTime: time.Unix(0, 1)})
 	switch {
 	case errors.Is(err, client.ErrHistoryExpired):
-		return nil
+		return w.checkSharesHistory(ctx)
 	case err == nil && first.ResolvedTime.After(w.previous.End.Time):
 		return errReinitialized
 	}
 	return err
 }
 
+// checkSharesHistory returns errReinitialized if the primary lacks the first readable segment of the log and that of its last chain.
+func (w *logWriter) checkSharesHistory(ctx context.Context) error {
+	runs, err := w.log.ListRuns(ctx, 1)
+	if err != nil {
+		return err
+	}
+	for _, first := range []uint64{1, w.previous.Chain} {
+		header, err := w.log.FindFirstReadable(ctx, runs, first)
+		if err != nil {
+			return err
+		} else if header.Token == nil {
+			continue
+		}
+		if _, err = backup.ProbeFeed(ctx, w.db, client.WatchOptions{Resume: header.Token}); errors.Is(err, client.ErrHistoryExpired) {
+			return nil
+		} else if !errors.Is(err, client.ErrHistoryDiverged) {
+			return err
+		}
+	}
+	return errReinitialized
+}
+
+// probeClock sets the clock, unless the primary does not answer.
+func (w *logWriter) probeClock(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, clockProbeTimeout)
+	defer cancel()
+	for batch, err := range backup.WatchProgress(ctx, w.db, client.WatchOptions{}) {
+		// A feed's first batch may have no time.
+		if err == nil && batch.ResolvedTime.UnixNano() > 0 {
+			w.clock.set(batch.ResolvedTime)
+			return
+		}
+	}
+}
+
 // startChain begins at the primary's present. That of the standby can be older than any history, or belong to an abandoned one.
 func (w *logWriter) startChain(ctx context.Context, builder *changelog.Builder) error {
 	builder.StartChain()
+	w.clock.reset()
 	for batch, err := range w.db.Watch(ctx, client.WatchOptions{}) {
 		if err == nil {
 			builder.Add(batch)
@@ -103,6 +143,9 @@ func (w *logWriter) readStream(ctx context.Context) error {
 		if err := w.startChain(ctx, builder); err != nil {
 			return err
 		}
+	}
+	if !w.clock.isSet() {
+		w.probeClock(ctx)
 	}
 	var feedErr error
 	feedContext, cancelFeed := context.WithCancelCause(ctx)
@@ -132,10 +175,23 @@ func (w *logWriter) readStream(ctx context.Context) error {
 			if !isOpen {
 				return cmp.Or(context.Cause(feedContext), feedErr)
 			}
-			builder.Add(batch)
-			w.status.throttle.recordFeedLag(time.Since(batch.ResolvedTime))
+			if w.clock.isAhead(getLatestTime(batch), w.options.getMaxClockOffset()) {
+				// The chain would otherwise claim the times in between, and lack their commits once the clocks are right again.
+				cancelFeed(errClockJumped)
+			}
+			if feedContext.Err() == nil {
+				builder.Add(batch)
+				w.status.throttle.recordFeedLag(w.clock.observe(batch.ResolvedTime))
+			}
 		}
 	}
+}
+
+func getLatestTime(batch *client.ChangeBatch) time.Time {
+	if count := len(batch.Transactions); count > 0 && batch.Transactions[count-1].Time.After(batch.ResolvedTime) {
+		return batch.Transactions[count-1].Time
+	}
+	return batch.ResolvedTime
 }
 
 // isTimeFrozen takes the end of the log after each segment interval. The times of a chain never decrease,
@@ -146,7 +202,7 @@ func (w *logWriter) isTimeFrozen(end changelog.Position) bool {
 	} else if end.Timestamp > w.previous.End.Timestamp {
 		w.frozenDuration += w.options.SegmentInterval
 	}
-	return w.frozenDuration > backup.MaxClockOffset
+	return w.frozenDuration > w.options.getMaxClockOffset()
 }
 
 // queueSegment cuts the open segment of builder, unless the feed has not advanced.

@@ -1,0 +1,44 @@
+package continuous
+
+import "time"
+
+// feedClock compares the times of the feed with two independent references: the local wall clock, and the latest time
+// that the primary has reported, advanced by the monotonic clock. A difference from only one of them is a wrong clock.
+type feedClock struct {
+	getLocalTime func() time.Time
+	// primaryTime is zero until the primary has reported its present. reportTime is the local time of that report.
+	primaryTime, reportTime time.Time
+}
+
+func (c *feedClock) isSet() bool { return !c.primaryTime.IsZero() }
+
+func (c *feedClock) reset() { c.primaryTime = time.Time{} }
+
+// set takes the primary's present.
+func (c *feedClock) set(primaryTime time.Time) {
+	c.primaryTime, c.reportTime = primaryTime, c.getLocalTime()
+}
+
+// measureAges returns how far feedTime is behind each reference. Both are from the local clock unless isSet.
+func (c *feedClock) measureAges(feedTime time.Time) (localAge, primaryAge time.Duration) {
+	now := c.getLocalTime()
+	if !c.isSet() {
+		return now.Sub(feedTime), now.Sub(feedTime)
+	}
+	return now.Sub(feedTime), c.primaryTime.Add(now.Sub(c.reportTime)).Sub(feedTime)
+}
+
+// isAhead reports whether feedTime is more than maxOffset after both references.
+func (c *feedClock) isAhead(feedTime time.Time, maxOffset time.Duration) bool {
+	localAge, primaryAge := c.measureAges(feedTime)
+	return c.isSet() && max(localAge, primaryAge) < -maxOffset
+}
+
+// observe takes the time of a batch, and returns the lag of the feed.
+func (c *feedClock) observe(feedTime time.Time) time.Duration {
+	localAge, primaryAge := c.measureAges(feedTime)
+	if c.isSet() && primaryAge < 0 {
+		c.set(feedTime)
+	}
+	return min(localAge, primaryAge)
+}
