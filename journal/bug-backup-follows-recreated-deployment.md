@@ -8,6 +8,6 @@
 
 **Fix.** When the feed reports another history, the backup asks the primary for the start of its history. If that is later than the end of the log, the backup exits and writes nothing.
 
-**Cost.** The check needs the change history back to the initialization. A backup that starts only after `log_retention` has dropped that takes a base of the new deployment, as after a gap.
+**Cost.** The check needs the change history back to the initialization. [Another check](bug-backup-follows-deployment-after-expiry.md) covers the time after that.
 
 **Tests.** `continuous`: `TestBackupDoesNotFollowAReinitializedDeployment`.

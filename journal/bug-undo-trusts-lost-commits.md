@@ -8,6 +8,6 @@
 
 **Fix.** The undo asks the primary's feed where its history leaves each earlier chain, and ignores the records above that. It refuses a window that reaches there. For a present row, only the version decides.
 
-**Cost.** After a gap, an undo needs a free feed on the primary. After restored disks, the divergence is known only to one segment, and only while the change history reaches it.
+**Cost.** After a gap, an undo needs a free feed on the primary. After restored disks, the divergence is known only to one segment.
 
 **Tests.** `continuous`: `TestUndoIgnoresCommitsThatAPromotionHasLost`.
