@@ -47,8 +47,12 @@ type ChangeBatch struct {
 	IsFull bool `protobuf:"varint,110,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	// The sender's deployment version, whose formats the batch may use. Binaries below version 3 do not send it.
 	DeploymentVersion uint32 `protobuf:"varint,14,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The primary's wall times at the timestamps between after and up_to that have their own, in ascending order of
+	// those. Each is a distance below up_to or wall_time. Earlier releases ignore them, and date those timestamps by wall_time.
+	SampleTimestampOffsets []uint64 `protobuf:"varint,111,rep,packed,name=sample_timestamp_offsets,json=sampleTimestampOffsets,proto3" json:"sample_timestamp_offsets,omitempty"`
+	SampleWallTimeOffsets  []int64  `protobuf:"zigzag64,112,rep,packed,name=sample_wall_time_offsets,json=sampleWallTimeOffsets,proto3" json:"sample_wall_time_offsets,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ChangeBatch) Reset() {
@@ -177,6 +181,20 @@ func (x *ChangeBatch) GetDeploymentVersion() uint32 {
 		return x.DeploymentVersion
 	}
 	return 0
+}
+
+func (x *ChangeBatch) GetSampleTimestampOffsets() []uint64 {
+	if x != nil {
+		return x.SampleTimestampOffsets
+	}
+	return nil
+}
+
+func (x *ChangeBatch) GetSampleWallTimeOffsets() []int64 {
+	if x != nil {
+		return x.SampleWallTimeOffsets
+	}
+	return nil
 }
 
 // StreamAck goes from a standby shard's leader to the primary. It subscribes
@@ -548,7 +566,7 @@ var File_internal_base_wire_standby_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\xd9\x03\n" +
+	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\xcc\x04\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x14\n" +
@@ -564,7 +582,9 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\rfencing_token\x18e \x01(\x06R\ffencingToken\x12,\n" +
 	"\x12next_fencing_token\x18f \x01(\x06R\x10nextFencingToken\x12\x17\n" +
 	"\ais_full\x18n \x01(\bR\x06isFull\x12-\n" +
-	"\x12deployment_version\x18\x0e \x01(\rR\x11deploymentVersion\"\xbb\x02\n" +
+	"\x12deployment_version\x18\x0e \x01(\rR\x11deploymentVersion\x128\n" +
+	"\x18sample_timestamp_offsets\x18o \x03(\x04R\x16sampleTimestampOffsets\x127\n" +
+	"\x18sample_wall_time_offsets\x18p \x03(\x12R\x15sampleWallTimeOffsets\"\xbb\x02\n" +
 	"\tStreamAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x1a\n" +

@@ -33,8 +33,11 @@ const (
 	maxBytesPerSecond = 25 << 20
 )
 
-// maxBatchSpan is the precision of commit times on a standby that is catching up.
+// maxBatchSpan is the precision of commit times on a standby of an earlier release that is catching up.
 const maxBatchSpan = 100 * time.Millisecond
+
+// maxSampleCount bounds the wall times in one batch.
+const maxSampleCount = 1024
 
 // Source is the primary replica's state.
 type Source interface {
@@ -42,6 +45,8 @@ type Source interface {
 	ResolvedTimestamp() kv.Timestamp
 	// GetWallTime returns the advisory wall time at timestamp.
 	GetWallTime(timestamp kv.Timestamp) int64
+	// ListWallTimes iterates over the timestamps above after that have a wall time of their own.
+	ListWallTimes(after kv.Timestamp) iter.Seq2[kv.Timestamp, int64]
 	// GetEarliestWallTime returns a wall time before which no commit above timestamp was made.
 	GetEarliestWallTime(timestamp kv.Timestamp) int64
 	// CheckpointTimestamp returns the timestamp above which commits are retained.
@@ -182,7 +187,7 @@ func (s *Sender) reportTruncation() {
 	}
 }
 
-// findBatchEnd keeps the commits of a late batch within maxBatchSpan of its wall time, which the standby takes for theirs.
+// findBatchEnd keeps the commits of a late batch within maxBatchSpan of its wall time, which an earlier release takes for theirs.
 func (s *Sender) findBatchEnd() kv.Timestamp {
 	resolved := s.source.ResolvedTimestamp()
 	for first := range s.source.ListCommits(s.sent, resolved) {
@@ -197,8 +202,31 @@ func (s *Sender) findBatchEnd() kv.Timestamp {
 	return resolved
 }
 
+// limitSamples returns upTo, or the timestamp at which a batch has maxSampleCount wall times if that is lower.
+func (s *Sender) limitSamples(upTo kv.Timestamp) kv.Timestamp {
+	count := 0
+	for timestamp := range s.source.ListWallTimes(s.sent) {
+		if count++; timestamp >= upTo || count == maxSampleCount {
+			return min(upTo, timestamp)
+		}
+	}
+	return upTo
+}
+
+// addSamples makes the standby date each timestamp of batch as the primary does. That includes those
+// without a commit, because a feed dates a commit by the samples of all shards.
+func (s *Sender) addSamples(batch *wire.ChangeBatch) {
+	for timestamp, wallTime := range s.source.ListWallTimes(s.sent) {
+		if uint64(timestamp) >= batch.UpTo {
+			break
+		}
+		batch.SampleTimestampOffsets = append(batch.SampleTimestampOffsets, batch.UpTo-uint64(timestamp))
+		batch.SampleWallTimeOffsets = append(batch.SampleWallTimeOffsets, batch.WallTime-wallTime)
+	}
+}
+
 func (s *Sender) buildBatch() *wire.ChangeBatch {
-	upTo := s.findBatchEnd()
+	upTo := s.limitSamples(s.findBatchEnd())
 	var previous kv.Timestamp
 	for commit := range s.source.ListCommits(s.sent, upTo) {
 		if len(s.buffer) >= min(s.slowStartBytes/batchesPerWindow, maxBatchBytes) && commit.Timestamp > previous {
@@ -212,6 +240,7 @@ func (s *Sender) buildBatch() *wire.ChangeBatch {
 		After: uint64(s.sent), UpTo: uint64(upTo), IsFull: upTo < s.source.ResolvedTimestamp(),
 		WallTime: s.source.GetWallTime(upTo), EarliestWallTime: s.source.GetEarliestWallTime(upTo), History: s.source.DescribeHistory(s.sent, upTo, s.commitHashes...),
 	}
+	s.addSamples(batch)
 	if len(s.buffer) > 0 {
 		batch.Commits = s.scratch.Compress(nil, s.buffer)
 	}

@@ -36,6 +36,16 @@ func (s *fakeSource) GetWallTime(timestamp kv.Timestamp) int64 {
 	return int64(timestamp) * int64(s.timePerTimestamp)
 }
 
+func (s *fakeSource) ListWallTimes(after kv.Timestamp) iter.Seq2[kv.Timestamp, int64] {
+	return func(yield func(kv.Timestamp, int64) bool) {
+		for timestamp := after + 1; s.timePerTimestamp != 0 && timestamp <= s.resolved; timestamp++ {
+			if !yield(timestamp, s.GetWallTime(timestamp)) {
+				return
+			}
+		}
+	}
+}
+
 func (s *fakeSource) DescribeHistory(_, last kv.Timestamp, _ ...uint64) *wire.History {
 	return &wire.History{Incarnations: []*wire.Incarnation{{Id: 1}}, End: uint64(min(last, s.resolved))}
 }
@@ -330,6 +340,20 @@ func TestLateBatchEndsSoonAfterItsFirstCommit(t *testing.T) {
 	}
 	s.sender.ReceiveAck(standbyNode, newAck(0, maxWindowBytes))
 	s.requireBatchEnds(t, 6, 9, 13)
+}
+
+func TestLateBatchHasEveryWallTime(t *testing.T) {
+	s := newStream(1)
+	s.source.timePerTimestamp, s.source.resolved = 10, maxSampleCount+3
+	s.sender.ReceiveAck(standbyNode, newAck(0, maxWindowBytes))
+	s.sender.Tick()
+	batches := actortest.Take[*wire.ChangeBatch](s.env)
+	if len(batches) != 2 {
+		t.Fatalf("the sender sent %d batches, expected 2", len(batches))
+	}
+	if last := batches[1].Message; !slices.Equal(last.SampleTimestampOffsets, []uint64{2, 1}) || !slices.Equal(last.SampleWallTimeOffsets, []int64{20, 10}) {
+		t.Errorf("the last batch is %v, expected the samples of the two timestamps before its end", last)
+	}
 }
 
 func TestSiteBelowTheSendersVersionLogsNoBatch(t *testing.T) {

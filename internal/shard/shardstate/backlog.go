@@ -41,7 +41,8 @@ func (s *State) applyChangeBatch(batch *wire.ChangeBatch) {
 		return
 	}
 	s.incarnations, batch.History = s.incarnations.Extend(kv.Timestamp(batch.After), batch.History), nil
-	s.wallTimes = append(s.wallTimes, wallTimeSample{s.resolved, batch.EarliestWallTime, batch.WallTime})
+	s.addBatchSamples(batch)
+	batch.SampleTimestampOffsets, batch.SampleWallTimeOffsets = nil, nil
 	s.backlog.batches = append(s.backlog.batches, batch)
 	s.backlog.byteCount += len(batch.Commits) + batchOverheadBytes
 }

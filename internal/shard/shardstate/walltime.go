@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // wallTimeSample holds the primary's advisory wall times, in Unix nanoseconds,
@@ -37,6 +38,17 @@ func (s *State) addCloseSample(closed wallTimeSample) {
 type wallTimeIndex struct {
 	// wallTimes ascend by timestamp, and reach back to the checkpoint.
 	wallTimes []wallTimeSample
+}
+
+// addBatchSamples appends the wall times of batch above its After, up to which the index has those of earlier batches.
+func (w *wallTimeIndex) addBatchSamples(batch *wire.ChangeBatch) {
+	earliest := w.GetEarliestWallTime(kv.Timestamp(batch.After))
+	for index := range min(len(batch.SampleTimestampOffsets), len(batch.SampleWallTimeOffsets)) {
+		if offset := batch.SampleTimestampOffsets[index]; offset < batch.UpTo-batch.After {
+			w.wallTimes = append(w.wallTimes, wallTimeSample{kv.Timestamp(batch.UpTo - offset), earliest, batch.WallTime - batch.SampleWallTimeOffsets[index]})
+		}
+	}
+	w.wallTimes = append(w.wallTimes, wallTimeSample{kv.Timestamp(batch.UpTo), batch.EarliestWallTime, batch.WallTime})
 }
 
 // truncateWallTimes makes end the timestamp of the last sample.
