@@ -1,6 +1,10 @@
 package continuous
 
-import "time"
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup"
+)
 
 // feedClock compares the times of the feed with two independent references: the local wall clock, and the latest time
 // that the primary has reported, advanced by the monotonic clock. A difference from only one of them is a wrong clock.
@@ -37,7 +41,8 @@ func (c *feedClock) isAhead(feedTime time.Time, maxOffset time.Duration) bool {
 // observe takes the time of a batch, and returns the lag of the feed.
 func (c *feedClock) observe(feedTime time.Time) time.Duration {
 	localAge, primaryAge := c.measureAges(feedTime)
-	if c.isSet() && primaryAge < 0 {
+	// If the primary has not reported its present, a time with which the local clock agrees stands for that.
+	if c.isSet() && primaryAge < 0 || !c.isSet() && localAge.Abs() < backup.MaxClockOffset {
 		c.set(feedTime)
 	}
 	return min(localAge, primaryAge)

@@ -29,6 +29,12 @@ func TestOneWrongClockCausesNeitherLagNorAJump(t *testing.T) {
 	}
 }
 
+func TestJumpIsDetectedWithoutAReportOfThePresent(t *testing.T) {
+	clock := feedClock{getLocalTime: time.Now}
+	clock.observe(time.Now())
+	require.True(t, clock.isAhead(time.Now().Add(time.Hour), time.Minute))
+}
+
 func TestClockJumpDoesNotMoveTheLogIntoTheFuture(t *testing.T) {
 	t.Parallel()
 	source := startFixture(t, t.TempDir(), withoutStandby)
