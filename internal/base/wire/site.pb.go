@@ -2134,7 +2134,7 @@ type EpochRequest struct {
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Selects the lane of the request and its response. The first release ignores it.
 	UsesDataLane bool `protobuf:"varint,2,opt,name=uses_data_lane,json=usesDataLane,proto3" json:"uses_data_lane,omitempty"`
-	// The sender's uncorrected wall time, in Unix nanoseconds.
+	// The sender's wall time at its start plus its monotonic time since then, in Unix nanoseconds.
 	SendWallTime  int64 `protobuf:"fixed64,3,opt,name=send_wall_time,json=sendWallTime,proto3" json:"send_wall_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

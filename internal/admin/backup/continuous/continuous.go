@@ -77,7 +77,7 @@ func Run(ctx context.Context, db *client.Client, store objectstore.Store, option
 	log := &logWriter{db: db, log: archive.Log, options: options, status: status, previous: archive.Last, queue: make(chan *encodedSegment, queuedSegmentCount)}
 	if sequence := archive.GetLastSequence(); sequence > archive.Last.Sequence {
 		// The last segment is damaged, and the feed's position with it.
-		log.previous = changelog.Header{Sequence: sequence}
+		log.previous, log.beforeDamage = changelog.Header{Sequence: sequence}, archive.Last
 	}
 	log.previous.DeploymentID, log.clock.getLocalTime = db.DeploymentID(), options.getLocalTime
 	bases := &baseWriter{db: db, archive: archive, options: options, status: status}

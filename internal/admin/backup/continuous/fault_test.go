@@ -158,6 +158,11 @@ func TestBackupDoesNotFollowAReinitializedDeployment(t *testing.T) {
 	source.runCommand("init", "--node", "1")
 	require.NoError(t, errors.Join(source.cluster.StartNodes(t.Context(), 1), source.cluster.WaitUntilWritable(t.Context(), 1)))
 	require.ErrorContains(t, source.runUntilExit(source.store)(), "was initialized again")
+	// Without a readable last segment, there is no token that the feed could refuse.
+	damagedName := changelog.FormatName(source.openArchive().Last.Sequence + 1)
+	require.NoError(t, source.store.Join("log").Create(t.Context(), damagedName, []byte("damaged")))
+	require.ErrorContains(t, source.runUntilExit(source.store)(), "was initialized again")
+	require.NoError(t, source.store.Join("log").Delete(t.Context(), damagedName))
 	source.requireRestore(changelog.Point{}, expected)
 }
 

@@ -38,6 +38,8 @@ type logWriter struct {
 	status  *status
 	// previous is the last segment that was queued.
 	previous changelog.Header
+	// beforeDamage is the last readable segment, if the log ended with a damaged one at the start.
+	beforeDamage changelog.Header
 	// hasGap makes the next segment start a chain.
 	hasGap bool
 	// frozenDuration counts the segment intervals in which the timestamps have advanced since the time last did.
@@ -56,13 +58,20 @@ type encodedSegment struct {
 }
 
 func (w *logWriter) followFeed(ctx context.Context) error {
+	for w.beforeDamage.Token != nil {
+		if err := w.checkNotReinitialized(ctx, w.beforeDamage); err == nil {
+			break
+		} else if err := w.status.waitToRetry(ctx, "check the deployment's history", err, retryInterval); err != nil {
+			return err
+		}
+	}
 	for {
 		err := w.readStream(ctx)
 		isDiverged := errors.Is(err, client.ErrHistoryDiverged)
 		if w.previous.Token != nil && !w.hasGap && (isDiverged || errors.Is(err, client.ErrHistoryExpired) || errors.Is(err, errClockSetBack) || errors.Is(err, errClockJumped)) {
 			cause := err
 			if err = nil; isDiverged {
-				err = w.checkNotReinitialized(ctx)
+				err = w.checkNotReinitialized(ctx, w.previous)
 			}
 			if err == nil {
 				w.status.reportGap(w.previous, cause)
@@ -76,25 +85,25 @@ func (w *logWriter) followFeed(ctx context.Context) error {
 	}
 }
 
-// checkNotReinitialized returns errReinitialized if the whole history of the primary is later than the log.
-func (w *logWriter) checkNotReinitialized(ctx context.Context) error {
+// checkNotReinitialized returns errReinitialized if the whole history of the primary is later than the segment last.
+func (w *logWriter) checkNotReinitialized(ctx context.Context, last changelog.Header) error {
 	first, err := backup.ProbeFeed(ctx, w.db, client.WatchOptions{StartTime: time.Unix(0, 1)})
 	switch {
 	case errors.Is(err, client.ErrHistoryExpired):
-		return w.checkSharesHistory(ctx)
-	case err == nil && first.ResolvedTime.After(w.previous.End.Time):
+		return w.checkSharesHistory(ctx, last.Chain)
+	case err == nil && first.ResolvedTime.After(last.End.Time):
 		return errReinitialized
 	}
 	return err
 }
 
 // checkSharesHistory returns errReinitialized if the primary lacks the first readable segment of the log and that of its last chain.
-func (w *logWriter) checkSharesHistory(ctx context.Context) error {
+func (w *logWriter) checkSharesHistory(ctx context.Context, lastChain uint64) error {
 	runs, err := w.log.ListRuns(ctx, 1)
 	if err != nil {
 		return err
 	}
-	for _, first := range []uint64{1, w.previous.Chain} {
+	for _, first := range []uint64{1, lastChain} {
 		header, err := w.log.FindFirstReadable(ctx, runs, first)
 		if err != nil {
 			return err
