@@ -145,12 +145,33 @@ func summarizeError(err error) string {
 // FetchAllStatuses asks all endpoints of config concurrently, and returns their replies in order.
 // If those are from one site only, the replies of the other site's further nodes follow.
 func FetchAllStatuses(ctx context.Context, config client.Config) []Reply {
-	startTime := time.Now()
-	replies := fetchStatuses(ctx, config, config.Endpoints)
-	addresses := listOtherSiteAddresses(ctx, config, replies)
-	ctx, cancel := boundSecondRound(ctx, startTime)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return append(replies, fetchStatuses(ctx, config, addresses)...)
+	startTime, firstRoundDone, secondRound := time.Now(), make(chan struct{}), make(chan []Reply, 1)
+	var startSecondRound sync.Once
+	replies := fetchStatuses(ctx, config, config.Endpoints, func(first Reply) {
+		startSecondRound.Do(func() {
+			go func() {
+				// A silent endpoint must not delay the second round, which usually is not needed at all.
+				select {
+				case <-firstRoundDone:
+				case <-ctx.Done():
+					secondRound <- nil
+					return
+				case <-time.After(timing.ClientTickInterval):
+				}
+				addresses := listOtherSiteAddresses(ctx, config, []Reply{first})
+				ctx, cancel := boundSecondRound(ctx, startTime)
+				defer cancel()
+				secondRound <- fetchStatuses(ctx, config, addresses, func(Reply) {})
+			}()
+		})
+	})
+	if findUnansweredSite(replies) == "" {
+		return replies
+	}
+	close(firstRoundDone)
+	return append(replies, <-secondRound...)
 }
 
 // boundAfterFirstReply returns a context that ends timing.AdminStatusTimeout after the first call of recordReply.
@@ -165,7 +186,7 @@ func boundSecondRound(ctx context.Context, startTime time.Time) (context.Context
 	return context.WithTimeout(ctx, time.Since(startTime)+timing.AdminStatusTimeout)
 }
 
-func fetchStatuses(ctx context.Context, config client.Config, endpoints []string) []Reply {
+func fetchStatuses(ctx context.Context, config client.Config, endpoints []string, onReply func(Reply)) []Reply {
 	ctx, recordReply, cancel := boundAfterFirstReply(ctx)
 	defer cancel()
 	replies := make([]Reply, len(endpoints))
@@ -174,6 +195,7 @@ func fetchStatuses(ctx context.Context, config client.Config, endpoints []string
 		group.Go(func() {
 			if replies[index] = FetchStatus(ctx, config, endpoint); replies[index].Err == nil {
 				recordReply()
+				onReply(replies[index])
 			}
 		})
 	}

@@ -28,13 +28,20 @@ func AddMissingNodes(ctx context.Context, config client.Config) client.Config {
 
 // listOtherSiteAddresses returns the further addresses of a site that replies name, but are not from.
 func listOtherSiteAddresses(ctx context.Context, config client.Config, replies []Reply) []string {
+	if site := findUnansweredSite(replies); site != "" {
+		return listMissingAddresses(ctx, config, replies, site)
+	}
+	return nil
+}
+
+func findUnansweredSite(replies []Reply) string {
 	for _, reply := range replies {
 		other := reply.Status.GetOtherSite()
 		if other != "" && !slices.ContainsFunc(replies, func(reply Reply) bool { return reply.Status.GetSite() == other }) {
-			return listMissingAddresses(ctx, config, replies, other)
+			return other
 		}
 	}
-	return nil
+	return ""
 }
 
 // listMissingAddresses returns the addresses of the members of site, or of any site if that is empty, that are

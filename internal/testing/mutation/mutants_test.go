@@ -537,8 +537,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P8 rejoin --lost drops undecided prepares", test: "TestRejoinWithDestroyedShards",
-		original:    `ExportsPrepares = len(state.DestroyedShards) > 0`,
-		replacement: `ExportsPrepares = false`,
+		original:    `if mode.ExportsPrepares {`,
+		replacement: `if false {`,
 	},
 	{
 		name: "P10 a leadership never returns", test: "TestOverloadedSites",
