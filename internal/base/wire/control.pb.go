@@ -697,9 +697,11 @@ func (x *NodeSettings) GetProcessId() uint64 {
 
 // HeldSnapshot names shards whose state at a pinned timestamp a node has.
 type HeldSnapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Shards    []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The shards whose replicas may yet have that state, such as after they have replayed their logs.
+	PendingShards []uint32 `protobuf:"varint,3,rep,packed,name=pending_shards,json=pendingShards,proto3" json:"pending_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -744,6 +746,13 @@ func (x *HeldSnapshot) GetTimestamp() uint64 {
 func (x *HeldSnapshot) GetShards() []uint32 {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *HeldSnapshot) GetPendingShards() []uint32 {
+	if x != nil {
+		return x.PendingShards
 	}
 	return nil
 }
@@ -1977,10 +1986,11 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x17refill_bytes_per_second\x18< \x01(\x04R\x14refillBytesPerSecond\x121\n" +
 	"\x15auto_suspend_delay_ms\x18= \x01(\x04R\x12autoSuspendDelayMs\x12\x1d\n" +
 	"\n" +
-	"process_id\x18> \x01(\x06R\tprocessId\"D\n" +
+	"process_id\x18> \x01(\x06R\tprocessId\"k\n" +
 	"\fHeldSnapshot\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"K\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x12%\n" +
+	"\x0epending_shards\x18\x03 \x03(\rR\rpendingShards\"K\n" +
 	"\tDiskUsage\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x18\x01 \x01(\x04R\tdataBytes\x12\x1f\n" +
