@@ -6,10 +6,10 @@
 
 **Cause.** A move does not copy snapshots. The former node keeps serving them, but gateways ask only members.
 
-**Fix.** While nodes are leaving, heartbeats list each node's snapshots by shard. The removal finishes once no live leaving node has the last copy of one, and names that node meanwhile.
+**Fix.** While nodes are leaving, heartbeats list each node's snapshots by shard. The removal finishes once no leaving node has the last copy of a readable one, and names that node meanwhile.
 Asking removed nodes instead would have failed as soon as the operator stopped the machine.
 
-**Cost.** A removal can last as long as a backup or export, and counts as a running membership change until then. `snapshot release`, or stopping the node, ends the wait.
-The simulator's operator releases the snapshots in that state.
+**Cost.** A removal can last as long as a backup or export, and counts as a running membership change until then. `snapshot release`, or stopping the node and repeating the command, ends the wait.
+In that state, the simulator's operator requires that the named node has the last copy of a readable snapshot, and releases only such snapshots.
 
 **Tests.** `control`: `TestRemovalWaitsForLastCopyOfSnapshot`. The scenario `node-remove-drops-snapshot`.

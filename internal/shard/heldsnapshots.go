@@ -34,14 +34,17 @@ func (h *HeldSnapshots) setSnapshots(worker actor.ID, snapshots []*wire.HeldSnap
 	h.byWorker[worker] = snapshots
 }
 
-// publishHeldSnapshots includes those of retired replicas.
-func (w *Worker) publishHeldSnapshots() {
+// publishHeldSnapshots includes those of retired replicas. Unless arePinsSynced, any replica may have any snapshot.
+func (w *Worker) publishHeldSnapshots(arePinsSynced bool) {
 	var snapshots []*wire.HeldSnapshot
 	for _, p := range w.pins.pins {
 		snapshot := &wire.HeldSnapshot{Timestamp: p.Timestamp}
 		for _, r := range slices.Concat(w.replicas.running, w.replicas.retired) {
-			if r.snapshots.findHeldSnapshot(p.Timestamp, p.Timeline) != nil {
+			switch {
+			case r.snapshots.findHeldSnapshot(p.Timestamp, p.Timeline) != nil:
 				snapshot.Shards = append(snapshot.Shards, uint32(r.shard))
+			case !arePinsSynced || !r.isClosed && uint64(r.state.Applied()) < p.Timestamp:
+				snapshot.PendingShards = append(snapshot.PendingShards, uint32(r.shard))
 			}
 		}
 		snapshots = append(snapshots, snapshot)

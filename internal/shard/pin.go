@@ -121,5 +121,5 @@ func (w *Worker) maintainPins() {
 		r.checkpoints.collectUnpinned()
 	}
 	w.replicas.tickRetiredReplicas()
-	w.publishHeldSnapshots()
+	w.publishHeldSnapshots(true)
 }

@@ -125,6 +125,8 @@ func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config)
 	if err := w.replicas.restorePins(); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
+	// The node's first heartbeat can precede the first maintenance.
+	w.publishHeldSnapshots(false)
 	return w, nil
 }
 

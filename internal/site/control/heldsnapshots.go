@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -8,7 +9,8 @@ import (
 )
 
 // A move does not copy pinned snapshots, and gateways ask only members for them.
-// A running node therefore stays a member while it has a snapshot that no remaining node has.
+// A leaving node therefore stays a member while it has the last copy of a part of a readable snapshot,
+// unless the operator has given up its disk.
 
 // listHeldSnapshots returns this node's snapshots, or nil unless nodes are leaving.
 func (n *nodeView) listHeldSnapshots() []*wire.HeldSnapshot {
@@ -18,44 +20,95 @@ func (n *nodeView) listHeldSnapshots() []*wire.HeldSnapshot {
 	return n.config.ListHeldSnapshots()
 }
 
-// getHeldSnapshots returns the snapshots of a member, which has none while it is dead.
-// isKnown is false for a live one that has not heard of the running membership change.
+// getHeldSnapshots returns the snapshots that a member last reported. A lost one has none.
+// isKnown is false for one that has not reported since it heard of the running membership change.
 func (n *nodeView) getHeldSnapshots(node kv.NodeID) (snapshots []*wire.HeldSnapshot, isKnown bool) {
 	switch p := n.detector.findPeer(node); {
 	case node == n.config.Self:
 		return n.listHeldSnapshots(), true
-	case !n.hasAnswered(node):
+	case !n.hasAnswered(node) && slices.Contains(n.state.MembershipTarget.GetLost(), uint32(node)):
 		return nil, true
+	case p == nil || p.last == nil:
+		return nil, false
 	default:
 		return p.last.HeldSnapshots, p.last.StateVersion >= n.state.MembershipProcedure.GetId()
 	}
 }
 
-// findLastSnapshotHolder returns a leaving node whose removal may end a pinned snapshot, or zero.
-func (n *nodeView) findLastSnapshotHolder() kv.NodeID {
-	type shardSnapshot struct {
-		shard     uint32
-		timestamp uint64
-	}
-	leavingNodes, remaining := toNodeIDs(n.state.MembershipTarget.GetLeaving()), map[shardSnapshot]bool{}
+// snapshotCopies is what the members have reported about one pinned timestamp.
+type snapshotCopies struct {
+	// possibleHolders has, by shard, the members that have its state or may yet have it.
+	possibleHolders map[uint32][]kv.NodeID
+	// isRetained has the shards whose state is on a live node that stays in the site.
+	isRetained map[uint32]bool
+}
+
+// collectSnapshotCopies returns the copies by timestamp, and the members whose snapshots are unknown.
+func (n *nodeView) collectSnapshotCopies() (byTimestamp map[uint64]snapshotCopies, unreportedNodes []kv.NodeID) {
+	byTimestamp = map[uint64]snapshotCopies{}
 	for _, node := range n.localNodes {
-		if slices.Contains(leavingNodes, node) {
-			continue
+		snapshots, isKnown := n.getHeldSnapshots(node)
+		if !isKnown {
+			unreportedNodes = append(unreportedNodes, node)
 		}
-		snapshots, _ := n.getHeldSnapshots(node)
+		isRemaining := n.hasAnswered(node) && !slices.Contains(n.state.MembershipTarget.GetLeaving(), uint32(node))
 		for _, snapshot := range snapshots {
+			copies, isFound := byTimestamp[snapshot.Timestamp]
+			if !isFound {
+				copies = snapshotCopies{map[uint32][]kv.NodeID{}, map[uint32]bool{}}
+				byTimestamp[snapshot.Timestamp] = copies
+			}
+			for _, shard := range slices.Concat(snapshot.Shards, snapshot.PendingShards) {
+				copies.possibleHolders[shard] = append(copies.possibleHolders[shard], node)
+			}
 			for _, shard := range snapshot.Shards {
-				remaining[shardSnapshot{shard, snapshot.Timestamp}] = true
+				copies.isRetained[shard] = copies.isRetained[shard] || isRemaining
 			}
 		}
 	}
-	hasLastCopy := func(snapshot *wire.HeldSnapshot) bool {
-		return slices.ContainsFunc(snapshot.Shards, func(shard uint32) bool { return !remaining[shardSnapshot{shard, snapshot.Timestamp}] })
+	return byTimestamp, unreportedNodes
+}
+
+// dependsOn reports whether the snapshot may be readable on all shardCount shards, but not without node.
+// Each of unreportedNodes may have any shard.
+func (c snapshotCopies) dependsOn(node kv.NodeID, shardCount int, unreportedNodes []kv.NodeID) bool {
+	hasLastCopy := false
+	for shard := range uint32(shardCount) {
+		holders := slices.Concat(c.possibleHolders[shard], unreportedNodes)
+		if len(holders) == 0 {
+			return false
+		}
+		hasLastCopy = hasLastCopy || !c.isRetained[shard] && slices.Contains(holders, node)
 	}
-	for _, node := range leavingNodes {
-		if snapshots, isKnown := n.getHeldSnapshots(node); !isKnown || slices.ContainsFunc(snapshots, hasLastCopy) {
+	return hasLastCopy
+}
+
+// findLastSnapshotHolder returns a leaving node whose removal may end a readable snapshot, or zero.
+func (n *nodeView) findLastSnapshotHolder() kv.NodeID {
+	byTimestamp, unreportedNodes := n.collectSnapshotCopies()
+	for _, node := range toNodeIDs(n.state.MembershipTarget.GetLeaving()) {
+		// A live node reports soon, and may be the only one that has a pin.
+		if n.hasAnswered(node) && slices.Contains(unreportedNodes, node) {
 			return node
+		}
+		for _, copies := range byTimestamp {
+			if copies.dependsOn(node, len(n.state.Shards), unreportedNodes) {
+				return node
+			}
 		}
 	}
 	return 0
+}
+
+// describeSnapshotWait returns the end of a removal's message while findLastSnapshotHolder returns node.
+func (n *nodeView) describeSnapshotWait(node kv.NodeID) string {
+	switch _, isKnown := n.getHeldSnapshots(node); {
+	case !n.hasAnswered(node):
+		return fmt.Sprintf("; waiting for node %d, which does not answer and may have the last copy of a pinned snapshot: "+
+			"start it, or repeat `plimsoll node remove %[1]d` to give up its disk", node)
+	case !isKnown:
+		return fmt.Sprintf("; waiting for node %d to report its pinned snapshots", node)
+	default:
+		return fmt.Sprintf("; waiting for the end of pinned snapshots that only node %d holds: see `plimsoll snapshot list`", node)
+	}
 }

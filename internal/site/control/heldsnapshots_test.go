@@ -11,36 +11,91 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/config"
 )
 
-func TestRemovalWaitsForLastCopyOfSnapshot(t *testing.T) {
-	setSnapshot := func(n *testNode, timestamp uint64, shards ...uint32) {
-		n.agent.config.ListHeldSnapshots = func() []*wire.HeldSnapshot { return []*wire.HeldSnapshot{{Timestamp: timestamp, Shards: shards}} }
+const snapshotWaitMessage = "snapshots that only node 4 holds"
+
+func setSnapshots(n *testNode, snapshots ...*wire.HeldSnapshot) {
+	n.agent.config.ListHeldSnapshots = func() []*wire.HeldSnapshot { return snapshots }
+}
+
+func newHeldSnapshot(timestamp uint64, shards ...uint32) *wire.HeldSnapshot {
+	return &wire.HeldSnapshot{Timestamp: timestamp, Shards: shards}
+}
+
+func (s *testSite) requestRemoval(nodes ...uint32) {
+	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_REMOVE_NODES}
+	for _, node := range nodes {
+		request.Nodes = append(request.Nodes, &pb.NodeDescription{Id: node})
 	}
+	s.nodes[0].agent.StartProcedure(request, func(*pb.Procedure, error) {})
+}
+
+// runMoves reports for 3 s that every shard has carried out its placement, and returns the membership procedure.
+func (s *testSite) runMoves() *pb.Procedure {
+	first := s.nodes[0].agent
+	for range 30 {
+		var reports []*wire.ShardReport
+		for shard, placement := range first.GetState().Shards {
+			reports = append(reports, &wire.ShardReport{Shard: uint32(shard), Term: 1, ModeVersion: 1, Voters: placement.Nodes})
+		}
+		s.route(1, 1, &wire.ShardReports{Reports: reports})
+		s.advance(100 * time.Millisecond)
+	}
+	return first.GetStatus().MembershipProcedure
+}
+
+// startWaitingRemoval removes node 4 of 5, which has the last copy of shard 1 at timestamp 10. Node 5 has that of shard 3.
+func startWaitingRemoval(t *testing.T) *testSite {
+	s := newSite(t, config.Standby, 5)
+	setSnapshots(s.nodes[0], newHeldSnapshot(10, 0, 2))
+	setSnapshots(s.nodes[2], newHeldSnapshot(20, 1))
+	setSnapshots(s.nodes[3], newHeldSnapshot(10, 0, 1))
+	setSnapshots(s.nodes[4], newHeldSnapshot(10, 3))
+	s.requestRemoval(4)
+	require.Contains(t, s.runMoves().GetMessage(), snapshotWaitMessage)
+	return s
+}
+
+func TestRemovalWaitsForLastCopyOfSnapshot(t *testing.T) {
 	for name, endWait := range map[string]func(s *testSite){
-		"release":      func(s *testSite) { setSnapshot(s.nodes[3], 10) },
-		"another copy": func(s *testSite) { setSnapshot(s.nodes[1], 10, 1) },
-		"death":        func(s *testSite) { s.nodes[3].isPaused = true },
+		"release":               func(s *testSite) { setSnapshots(s.nodes[3], newHeldSnapshot(10)) },
+		"another copy":          func(s *testSite) { setSnapshots(s.nodes[1], newHeldSnapshot(10, 1)) },
+		"loss of another shard": func(s *testSite) { setSnapshots(s.nodes[4]) },
+		"removal of the dead holder of another shard": func(s *testSite) {
+			s.nodes[4].isPaused = true
+			require.Contains(s.t, s.runMoves().GetMessage(), snapshotWaitMessage)
+			s.requestRemoval(5)
+		},
+		"repeated removal after death": func(s *testSite) {
+			s.nodes[3].isPaused = true
+			s.runMoves()
+			s.requestRemoval(4)
+		},
+		"release after death": func(s *testSite) {
+			s.nodes[3].isPaused = true
+			s.runMoves()
+			setSnapshots(s.nodes[0])
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newSite(t, config.Standby, 4)
-			first := s.nodes[0].agent
-			runMoves := func() *pb.Procedure {
-				for range 30 {
-					var reports []*wire.ShardReport
-					for shard, placement := range first.GetState().Shards {
-						reports = append(reports, &wire.ShardReport{Shard: uint32(shard), Term: 1, ModeVersion: 1, Voters: placement.Nodes})
-					}
-					s.route(1, 1, &wire.ShardReports{Reports: reports})
-					s.advance(100 * time.Millisecond)
-				}
-				return first.GetStatus().MembershipProcedure
-			}
-			setSnapshot(s.nodes[3], 10, 0, 1)
-			setSnapshot(s.nodes[0], 10, 0)
-			setSnapshot(s.nodes[2], 20, 1)
-			first.StartProcedure(&pb.ProcedureRequest{Kind: pb.ProcedureKind_REMOVE_NODES, Nodes: []*pb.NodeDescription{{Id: 4}}}, func(*pb.Procedure, error) {})
-			require.Contains(t, runMoves().GetMessage(), "snapshots that only node 4 holds")
+			s := startWaitingRemoval(t)
 			endWait(s)
-			require.Equal(t, pb.Procedure_SUCCEEDED, runMoves().GetState())
+			require.Equal(t, pb.Procedure_SUCCEEDED, s.runMoves().GetState())
 		})
 	}
+}
+
+func TestRemovalWaitsForSilentHolderOfSnapshot(t *testing.T) {
+	s := startWaitingRemoval(t)
+	s.nodes[3].isPaused = true
+	require.Contains(t, s.runMoves().GetMessage(), "repeat `plimsoll node remove 4`")
+	s.nodes[3].isPaused = false
+	require.Contains(t, s.runMoves().GetMessage(), snapshotWaitMessage)
+}
+
+func TestRemovalWaitsWhileHolderOfSnapshotReplaysItsLog(t *testing.T) {
+	s := startWaitingRemoval(t)
+	setSnapshots(s.nodes[1], &wire.HeldSnapshot{Timestamp: 10, PendingShards: []uint32{1}})
+	setSnapshots(s.nodes[3], &wire.HeldSnapshot{Timestamp: 10, PendingShards: []uint32{0, 1}})
+	setSnapshots(s.nodes[4], &wire.HeldSnapshot{Timestamp: 10, PendingShards: []uint32{3}})
+	require.Contains(t, s.runMoves().GetMessage(), snapshotWaitMessage)
 }

@@ -275,7 +275,7 @@ func (m *shardMonitor) describeMembershipStep() string {
 		}
 	}
 	if node := m.findLastSnapshotHolder(); node != 0 && doneCount == len(moves) {
-		waiting = fmt.Sprintf("; waiting for the end of pinned snapshots that only node %d holds: see `plimsoll snapshot list`", node)
+		waiting = m.describeSnapshotWait(node)
 	}
 	return fmt.Sprintf("%d of %d groups have their final replicas%s", doneCount, len(moves), waiting)
 }
