@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -139,7 +138,7 @@ func (s *simulation) readFinalState(p *process) (final finalState) {
 	for _, site := range s.scenario.deployment.Sites {
 		s.waitUntil(p, "progress of replicas", func() error {
 			s.waitForRoles(p)
-			s.releaseAwaitedSnapshots(site.Name)
+			s.releaseAwaitedSnapshots(p, site.Name)
 			return s.checkReplicas(site.Name)
 		})
 		if s.options.hasLargePrimary {
@@ -180,24 +179,6 @@ func (s *simulation) releaseSnapshots(site string) {
 		s.submit(s.listMembers(site)[0], &pb.Request{PinSnapshot: &pb.PinSnapshotRequest{ReadPoint: point}}, func(*pb.Response) {})
 	}
 	s.history.pinnedPoints = nil
-}
-
-// releaseAwaitedSnapshots runs `snapshot release` for all snapshots of site, if a removal says that it waits only for those.
-func (s *simulation) releaseAwaitedSnapshots(site string) {
-	members := s.listMembers(site)
-	procedure := members[0].instance.node.Agent.GetStatus().MembershipProcedure
-	if !strings.Contains(procedure.GetMessage(), "plimsoll snapshot list") {
-		return
-	}
-	for _, m := range members {
-		for index, worker := range m.instance.node.Workers {
-			m.instance.loops[actor.FirstWorker+actor.ID(index)].Post(func() {
-				for _, record := range worker.ListPins() {
-					worker.ReleasePins([]uint64{record.Id})
-				}
-			})
-		}
-	}
 }
 
 // checkExportFinished returns an error unless the shards report no lost batches for longer than a report takes.

@@ -159,7 +159,7 @@ func (s *simulation) checkRepaired(p *process, loss diskLoss) error {
 	}
 	isPrimary := s.waitForRoles(p) == site
 	if err := s.checkReplicas(site); err != nil {
-		s.releaseAwaitedSnapshots(site)
+		s.releaseAwaitedSnapshots(p, site)
 		return err
 	}
 	isLastCopyOfMembers := s.faults.hasChangedMembers[site] && len(s.listMembers(site)) == 1
