@@ -59,7 +59,9 @@ func TestScenarios(t *testing.T) {
 	binary := localclustertest.BuildBinary(t)
 	for _, s := range listScripts(t) {
 		t.Run(s.name, func(t *testing.T) {
-			t.Parallel()
+			if !s.isExclusive {
+				t.Parallel()
+			}
 			exitCode, output := s.runIsolated(t, binary)
 			t.Log(output)
 			if os.Getenv("CONTROL") == "1" {

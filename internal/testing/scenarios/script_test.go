@@ -19,6 +19,7 @@ const (
 var (
 	expectedFailurePattern = regexp.MustCompile(`(?m)^# expected-failure: (.+)$`)
 	intermittentPattern    = regexp.MustCompile(`(?m)^# intermittent: .+$`)
+	exclusivePattern       = regexp.MustCompile(`(?m)^# exclusive: .+$`)
 )
 
 // script is one testdata/NAME/run.sh.
@@ -28,6 +29,8 @@ type script struct {
 	expectedFailure *regexp.Regexp
 	// isIntermittent means that the open bug does not show in every run.
 	isIntermittent bool
+	// isExclusive means that no other script may run at the same time.
+	isExclusive bool
 }
 
 func listScripts(t *testing.T) (scripts []script) {
@@ -40,7 +43,7 @@ func listScripts(t *testing.T) (scripts []script) {
 	for _, path := range paths {
 		source, err := os.ReadFile(path)
 		require.NoError(t, err)
-		parsed := script{name: filepath.Base(filepath.Dir(path)), path: path, isIntermittent: intermittentPattern.Match(source)}
+		parsed := script{name: filepath.Base(filepath.Dir(path)), path: path, isIntermittent: intermittentPattern.Match(source), isExclusive: exclusivePattern.Match(source)}
 		if match := expectedFailurePattern.FindSubmatch(source); match != nil {
 			parsed.expectedFailure, err = regexp.Compile(string(match[1]))
 			require.NoError(t, err, path)
