@@ -10,15 +10,21 @@ import (
 
 func TestCheckpointLimitPassesCutOnlyWithLiftedLimitAndPressure(t *testing.T) {
 	const cut, shipped, watermark = 10, 20, 30
+	const small, large = 1, kv.MaxTransactionBytes
 	for _, test := range []struct {
-		liftedReason string
-		usedPercent  int
-		expected     kv.Timestamp
-	}{{"", 99, cut}, {"suspended", 10, cut}, {"suspended", 60, shipped}, {"suspended", 80, watermark}} {
+		liftedReason    string
+		usedPercent     int
+		bytesPerPercent int
+		expected        kv.Timestamp
+	}{
+		{"", 99, large, cut}, {"suspended", 10, large, cut}, {"suspended", 60, large, shipped}, {"suspended", 80, large, watermark},
+		// A small budget refuses large writes as soon as it is under pressure, so the checkpoint does not wait for the stream.
+		{"", 99, small, cut}, {"suspended", 10, small, cut}, {"suspended", 40, small, cut}, {"suspended", 60, small, watermark}, {"suspended", 80, small, watermark},
+	} {
 		local, _ := newTestShard(t)
 		local.site.remoteNodes, local.site.LimitLiftedReason = []kv.NodeID{4}, test.liftedReason
 		local.site.progress = &wire.SiteProgress{Cut: cut, Watermark: watermark}
-		c := checkpointer{localShard: local, budgets: &budgets{deltaBytes: 100 * kv.MaxTransactionBytes, usedDeltaBytes: test.usedPercent * kv.MaxTransactionBytes}}
+		c := checkpointer{localShard: local, budgets: &budgets{deltaBytes: 100 * test.bytesPerPercent, usedDeltaBytes: test.usedPercent * test.bytesPerPercent}}
 		requireEqual(t, fmt.Sprintf("the limit for %+v", test), c.getLimit(shipped), test.expected)
 	}
 }
