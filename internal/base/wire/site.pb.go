@@ -950,7 +950,11 @@ type Attachment struct {
 	// The other site's SiteState.removed_nodes.
 	RemovedNodes []uint32 `protobuf:"varint,5,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	// The other site's replica count when `standby attach` ran, or zero.
-	ReplicaCount  uint32 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	ReplicaCount uint32 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// How often `standby attach` has run on this site.
+	Count uint64 `protobuf:"varint,7,opt,name=count,proto3" json:"count,omitempty"`
+	// The other site's count when it last treated this site as attached.
+	RemoteCount   uint64 `protobuf:"varint,8,opt,name=remote_count,json=remoteCount,proto3" json:"remote_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1023,6 +1027,20 @@ func (x *Attachment) GetRemovedNodes() []uint32 {
 func (x *Attachment) GetReplicaCount() uint32 {
 	if x != nil {
 		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *Attachment) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Attachment) GetRemoteCount() uint64 {
+	if x != nil {
+		return x.RemoteCount
 	}
 	return 0
 }
@@ -1339,9 +1357,14 @@ type SiteSummary struct {
 	InstanceId                uint64   `protobuf:"fixed64,110,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	RemovedNodes              []uint32 `protobuf:"varint,111,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	// Set only in the answer to a site that is not attached.
-	Detachment    *Detachment `protobuf:"bytes,112,opt,name=detachment,proto3" json:"detachment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Detachment *Detachment `protobuf:"bytes,112,opt,name=detachment,proto3" json:"detachment,omitempty"`
+	// Attachment.count.
+	AttachmentCount uint64 `protobuf:"varint,113,opt,name=attachment_count,json=attachmentCount,proto3" json:"attachment_count,omitempty"`
+	// Attachment.remote_count and, unless that is zero, Attachment.instance_id.
+	KnownAttachmentCount uint64 `protobuf:"varint,114,opt,name=known_attachment_count,json=knownAttachmentCount,proto3" json:"known_attachment_count,omitempty"`
+	KnownInstanceId      uint64 `protobuf:"fixed64,115,opt,name=known_instance_id,json=knownInstanceId,proto3" json:"known_instance_id,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SiteSummary) Reset() {
@@ -1491,6 +1514,27 @@ func (x *SiteSummary) GetDetachment() *Detachment {
 		return x.Detachment
 	}
 	return nil
+}
+
+func (x *SiteSummary) GetAttachmentCount() uint64 {
+	if x != nil {
+		return x.AttachmentCount
+	}
+	return 0
+}
+
+func (x *SiteSummary) GetKnownAttachmentCount() uint64 {
+	if x != nil {
+		return x.KnownAttachmentCount
+	}
+	return 0
+}
+
+func (x *SiteSummary) GetKnownInstanceId() uint64 {
+	if x != nil {
+		return x.KnownInstanceId
+	}
+	return 0
 }
 
 // MembershipTarget is where a membership procedure ends.
@@ -2736,7 +2780,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"instanceId\x129\n" +
 	"\n" +
 	"attachment\x18p \x01(\v2\x19.plimsoll.wire.AttachmentR\n" +
-	"attachment\"\x82\x02\n" +
+	"attachment\"\xbb\x02\n" +
 	"\n" +
 	"Attachment\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
@@ -2745,7 +2789,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x15replaced_instance_ids\x18\x03 \x03(\x06R\x13replacedInstanceIds\x12%\n" +
 	"\x0ereplaced_nodes\x18\x04 \x03(\rR\rreplacedNodes\x12#\n" +
 	"\rremoved_nodes\x18\x05 \x03(\rR\fremovedNodes\x12#\n" +
-	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\"-\n" +
+	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\x12\x14\n" +
+	"\x05count\x18\a \x01(\x04R\x05count\x12!\n" +
+	"\fremote_count\x18\b \x01(\x04R\vremoteCount\"-\n" +
 	"\n" +
 	"Detachment\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
@@ -2781,7 +2827,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
 	"\aSIBLING\x10\x05\x12\x10\n" +
-	"\fLOST_HISTORY\x10\x06\"\x84\x06\n" +
+	"\fLOST_HISTORY\x10\x06\"\x91\a\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
@@ -2804,7 +2850,10 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\rremoved_nodes\x18o \x03(\rR\fremovedNodes\x129\n" +
 	"\n" +
 	"detachment\x18p \x01(\v2\x19.plimsoll.wire.DetachmentR\n" +
-	"detachment\"\xdf\x01\n" +
+	"detachment\x12)\n" +
+	"\x10attachment_count\x18q \x01(\x04R\x0fattachmentCount\x124\n" +
+	"\x16known_attachment_count\x18r \x01(\x04R\x14knownAttachmentCount\x12*\n" +
+	"\x11known_instance_id\x18s \x01(\x06R\x0fknownInstanceId\"\xdf\x01\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
@@ -33,6 +34,16 @@ func (a *Agent) admitCrossSiteHeartbeat(from kv.NodeID, heartbeat *wire.CrossSit
 	if failover.IsAttached(a.state, heartbeat) || failover.IsSupersededBy(a.state, heartbeat) {
 		return heartbeat
 	}
+	if failover.HasLostAttachment(a.state, heartbeat) {
+		// The sender gets no detachment. It becomes the other site once it lists its members.
+		if len(heartbeat.Details.GetMembers()) == 0 {
+			return nil
+		}
+		return heartbeat
+	}
+	if failover.IsUnlistedPrimary(a.state, heartbeat) && !a.hasLinkToOtherInstance(heartbeat.Summary.InstanceId) {
+		return heartbeat
+	}
 	if detachment == nil && !isForwarded {
 		a.recordUnknownSite(heartbeat.Site)
 		a.env.Send(from, &wire.CrossSiteHeartbeat{
@@ -40,6 +51,11 @@ func (a *Agent) admitCrossSiteHeartbeat(from kv.NodeID, heartbeat *wire.CrossSit
 		})
 	}
 	return nil
+}
+
+// hasLinkToOtherInstance reports whether an instance other than instanceID has sent a cross-site heartbeat within timing.LinkTimeout.
+func (n *nodeView) hasLinkToOtherInstance(instanceID uint64) bool {
+	return n.link.getSilence(n.env.Now()) < timing.LinkTimeout && n.link.heartbeat.Summary.InstanceId != instanceID
 }
 
 func (n *nodeView) recordUnknownSite(name string) {

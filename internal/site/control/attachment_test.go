@@ -179,3 +179,56 @@ func TestRemovedStandbyNodeConfirmsNothing(t *testing.T) {
 	s.sendHeartbeats(removed, 30)
 	s.requireAttached(remaining, 20)
 }
+
+func TestStandbyAcceptsPrimaryReinitializedOnRemovedNode(t *testing.T) {
+	s := newSite(t, config.Standby, 3)
+	original, reinitialized := s.newRemoteStandby("remote", 101, "old", 11), s.newRemoteStandby("remote", 100, "old", 12)
+	original.summary.Role, original.summary.RemovedNodes = wire.Role_ROLE_PRIMARY, []uint32{100}
+	reinitialized.summary.Role, reinitialized.summary.Version = wire.Role_ROLE_PRIMARY, 2
+	s.sendHeartbeats(original, 0)
+	for _, n := range s.nodes {
+		s.route(100, n.id, &wire.CrossSiteHeartbeat{Site: "remote", Sender: reinitialized.member, Summary: reinitialized.summary})
+	}
+	s.advance(100 * time.Millisecond)
+	if instanceID := s.getLeader().agent.state.Attachment.InstanceId; instanceID != original.summary.InstanceId {
+		t.Fatalf("instance %d has displaced a running primary", instanceID)
+	}
+	for _, remote := range []remoteSite{reinitialized, original} {
+		s.advance(timing.LinkTimeout)
+		s.sendHeartbeats(remote, 0)
+		s.requireAttached(remote, 100)
+	}
+}
+
+func TestPrimaryThatHasLostAnAttachmentFencesItself(t *testing.T) {
+	for name, isOfThisInstance := range map[string]bool{"attached by this instance": true, "attached by another instance": false} {
+		t.Run(name, func(t *testing.T) {
+			s, expected := newPrimaryWithStandby(t)
+			later := s.newRemoteStandby("remote", 101, "new", 12)
+			later.summary.KnownAttachmentCount, later.summary.KnownInstanceId = 1, 2
+			if isOfThisInstance {
+				later.summary.KnownInstanceId, expected = s.getLeader().agent.state.InstanceId, later
+			}
+			s.sendHeartbeats(later, 20)
+			s.requireAttached(expected, 10)
+			if fence := s.getLeader().agent.state.Fence; (fence.GetCause() == wire.Fence_LOST_HISTORY) != isOfThisInstance {
+				t.Errorf("the primary has the fence {%v}", fence)
+			}
+		})
+	}
+}
+
+func TestStandbyReplacedByLaterAttachmentDoesNotFencePrimary(t *testing.T) {
+	s, _ := newPrimaryWithStandby(t)
+	replaced, attached := s.newRemoteStandby("remote", 101, "old", 12), s.newRemoteStandby("remote", 102, "new", 13)
+	replaced.summary.KnownAttachmentCount, replaced.summary.KnownInstanceId = 1, s.getLeader().agent.state.InstanceId
+	s.attach(replaced)
+	s.sendHeartbeats(replaced, 20)
+	s.attach(attached)
+	s.sendHeartbeats(attached, 30)
+	s.sendHeartbeats(replaced, 40)
+	s.requireAttached(attached, 30)
+	if state := s.getLeader().agent.state; state.Fence != nil || state.Attachment.Count != 2 {
+		t.Errorf("the primary has the fence {%v} and the attachment {%v}", state.Fence, state.Attachment)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
 // lostStateVersionGap exceeds the state versions that a primary can have lost with its history.
@@ -30,6 +31,10 @@ func isSplit(state *wire.SiteState) bool { return len(state.Fence.GetSplitShards
 func (m *shardMonitor) adoptStandbyProgress(progress *wire.SiteProgress) {
 	checks := &m.shards.Histories
 	progress.AwaitsHistoryCheck, progress.HistoryChallenge = m.progress.Cut == 0 && !checks.IsCommon(), m.table.getChallenge()
+	if failover.HasLostAttachment(m.state, m.link.heartbeat) || m.state.Fence.GetCause() == wire.Fence_LOST_HISTORY {
+		// The shards' verdicts may be about the standby that was attached before.
+		return
+	}
 	if remote := m.link.getStandbyProgress(progress.Timeline); remote != nil && !progress.AwaitsHistoryCheck && checks.LostCount == 0 {
 		progress.Cut, progress.VisibleCut, progress.VisibleWallTime = remote.Cut, remote.VisibleCut, remote.VisibleWallTime
 		progress.Backlogs = remote.Backlogs

@@ -128,7 +128,7 @@ func (a *Agent) receiveCrossSiteHeartbeat(from kv.NodeID, heartbeat *wire.CrossS
 		return
 	}
 	if !failover.IsAttached(a.state, heartbeat) {
-		// The sender supersedes this site. Its versions are unrelated to those of the standby.
+		// The sender displaces the attached site. Their versions are unrelated.
 		a.link.reset()
 		a.link.isReset = true
 	}

@@ -60,6 +60,32 @@ func IsSupersededBy(state *wire.SiteState, heartbeat *wire.CrossSiteHeartbeat) b
 	return relation == descendant || relation == sibling && remote.Role == wire.Role_ROLE_PRIMARY && !isRejected
 }
 
+// IsUnlistedPrimary reports whether heartbeat comes from the other site as a primary, on a node that state does not list:
+// `init` has recreated an initial member that was removed, or the instance that such a site has displaced has returned.
+// It may become the attached site only while that is silent.
+func IsUnlistedPrimary(state *wire.SiteState, heartbeat *wire.CrossSiteHeartbeat) bool {
+	attachment, remote, sender := state.Attachment, heartbeat.Summary, heartbeat.Sender.GetId()
+	remoteMembers := state.ListMembers(false)
+	if len(remoteMembers) == 0 || remoteMembers[0].Site != heartbeat.Site || state.FindMember(sender) != nil ||
+		!remote.Role.IsPrimary() || remote.Detachment != nil || remote.InstanceId == 0 ||
+		attachment.GetInstanceId() == 0 || slices.Contains(attachment.ReplacedInstanceIds, remote.InstanceId) {
+		return false
+	}
+	if slices.Contains(attachment.FormerInstanceIds, remote.InstanceId) {
+		relation, _ := compareHistories(state.Timelines, remote.Timelines)
+		return state.Mode.Role.IsStandby() && relation != ancestor
+	}
+	return slices.Contains(attachment.RemovedNodes, sender)
+}
+
+// HasLostAttachment reports whether state is a primary's, and lacks the `standby attach` that has attached the sender
+// of heartbeat, which may be nil. The primary's disks are then older than that command.
+func HasLostAttachment(state *wire.SiteState, heartbeat *wire.CrossSiteHeartbeat) bool {
+	remote := heartbeat.GetSummary()
+	return remote.GetKnownAttachmentCount() > state.Attachment.GetCount() && remote.KnownInstanceId == state.InstanceId &&
+		state.Mode.Role.IsPrimary() && remote.Role.IsStandby() && !IsAttached(state, heartbeat)
+}
+
 // SummarizeDetachment returns the summary for the site instanceID, which is not attached. A former primary
 // fences itself on its timelines. It has no handover that a standby could accept, and no lag limit.
 func SummarizeDetachment(state *wire.SiteState, instanceID uint64) *wire.SiteSummary {
@@ -84,8 +110,22 @@ func (t *transition) recordInstance() {
 	attachment := t.editAttachment()
 	if attachment.InstanceId != instanceID {
 		attachment.FormerInstanceIds = appendInstanceID(attachment.FormerInstanceIds, attachment.InstanceId)
+		attachment.RemoteCount = 0
 	}
 	attachment.InstanceId, attachment.RemovedNodes = instanceID, t.Remote.RemovedNodes
+}
+
+// recordAttachmentCounts replicates the other site's wire.Attachment.Count, and recovers this site's own after a rollback.
+func (t *transition) recordAttachmentCounts() {
+	if t.Remote.GetInstanceId() == 0 || t.Remote.Detachment != nil {
+		return
+	}
+	if t.Remote.AttachmentCount != t.state.Attachment.GetRemoteCount() {
+		t.editAttachment().RemoteCount = t.Remote.AttachmentCount
+	}
+	if t.Remote.KnownInstanceId == t.state.InstanceId && t.Remote.KnownAttachmentCount > t.state.Attachment.GetCount() {
+		t.editAttachment().Count = t.Remote.KnownAttachmentCount
+	}
 }
 
 // replaceRemoteSite revokes the other site's instance, and makes members the other site.
@@ -96,6 +136,7 @@ func (t *transition) replaceRemoteSite(members []*wire.Member) {
 	}
 	attachment.ReplacedNodes = slices.Compact(slices.Sorted(slices.Values(attachment.ReplacedNodes)))
 	attachment.ReplacedInstanceIds, attachment.InstanceId = appendInstanceID(attachment.ReplacedInstanceIds, attachment.InstanceId), 0
+	attachment.Count, attachment.RemoteCount = attachment.Count+1, 0
 	attachment.ReplicaCount = cmp.Or(state.Remote.GetReplicaCount(), attachment.ReplicaCount)
 	// The new site may have received a detachment with the current version.
 	state.Members, state.Remote, state.SummaryVersion = slices.Concat(state.ListMembers(true), members), nil, state.Version

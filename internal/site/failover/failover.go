@@ -105,6 +105,8 @@ type Observation struct {
 	Remote        *wire.SiteSummary
 	RemoteMembers []*wire.Member
 	LinkSilence   time.Duration
+	// HasLostAttachment is the result of that function for the sender of Remote.
+	HasLostAttachment bool
 	// RemoteUnreadyCount is the number of the standby's groups that could not take over now.
 	RemoteUnreadyCount int
 	// IsBehind means that the primary does not count this standby as caught up.
@@ -224,6 +226,10 @@ func Summarize(state *wire.SiteState) *wire.SiteSummary {
 		DeploymentVersion: state.DeploymentVersion, LagLimit: state.LagLimit,
 		InstanceId: state.InstanceId, RemovedNodes: state.RemovedNodes,
 		KnownLagLimitAnnouncement: state.Remote.GetLagLimit().GetAnnouncement(),
+		AttachmentCount:           state.Attachment.GetCount(),
+	}
+	if count := state.Attachment.GetRemoteCount(); count > 0 {
+		summary.KnownAttachmentCount, summary.KnownInstanceId = count, state.Attachment.InstanceId
 	}
 	switch t := (&transition{state: state}); {
 	case t.isRunning(pb.ProcedureKind_PROMOTE) && state.Mode.Role.IsStandby():
@@ -313,6 +319,7 @@ func (t *transition) recordRemote() {
 		t.edit().Remote = t.Remote
 	}
 	t.recordInstance()
+	t.recordAttachmentCounts()
 	isEqual := func(left, right *wire.Member) bool {
 		return left.Id == right.Id && left.Site == right.Site && left.PeerAddress == right.PeerAddress &&
 			left.RemotePeerAddress == right.RemotePeerAddress && left.ClientAddress == right.ClientAddress

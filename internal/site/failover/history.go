@@ -65,6 +65,9 @@ func (t *transition) countUnprovenShards() int {
 
 // hasLostHistory reports whether the standby holds a part of this primary's timeline that the primary lacks.
 func (t *transition) hasLostHistory() bool {
+	if t.HasLostAttachment {
+		return true
+	}
 	hasUnissuedEpoch := t.NextEpoch != 0 && t.RemoteCut.Epoch() >= t.NextEpoch
 	return t.Shards.Histories.LostCount > 0 || hasUnissuedEpoch || t.state.IsAwaitingStandby() && t.RemoteCut != 0
 }
