@@ -98,8 +98,8 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 	a.localNodes, a.progress = a.state.ListLocalNodes(), &wire.SiteProgress{Timeline: a.state.Mode.Timeline}
 	a.changedMember = a.findChangedMember()
 	a.detector = newDetector(env, log, config.Self, a.localNodes)
-	a.updatePeers()
 	a.loadRestoreMark()
+	a.updatePeers()
 	a.reporter.reports = make([]localReport, len(a.state.Shards))
 	a.host.SetSiteState(a.state)
 	if _, exists := log.GetGroup(kv.ControlGroup); exists {

@@ -47,6 +47,10 @@ func (n *nodeView) getKnownMembership() (members []*wire.Member, removedNodes []
 // and all configured nodes that have not provably left. Those may have joined since the membership was recorded.
 func (n *nodeView) listPossibleMembers() []kv.NodeID {
 	members, removedNodes := n.getKnownMembership()
+	if n.detector.restore.isMarked {
+		// A removal on a restored disk proves nothing, because `node add` accepts a removed ID.
+		removedNodes = nil
+	}
 	nodes := listMemberIDs(members)
 	for _, node := range n.config.ConfiguredNodes {
 		if !slices.Contains(removedNodes, uint32(node)) {

@@ -231,3 +231,23 @@ func TestRejectedStateDoesNotRaiseTheGroupsOwn(t *testing.T) {
 		t.Errorf("the group's state has version %d, expected 5", version)
 	}
 }
+
+func TestRestoredNodeWaitsForConfiguredNodesThatItsStateHasRemoved(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		s := newGrownSite(t, config.Primary)
+		first, state := s.nodes[0], s.initial.CloneVT()
+		state.RemovedNodes = []uint32{2, 3}
+		first.log = memlog.New()
+		first.log.Append(Bootstrap(first.id, state), nil)
+		first.log.Sync()
+		if isRestored {
+			first.log.Append(MarkRestored(first.log), nil)
+			first.log.Sync()
+		}
+		s.restart(first)
+		s.advance(5 * time.Second)
+		if isLeading := first.agent.leader != nil; isLeading == isRestored {
+			t.Errorf("with isRestored %t and no answer from nodes 2 and 3, node 1 leads the control group: %t", isRestored, isLeading)
+		}
+	}
+}
