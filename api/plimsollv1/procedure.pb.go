@@ -322,7 +322,9 @@ type ProcedureRequest struct {
 	ReplicaCount uint32 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// The Procedure.id that an earlier call has reported. The request then only follows that procedure, and never
 	// starts one. Set it when reconnecting, because a site remembers only 16 request IDs beside those of its latest procedures.
-	ProcedureId   uint64 `protobuf:"varint,7,opt,name=procedure_id,json=procedureId,proto3" json:"procedure_id,omitempty"`
+	ProcedureId uint64 `protobuf:"varint,7,opt,name=procedure_id,json=procedureId,proto3" json:"procedure_id,omitempty"`
+	// For REMOVE_NODES: those of nodes that have answered the caller. Their disks are not given up, even if their peers cannot reach them.
+	RunningNodes  []uint32 `protobuf:"varint,8,rep,packed,name=running_nodes,json=runningNodes,proto3" json:"running_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +406,13 @@ func (x *ProcedureRequest) GetProcedureId() uint64 {
 		return x.ProcedureId
 	}
 	return 0
+}
+
+func (x *ProcedureRequest) GetRunningNodes() []uint32 {
+	if x != nil {
+		return x.RunningNodes
+	}
+	return nil
 }
 
 // Procedure is replicated in the site's control group, so it continues when the
@@ -604,7 +613,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x125\n" +
 	"\x17cross_site_peer_address\x18\x04 \x01(\tR\x14crossSitePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12%\n" +
-	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\x8c\x02\n" +
+	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xb1\x02\n" +
 	"\x10ProcedureRequest\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -613,7 +622,8 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x05force\x18\x04 \x01(\bR\x05force\x122\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x1c.plimsoll.v1.NodeDescriptionR\x05nodes\x12#\n" +
 	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\x12!\n" +
-	"\fprocedure_id\x18\a \x01(\x04R\vprocedureId\"\xb1\x03\n" +
+	"\fprocedure_id\x18\a \x01(\x04R\vprocedureId\x12#\n" +
+	"\rrunning_nodes\x18\b \x03(\rR\frunningNodes\"\xb1\x03\n" +
 	"\tProcedure\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +

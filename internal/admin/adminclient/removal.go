@@ -77,10 +77,12 @@ func RecoverQuorums(ctx context.Context, config client.Config, lostNodes []uint3
 // PrepareRemoval precedes a REMOVE_NODES request to site. If that names dead nodes without which the standby cannot follow,
 // it lifts the lag limit until they are gone, waits for those that are only restarting, and recovers the standby's
 // control group without the others. report gets each step. It changes nothing if site would refuse the request.
+// It sets request.RunningNodes.
 func PrepareRemoval(ctx context.Context, config client.Config, site string, request *plimsollv1.ProcedureRequest, report func(step string)) error {
 	replies := FetchAllStatuses(ctx, config)
 	suspension := &plimsollv1.ProcedureRequest{Kind: plimsollv1.ProcedureKind_SUSPEND_STANDBY, DryRun: request.DryRun}
 	silentNodes := listSilentNodes(replies, request.Nodes)
+	defer func() { request.RunningNodes = listRunningNodes(request.Nodes, silentNodes) }()
 	if len(silentNodes) == 0 {
 		return nil
 	}
@@ -143,6 +145,15 @@ func listSilentNodes(replies []Reply, nodes []*plimsollv1.NodeDescription) (sile
 		}
 	}
 	return silentNodes
+}
+
+func listRunningNodes(nodes []*plimsollv1.NodeDescription, silentNodes []uint32) (runningNodes []uint32) {
+	for _, node := range nodes {
+		if !slices.Contains(silentNodes, node.Id) {
+			runningNodes = append(runningNodes, node.Id)
+		}
+	}
+	return runningNodes
 }
 
 func isStandbyWithAvailability(isAvailable bool) func(Reply) bool {

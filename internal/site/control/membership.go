@@ -27,7 +27,7 @@ func startMembershipChange(state *wire.SiteState, request *pb.ProcedureRequest, 
 	case pb.ProcedureKind_ADD_NODES:
 		err = addMembers(next, target, request.Nodes)
 	case pb.ProcedureKind_REMOVE_NODES:
-		err = markLeaving(next, target, request.Nodes, deadNodes)
+		err = markLeaving(next, target, request.Nodes, placement.Subtract(deadNodes, request.RunningNodes))
 	default:
 		next.ReplicaCount = request.ReplicaCount
 	}
@@ -118,10 +118,17 @@ type groupMove struct {
 	hasLearners     bool
 	// hasLeader means that voters is current, and that a new placement would be carried out.
 	hasLeader bool
+	// awaitsRestoreCheck means that the leader's data is from unchecked restored disks. The mark
+	// belongs to their nodes, so a copy on another node would count as trusted.
+	awaitsRestoreCheck bool
 }
 
 // isSettled reports whether the group's replicas match its current placement.
 func (m groupMove) isSettled() bool {
+	if m.awaitsRestoreCheck && len(m.current.PreviousVoters) > 0 {
+		// Only PreviousVoters shows where the new replicas were copied from.
+		return false
+	}
 	return !m.hasLearners && len(m.voters) == len(m.current.Nodes) && len(m.listJoiningNodes()) == 0
 }
 
@@ -146,10 +153,11 @@ func (m *shardMonitor) listMoves() []groupMove {
 	for shard := range m.table {
 		entry := &m.table[shard]
 		hasLeader := entry.getLeader(m.detector, m.env.Now()) != 0
-		moves = append(moves, groupMove{kv.ShardID(shard), m.state.Shards[shard], target.Shards[shard], entry.GetVoters(), len(entry.GetLearners()) > 0, hasLeader})
+		awaitsRestoreCheck := hasLeader && m.detector.isRestoredShard(m.state.Shards[shard])
+		moves = append(moves, groupMove{kv.ShardID(shard), m.state.Shards[shard], target.Shards[shard], entry.GetVoters(), len(entry.GetLearners()) > 0, hasLeader, awaitsRestoreCheck})
 	}
 	members := m.group.replica.ListMembers()
-	return append(moves, groupMove{kv.ControlGroup, m.state.Control, target.Control, members.Voters, len(members.Learners) > 0, true})
+	return append(moves, groupMove{kv.ControlGroup, m.state.Control, target.Control, members.Voters, len(members.Learners) > 0, true, false})
 }
 
 // advanceMembership changes one replica in the placement of each group that has
@@ -209,6 +217,9 @@ func (n *nodeView) planStep(move groupMove, copyCounts map[uint32]int) *wire.Pla
 	isAbandoned := func(node uint32) bool {
 		return !slices.Contains(move.target.Nodes, node) && (isDead(node) || !slices.Contains(move.voters, node) && len(move.voters) > 0)
 	}
+	if move.awaitsRestoreCheck {
+		return nil
+	}
 	// A primary's group cannot move without a leader, and its placement must tell an operator where its replicas are.
 	// A standby's is recovered on its new nodes.
 	if !move.hasLeader && !isStandby(n.state) {
@@ -262,6 +273,8 @@ func (m *shardMonitor) describeMembershipStep() string {
 	for _, move := range moves {
 		if move.isDone() {
 			doneCount++
+		} else if move.awaitsRestoreCheck {
+			waiting = fmt.Sprintf("; waiting for the other site to check shard %d, which is on copied or restored disks", move.group)
 		}
 		for _, node := range placement.Subtract(move.target.Nodes, move.voters) {
 			if !m.hasAnswered(kv.NodeID(node)) {
@@ -271,7 +284,7 @@ func (m *shardMonitor) describeMembershipStep() string {
 	}
 	for _, node := range placement.Subtract(m.state.MembershipTarget.Leaving, m.state.MembershipTarget.Lost) {
 		if m.state.Mode.Role.IsStandby() && len(m.shards.Leaderless) > 0 && !m.hasAnswered(kv.NodeID(node)) {
-			waiting = fmt.Sprintf("; waiting for node %d, which does not answer: start it, or repeat `plimsoll node remove %[1]d` to give up its disk", node)
+			waiting = fmt.Sprintf("; waiting for node %d, which does not answer: start it, or repeat `plimsoll node remove %[1]d` while it is stopped to give up its disk", node)
 		}
 	}
 	if node := m.findLastSnapshotHolder(); node != 0 && doneCount == len(moves) {

@@ -51,18 +51,21 @@ func (a *Agent) canPeersCheck() bool {
 		return p == nil || !a.hasAnswered(node) || p.last.HasUncheckedRestore
 	}
 	return !slices.ContainsFunc(a.state.Shards, func(shard *wire.Placement) bool {
-		return slices.Contains(shard.Nodes, uint32(a.config.Self)) && isMajority(shard, isUnproven)
+		return slices.Contains(shard.ListPossibleHosts(), uint32(a.config.Self)) && isMajority(shard, isUnproven)
 	})
 }
 
+// isMajority reports whether matches holds for most nodes in any set of voters that shard may have.
 func isMajority(shard *wire.Placement, matches func(kv.NodeID) bool) bool {
-	count := 0
-	for _, node := range shard.Nodes {
-		if matches(kv.NodeID(node)) {
-			count++
+	return slices.ContainsFunc(shard.ListPossibleVoters(), func(voters []uint32) bool {
+		count := 0
+		for _, node := range voters {
+			if matches(kv.NodeID(node)) {
+				count++
+			}
 		}
-	}
-	return count > len(shard.Nodes)/2
+		return count > len(voters)/2
+	})
 }
 
 // isCheckedByOtherSite reports whether the other site has accepted the history of all shards, or an operator has waived that.
