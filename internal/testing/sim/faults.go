@@ -83,6 +83,7 @@ type faultState struct {
 	// historyLoss is nil unless the primary has lost commits that the standby has.
 	historyLoss *historyLoss
 	// oldPrimaryDisk is the standby machine that has a disk of the primary again, or nil. Its shards' histories differ from the primary's.
+	// The script clears it after the catch-up.
 	oldPrimaryDisk *machine
 }
 

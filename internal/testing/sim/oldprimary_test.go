@@ -39,5 +39,15 @@ func TestStandbyCatchesUpFromOldPrimaryDiskWithPrepares(t *testing.T) {
 		s.faults.oldPrimaryDisk = m
 		loss.replaceDisk()
 		m.start()
+		line := s.monitor.timelineOrder[len(s.monitor.timelineOrder)-1]
+		restartEpoch := line.epochs[len(line.epochs)-1].epoch
+		for deadline := s.now + recoveryTimeout; line.visibleCut.Epoch() <= restartEpoch; p.sleep(time.Millisecond) {
+			if s.now > deadline {
+				s.fail("catch-up", "the visible cut is %v, expected one after epoch %d", line.visibleCut, restartEpoch)
+			}
+		}
+		// Every shard follows the primary again, so a further mismatch is a false divergence.
+		s.faults.oldPrimaryDisk = nil
+		p.sleep(time.Second)
 	})
 }
