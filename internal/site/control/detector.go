@@ -31,6 +31,8 @@ type detector struct {
 	liveness *wire.Liveness
 	// controlLiveness is liveness as it applies to the control group.
 	controlLiveness *wire.Liveness
+	// groups has the placements of the shards and the control group.
+	groups []*wire.Placement
 
 	clock, lastTick, nextHeartbeat time.Duration
 	disk                           diskHealth
@@ -84,8 +86,9 @@ func (d *detector) setPeers(nodes []kv.NodeID) {
 	d.peers = peers
 }
 
-// markNeighbors must follow setPeers.
+// markNeighbors must follow setPeers. It also stores the placements of state.
 func (d *detector) markNeighbors(state *wire.SiteState) {
+	d.groups = append(slices.Clone(state.Shards), state.Control)
 	self, controlNodes := uint32(d.self), state.Control.GetNodes()
 	for _, p := range d.peers {
 		p.isNeighbor = slices.Contains(controlNodes, self) || slices.Contains(controlNodes, uint32(p.node)) ||
@@ -156,6 +159,7 @@ func (d *detector) recordHeartbeat(p *peer, heartbeat *wire.Heartbeat) bool {
 	if wasSilent {
 		d.recordSilence(p)
 	}
+	d.maybeEndExclusion(p)
 	switch {
 	case d.isExcluded(p):
 		p.aliveUntil = 0

@@ -1,11 +1,12 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/site/placement"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // flappingSilenceCount is the number of silences, each within timing.FlappingInterval of the previous one, that exclude a peer.
@@ -24,8 +25,48 @@ type exclusion struct {
 
 func (d *detector) isExcluded(p *peer) bool { return d.clock < p.exclusion.endTime }
 
-func (d *detector) excludePeer(p *peer, duration time.Duration) {
+// excludePeer starts or extends the exclusion of p, unless a majority needs p. It logs warning at the start.
+func (d *detector) excludePeer(p *peer, duration time.Duration, warning string) {
+	if d.isNeededForMajority(p) {
+		return
+	}
+	if !d.isExcluded(p) {
+		d.env.Logger().Warn(warning, "peer", p.node)
+	}
 	p.exclusion.endTime, p.aliveUntil = max(p.exclusion.endTime, d.clock+duration), 0
+}
+
+// maybeEndExclusion ends the exclusion of p if a later failure or placement has made a majority depend on p.
+func (d *detector) maybeEndExclusion(p *peer) {
+	if d.isExcluded(p) && d.isNeededForMajority(p) {
+		p.exclusion.endTime = 0
+	}
+}
+
+// isNeededForMajority reports whether a shard or the control group has no majority without p.
+//
+// Either end of the link may be the faulty one, and that end counts healthy nodes as dead.
+// So p is needed only if the group lacks the majority according to both ends.
+func (d *detector) isNeededForMajority(p *peer) bool {
+	needsPeer := func(voters []uint32) bool {
+		return slices.Contains(voters, uint32(p.node)) && !d.hasMajorityWithoutPeer(voters, p, d.liveness.Dead) &&
+			(p.last == nil || !d.hasMajorityWithoutPeer(voters, p, p.last.Dead))
+	}
+	return slices.ContainsFunc(d.groups, func(group *wire.Placement) bool {
+		return needsPeer(group.GetNodes()) || needsPeer(group.GetPreviousVoters())
+	})
+}
+
+// hasMajorityWithoutPeer reports whether a majority of voters is neither p nor in dead. This node
+// always counts: if both ends are voters, a majority can include either one.
+func (d *detector) hasMajorityWithoutPeer(voters []uint32, p *peer, dead []uint32) bool {
+	liveCount := 0
+	for _, node := range voters {
+		if node == uint32(d.self) || node != uint32(p.node) && !slices.Contains(dead, node) {
+			liveCount++
+		}
+	}
+	return 2*liveCount > len(voters)
 }
 
 // recordSilence is called when a silence of p ends. Each one costs this node's leaders their
@@ -36,13 +77,8 @@ func (d *detector) recordSilence(p *peer) {
 		e.silenceCount = 0
 	}
 	e.silenceCount, e.silenceEndTime = e.silenceCount+1, d.clock
-	// A poor link is better than none if p has no majority of the site without this node.
-	lostCount := len(placement.Subtract(p.last.Dead, []uint32{uint32(d.self)})) + 1
-	if e.silenceCount >= flappingSilenceCount && 2*lostCount < len(d.peers)+1 {
-		if !d.isExcluded(p) {
-			d.env.Logger().Warn("a peer keeps falling silent, and counts as dead", "peer", p.node)
-		}
-		d.excludePeer(p, timing.FlappingInterval)
+	if e.silenceCount >= flappingSilenceCount {
+		d.excludePeer(p, timing.FlappingInterval, "a peer keeps falling silent, and counts as dead")
 	}
 }
 
@@ -53,10 +89,7 @@ func (d *detector) recordDataStall(node kv.NodeID) {
 	if p == nil || d.clock >= p.heardUntil {
 		return
 	}
-	if d.isExcluded(p) {
-		d.excludePeer(p, timing.DataStallHoldTime)
-	} else if !d.isDead(node) && d.clock-p.exclusion.deadAt >= timing.SameSiteAckTimeout {
-		d.env.Logger().Warn("a peer sends heartbeats but acknowledges no data, and counts as dead; check the MTU of the path", "peer", node)
-		d.excludePeer(p, timing.DataStallHoldTime)
+	if d.isExcluded(p) || !d.isDead(node) && d.clock-p.exclusion.deadAt >= timing.SameSiteAckTimeout {
+		d.excludePeer(p, timing.DataStallHoldTime, "a peer sends heartbeats but acknowledges no data, and counts as dead; check the MTU of the path")
 	}
 }

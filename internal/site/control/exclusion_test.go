@@ -72,3 +72,71 @@ func TestNodeThatReceivesInBurstsStaysIfMajorityNeedsIt(t *testing.T) {
 	s.advance(timing.NodeHeartbeatInterval)
 	s.requireDead(s.nodes[0], 3)
 }
+
+func TestDataStallExcludesNoPeerThatMajorityNeeds(t *testing.T) {
+	s := newSite(t, config.Primary, 3)
+	s.nodes[1].isPaused = true
+	s.advance(timing.SameSiteAckTimeout)
+	s.reportDataStall(1, 3)
+	s.requireDead(s.nodes[0], 2)
+}
+
+func TestExclusionEndsWhenMajorityNeedsPeer(t *testing.T) {
+	s := newSite(t, config.Primary, 3)
+	s.advance(timing.SameSiteAckTimeout)
+	s.reportDataStall(1, 3)
+	s.requireDead(s.nodes[0], 3)
+	s.nodes[1].isPaused = true
+	s.advance(2 * timing.NodeSilenceTimeout)
+	s.requireDead(s.nodes[0], 2)
+	s.requireDead(s.nodes[2], 2)
+}
+
+// Node 5 is dead, and the link between nodes 3 and 4 flaps. Both keep a majority of the site without that link.
+func TestFlappingLinkIsExcludedUnlessGroupNeedsIt(t *testing.T) {
+	healthy, degraded := &wire.Placement{Nodes: []uint32{1, 3, 4}}, &wire.Placement{Nodes: []uint32{3, 4, 5}}
+	moving := &wire.Placement{Nodes: healthy.Nodes, PreviousVoters: degraded.Nodes}
+	for name, test := range map[string]struct {
+		shard, control *wire.Placement
+		expectedDead   []uint32
+	}{
+		"no group":        {healthy, healthy, []uint32{4, 5}},
+		"shard":           {degraded, healthy, []uint32{5}},
+		"control group":   {healthy, degraded, []uint32{5}},
+		"previous voters": {moving, healthy, []uint32{5}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, config.Primary, 5)
+			s.nodes[4].isPaused = true
+			for range 2 * flappingSilenceCount {
+				for _, n := range s.nodes {
+					n.agent.detector.markNeighbors(&wire.SiteState{Shards: []*wire.Placement{test.shard}, Control: test.control})
+				}
+				s.drops = func(from, to kv.NodeID) bool { return min(from, to) == 3 && max(from, to) == 4 }
+				s.advance(timing.NodeSilenceTimeout + timing.NodeHeartbeatInterval)
+				s.drops = nil
+				s.advance(3 * timing.NodeHeartbeatInterval)
+			}
+			s.requireDead(s.nodes[2], test.expectedDead...)
+		})
+	}
+}
+
+func TestPausingNodeStaysIfMajorityNeedsIt(t *testing.T) {
+	s := newSite(t, config.Primary, 5)
+	shard := s.initial.Shards[0].Nodes
+	dead, pausing := s.nodes[shard[0]-1], s.nodes[shard[1]-1]
+	dead.isPaused = true
+	s.advance(2 * timing.NodeSilenceTimeout)
+	for range 2 * flappingSilenceCount {
+		pausing.isPaused = true
+		s.advance(timing.NodeSilenceTimeout + timing.NodeHeartbeatInterval)
+		pausing.isPaused = false
+		s.advance(3 * timing.NodeHeartbeatInterval)
+		for _, n := range s.nodes {
+			if n != dead {
+				s.requireDead(n, uint32(dead.id))
+			}
+		}
+	}
+}
