@@ -56,7 +56,8 @@ func (v *validator) evaluate(t *transaction, loaded *storage.Load) evaluation {
 		holds := isSatisfied(condition, result == storage.Found, value, version)
 		if result == storage.NeedsLoad {
 			row, isSkipped := v.store.FindSkippedRow(condition.Key, loaded)
-			if !isSkipped {
+			// The load is shared, so it may have skipped the value under another request's limit.
+			if !isSkipped || condition.Kind == plimsollv1.Condition_VALUE_EQUALS && row.ValueBytes == len(condition.Value) {
 				missingKeys = append(missingKeys, condition.Key)
 				continue
 			}

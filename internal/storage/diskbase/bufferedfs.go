@@ -49,7 +49,22 @@ func (fs *bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	if isDirect {
 		options.BytesPerSync = 0
 	}
-	return vfs.NewSyncingFile(buffered, options), nil
+	return closingFile{vfs.NewSyncingFile(buffered, options), buffered}, nil
+}
+
+// closingFile closes its descriptor even after a failed sync, which Pebble's syncing file does
+// not. A deleted table that stayed open would keep its space on a full disk.
+type closingFile struct {
+	vfs.File
+	buffered *bufferedFile
+}
+
+func (file closingFile) Close() error {
+	err := file.File.Close()
+	if isOpen := file.buffered.buffer != nil; isOpen {
+		return errors.Join(err, file.buffered.Close())
+	}
+	return err
 }
 
 // isWorthCaching reports whether lookups would find the file at path in the page cache.
