@@ -20,3 +20,200 @@ and its [glossary](../docs/reference/glossary.md) has today's terms. Older entri
 | Test infrastructure | [Load generator](load-generator.md), [link emulator](link-emulator.md), [local processes](local-processes.md) |
 | Structure | [Package layers](package-layers.md), [the manual](manual.md) |
 | Past measurements | [Baseline](baseline.md), [the peak](peak-results.md), [the first release](figures-of-4d6bfe6.md), [costs of single operations](operation-costs.md), [drill results](drill-results.md) |
+
+## Bugs
+
+Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](cost-of-version-3.md) was measured together.
+The open bugs are the README's [known issues](../README.md#known-issues).
+
+- [A merge that had filled the disk kept its deleted output open, so the disk stayed full](bug-abandoned-merge-keeps-disk-full.md)
+- [A promoted site answered `aborted` to a request that the old primary committed](bug-aborted-flag-for-lost-commit.md)
+- [Several mutations of one key were checked as their sum, not in order](bug-adds-out-of-order.md)
+- [Callers without credentials exhausted a node's memory with unread HTTP/2 responses](bug-anonymous-http2-memory.md)
+- [With entries of two failovers on one key, `reconcile apply` took its own write for a client's](bug-apply-conflicts-with-own-write.md)
+- [The role `read` could remove every administrative command from the output of `audit`](bug-audit-records-hidden-by-reader.md)
+- [The audit log reported a successful switchover as failed if its command was interrupted](bug-audit-result-of-interrupted-procedure.md)
+- [The continuous backup paired a standby's base with another history's log, and `restore` loaded a state that never existed](bug-backup-base-of-other-history.md)
+- [With a slow clock on the backup's machine, `restore --to` included later transactions and `undo` deleted later rows](bug-backup-clock-shifts-restore-time.md)
+- [The continuous backup followed a reinitialized deployment whose change history had expired, and pruned the old one](bug-backup-follows-deployment-after-expiry.md)
+- [After a disaster, the running continuous backup stored the empty replacement, and `restore` succeeded with no rows](bug-backup-follows-recreated-deployment.md)
+- [The continuous backup never took a base while the standby was far behind](bug-backup-loops-on-stale-standby.md)
+- [The continuous backup served its metrics on all interfaces without TLS or authentication](bug-backup-metrics-open.md)
+- [The continuous backup and `watch` stayed on a replaced primary, and a restore silently lacked the new primary's commits](bug-backup-stays-on-old-primary.md)
+- [A backup of 540 MB to S3 failed after 120 s on a steady uplink of 30 Mbit/s](bug-backup-upload-timeout.md)
+- [A node whose stderr was blocked looked healthy, and hung as soon as another node failed](bug-blocked-log-pipe-hangs-node.md)
+- [A row diff within a site read both whole copies instead of the changed keys](bug-catch-up-reads-all-rows.md)
+- [`restore` reported an intact backup as damaged if S3 responses had no `Content-Length`](bug-chunked-response-reads-empty.md)
+- [Clients that wrote its keys starved the apply of a large entry](bug-clients-starve-apply.md)
+- [A step of one node's clock misdated commits, briefly or for as long as another node was down](bug-clock-step-escapes-correction.md)
+- [A node died of SIGPIPE once its log reader had gone, and the unit did not restart it](bug-closed-log-pipe-kills-node.md)
+- [With several hundred shards, `rejoin` never finished after a lifted lag limit](bug-collector-starves-later-shards.md)
+- [`promote --force` and `reconcile` waited 20 s for the host names of a lost site](bug-commands-wait-for-lost-sites-names.md)
+- [One commit with a large `RequireValue` loaded the values of all its other conditions](bug-conditions-load-all-values.md)
+- [A standby node's crash during the installation of a refill left nothing to promote](bug-crash-during-refill.md)
+- [A revoked token stayed valid if the new `tokens.json` had been unreadable for a moment](bug-credentials-file-not-reread.md)
+- [One damaged file of the newest base blocked other states, and pruning deleted the only intact base](bug-damaged-base-replaces-intact-one.md)
+- [A follower that found its own table damaged during a row diff neither stopped nor caught up](bug-damaged-follower-retries-diff.md)
+- [One flipped bit in an old base's manifest blocked every restore, and the continuous backup](bug-damaged-manifest-blocks-all-bases.md)
+- [One damaged block on a leader blocked a replica's rebuild, and the leader kept running](bug-damaged-source-blocks-rebuild.md)
+- [`delete --prefix` succeeded and deleted nothing, if an earlier one had been interrupted](bug-delete-prefix-stale-cursor.md)
+- [Deleting rows on a full node started no compaction, so writes stayed refused](bug-deletes-free-no-space.md)
+- [A second forced failover made a dismissed entry pending again, and `apply --all` applied it](bug-dismissed-entry-applied.md)
+- [`restore --dry-run` reported a damaged continuous backup as verified](bug-dry-run-skips-older-files.md)
+- [A node with an empty disk restarted its site alone, and evicted the intact nodes that had joined through `node add`](bug-empty-node-evicts-added-nodes.md)
+- [A standby whose first machine had been removed never refilled after a disk replacement](bug-empty-standby-awaits-removed-node.md)
+- [With one address in `--endpoints`, `status --check` and `audit` silently omitted other nodes](bug-endpoints-hide-other-nodes.md)
+- [After both sites had been promoted, an entry named a timeline that began after its commit](bug-entry-names-later-timeline.md)
+- [An entry took the fork of its last part, which could hide a client's write from `reconcile apply`](bug-entry-takes-highest-fork.md)
+- [After a stall, a reconciliation entry's `commit_time` was seconds before the request was sent](bug-entry-time-precedes-request.md)
+- [While the control group moved, a majority of its voters did not suffice for epochs](bug-epochs-from-moving-control-group.md)
+- [With one dead node, the exclusion of a flapping or stalled peer took a group's majority away](bug-exclusion-removes-majority.md)
+- [`export` wrote the rows of a job that had started at deployment version 1, and `import` refused the file](bug-export-has-job-rows.md)
+- [`export FILE` replaced a file that appeared while it ran](bug-export-replaces-newer-file.md)
+- [A failover at the start of a restore left rows without a job, so the restore could not be resumed](bug-failover-loses-restore-job.md)
+- [A cross-shard transaction with a stale read failed with `ErrConditionFailed`, which no serial order returns](bug-failure-before-validation.md)
+- [A fast clock on the backup's machine limited a base to 1 MiB/s per shard](bug-fast-clock-throttles-base.md)
+- [Promoting a fenced former primary reported a loss window that started after lost commits](bug-fenced-promotion-window.md)
+- [A failover revived a finished import, and the next import of that file wrote nothing but succeeded](bug-finished-job-returns-after-failover.md)
+- [A standby with a complete first copy could not be promoted if the primary failed before announcing the end of that copy](bug-first-copy-refuses-promotion.md)
+- [With five replicas, two dead nodes stopped the whole primary site](bug-five-replicas-two-failures.md)
+- [A node that heard its peers only every half second kept its leaderships, and transactions stayed in doubt](bug-flapping-node-keeps-leaderships.md)
+- [`examples/freight` corrupted its index and charged another account if a name was not UTF-8](bug-freight-example-encoding.md)
+- [A continuous backup on a full volume deleted nothing, even with a shorter `--retention`](bug-full-backup-volume-never-pruned.md)
+- [Health watches without credentials took a node to twice its memory budget](bug-health-watches-memory.md)
+- [A node with a failed disk answered HTTP 503 for writes that had committed](bug-http-503-for-applied-write.md)
+- [HTTP refused a correctly encoded key if the path also had a literal brace](bug-http-literal-brace.md)
+- [The JSON routes ignored the query, so `PurgeLostTransactions?dry_run=true` purged](bug-http-query-ignored.md)
+- [With a base URL that ends in `/`, HTTP reads, writes and deletes succeeded on another key](bug-http-redirect.md)
+- [An HTTP/1.0 `GET` returned a truncated value as a success if its node died](bug-http10-truncated-value.md)
+- [`import` silently dropped a repeated `key_base64` or `value_base64`, and altered invalid UTF-16](bug-import-accepts-invalid-lines.md)
+- [`import -` ignored the first SIGTERM while its input was silent](bug-import-ignores-first-signal.md)
+- [A resumed `import` reported all rows as imported, although those of the interrupted run had been deleted](bug-import-resume-skips-deleted-rows.md)
+- [A signal that interrupted a sync or an allocation of the log stopped the node](bug-interrupted-log-sync.md)
+- [An interrupted `standby suspend` took effect when the majority returned](bug-interrupted-suspend-takes-effect.md)
+- [An invalid `tokens.json` or `ca.crt` left revoked credentials valid without a time limit](bug-invalid-credentials-file.md)
+- [A node that refused all tokens passed `/readyz` and `status --check`](bug-invalid-tokens-file-looks-healthy.md)
+- [One isolated standby node made new clients read from, and write to, a replaced primary](bug-isolated-node-ends-discovery.md)
+- [A job that was interrupted before `upgrade finalize` could be neither resumed nor discarded after a rollback](bug-job-blocked-by-rollback.md)
+- [`reconcile apply` could never apply a lost transaction above about half of the size limit](bug-large-entry-unappliable.md)
+- [A node could not start on a device with logical sectors above 4 KiB](bug-large-sector-log-write.md)
+- [`reconcile apply` overwrote a key with an earlier entry that had reached the log after a later one was applied](bug-late-entry-overwrites-successor.md)
+- [A continuous backup that started before its volume was mounted deleted every base](bug-late-mount-destroys-backup.md)
+- [With the lag limit lifted, a failover lost a dismissal, and `apply --all` applied the entry before the rejoin](bug-lifted-limit-loses-dismissal.md)
+- [`reconcile export` and `list` answered from a replaced primary at random, with an empty log](bug-list-from-replaced-primary.md)
+- [A primary that was started from file-by-file copies of running nodes served partial transactions](bug-live-copy-splits-transactions.md)
+- [Abandoned locks that had been renewed in another order stopped all commits for over 20 s](bug-lock-expiry-quadratic.md)
+- [A node that received no large packets kept its leaderships, and transactions stayed in doubt for up to 28 s](bug-lossy-node-blocks-resolution.md)
+- [After a failover during `restore`, `reconcile apply --all` applied the restore's `Add`s a second time](bug-lost-restore-adds-applied-twice.md)
+- [Without the manifest of the base after a gap, `restore` loaded the abandoned history](bug-missing-base-selects-abandoned-history.md)
+- [A membership change ended the check of a restored shard, which then served half a transaction](bug-move-clears-restored-mark.md)
+- [A new client that reached both sites read stale values from a replaced primary](bug-new-client-reads-replaced-primary.md)
+- [After `upgrade finalize --force`, a standby logged batches in formats that crashed its older nodes](bug-newer-batches-reach-older-standby.md)
+- [`node remove` of a running node ended the snapshots that only it held](bug-node-remove-drops-snapshot.md)
+- [One flipped bit in an obsolete log segment discarded the whole log, even of a shard's only replica](bug-obsolete-segment-discards-log.md)
+- [A standby node with a disk from when its site was the primary never caught up, which stopped all writes](bug-old-primary-disk-stalls-standby.md)
+- [An old primary that returned after `standby attach` never fenced itself, although the link worked](bug-old-primary-unfenced-after-attach.md)
+- [With TLS, one application got only 6 of the 8 feeds per node that the previous release served](bug-one-application-loses-feeds.md)
+- [`2020-01-1T09:30:00Z` was accepted, and meant January 10](bug-one-digit-day-misparsed.md)
+- [Assigning an earlier value to a `OneShot` variable made its copies commit other rows](bug-oneshot-assignment-overwrites-copies.md)
+- [One oversized `ADD_NODES` request blocked the control group's log](bug-oversized-node-description.md)
+- [One owner's overlapping range locks stopped other callers' commits for 10 s](bug-own-range-locks-quadratic.md)
+- [Commits stayed in doubt for 18 s when the majority needed a replica that was catching up](bug-paced-catch-up-blocks-resolution.md)
+- [A partial partition left transactions in doubt until it healed, if the withdrawn leader had only draining followers](bug-partial-partition-without-successor.md)
+- [A short partition at the start of `node remove` gave up the disk of a running standby node](bug-partition-at-remove-destroys-cut.md)
+- [A short pause of a standby node during its `node remove` discarded its replicas, with the cut and any unexported commits](bug-pause-during-removal.md)
+- [A pause of a leaving node ended the snapshot that its `node remove` waited for](bug-pause-ends-awaited-snapshot.md)
+- [A paused `restore` whose job had ended wrote purged reconciliation entries back](bug-paused-restore-undoes-purge.md)
+- [Two continuous backups shared a location after a long pause, and deleted each other's bases](bug-paused-writer-deletes-bases.md)
+- [`watch --until +5m` meant five minutes ago](bug-plus-duration-means-past.md)
+- [An earlier entry overwrote a later one that the previous release had applied](bug-previous-release-apply-has-no-position.md)
+- [A node that died during a membership change stopped both that change and automatic re-replication](bug-procedure-blocks-rereplication.md)
+- [`promote --force` had no timeout while the link worked, so a standby node's failure left both sites fenced](bug-promotion-hangs-with-live-link.md)
+- [One HTTP 404 from a proxy made a starting continuous backup delete a complete base](bug-proxy-404-deletes-base.md)
+- [`rejoin` wrote the keys and values of purged entries back into the reconciliation log](bug-purged-values-return.md)
+- [`put --file -` counted the wait for its input against `--timeout`](bug-put-input-timeout.md)
+- [One `Get` that locked keys in the form of range locks stopped all writes of the site](bug-range-lock-names.md)
+- [One reader's unread responses made a node refuse all other requests above 16 KiB](bug-reader-takes-decoded-budget.md)
+- [Concurrent reads exhausted a low file limit and stopped every node](bug-reads-exhaust-descriptors.md)
+- [`reconcile` commands waited without a timeout if their node became silent](bug-reconcile-hangs-on-silent-node.md)
+- [After `node remove`, `node recover` said that every group had a majority, and left shards unavailable](bug-recover-after-remove.md)
+- [`node recover` marked the standby's last replica as stale, and reported the site as available](bug-recover-invalidates-standby.md)
+- [A refill installed rows of different timestamps, which left the standby without a cut](bug-refill-mixes-timestamps.md)
+- [With the lag limit lifted, a refill stopped the primary's large writes](bug-refill-starves-large-writes.md)
+- [The role `monitor` exhausted a node's memory with unread reflection responses](bug-reflection-echo-memory.md)
+- [Refused `Admin` calls left no audit record](bug-refused-admin-calls-not-audited.md)
+- [A refused `node remove` left the lag limit lifted](bug-refused-remove-lifts-lag-limit.md)
+- [A reinitialized primary never noticed its lost history if its initial nodes had been removed](bug-reinitialized-primary-never-fences.md)
+- [Just after a start, `rejoin --dry-run` said that a site with lost commits had its last commit at 0.0](bug-rejoin-dry-run-names-no-commit.md)
+- [After `standby suspend --node` or `standby attach`, `rejoin` reported "has caught up" while the site was far behind](bug-rejoin-reports-caught-up-early.md)
+- [After a control election in the rejoining site, `rejoin` reported 0 lost commits although there were 100](bug-rejoin-reports-partial-count.md)
+- [A rejoining site with a restored disk could be promoted, and then lacked part of a transaction from before the loss window](bug-rejoined-old-disk-promoted.md)
+- [`node remove` of a running and a dead standby node waited without end for a lost snapshot, with the lag limit lifted](bug-removal-waits-for-lost-snapshot.md)
+- [Two removed standby nodes that booted again took over the control group, and turned the primary back into a standby](bug-removed-nodes-override-primary.md)
+- [A power failure undid a successful `token revoke`, and removed a finished `export`](bug-rename-not-synced.md)
+- [One `repeatable` commit committed twice if both sites had been promoted](bug-repeatable-commit-on-both-timelines.md)
+- [A successful procedure was reported and audited as failed once a later one had replaced it](bug-replaced-procedure-audited-as-failed.md)
+- [A standby that `standby attach` had replaced still confirmed commits, and took the change stream from the attached one](bug-replaced-standby-stays-attached.md)
+- [A lost commit whose caller-chosen ID started with "reconc" after its epoch got no entry](bug-reserved-transaction-id.md)
+- [`restore` and `--dry-run` accepted a log segment of another backup, and commits were silently missing](bug-restore-accepts-foreign-segment.md)
+- [A restore that was resumed from a second backup of the deployment succeeded with missing rows](bug-restore-resumed-from-other-backup.md)
+- [After a disk rollback, `restore --to timestamp:N` silently restored another history, without commit N](bug-restore-timestamp-of-other-history.md)
+- [A restore to the latest listed time could not be continued by its next part, or resumed](bug-restore-to-listed-end.md)
+- [`reconcile apply` took the write of a restored entry for a client's](bug-restored-apply-conflicts-with-own-write.md)
+- [After a restore, `reconcile apply` applied a key's older entry last](bug-restored-entry-applied-last.md)
+- [A restored or reinitialized first node did not wait for the nodes that had joined later, and served old data](bug-restored-node-ignores-added-nodes.md)
+- [A restored node did not wait for nodes that had been removed and added again, and served old data](bug-restored-node-ignores-readded-nodes.md)
+- [A primary restored from before `standby attach` disowned the current standby, which then refused its promotion](bug-restored-primary-disowns-standby.md)
+- [One node that kept running made nodes with restored disks serve half a transaction and acknowledge writes](bug-restored-shard-serves-through-peer.md)
+- [Connections kept their role after their certificate had expired or its authority was retired](bug-retired-certificate-keeps-connections.md)
+- [While `ca.crt` was invalid, a retired node key opened new peer connections](bug-retired-node-key-while-ca-invalid.md)
+- [After a node named by `rejoin --lost` had returned, a transaction stayed two incomplete entries](bug-returned-node-splits-entry.md)
+- [Idle streams of a revoked token stayed open, and locked out all clients and administrators](bug-revoked-token-keeps-call-slots.md)
+- [A revoked token could still run requests on calls that it had opened earlier](bug-revoked-token-open-calls.md)
+- [An imported or written row with a reserved prefix was taken for an unfinished restore](bug-rows-taken-for-jobs.md)
+- [An S3 location with `;` in a parameter selected the AWS endpoint](bug-s3-location-ignores-endpoint.md)
+- [After both sites had been promoted, the abandoned timeline's entries were ordered after later commits](bug-sibling-entry-applied-last.md)
+- [The sites gave one commit different times, so adjacent `watch` windows skipped or repeated commits](bug-sites-date-commits-differently.md)
+- [With one of two name servers down, neither the Go client nor the commands could connect](bug-slow-dns-blocks-clients.md)
+- [With one of two name servers down, a restarted standby did not reconnect, and all writes stopped](bug-slow-dns-blocks-peer-dials.md)
+- [After one connection reset, a large lost transaction never reached the reconciliation log](bug-slow-lost-batch-never-merged.md)
+- [One primary node with a slow clock backdated every commit, so `undo` deleted later rows](bug-slow-node-clock-shifts-commit-times.md)
+- [One slow upload blocked other callers' chunked HTTP requests, and all large requests behind those](bug-slow-upload-blocks-json-commits.md)
+- [One slow upload blocked all other requests above 16 KiB, without `THROTTLED`](bug-slow-upload-blocks-large-requests.md)
+- [A small gRPC message had no arrival timeout](bug-small-request-no-timeout.md)
+- [A pinned snapshot was reported as expired while its last holder restarted](bug-snapshot-expired-during-restart.md)
+- [A node that was cut off for one TTL ended a live client's snapshot](bug-snapshot-expires-on-cut-off-node.md)
+- [One dead node ended a live client's snapshot if its TTL was under 17 s](bug-snapshot-expires-while-node-down.md)
+- [A snapshot stayed pinned after a switchover, and `Close` succeeded without releasing it](bug-snapshot-outlives-switchover.md)
+- [Concurrent scans of a pinned snapshot took a node to six times its memory budget](bug-snapshot-reads-exceed-memory.md)
+- [One stalled S3 listing stopped a continuous backup's bases and retention](bug-stalled-listing-stops-bases.md)
+- [A paused `restore` overwrote acknowledged commits after a repeated `restore` had finished](bug-stalled-restore-overwrites-live-data.md)
+- [An `Update` that stalled for over 30 s, or a `Put` just after a pause of the application, returned `ErrOutcomeUnknown` on a healthy cluster](bug-stalled-update-outcome-unknown.md)
+- [`WaitForStandby` could return an older read point than the client had already seen](bug-standby-read-point-regression.md)
+- [`status` advised commands that were refused, had already run or would lose commits](bug-status-advises-wrong-commands.md)
+- [A cut-off or removed node reported its own view as its site's state](bug-status-of-cut-off-node.md)
+- [`status` did not report nodes that disagreed on `rereplication_delay` or `refill_rate`](bug-status-omits-differing-settings.md)
+- [`status --check` succeeded while a new standby had no data](bug-status-passes-without-standby-copy.md)
+- [The status showed faults as healthy, and unknown values as zero](bug-status-shows-faults-as-healthy.md)
+- [`status --endpoints` took 4 s if one endpoint and the other site were silent](bug-status-takes-four-seconds.md)
+- [A `Submit` retry overwrote the keys of a prebuilt `OneShot`, and committed to keys that nobody wrote](bug-submit-assigned-oneshot.md)
+- [`OneShot.Reset` in a `Submit` handler corrupted the read set, so acknowledged updates were lost](bug-submit-reset.md)
+- [A switchover that directly followed another exited with 0 and exchanged nothing](bug-switch-back-false-success.md)
+- [A resent procedure request ran a second time once a later procedure had replaced the first](bug-switchover-runs-twice.md)
+- [`restore --to timestamp:N` of a lost commit that was never logged loaded another history](bug-timestamp-of-unlogged-commit.md)
+- [`RequireValue` failed although the row had that value](bug-true-condition-fails.md)
+- [If a site had abandoned two timelines, the entries of the first named the second](bug-twice-promoted-entry-timeline.md)
+- [Two callers with the role `read` took all feeds, and stopped an administrator's continuous backup](bug-two-readers-take-backup-feeds.md)
+- [Entries that were restored from two successive deployments were applied in the order of their timestamps](bug-two-restores-reorder.md)
+- [`plimsoll txn` dropped an argument's statements after a comment line](bug-txn-comment-drops-statements.md)
+- [`plimsoll txn` replaced quoted bytes that are not UTF-8, so distinct keys overwrote each other](bug-txn-quoted-bytes.md)
+- [After a node named by `rejoin --lost` had returned, `reconcile apply` applied the last commits first](bug-undecided-entry-applied-first.md)
+- [After a disk rollback whose change history had expired, `undo` wrote a row of the lost history](bug-undo-after-expired-rollback.md)
+- [`undo --prefix ""` reverted every key](bug-undo-empty-prefix.md)
+- [After a promotion had lost an undo, repeating it skipped every row and succeeded](bug-undo-trusts-lost-commits.md)
+- [An apply with an unknown outcome was reported as refused](bug-unknown-apply-reported-as-refusal.md)
+- [After its volume was unmounted for 5 s, a continuous backup reported times as restorable that were not](bug-unmounted-volume-leaves-log-hole.md)
+- [`verify` reported two primaries on different timelines as equal](bug-verify-across-timelines.md)
+- [`WaitForStandby` did not report a lost commit until the old primary had rejoined](bug-wait-for-standby-after-promotion.md)
+- [Appending to a key from `Client.Watch` overwrote the mutation's value](bug-watch-append.md)
+- [After a short outage, a `Watch` with `StreamCount` never resumed beside other feeds](bug-watch-streams-stay-throttled.md)
