@@ -537,8 +537,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P8 rejoin --lost drops undecided prepares", test: "TestRejoinWithDestroyedShards",
-		original:    `if mode.ExportsPrepares {`,
-		replacement: `if false {`,
+		original:    `s.saveCommits(commits, loss{timeline: s.mode.Timeline, forkTimestamp: forkTimestamp, isOutcomeUnknown: true})`,
+		replacement: `_ = commits`,
 	},
 	{
 		name: "P10 a leadership never returns", test: "TestOverloadedSites",
