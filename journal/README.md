@@ -113,6 +113,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [One flipped bit in an obsolete log segment discarded the whole log, even of a shard's only replica](bug-obsolete-segment-discards-log.md)
 - [A standby node with a disk from when its site was the primary never caught up, which stopped all writes](bug-old-primary-disk-stalls-standby.md)
 - [An old primary that returned after `standby attach` never fenced itself, although the link worked](bug-old-primary-unfenced-after-attach.md)
+- [An unreadable segment from before a gap blocked the restore of the latest state](bug-old-segment-error-blocks-restore.md)
 - [With TLS, one application got only 6 of the 8 feeds per node that the previous release served](bug-one-application-loses-feeds.md)
 - [`2020-01-1T09:30:00Z` was accepted, and meant January 10](bug-one-digit-day-misparsed.md)
 - [Assigning an earlier value to a `OneShot` variable made its copies commit other rows](bug-oneshot-assignment-overwrites-copies.md)
@@ -202,6 +203,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A resent procedure request ran a second time once a later procedure had replaced the first](bug-switchover-runs-twice.md)
 - [`restore --to timestamp:N` of a lost commit that was never logged loaded another history](bug-timestamp-of-unlogged-commit.md)
 - [`RequireValue` failed although the row had that value](bug-true-condition-fails.md)
+- [The continuous backup did not replace a newest base with a truncated file](bug-truncated-base-not-replaced.md)
 - [If a site had abandoned two timelines, the entries of the first named the second](bug-twice-promoted-entry-timeline.md)
 - [Two callers with the role `read` took all feeds, and stopped an administrator's continuous backup](bug-two-readers-take-backup-feeds.md)
 - [Entries that were restored from two successive deployments were applied in the order of their timestamps](bug-two-restores-reorder.md)

@@ -12,4 +12,4 @@ the primary sends the true outcome. A later one is exported with an unknown outc
 **Cost.** A copy from before a rejoin can add an entry with an unknown outcome for a transaction that the rejoin has already settled.
 
 **Tests.** `TestStandbyCatchesUpFromOldPrimaryDiskWithPrepares` in the simulator. The leader now exports undecided prepares even if the site does not ask for it, so the mutant
-that cleared that request was no longer caught. It now breaks the export itself.
+that cleared that request was no longer caught. It now drops the prepares where they are saved.

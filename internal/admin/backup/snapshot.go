@@ -21,7 +21,7 @@ const concurrentFileCount = 8
 type Snapshot struct {
 	manifest
 	store objectstore.Store
-	// damage is what checkContents has found.
+	// damage is what checkFileSizes or checkContents has found.
 	damage error
 }
 
@@ -58,7 +58,8 @@ func (s *Snapshot) checkFileSizes(ctx context.Context) error {
 	}
 	for _, file := range slices.Concat(s.Files, s.ReconciliationFiles) {
 		if sizes[file.Name] != file.CompressedBytes {
-			return fmt.Errorf("%s is damaged or missing: it has %d bytes, expected %d", s.store.Join(file.Name), sizes[file.Name], file.CompressedBytes)
+			s.damage = fmt.Errorf("%s is damaged or missing: it has %d bytes, expected %d", s.store.Join(file.Name), sizes[file.Name], file.CompressedBytes)
+			return s.damage
 		}
 	}
 	return nil

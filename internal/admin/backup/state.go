@@ -95,8 +95,9 @@ func (s *State) findPassingState(ctx context.Context, check func(*State) error) 
 // selectIntactBase returns the same state from the newest base that is intact. A restore cannot change its
 // base once it has loaded rows. So if there is a choice, the files are read beforehand, or with checksOnlySizes listed.
 func (s *State) selectIntactBase(ctx context.Context, checksOnlySizes bool) (*State, error) {
-	if fallback, err := s.FindFallback(ctx); fallback == nil {
-		return s, err
+	// An error concerns only the older base's log, which is not needed if this base is intact.
+	if fallback, err := s.FindFallback(ctx); fallback == nil && err == nil {
+		return s, nil
 	}
 	state, err := s.findPassingState(ctx, func(state *State) error {
 		if err := state.archive.checkStored(ctx, state.Base); err != nil || checksOnlySizes {
