@@ -18,6 +18,9 @@ import (
 const (
 	repositoryRoot = "../../.."
 	scriptTimeout  = 10 * time.Minute
+	// fixedBugRunCount correct runs in a row show that an open bug is fixed. One does not,
+	// because a trigger on real processes can miss its moment. A run that fails is never repeated.
+	fixedBugRunCount = 3
 )
 
 // downloadDependencies fetches what the scripts build, because their namespaces have no network.
@@ -62,11 +65,16 @@ func TestScenarios(t *testing.T) {
 			if !s.isExclusive {
 				t.Parallel()
 			}
-			exitCode, output := s.runIsolated(t, binary)
-			t.Log(output)
 			if os.Getenv("CONTROL") == "1" {
 				s.expectedFailure = nil
 			}
+			exitCode, output := s.runIsolated(t, binary)
+			mustShowBug := s.expectedFailure != nil && !s.isIntermittent
+			for runCount := 1; mustShowBug && exitCode == exitCodeCorrect && runCount < fixedBugRunCount; runCount++ {
+				t.Log(output)
+				exitCode, output = s.runIsolated(t, binary)
+			}
+			t.Log(output)
 			require.NoError(t, s.checkResult(exitCode, output[strings.LastIndexByte(output, '\n')+1:]))
 		})
 	}
