@@ -166,8 +166,12 @@ type SiteStatus struct {
 	NodeWithdrawn bool `protobuf:"varint,181,opt,name=node_withdrawn,json=nodeWithdrawn,proto3" json:"node_withdrawn,omitempty"`
 	// The fields of the configuration file that apply to the whole site, and differ between live nodes.
 	DifferingSettings []*DifferingSetting `protobuf:"bytes,182,rep,name=differing_settings,json=differingSettings,proto3" json:"differing_settings,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// On a promoted primary: why it serves only reads. On a standby: why it would after `promote --force`. Empty otherwise.
+	RedundancyWait string `protobuf:"bytes,190,opt,name=redundancy_wait,json=redundancyWait,proto3" json:"redundancy_wait,omitempty"`
+	// On a standby: its primary serves only reads, because it lacks replicas since its promotion.
+	PrimaryAwaitsRedundancy bool `protobuf:"varint,191,opt,name=primary_awaits_redundancy,json=primaryAwaitsRedundancy,proto3" json:"primary_awaits_redundancy,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -422,6 +426,20 @@ func (x *SiteStatus) GetDifferingSettings() []*DifferingSetting {
 		return x.DifferingSettings
 	}
 	return nil
+}
+
+func (x *SiteStatus) GetRedundancyWait() string {
+	if x != nil {
+		return x.RedundancyWait
+	}
+	return ""
+}
+
+func (x *SiteStatus) GetPrimaryAwaitsRedundancy() bool {
+	if x != nil {
+		return x.PrimaryAwaitsRedundancy
+	}
+	return false
 }
 
 type DifferingSetting struct {
@@ -1481,7 +1499,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xca\v\n" +
+	"\x10GetStatusRequest\"\xb1\f\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -1518,7 +1536,9 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x13other_site_conflict\x18! \x01(\tR\x11otherSiteConflict\x12.\n" +
 	"\x12promotion_obstacle\x18\xb4\x01 \x01(\tR\x11promotionObstacle\x12&\n" +
 	"\x0enode_withdrawn\x18\xb5\x01 \x01(\bR\rnodeWithdrawn\x12M\n" +
-	"\x12differing_settings\x18\xb6\x01 \x03(\v2\x1d.plimsoll.v1.DifferingSettingR\x11differingSettings\"<\n" +
+	"\x12differing_settings\x18\xb6\x01 \x03(\v2\x1d.plimsoll.v1.DifferingSettingR\x11differingSettings\x12(\n" +
+	"\x0fredundancy_wait\x18\xbe\x01 \x01(\tR\x0eredundancyWait\x12;\n" +
+	"\x19primary_awaits_redundancy\x18\xbf\x01 \x01(\bR\x17primaryAwaitsRedundancy\"<\n" +
 	"\x10DifferingSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"9\n" +

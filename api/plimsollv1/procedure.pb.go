@@ -324,9 +324,11 @@ type ProcedureRequest struct {
 	// starts one. Set it when reconnecting, because a site remembers only 16 request IDs beside those of its latest procedures.
 	ProcedureId uint64 `protobuf:"varint,7,opt,name=procedure_id,json=procedureId,proto3" json:"procedure_id,omitempty"`
 	// For REMOVE_NODES: those of nodes that have answered the caller. Their disks are not given up, even if their peers cannot reach them.
-	RunningNodes  []uint32 `protobuf:"varint,8,rep,packed,name=running_nodes,json=runningNodes,proto3" json:"running_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RunningNodes []uint32 `protobuf:"varint,8,rep,packed,name=running_nodes,json=runningNodes,proto3" json:"running_nodes,omitempty"`
+	// For PROMOTE: accept writes at once, even with fewer replicas than the old primary. It also ends the wait of an earlier promotion.
+	AllowFewerReplicas bool `protobuf:"varint,20,opt,name=allow_fewer_replicas,json=allowFewerReplicas,proto3" json:"allow_fewer_replicas,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ProcedureRequest) Reset() {
@@ -415,6 +417,13 @@ func (x *ProcedureRequest) GetRunningNodes() []uint32 {
 	return nil
 }
 
+func (x *ProcedureRequest) GetAllowFewerReplicas() bool {
+	if x != nil {
+		return x.AllowFewerReplicas
+	}
+	return false
+}
+
 // Procedure is replicated in the site's control group, so it continues when the
 // caller or any node fails.
 type Procedure struct {
@@ -433,8 +442,12 @@ type Procedure struct {
 	LossWindow *LossWindow `protobuf:"bytes,8,opt,name=loss_window,json=lossWindow,proto3" json:"loss_window,omitempty"`
 	// With FAILED: the procedure has ended and may have succeeded, but the site does not know its result.
 	ResultUnknown bool `protobuf:"varint,9,opt,name=result_unknown,json=resultUnknown,proto3" json:"result_unknown,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For PROMOTE: a request has set allow_fewer_replicas.
+	AllowsFewerReplicas bool `protobuf:"varint,20,opt,name=allows_fewer_replicas,json=allowsFewerReplicas,proto3" json:"allows_fewer_replicas,omitempty"`
+	// With RUNNING: the procedure advances only after one of the commands that message names.
+	AwaitsOperator bool `protobuf:"varint,21,opt,name=awaits_operator,json=awaitsOperator,proto3" json:"awaits_operator,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Procedure) Reset() {
@@ -530,6 +543,20 @@ func (x *Procedure) GetResultUnknown() bool {
 	return false
 }
 
+func (x *Procedure) GetAllowsFewerReplicas() bool {
+	if x != nil {
+		return x.AllowsFewerReplicas
+	}
+	return false
+}
+
+func (x *Procedure) GetAwaitsOperator() bool {
+	if x != nil {
+		return x.AwaitsOperator
+	}
+	return false
+}
+
 // LossWindow contains every acknowledged commit that a promotion lost. All such
 // commits are above Procedure.fork_timestamp.
 type LossWindow struct {
@@ -613,7 +640,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x125\n" +
 	"\x17cross_site_peer_address\x18\x04 \x01(\tR\x14crossSitePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12%\n" +
-	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xb1\x02\n" +
+	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xe3\x02\n" +
 	"\x10ProcedureRequest\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -623,7 +650,8 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\v2\x1c.plimsoll.v1.NodeDescriptionR\x05nodes\x12#\n" +
 	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\x12!\n" +
 	"\fprocedure_id\x18\a \x01(\x04R\vprocedureId\x12#\n" +
-	"\rrunning_nodes\x18\b \x03(\rR\frunningNodes\"\xb1\x03\n" +
+	"\rrunning_nodes\x18\b \x03(\rR\frunningNodes\x120\n" +
+	"\x14allow_fewer_replicas\x18\x14 \x01(\bR\x12allowFewerReplicas\"\x8e\x04\n" +
 	"\tProcedure\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
@@ -635,7 +663,9 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x0efork_timestamp\x18\a \x01(\x04R\rforkTimestamp\x128\n" +
 	"\vloss_window\x18\b \x01(\v2\x17.plimsoll.v1.LossWindowR\n" +
 	"lossWindow\x12%\n" +
-	"\x0eresult_unknown\x18\t \x01(\bR\rresultUnknown\"S\n" +
+	"\x0eresult_unknown\x18\t \x01(\bR\rresultUnknown\x122\n" +
+	"\x15allows_fewer_replicas\x18\x14 \x01(\bR\x13allowsFewerReplicas\x12'\n" +
+	"\x0fawaits_operator\x18\x15 \x01(\bR\x0eawaitsOperator\"S\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPLANNED\x10\x01\x12\v\n" +

@@ -110,6 +110,7 @@ is back, and "plimsoll site set-replicas" to restore redundancy.`,
 	p := newProcedureCommand(a, pb.ProcedureKind_PROMOTE, command, findSiteToPromote)
 	command.Flags().StringVar(&p.site, "site", "", "`name` of the site to promote, which may be a fenced one (default: the standby)")
 	command.Flags().BoolVar(&p.request.Force, "force", false, "accept the loss of acknowledged commits")
+	command.Flags().BoolVar(&p.request.AllowFewerReplicas, "allow-fewer-replicas", false, "accept writes at once, even with fewer replicas per shard than the old primary")
 	return command
 }
 

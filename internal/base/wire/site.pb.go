@@ -683,10 +683,12 @@ type SiteState struct {
 	// With LIMIT_SUSPENDED, if the operator has named nodes.
 	Maintenance *Maintenance `protobuf:"bytes,60,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
 	// Random. It tells this site from others of its name, and is lost with all of its disks. Zero until a leader has set it.
-	InstanceId    uint64      `protobuf:"fixed64,111,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
-	Attachment    *Attachment `protobuf:"bytes,112,opt,name=attachment,proto3" json:"attachment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InstanceId uint64      `protobuf:"fixed64,111,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	Attachment *Attachment `protobuf:"bytes,112,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	// With awaits_redundancy, from deployment version 3: the old primary's replica count, if the site had fewer. Otherwise zero.
+	RequiredReplicaCount uint32 `protobuf:"varint,190,opt,name=required_replica_count,json=requiredReplicaCount,proto3" json:"required_replica_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SiteState) Reset() {
@@ -934,6 +936,13 @@ func (x *SiteState) GetAttachment() *Attachment {
 		return x.Attachment
 	}
 	return nil
+}
+
+func (x *SiteState) GetRequiredReplicaCount() uint32 {
+	if x != nil {
+		return x.RequiredReplicaCount
+	}
+	return 0
 }
 
 // Attachment identifies the other site, and the sites that it has replaced. Unlike SiteState.remote, it outlasts `standby attach`.
@@ -1363,8 +1372,12 @@ type SiteSummary struct {
 	// Attachment.remote_count and, unless that is zero, Attachment.instance_id.
 	KnownAttachmentCount uint64 `protobuf:"varint,114,opt,name=known_attachment_count,json=knownAttachmentCount,proto3" json:"known_attachment_count,omitempty"`
 	KnownInstanceId      uint64 `protobuf:"fixed64,115,opt,name=known_instance_id,json=knownInstanceId,proto3" json:"known_instance_id,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From deployment version 3: the count that the site has or must grow to. replica_count rises only after the growth.
+	TargetReplicaCount uint32 `protobuf:"varint,190,opt,name=target_replica_count,json=targetReplicaCount,proto3" json:"target_replica_count,omitempty"`
+	// From deployment version 3: SiteState.awaits_redundancy.
+	AwaitsRedundancy bool `protobuf:"varint,191,opt,name=awaits_redundancy,json=awaitsRedundancy,proto3" json:"awaits_redundancy,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SiteSummary) Reset() {
@@ -1535,6 +1548,20 @@ func (x *SiteSummary) GetKnownInstanceId() uint64 {
 		return x.KnownInstanceId
 	}
 	return 0
+}
+
+func (x *SiteSummary) GetTargetReplicaCount() uint32 {
+	if x != nil {
+		return x.TargetReplicaCount
+	}
+	return 0
+}
+
+func (x *SiteSummary) GetAwaitsRedundancy() bool {
+	if x != nil {
+		return x.AwaitsRedundancy
+	}
+	return false
 }
 
 // MembershipTarget is where a membership procedure ends.
@@ -2741,7 +2768,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xf3\v\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xaa\f\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -2780,7 +2807,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"instanceId\x129\n" +
 	"\n" +
 	"attachment\x18p \x01(\v2\x19.plimsoll.wire.AttachmentR\n" +
-	"attachment\"\xbb\x02\n" +
+	"attachment\x125\n" +
+	"\x16required_replica_count\x18\xbe\x01 \x01(\rR\x14requiredReplicaCount\"\xbb\x02\n" +
 	"\n" +
 	"Attachment\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
@@ -2827,7 +2855,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
 	"\aSIBLING\x10\x05\x12\x10\n" +
-	"\fLOST_HISTORY\x10\x06\"\x91\a\n" +
+	"\fLOST_HISTORY\x10\x06\"\xf2\a\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
@@ -2853,7 +2881,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"detachment\x12)\n" +
 	"\x10attachment_count\x18q \x01(\x04R\x0fattachmentCount\x124\n" +
 	"\x16known_attachment_count\x18r \x01(\x04R\x14knownAttachmentCount\x12*\n" +
-	"\x11known_instance_id\x18s \x01(\x06R\x0fknownInstanceId\"\xdf\x01\n" +
+	"\x11known_instance_id\x18s \x01(\x06R\x0fknownInstanceId\x121\n" +
+	"\x14target_replica_count\x18\xbe\x01 \x01(\rR\x12targetReplicaCount\x12,\n" +
+	"\x11awaits_redundancy\x18\xbf\x01 \x01(\bR\x10awaitsRedundancy\"\xdf\x01\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +

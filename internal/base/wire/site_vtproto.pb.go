@@ -139,6 +139,7 @@ func (m *SiteState) CloneVT() *SiteState {
 	r.Maintenance = m.Maintenance.CloneVT()
 	r.InstanceId = m.InstanceId
 	r.Attachment = m.Attachment.CloneVT()
+	r.RequiredReplicaCount = m.RequiredReplicaCount
 	if rhs := m.Timelines; rhs != nil {
 		tmpContainer := make([]*Timeline, len(rhs))
 		for k, v := range rhs {
@@ -389,6 +390,8 @@ func (m *SiteSummary) CloneVT() *SiteSummary {
 	r.AttachmentCount = m.AttachmentCount
 	r.KnownAttachmentCount = m.KnownAttachmentCount
 	r.KnownInstanceId = m.KnownInstanceId
+	r.TargetReplicaCount = m.TargetReplicaCount
+	r.AwaitsRedundancy = m.AwaitsRedundancy
 	if rhs := m.Timelines; rhs != nil {
 		tmpContainer := make([]*Timeline, len(rhs))
 		for k, v := range rhs {
@@ -1080,6 +1083,13 @@ func (m *SiteState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x92
 		}
+	}
+	if m.RequiredReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredReplicaCount))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.AbandonedTimelines) > 0 {
 		for iNdEx := len(m.AbandonedTimelines) - 1; iNdEx >= 0; iNdEx-- {
@@ -1871,6 +1881,25 @@ func (m *SiteSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitsRedundancy {
+		i--
+		if m.AwaitsRedundancy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.TargetReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetReplicaCount))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.KnownInstanceId != 0 {
 		i -= 8
@@ -3375,6 +3404,9 @@ func (m *SiteState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RequiredReplicaCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredReplicaCount))
+	}
 	if len(m.PastProcedures) > 0 {
 		for _, e := range m.PastProcedures {
 			if size, ok := interface{}(e).(interface {
@@ -3620,6 +3652,12 @@ func (m *SiteSummary) SizeVT() (n int) {
 	}
 	if m.KnownInstanceId != 0 {
 		n += 10
+	}
+	if m.TargetReplicaCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TargetReplicaCount))
+	}
+	if m.AwaitsRedundancy {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5779,6 +5817,25 @@ func (m *SiteState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredReplicaCount", wireType)
+			}
+			m.RequiredReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PastProcedures", wireType)
@@ -7403,6 +7460,45 @@ func (m *SiteSummary) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KnownInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetReplicaCount", wireType)
+			}
+			m.TargetReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TargetReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsRedundancy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsRedundancy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11856,6 +11952,25 @@ func (m *SiteState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredReplicaCount", wireType)
+			}
+			m.RequiredReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PastProcedures", wireType)
@@ -13480,6 +13595,45 @@ func (m *SiteSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.KnownInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetReplicaCount", wireType)
+			}
+			m.TargetReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TargetReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsRedundancy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsRedundancy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
