@@ -815,8 +815,10 @@ type AdmissionStatus struct {
 	SlowedForStandby bool `protobuf:"varint,4,opt,name=slowed_for_standby,json=slowedForStandby,proto3" json:"slowed_for_standby,omitempty"`
 	// THROTTLED responses since the node's process started.
 	ThrottledCount uint64 `protobuf:"varint,5,opt,name=throttled_count,json=throttledCount,proto3" json:"throttled_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unset unless the node's replicas keep commits for the standby.
+	CommitArchive *CommitArchiveStatus `protobuf:"bytes,220,opt,name=commit_archive,json=commitArchive,proto3" json:"commit_archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdmissionStatus) Reset() {
@@ -884,6 +886,77 @@ func (x *AdmissionStatus) GetThrottledCount() uint64 {
 	return 0
 }
 
+func (x *AdmissionStatus) GetCommitArchive() *CommitArchiveStatus {
+	if x != nil {
+		return x.CommitArchive
+	}
+	return nil
+}
+
+// CommitArchiveStatus describes the commits that a primary's node keeps on disk, while
+// the lag limit is lifted, so that they can be exported whole if the standby is promoted.
+type CommitArchiveStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From limit_bytes on, the site refuses clients' writes.
+	UsedBytes  uint64 `protobuf:"varint,1,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	LimitBytes uint64 `protobuf:"varint,2,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
+	// The recent growth, including that of the commits that are still in memory.
+	BytesPerSecond uint64 `protobuf:"varint,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CommitArchiveStatus) Reset() {
+	*x = CommitArchiveStatus{}
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitArchiveStatus) ProtoMessage() {}
+
+func (x *CommitArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitArchiveStatus.ProtoReflect.Descriptor instead.
+func (*CommitArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CommitArchiveStatus) GetUsedBytes() uint64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *CommitArchiveStatus) GetLimitBytes() uint64 {
+	if x != nil {
+		return x.LimitBytes
+	}
+	return 0
+}
+
+func (x *CommitArchiveStatus) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
 type ShardStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -903,7 +976,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +988,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1001,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1008,13 +1081,15 @@ type StandbyStatus struct {
 	AutoSuspensionEnabled bool `protobuf:"varint,61,opt,name=auto_suspension_enabled,json=autoSuspensionEnabled,proto3" json:"auto_suspension_enabled,omitempty"`
 	// Some of the live nodes of both sites have auto_suspend_delay, and these do not.
 	NodesWithoutAutoSuspension []uint32 `protobuf:"varint,62,rep,packed,name=nodes_without_auto_suspension,json=nodesWithoutAutoSuspension,proto3" json:"nodes_without_auto_suspension,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// On a primary: DISCARD_COMMIT_ARCHIVE has run since the lag limit was lifted.
+	CommitArchiveDiscarded bool `protobuf:"varint,220,opt,name=commit_archive_discarded,json=commitArchiveDiscarded,proto3" json:"commit_archive_discarded,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StandbyStatus) Reset() {
 	*x = StandbyStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1101,7 @@ func (x *StandbyStatus) String() string {
 func (*StandbyStatus) ProtoMessage() {}
 
 func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1114,7 @@ func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyStatus.ProtoReflect.Descriptor instead.
 func (*StandbyStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StandbyStatus) GetCut() uint64 {
@@ -1126,6 +1201,13 @@ func (x *StandbyStatus) GetNodesWithoutAutoSuspension() []uint32 {
 	return nil
 }
 
+func (x *StandbyStatus) GetCommitArchiveDiscarded() bool {
+	if x != nil {
+		return x.CommitArchiveDiscarded
+	}
+	return false
+}
+
 type RefillStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shards that have not finished, and their leaders.
@@ -1142,7 +1224,7 @@ type RefillStatus struct {
 
 func (x *RefillStatus) Reset() {
 	*x = RefillStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1236,7 @@ func (x *RefillStatus) String() string {
 func (*RefillStatus) ProtoMessage() {}
 
 func (x *RefillStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1249,7 @@ func (x *RefillStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillStatus.ProtoReflect.Descriptor instead.
 func (*RefillStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RefillStatus) GetShardCount() uint32 {
@@ -1223,7 +1305,7 @@ type ReformGroupsRequest struct {
 
 func (x *ReformGroupsRequest) Reset() {
 	*x = ReformGroupsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1317,7 @@ func (x *ReformGroupsRequest) String() string {
 func (*ReformGroupsRequest) ProtoMessage() {}
 
 func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1330,7 @@ func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ReformGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReformGroupsRequest) GetLostNodes() []uint32 {
@@ -1278,7 +1360,7 @@ type ReformGroupsResponse struct {
 
 func (x *ReformGroupsResponse) Reset() {
 	*x = ReformGroupsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1372,7 @@ func (x *ReformGroupsResponse) String() string {
 func (*ReformGroupsResponse) ProtoMessage() {}
 
 func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1385,7 @@ func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ReformGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReformGroupsResponse) GetMinorityShards() []uint32 {
@@ -1337,7 +1419,7 @@ type CollectDigestsRequest struct {
 
 func (x *CollectDigestsRequest) Reset() {
 	*x = CollectDigestsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1431,7 @@ func (x *CollectDigestsRequest) String() string {
 func (*CollectDigestsRequest) ProtoMessage() {}
 
 func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1444,7 @@ func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsRequest.ProtoReflect.Descriptor instead.
 func (*CollectDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CollectDigestsRequest) GetTimestamp() uint64 {
@@ -1382,7 +1464,7 @@ type CollectDigestsResponse struct {
 
 func (x *CollectDigestsResponse) Reset() {
 	*x = CollectDigestsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1476,7 @@ func (x *CollectDigestsResponse) String() string {
 func (*CollectDigestsResponse) ProtoMessage() {}
 
 func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1489,7 @@ func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsResponse.ProtoReflect.Descriptor instead.
 func (*CollectDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CollectDigestsResponse) GetDigests() []*ReplicaDigest {
@@ -1431,7 +1513,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1525,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1538,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaDigest) GetShard() uint32 {
@@ -1577,7 +1659,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x04NODE\x10\x00\x12\r\n" +
 	"\tAUTHORITY\x10\x01\x12\n" +
 	"\n" +
-	"\x06CLIENT\x10\x02\"\xd0\x01\n" +
+	"\x06CLIENT\x10\x02\"\x9a\x02\n" +
 	"\x0fAdmissionStatus\x12$\n" +
 	"\x0elow_disk_space\x18\x01 \x01(\bR\flowDiskSpace\x12 \n" +
 	"\fat_lag_limit\x18\x02 \x01(\bR\n" +
@@ -1586,7 +1668,14 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"overloaded\x18\x03 \x01(\bR\n" +
 	"overloaded\x12,\n" +
 	"\x12slowed_for_standby\x18\x04 \x01(\bR\x10slowedForStandby\x12'\n" +
-	"\x0fthrottled_count\x18\x05 \x01(\x04R\x0ethrottledCount\"\xfc\x01\n" +
+	"\x0fthrottled_count\x18\x05 \x01(\x04R\x0ethrottledCount\x12H\n" +
+	"\x0ecommit_archive\x18\xdc\x01 \x01(\v2 .plimsoll.v1.CommitArchiveStatusR\rcommitArchive\"\x7f\n" +
+	"\x13CommitArchiveStatus\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x01 \x01(\x04R\tusedBytes\x12\x1f\n" +
+	"\vlimit_bytes\x18\x02 \x01(\x04R\n" +
+	"limitBytes\x12(\n" +
+	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\"\xfc\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
@@ -1595,7 +1684,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\blearners\x18\x05 \x03(\rR\blearners\x12\"\n" +
 	"\fsynchronized\x18\x06 \x03(\rR\fsynchronized\x12-\n" +
 	"\x12complete_timestamp\x18\a \x01(\x04R\x11completeTimestamp\x12$\n" +
-	"\x0ein_doubt_count\x18\b \x01(\rR\finDoubtCount\"\xed\x03\n" +
+	"\x0ein_doubt_count\x18\b \x01(\rR\finDoubtCount\"\xa8\x04\n" +
 	"\rStandbyStatus\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x1f\n" +
 	"\vvisible_cut\x18\x02 \x01(\x04R\n" +
@@ -1610,7 +1699,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\rpinning_cause\x18\t \x01(\tR\fpinningCause\x121\n" +
 	"\x06refill\x18< \x01(\v2\x19.plimsoll.v1.RefillStatusR\x06refill\x126\n" +
 	"\x17auto_suspension_enabled\x18= \x01(\bR\x15autoSuspensionEnabled\x12A\n" +
-	"\x1dnodes_without_auto_suspension\x18> \x03(\rR\x1anodesWithoutAutoSuspension\"\xe2\x01\n" +
+	"\x1dnodes_without_auto_suspension\x18> \x03(\rR\x1anodesWithoutAutoSuspension\x129\n" +
+	"\x18commit_archive_discarded\x18\xdc\x01 \x01(\bR\x16commitArchiveDiscarded\"\xe2\x01\n" +
 	"\fRefillStatus\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\x14\n" +
@@ -1665,7 +1755,7 @@ func file_api_plimsollv1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_plimsollv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(ExpiringCertificate_Kind)(0),            // 0: plimsoll.v1.ExpiringCertificate.Kind
 	(*GetStatusRequest)(nil),                 // 1: plimsoll.v1.GetStatusRequest
@@ -1675,81 +1765,83 @@ var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(*NodeStatus)(nil),                       // 5: plimsoll.v1.NodeStatus
 	(*ExpiringCertificate)(nil),              // 6: plimsoll.v1.ExpiringCertificate
 	(*AdmissionStatus)(nil),                  // 7: plimsoll.v1.AdmissionStatus
-	(*ShardStatus)(nil),                      // 8: plimsoll.v1.ShardStatus
-	(*StandbyStatus)(nil),                    // 9: plimsoll.v1.StandbyStatus
-	(*RefillStatus)(nil),                     // 10: plimsoll.v1.RefillStatus
-	(*ReformGroupsRequest)(nil),              // 11: plimsoll.v1.ReformGroupsRequest
-	(*ReformGroupsResponse)(nil),             // 12: plimsoll.v1.ReformGroupsResponse
-	(*CollectDigestsRequest)(nil),            // 13: plimsoll.v1.CollectDigestsRequest
-	(*CollectDigestsResponse)(nil),           // 14: plimsoll.v1.CollectDigestsResponse
-	(*ReplicaDigest)(nil),                    // 15: plimsoll.v1.ReplicaDigest
-	(SiteRole)(0),                            // 16: plimsoll.v1.SiteRole
-	(*Procedure)(nil),                        // 17: plimsoll.v1.Procedure
-	(*ProcedureRequest)(nil),                 // 18: plimsoll.v1.ProcedureRequest
-	(*ListSnapshotsRequest)(nil),             // 19: plimsoll.v1.ListSnapshotsRequest
-	(*ReleaseSnapshotsRequest)(nil),          // 20: plimsoll.v1.ReleaseSnapshotsRequest
-	(*ListLostTransactionsRequest)(nil),      // 21: plimsoll.v1.ListLostTransactionsRequest
-	(*SummarizeLostTransactionsRequest)(nil), // 22: plimsoll.v1.SummarizeLostTransactionsRequest
-	(*SettleLostTransactionsRequest)(nil),    // 23: plimsoll.v1.SettleLostTransactionsRequest
-	(*RestoreLostTransactionsRequest)(nil),   // 24: plimsoll.v1.RestoreLostTransactionsRequest
-	(*PurgeLostTransactionsRequest)(nil),     // 25: plimsoll.v1.PurgeLostTransactionsRequest
-	(*ListAuditRecordsRequest)(nil),          // 26: plimsoll.v1.ListAuditRecordsRequest
-	(*RecordCommandRequest)(nil),             // 27: plimsoll.v1.RecordCommandRequest
-	(*ListSnapshotsResponse)(nil),            // 28: plimsoll.v1.ListSnapshotsResponse
-	(*ReleaseSnapshotsResponse)(nil),         // 29: plimsoll.v1.ReleaseSnapshotsResponse
-	(*ListLostTransactionsResponse)(nil),     // 30: plimsoll.v1.ListLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 31: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 32: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 33: plimsoll.v1.RestoreLostTransactionsResponse
-	(*PurgeLostTransactionsResponse)(nil),    // 34: plimsoll.v1.PurgeLostTransactionsResponse
-	(*ListAuditRecordsResponse)(nil),         // 35: plimsoll.v1.ListAuditRecordsResponse
-	(*RecordCommandResponse)(nil),            // 36: plimsoll.v1.RecordCommandResponse
+	(*CommitArchiveStatus)(nil),              // 8: plimsoll.v1.CommitArchiveStatus
+	(*ShardStatus)(nil),                      // 9: plimsoll.v1.ShardStatus
+	(*StandbyStatus)(nil),                    // 10: plimsoll.v1.StandbyStatus
+	(*RefillStatus)(nil),                     // 11: plimsoll.v1.RefillStatus
+	(*ReformGroupsRequest)(nil),              // 12: plimsoll.v1.ReformGroupsRequest
+	(*ReformGroupsResponse)(nil),             // 13: plimsoll.v1.ReformGroupsResponse
+	(*CollectDigestsRequest)(nil),            // 14: plimsoll.v1.CollectDigestsRequest
+	(*CollectDigestsResponse)(nil),           // 15: plimsoll.v1.CollectDigestsResponse
+	(*ReplicaDigest)(nil),                    // 16: plimsoll.v1.ReplicaDigest
+	(SiteRole)(0),                            // 17: plimsoll.v1.SiteRole
+	(*Procedure)(nil),                        // 18: plimsoll.v1.Procedure
+	(*ProcedureRequest)(nil),                 // 19: plimsoll.v1.ProcedureRequest
+	(*ListSnapshotsRequest)(nil),             // 20: plimsoll.v1.ListSnapshotsRequest
+	(*ReleaseSnapshotsRequest)(nil),          // 21: plimsoll.v1.ReleaseSnapshotsRequest
+	(*ListLostTransactionsRequest)(nil),      // 22: plimsoll.v1.ListLostTransactionsRequest
+	(*SummarizeLostTransactionsRequest)(nil), // 23: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*SettleLostTransactionsRequest)(nil),    // 24: plimsoll.v1.SettleLostTransactionsRequest
+	(*RestoreLostTransactionsRequest)(nil),   // 25: plimsoll.v1.RestoreLostTransactionsRequest
+	(*PurgeLostTransactionsRequest)(nil),     // 26: plimsoll.v1.PurgeLostTransactionsRequest
+	(*ListAuditRecordsRequest)(nil),          // 27: plimsoll.v1.ListAuditRecordsRequest
+	(*RecordCommandRequest)(nil),             // 28: plimsoll.v1.RecordCommandRequest
+	(*ListSnapshotsResponse)(nil),            // 29: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 30: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 31: plimsoll.v1.ListLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 32: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 33: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 34: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsResponse)(nil),    // 35: plimsoll.v1.PurgeLostTransactionsResponse
+	(*ListAuditRecordsResponse)(nil),         // 36: plimsoll.v1.ListAuditRecordsResponse
+	(*RecordCommandResponse)(nil),            // 37: plimsoll.v1.RecordCommandResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
-	16, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
+	17, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
 	5,  // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
-	8,  // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
-	9,  // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
-	17, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
-	17, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
+	9,  // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
+	10, // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
+	18, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
+	18, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
 	4,  // 6: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
 	3,  // 7: plimsoll.v1.SiteStatus.differing_settings:type_name -> plimsoll.v1.DifferingSetting
 	7,  // 8: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
 	6,  // 9: plimsoll.v1.NodeStatus.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
 	0,  // 10: plimsoll.v1.ExpiringCertificate.kind:type_name -> plimsoll.v1.ExpiringCertificate.Kind
-	10, // 11: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
-	15, // 12: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
-	1,  // 13: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
-	18, // 14: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
-	11, // 15: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
-	13, // 16: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
-	19, // 17: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
-	20, // 18: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
-	21, // 19: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
-	22, // 20: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
-	23, // 21: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	24, // 22: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	25, // 23: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
-	26, // 24: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
-	27, // 25: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
-	2,  // 26: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	17, // 27: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	12, // 28: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	14, // 29: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	28, // 30: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	29, // 31: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	30, // 32: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	31, // 33: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	32, // 34: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	33, // 35: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	34, // 36: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
-	35, // 37: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
-	36, // 38: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
-	26, // [26:39] is the sub-list for method output_type
-	13, // [13:26] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 11: plimsoll.v1.AdmissionStatus.commit_archive:type_name -> plimsoll.v1.CommitArchiveStatus
+	11, // 12: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
+	16, // 13: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
+	1,  // 14: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
+	19, // 15: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
+	12, // 16: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
+	14, // 17: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
+	20, // 18: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
+	21, // 19: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
+	22, // 20: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
+	23, // 21: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	24, // 22: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	25, // 23: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	26, // 24: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
+	27, // 25: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
+	28, // 26: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
+	2,  // 27: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	18, // 28: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	13, // 29: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	15, // 30: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	29, // 31: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	30, // 32: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	31, // 33: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	32, // 34: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	33, // 35: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	34, // 36: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	35, // 37: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
+	36, // 38: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
+	37, // 39: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
+	27, // [27:40] is the sub-list for method output_type
+	14, // [14:27] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_admin_proto_init() }
@@ -1768,7 +1860,7 @@ func file_api_plimsollv1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_admin_proto_rawDesc), len(file_api_plimsollv1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -44,23 +44,26 @@ const (
 	ProcedureKind_REREPLICATE ProcedureKind = 30
 	// On the primary: raise the deployment version to the highest that all nodes support.
 	ProcedureKind_FINALIZE_UPGRADE ProcedureKind = 10
+	// On the primary: delete the commits that are kept for an export, and keep none until the lag limit returns.
+	ProcedureKind_DISCARD_COMMIT_ARCHIVE ProcedureKind = 220
 )
 
 // Enum value maps for ProcedureKind.
 var (
 	ProcedureKind_name = map[int32]string{
-		0:  "PROCEDURE_KIND_UNSPECIFIED",
-		1:  "SUSPEND_STANDBY",
-		2:  "RESUME_STANDBY",
-		3:  "ATTACH_STANDBY",
-		4:  "SWITCHOVER",
-		5:  "PROMOTE",
-		6:  "REJOIN",
-		7:  "ADD_NODES",
-		8:  "REMOVE_NODES",
-		9:  "SET_REPLICA_COUNT",
-		30: "REREPLICATE",
-		10: "FINALIZE_UPGRADE",
+		0:   "PROCEDURE_KIND_UNSPECIFIED",
+		1:   "SUSPEND_STANDBY",
+		2:   "RESUME_STANDBY",
+		3:   "ATTACH_STANDBY",
+		4:   "SWITCHOVER",
+		5:   "PROMOTE",
+		6:   "REJOIN",
+		7:   "ADD_NODES",
+		8:   "REMOVE_NODES",
+		9:   "SET_REPLICA_COUNT",
+		30:  "REREPLICATE",
+		10:  "FINALIZE_UPGRADE",
+		220: "DISCARD_COMMIT_ARCHIVE",
 	}
 	ProcedureKind_value = map[string]int32{
 		"PROCEDURE_KIND_UNSPECIFIED": 0,
@@ -75,6 +78,7 @@ var (
 		"SET_REPLICA_COUNT":          9,
 		"REREPLICATE":                30,
 		"FINALIZE_UPGRADE":           10,
+		"DISCARD_COMMIT_ARCHIVE":     220,
 	}
 )
 
@@ -685,7 +689,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x05FENCE\x10\x02\x12\r\n" +
 	"\tLAG_LIMIT\x10\x03\x12\x0e\n" +
 	"\n" +
-	"OPEN_ENDED\x10\x04*\xf4\x01\n" +
+	"OPEN_ENDED\x10\x04*\x91\x02\n" +
 	"\rProcedureKind\x12\x1e\n" +
 	"\x1aPROCEDURE_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSUSPEND_STANDBY\x10\x01\x12\x12\n" +
@@ -701,7 +705,8 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x11SET_REPLICA_COUNT\x10\t\x12\x0f\n" +
 	"\vREREPLICATE\x10\x1e\x12\x14\n" +
 	"\x10FINALIZE_UPGRADE\x10\n" +
-	"B3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
+	"\x12\x1b\n" +
+	"\x16DISCARD_COMMIT_ARCHIVE\x10\xdc\x01B3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 
 var (
 	file_api_plimsollv1_procedure_proto_rawDescOnce sync.Once

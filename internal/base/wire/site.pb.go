@@ -660,6 +660,8 @@ type SiteState struct {
 	LagLimit *LagLimit `protobuf:"bytes,41,opt,name=lag_limit,json=lagLimit,proto3" json:"lag_limit,omitempty"`
 	// The former members of this site, ascending. A node that is in members too is a member.
 	RemovedNodes []uint32 `protobuf:"varint,110,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	// The timeline on which an operator has discarded the commit archive. Zero again once the lag limit is in force.
+	DiscardedArchiveTimeline uint64 `protobuf:"fixed64,220,opt,name=discarded_archive_timeline,json=discardedArchiveTimeline,proto3" json:"discarded_archive_timeline,omitempty"`
 	// Set exactly while the role is ROLE_FENCED_PRIMARY.
 	Fence *Fence `protobuf:"bytes,12,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The latest that the other site has said about itself.
@@ -838,6 +840,13 @@ func (x *SiteState) GetRemovedNodes() []uint32 {
 		return x.RemovedNodes
 	}
 	return nil
+}
+
+func (x *SiteState) GetDiscardedArchiveTimeline() uint64 {
+	if x != nil {
+		return x.DiscardedArchiveTimeline
+	}
+	return 0
 }
 
 func (x *SiteState) GetFence() *Fence {
@@ -1676,9 +1685,11 @@ type SiteProgress struct {
 	// On a standby, while shards fetch row diffs.
 	RefillPacing *RefillPacing `protobuf:"bytes,60,opt,name=refill_pacing,json=refillPacing,proto3" json:"refill_pacing,omitempty"`
 	// On a primary whose lag is high: why, and at which node.
-	LagCause      string `protobuf:"bytes,61,opt,name=lag_cause,json=lagCause,proto3" json:"lag_cause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LagCause string `protobuf:"bytes,61,opt,name=lag_cause,json=lagCause,proto3" json:"lag_cause,omitempty"`
+	// On a primary: a live node whose commit archive has reached its limit, or zero. Gateways refuse clients' writes meanwhile.
+	FullArchiveNode uint32 `protobuf:"varint,220,opt,name=full_archive_node,json=fullArchiveNode,proto3" json:"full_archive_node,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SiteProgress) Reset() {
@@ -1807,6 +1818,13 @@ func (x *SiteProgress) GetLagCause() string {
 		return x.LagCause
 	}
 	return ""
+}
+
+func (x *SiteProgress) GetFullArchiveNode() uint32 {
+	if x != nil {
+		return x.FullArchiveNode
+	}
+	return 0
 }
 
 // RefillPacing divides the link among a standby's row diffs.
@@ -2768,7 +2786,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xaa\f\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xe9\f\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -2789,7 +2807,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"epochFloor\x12-\n" +
 	"\x12deployment_version\x18( \x01(\rR\x11deploymentVersion\x124\n" +
 	"\tlag_limit\x18) \x01(\v2\x17.plimsoll.wire.LagLimitR\blagLimit\x12#\n" +
-	"\rremoved_nodes\x18n \x03(\rR\fremovedNodes\x12*\n" +
+	"\rremoved_nodes\x18n \x03(\rR\fremovedNodes\x12=\n" +
+	"\x1adiscarded_archive_timeline\x18\xdc\x01 \x01(\x06R\x18discardedArchiveTimeline\x12*\n" +
 	"\x05fence\x18\f \x01(\v2\x14.plimsoll.wire.FenceR\x05fence\x122\n" +
 	"\x06remote\x18\r \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\x06remote\x12'\n" +
 	"\x0fsummary_version\x18\x0e \x01(\x04R\x0esummaryVersion\x12+\n" +
@@ -2889,7 +2908,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\rR\aleaving\x126\n" +
 	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\x12\x13\n" +
-	"\x04lost\x18\x82\x01 \x03(\rR\x04lost\"\xcb\x04\n" +
+	"\x04lost\x18\x82\x01 \x03(\rR\x04lost\"\xf8\x04\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +
@@ -2905,7 +2924,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x14is_process_unchecked\x18f \x01(\bR\x12isProcessUnchecked\x12+\n" +
 	"\x11history_challenge\x18g \x01(\x06R\x10historyChallenge\x12@\n" +
 	"\rrefill_pacing\x18< \x01(\v2\x1b.plimsoll.wire.RefillPacingR\frefillPacing\x12\x1b\n" +
-	"\tlag_cause\x18= \x01(\tR\blagCause\"\x82\x01\n" +
+	"\tlag_cause\x18= \x01(\tR\blagCause\x12+\n" +
+	"\x11full_archive_node\x18\xdc\x01 \x01(\rR\x0ffullArchiveNode\"\x82\x01\n" +
 	"\fRefillPacing\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x04R\x0ebytesPerSecond\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +

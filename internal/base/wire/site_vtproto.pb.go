@@ -130,6 +130,7 @@ func (m *SiteState) CloneVT() *SiteState {
 	r.EpochFloor = m.EpochFloor
 	r.DeploymentVersion = m.DeploymentVersion
 	r.LagLimit = m.LagLimit.CloneVT()
+	r.DiscardedArchiveTimeline = m.DiscardedArchiveTimeline
 	r.Fence = m.Fence.CloneVT()
 	r.Remote = m.Remote.CloneVT()
 	r.SummaryVersion = m.SummaryVersion
@@ -467,6 +468,7 @@ func (m *SiteProgress) CloneVT() *SiteProgress {
 	r.HistoryChallenge = m.HistoryChallenge
 	r.RefillPacing = m.RefillPacing.CloneVT()
 	r.LagCause = m.LagCause
+	r.FullArchiveNode = m.FullArchiveNode
 	if rhs := m.Backlogs; rhs != nil {
 		tmpContainer := make([]*ShardBacklog, len(rhs))
 		for k, v := range rhs {
@@ -1057,6 +1059,14 @@ func (m *SiteState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiscardedArchiveTimeline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiscardedArchiveTimeline))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe1
 	}
 	if len(m.PastProcedures) > 0 {
 		for iNdEx := len(m.PastProcedures) - 1; iNdEx >= 0; iNdEx-- {
@@ -2197,6 +2207,13 @@ func (m *SiteProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FullArchiveNode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FullArchiveNode))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.HistoryChallenge != 0 {
 		i -= 8
@@ -3419,6 +3436,9 @@ func (m *SiteState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.DiscardedArchiveTimeline != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3756,6 +3776,9 @@ func (m *SiteProgress) SizeVT() (n int) {
 	}
 	if m.HistoryChallenge != 0 {
 		n += 10
+	}
+	if m.FullArchiveNode != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FullArchiveNode))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5878,6 +5901,16 @@ func (m *SiteState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedArchiveTimeline", wireType)
+			}
+			m.DiscardedArchiveTimeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiscardedArchiveTimeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8195,6 +8228,25 @@ func (m *SiteProgress) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistoryChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FullArchiveNode", wireType)
+			}
+			m.FullArchiveNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FullArchiveNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12013,6 +12065,16 @@ func (m *SiteState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedArchiveTimeline", wireType)
+			}
+			m.DiscardedArchiveTimeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiscardedArchiveTimeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14334,6 +14396,25 @@ func (m *SiteProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FullArchiveNode", wireType)
+			}
+			m.FullArchiveNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FullArchiveNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,7 @@ type Request struct {
 	//	*Request_ChangedRows
 	//	*Request_Ranges
 	//	*Request_Image
+	//	*Request_ArchiveSegment
 	Step          isRequest_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -125,6 +126,15 @@ func (x *Request) GetImage() *ImageRequest {
 	return nil
 }
 
+func (x *Request) GetArchiveSegment() *ArchiveSegment {
+	if x != nil {
+		if x, ok := x.Step.(*Request_ArchiveSegment); ok {
+			return x.ArchiveSegment
+		}
+	}
+	return nil
+}
+
 type isRequest_Step interface {
 	isRequest_Step()
 }
@@ -145,6 +155,11 @@ type Request_Image struct {
 	Image *ImageRequest `protobuf:"bytes,6,opt,name=image,proto3,oneof"`
 }
 
+type Request_ArchiveSegment struct {
+	// Asks for the content of a segment of the source's archive.
+	ArchiveSegment *ArchiveSegment `protobuf:"bytes,7,opt,name=archive_segment,json=archiveSegment,proto3,oneof"`
+}
+
 func (*Request_Meta) isRequest_Step() {}
 
 func (*Request_ChangedRows) isRequest_Step() {}
@@ -152,6 +167,8 @@ func (*Request_ChangedRows) isRequest_Step() {}
 func (*Request_Ranges) isRequest_Step() {}
 
 func (*Request_Image) isRequest_Step() {}
+
+func (*Request_ArchiveSegment) isRequest_Step() {}
 
 // MetaRequest asks for the metadata entries from start_key.
 type MetaRequest struct {
@@ -473,9 +490,11 @@ type Response struct {
 	ImageBytes     int64  `protobuf:"varint,8,opt,name=image_bytes,json=imageBytes,proto3" json:"image_bytes,omitempty"`
 	ImageTimestamp uint64 `protobuf:"fixed64,9,opt,name=image_timestamp,json=imageTimestamp,proto3" json:"image_timestamp,omitempty"`
 	// A part of the image.
-	Image         []byte `protobuf:"bytes,10,opt,name=image,proto3" json:"image,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Image []byte `protobuf:"bytes,10,opt,name=image,proto3" json:"image,omitempty"`
+	// The content of the requested segment. Empty if the source has deleted it.
+	ArchiveSegment []byte `protobuf:"bytes,11,opt,name=archive_segment,json=archiveSegment,proto3" json:"archive_segment,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -574,6 +593,13 @@ func (x *Response) GetImageTimestamp() uint64 {
 func (x *Response) GetImage() []byte {
 	if x != nil {
 		return x.Image
+	}
+	return nil
+}
+
+func (x *Response) GetArchiveSegment() []byte {
+	if x != nil {
+		return x.ArchiveSegment
 	}
 	return nil
 }
@@ -692,11 +718,154 @@ func (x *Row) GetVersion() uint64 {
 	return 0
 }
 
+// Archive lists the records that a base keeps for the timestamps from after to its own.
+// It is a metadata entry. A sequence of records is the concatenation of length-prefixed fields.
+type Archive struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	After         uint64                 `protobuf:"fixed64,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Ascending by up_to.
+	Segments []*ArchiveSegment `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
+	// The records after the last segment, which are too few for one of their own.
+	Tail          []byte `protobuf:"bytes,4,opt,name=tail,proto3" json:"tail,omitempty"`
+	TailUpTo      uint64 `protobuf:"fixed64,5,opt,name=tail_up_to,json=tailUpTo,proto3" json:"tail_up_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archive) Reset() {
+	*x = Archive{}
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archive) ProtoMessage() {}
+
+func (x *Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archive.ProtoReflect.Descriptor instead.
+func (*Archive) Descriptor() ([]byte, []int) {
+	return file_internal_storage_diffpb_diff_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Archive) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Archive) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Archive) GetSegments() []*ArchiveSegment {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *Archive) GetTail() []byte {
+	if x != nil {
+		return x.Tail
+	}
+	return nil
+}
+
+func (x *Archive) GetTailUpTo() uint64 {
+	if x != nil {
+		return x.TailUpTo
+	}
+	return 0
+}
+
+// ArchiveSegment identifies an immutable file of records.
+type ArchiveSegment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The timestamp at which its last record ends.
+	UpTo      uint64 `protobuf:"fixed64,1,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	ByteCount uint64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// The XXH64 of its content.
+	Checksum      uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveSegment) Reset() {
+	*x = ArchiveSegment{}
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveSegment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveSegment) ProtoMessage() {}
+
+func (x *ArchiveSegment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveSegment.ProtoReflect.Descriptor instead.
+func (*ArchiveSegment) Descriptor() ([]byte, []int) {
+	return file_internal_storage_diffpb_diff_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ArchiveSegment) GetUpTo() uint64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
+func (x *ArchiveSegment) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *ArchiveSegment) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 var File_internal_storage_diffpb_diff_proto protoreflect.FileDescriptor
 
 const file_internal_storage_diffpb_diff_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/storage/diffpb/diff.proto\x12\x15plimsoll.storage.diff\"\xde\x02\n" +
+	"\"internal/storage/diffpb/diff.proto\x12\x15plimsoll.storage.diff\"\xb0\x03\n" +
 	"\aRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -704,7 +873,8 @@ const file_internal_storage_diffpb_diff_proto_rawDesc = "" +
 	"\x04meta\x18\x03 \x01(\v2\".plimsoll.storage.diff.MetaRequestH\x00R\x04meta\x12N\n" +
 	"\fchanged_rows\x18\x04 \x01(\v2).plimsoll.storage.diff.ChangedRowsRequestH\x00R\vchangedRows\x12>\n" +
 	"\x06ranges\x18\x05 \x01(\v2$.plimsoll.storage.diff.RangesRequestH\x00R\x06ranges\x12;\n" +
-	"\x05image\x18\x06 \x01(\v2#.plimsoll.storage.diff.ImageRequestH\x00R\x05imageB\x06\n" +
+	"\x05image\x18\x06 \x01(\v2#.plimsoll.storage.diff.ImageRequestH\x00R\x05image\x12P\n" +
+	"\x0farchive_segment\x18\a \x01(\v2%.plimsoll.storage.diff.ArchiveSegmentH\x00R\x0earchiveSegmentB\x06\n" +
 	"\x04step\"t\n" +
 	"\vMetaRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12#\n" +
@@ -725,7 +895,7 @@ const file_internal_storage_diffpb_diff_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x1b\n" +
-	"\trow_count\x18\x04 \x01(\x04R\browCount\"\x99\x03\n" +
+	"\trow_count\x18\x04 \x01(\x04R\browCount\"\xc2\x03\n" +
 	"\bResponse\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\"\n" +
@@ -739,7 +909,8 @@ const file_internal_storage_diffpb_diff_proto_rawDesc = "" +
 	"imageBytes\x12'\n" +
 	"\x0fimage_timestamp\x18\t \x01(\x06R\x0eimageTimestamp\x12\x14\n" +
 	"\x05image\x18\n" +
-	" \x01(\fR\x05imageB\r\n" +
+	" \x01(\fR\x05image\x12'\n" +
+	"\x0farchive_segment\x18\v \x01(\fR\x0earchiveSegmentB\r\n" +
 	"\v_resume_key\"B\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
@@ -748,7 +919,19 @@ const file_internal_storage_diffpb_diff_proto_rawDesc = "" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversionB<Z:github.com/jinhai-freight/plimsoll/internal/storage/diffpbb\x06proto3"
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xbb\x01\n" +
+	"\aArchive\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x06R\x05after\x12A\n" +
+	"\bsegments\x18\x03 \x03(\v2%.plimsoll.storage.diff.ArchiveSegmentR\bsegments\x12\x12\n" +
+	"\x04tail\x18\x04 \x01(\fR\x04tail\x12\x1c\n" +
+	"\n" +
+	"tail_up_to\x18\x05 \x01(\x06R\btailUpTo\"`\n" +
+	"\x0eArchiveSegment\x12\x13\n" +
+	"\x05up_to\x18\x01 \x01(\x06R\x04upTo\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksumB<Z:github.com/jinhai-freight/plimsoll/internal/storage/diffpbb\x06proto3"
 
 var (
 	file_internal_storage_diffpb_diff_proto_rawDescOnce sync.Once
@@ -762,7 +945,7 @@ func file_internal_storage_diffpb_diff_proto_rawDescGZIP() []byte {
 	return file_internal_storage_diffpb_diff_proto_rawDescData
 }
 
-var file_internal_storage_diffpb_diff_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_storage_diffpb_diff_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_storage_diffpb_diff_proto_goTypes = []any{
 	(*Request)(nil),            // 0: plimsoll.storage.diff.Request
 	(*MetaRequest)(nil),        // 1: plimsoll.storage.diff.MetaRequest
@@ -773,20 +956,24 @@ var file_internal_storage_diffpb_diff_proto_goTypes = []any{
 	(*Response)(nil),           // 6: plimsoll.storage.diff.Response
 	(*MetaEntry)(nil),          // 7: plimsoll.storage.diff.MetaEntry
 	(*Row)(nil),                // 8: plimsoll.storage.diff.Row
+	(*Archive)(nil),            // 9: plimsoll.storage.diff.Archive
+	(*ArchiveSegment)(nil),     // 10: plimsoll.storage.diff.ArchiveSegment
 }
 var file_internal_storage_diffpb_diff_proto_depIdxs = []int32{
-	1, // 0: plimsoll.storage.diff.Request.meta:type_name -> plimsoll.storage.diff.MetaRequest
-	3, // 1: plimsoll.storage.diff.Request.changed_rows:type_name -> plimsoll.storage.diff.ChangedRowsRequest
-	4, // 2: plimsoll.storage.diff.Request.ranges:type_name -> plimsoll.storage.diff.RangesRequest
-	2, // 3: plimsoll.storage.diff.Request.image:type_name -> plimsoll.storage.diff.ImageRequest
-	5, // 4: plimsoll.storage.diff.RangesRequest.ranges:type_name -> plimsoll.storage.diff.RangeDigest
-	7, // 5: plimsoll.storage.diff.Response.meta:type_name -> plimsoll.storage.diff.MetaEntry
-	8, // 6: plimsoll.storage.diff.Response.rows:type_name -> plimsoll.storage.diff.Row
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: plimsoll.storage.diff.Request.meta:type_name -> plimsoll.storage.diff.MetaRequest
+	3,  // 1: plimsoll.storage.diff.Request.changed_rows:type_name -> plimsoll.storage.diff.ChangedRowsRequest
+	4,  // 2: plimsoll.storage.diff.Request.ranges:type_name -> plimsoll.storage.diff.RangesRequest
+	2,  // 3: plimsoll.storage.diff.Request.image:type_name -> plimsoll.storage.diff.ImageRequest
+	10, // 4: plimsoll.storage.diff.Request.archive_segment:type_name -> plimsoll.storage.diff.ArchiveSegment
+	5,  // 5: plimsoll.storage.diff.RangesRequest.ranges:type_name -> plimsoll.storage.diff.RangeDigest
+	7,  // 6: plimsoll.storage.diff.Response.meta:type_name -> plimsoll.storage.diff.MetaEntry
+	8,  // 7: plimsoll.storage.diff.Response.rows:type_name -> plimsoll.storage.diff.Row
+	10, // 8: plimsoll.storage.diff.Archive.segments:type_name -> plimsoll.storage.diff.ArchiveSegment
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_diffpb_diff_proto_init() }
@@ -799,6 +986,7 @@ func file_internal_storage_diffpb_diff_proto_init() {
 		(*Request_ChangedRows)(nil),
 		(*Request_Ranges)(nil),
 		(*Request_Image)(nil),
+		(*Request_ArchiveSegment)(nil),
 	}
 	file_internal_storage_diffpb_diff_proto_msgTypes[6].OneofWrappers = []any{}
 	file_internal_storage_diffpb_diff_proto_msgTypes[7].OneofWrappers = []any{}
@@ -808,7 +996,7 @@ func file_internal_storage_diffpb_diff_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_diffpb_diff_proto_rawDesc), len(file_internal_storage_diffpb_diff_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
