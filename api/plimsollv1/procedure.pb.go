@@ -46,6 +46,8 @@ const (
 	ProcedureKind_FINALIZE_UPGRADE ProcedureKind = 10
 	// On the primary: delete the commits that are kept for an export, and keep none until the lag limit returns.
 	ProcedureKind_DISCARD_COMMIT_ARCHIVE ProcedureKind = 220
+	// On the standby: report open-ended loss windows until the primary is heard again. See Procedure.announcement_id.
+	ProcedureKind_RECORD_SUSPENSION ProcedureKind = 70
 )
 
 // Enum value maps for ProcedureKind.
@@ -64,6 +66,7 @@ var (
 		30:  "REREPLICATE",
 		10:  "FINALIZE_UPGRADE",
 		220: "DISCARD_COMMIT_ARCHIVE",
+		70:  "RECORD_SUSPENSION",
 	}
 	ProcedureKind_value = map[string]int32{
 		"PROCEDURE_KIND_UNSPECIFIED": 0,
@@ -79,6 +82,7 @@ var (
 		"REREPLICATE":                30,
 		"FINALIZE_UPGRADE":           10,
 		"DISCARD_COMMIT_ARCHIVE":     220,
+		"RECORD_SUSPENSION":          70,
 	}
 )
 
@@ -173,7 +177,7 @@ const (
 	LossWindow_EMPTY LossWindow_Bound = 1
 	// The old primary confirmed that it had stopped writes.
 	LossWindow_FENCE LossWindow_Bound = 2
-	// The old primary was silent. The bound assumes that nobody suspended its lag limit meanwhile.
+	// The old primary was silent, with its lag limit in force.
 	LossWindow_LAG_LIMIT LossWindow_Bound = 3
 	// The old primary was silent, and its lag limit was not known to be in force.
 	LossWindow_OPEN_ENDED LossWindow_Bound = 4
@@ -331,8 +335,13 @@ type ProcedureRequest struct {
 	RunningNodes []uint32 `protobuf:"varint,8,rep,packed,name=running_nodes,json=runningNodes,proto3" json:"running_nodes,omitempty"`
 	// For PROMOTE: accept writes at once, even with fewer replicas than the old primary. It also ends the wait of an earlier promotion.
 	AllowFewerReplicas bool `protobuf:"varint,20,opt,name=allow_fewer_replicas,json=allowFewerReplicas,proto3" json:"allow_fewer_replicas,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For SUSPEND_STANDBY, and PROMOTE on a fenced primary: continue although the other site cannot learn of it.
+	// A loss window that the other site reports, or has reported, can then be too short.
+	AllowUnreportedLoss bool `protobuf:"varint,70,opt,name=allow_unreported_loss,json=allowUnreportedLoss,proto3" json:"allow_unreported_loss,omitempty"`
+	// The Procedure.announcement_id of a refusal, after which RECORD_SUSPENSION has succeeded on the other site.
+	RecordedAnnouncementId uint64 `protobuf:"fixed64,71,opt,name=recorded_announcement_id,json=recordedAnnouncementId,proto3" json:"recorded_announcement_id,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ProcedureRequest) Reset() {
@@ -428,6 +437,20 @@ func (x *ProcedureRequest) GetAllowFewerReplicas() bool {
 	return false
 }
 
+func (x *ProcedureRequest) GetAllowUnreportedLoss() bool {
+	if x != nil {
+		return x.AllowUnreportedLoss
+	}
+	return false
+}
+
+func (x *ProcedureRequest) GetRecordedAnnouncementId() uint64 {
+	if x != nil {
+		return x.RecordedAnnouncementId
+	}
+	return 0
+}
+
 // Procedure is replicated in the site's control group, so it continues when the
 // caller or any node fails.
 type Procedure struct {
@@ -443,6 +466,7 @@ type Procedure struct {
 	Timeline      uint64 `protobuf:"fixed64,6,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	ForkTimestamp uint64 `protobuf:"varint,7,opt,name=fork_timestamp,json=forkTimestamp,proto3" json:"fork_timestamp,omitempty"`
 	// For PROMOTE. A dry run gives the window that applies if the primary does not answer.
+	// For REJOIN, if both sites were promoted: the window of the abandoned timeline.
 	LossWindow *LossWindow `protobuf:"bytes,8,opt,name=loss_window,json=lossWindow,proto3" json:"loss_window,omitempty"`
 	// With FAILED: the procedure has ended and may have succeeded, but the site does not know its result.
 	ResultUnknown bool `protobuf:"varint,9,opt,name=result_unknown,json=resultUnknown,proto3" json:"result_unknown,omitempty"`
@@ -450,8 +474,14 @@ type Procedure struct {
 	AllowsFewerReplicas bool `protobuf:"varint,20,opt,name=allows_fewer_replicas,json=allowsFewerReplicas,proto3" json:"allows_fewer_replicas,omitempty"`
 	// With RUNNING: the procedure advances only after one of the commands that message names.
 	AwaitsOperator bool `protobuf:"varint,21,opt,name=awaits_operator,json=awaitsOperator,proto3" json:"awaits_operator,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With FAILED: the request lifts the lag limit, and the link has not carried that to the other site.
+	// Run RECORD_SUSPENSION there, and repeat the request with this value in recorded_announcement_id.
+	AnnouncementId uint64 `protobuf:"fixed64,70,opt,name=announcement_id,json=announcementId,proto3" json:"announcement_id,omitempty"`
+	// For RECORD_SUSPENSION on a node that knows no control leader: the voters of the
+	// control group. The record holds once the request has succeeded on half of them.
+	ControlVoters []uint32 `protobuf:"varint,71,rep,packed,name=control_voters,json=controlVoters,proto3" json:"control_voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Procedure) Reset() {
@@ -561,6 +591,20 @@ func (x *Procedure) GetAwaitsOperator() bool {
 	return false
 }
 
+func (x *Procedure) GetAnnouncementId() uint64 {
+	if x != nil {
+		return x.AnnouncementId
+	}
+	return 0
+}
+
+func (x *Procedure) GetControlVoters() []uint32 {
+	if x != nil {
+		return x.ControlVoters
+	}
+	return nil
+}
+
 // LossWindow contains every acknowledged commit that a promotion lost. All such
 // commits are above Procedure.fork_timestamp.
 type LossWindow struct {
@@ -644,7 +688,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x125\n" +
 	"\x17cross_site_peer_address\x18\x04 \x01(\tR\x14crossSitePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12%\n" +
-	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xe3\x02\n" +
+	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xd1\x03\n" +
 	"\x10ProcedureRequest\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -655,7 +699,9 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\x12!\n" +
 	"\fprocedure_id\x18\a \x01(\x04R\vprocedureId\x12#\n" +
 	"\rrunning_nodes\x18\b \x03(\rR\frunningNodes\x120\n" +
-	"\x14allow_fewer_replicas\x18\x14 \x01(\bR\x12allowFewerReplicas\"\x8e\x04\n" +
+	"\x14allow_fewer_replicas\x18\x14 \x01(\bR\x12allowFewerReplicas\x122\n" +
+	"\x15allow_unreported_loss\x18F \x01(\bR\x13allowUnreportedLoss\x128\n" +
+	"\x18recorded_announcement_id\x18G \x01(\x06R\x16recordedAnnouncementId\"\xde\x04\n" +
 	"\tProcedure\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
@@ -669,7 +715,9 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"lossWindow\x12%\n" +
 	"\x0eresult_unknown\x18\t \x01(\bR\rresultUnknown\x122\n" +
 	"\x15allows_fewer_replicas\x18\x14 \x01(\bR\x13allowsFewerReplicas\x12'\n" +
-	"\x0fawaits_operator\x18\x15 \x01(\bR\x0eawaitsOperator\"S\n" +
+	"\x0fawaits_operator\x18\x15 \x01(\bR\x0eawaitsOperator\x12'\n" +
+	"\x0fannouncement_id\x18F \x01(\x06R\x0eannouncementId\x12%\n" +
+	"\x0econtrol_voters\x18G \x03(\rR\rcontrolVoters\"S\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPLANNED\x10\x01\x12\v\n" +
@@ -689,7 +737,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x05FENCE\x10\x02\x12\r\n" +
 	"\tLAG_LIMIT\x10\x03\x12\x0e\n" +
 	"\n" +
-	"OPEN_ENDED\x10\x04*\x91\x02\n" +
+	"OPEN_ENDED\x10\x04*\xa8\x02\n" +
 	"\rProcedureKind\x12\x1e\n" +
 	"\x1aPROCEDURE_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSUSPEND_STANDBY\x10\x01\x12\x12\n" +
@@ -706,7 +754,8 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\vREREPLICATE\x10\x1e\x12\x14\n" +
 	"\x10FINALIZE_UPGRADE\x10\n" +
 	"\x12\x1b\n" +
-	"\x16DISCARD_COMMIT_ARCHIVE\x10\xdc\x01B3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
+	"\x16DISCARD_COMMIT_ARCHIVE\x10\xdc\x01\x12\x15\n" +
+	"\x11RECORD_SUSPENSION\x10FB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 
 var (
 	file_api_plimsollv1_procedure_proto_rawDescOnce sync.Once

@@ -51,6 +51,9 @@ lost. The lag limit stays lifted until the standby has taken its first copy.`,
 	} {
 		procedure := newProcedureCommand(a, p.kind, p.command, p.chooseSite)
 		p.command.Flags().StringVar(&procedure.site, "site", "", "`name` of the primary site (default: found by its role)")
+		if p.kind == pb.ProcedureKind_SUSPEND_STANDBY {
+			procedure.addUnreportedLossFlag(suspend)
+		}
 	}
 	return newParentCommand("standby", "Suspend, resume or attach the standby site", suspend, resume, attach)
 }
@@ -110,6 +113,7 @@ is back, and "plimsoll site set-replicas" to restore redundancy.`,
 	p := newProcedureCommand(a, pb.ProcedureKind_PROMOTE, command, findSiteToPromote)
 	command.Flags().StringVar(&p.site, "site", "", "`name` of the site to promote, which may be a fenced one (default: the standby)")
 	command.Flags().BoolVar(&p.request.Force, "force", false, "accept the loss of acknowledged commits")
+	p.addUnreportedLossFlag(command)
 	command.Flags().BoolVar(&p.request.AllowFewerReplicas, "allow-fewer-replicas", false, "accept writes at once, even with fewer replicas per shard than the old primary")
 	return command
 }
@@ -158,4 +162,10 @@ have started with empty disks, or have been removed.`,
 	command.Flags().StringSliceVar(&lost, "lost", nil, "`IDs` of the site's nodes whose disks are gone")
 	p.onSuccess = a.reportLostTransactions
 	return command
+}
+
+// addUnreportedLossFlag adds the override of a command that can lift the lag limit.
+func (p *procedureCommand) addUnreportedLossFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&p.request.AllowUnreportedLoss, "allow-unreported-loss", false,
+		"lift the lag limit although the other site cannot be told; if it is running or was promoted, its loss window can be too short")
 }

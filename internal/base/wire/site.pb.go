@@ -310,7 +310,7 @@ func (x Fence_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fence_Cause.Descriptor instead.
 func (Fence_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Mode is a site's role and timeline. A shard leader that sees a Mode with a
@@ -688,9 +688,12 @@ type SiteState struct {
 	InstanceId uint64      `protobuf:"fixed64,111,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	Attachment *Attachment `protobuf:"bytes,112,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	// With awaits_redundancy, from deployment version 3: the old primary's replica count, if the site had fewer. Otherwise zero.
-	RequiredReplicaCount uint32 `protobuf:"varint,190,opt,name=required_replica_count,json=requiredReplicaCount,proto3" json:"required_replica_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	RequiredReplicaCount uint32      `protobuf:"varint,190,opt,name=required_replica_count,json=requiredReplicaCount,proto3" json:"required_replica_count,omitempty"`
+	Suspension           *Suspension `protobuf:"bytes,170,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	// The failover.Observation.LeadershipID of the last control leader that has renewed Suspension.notice_id.
+	NoticeLeadershipId uint64 `protobuf:"fixed64,171,opt,name=notice_leadership_id,json=noticeLeadershipId,proto3" json:"notice_leadership_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SiteState) Reset() {
@@ -954,6 +957,20 @@ func (x *SiteState) GetRequiredReplicaCount() uint32 {
 	return 0
 }
 
+func (x *SiteState) GetSuspension() *Suspension {
+	if x != nil {
+		return x.Suspension
+	}
+	return nil
+}
+
+func (x *SiteState) GetNoticeLeadershipId() uint64 {
+	if x != nil {
+		return x.NoticeLeadershipId
+	}
+	return 0
+}
+
 // Attachment identifies the other site, and the sites that it has replaced. Unlike SiteState.remote, it outlasts `standby attach`.
 type Attachment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1163,6 +1180,87 @@ func (x *Maintenance) GetEndTimestamp() uint64 {
 	return 0
 }
 
+// Suspension keeps a primary from lifting its lag limit while its standby could report a bounded loss window. The IDs are random.
+type Suspension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// On a primary: an operator's request may be about to lift the limit.
+	AnnouncementId uint64 `protobuf:"fixed64,1,opt,name=announcement_id,json=announcementId,proto3" json:"announcement_id,omitempty"`
+	// On a standby: the primary may have lifted the limit unnoticed, until it has returned this value as known_notice_id.
+	NoticeId uint64 `protobuf:"fixed64,2,opt,name=notice_id,json=noticeId,proto3" json:"notice_id,omitempty"`
+	// The other site's two IDs, as this site has replicated them.
+	KnownAnnouncementId uint64 `protobuf:"fixed64,3,opt,name=known_announcement_id,json=knownAnnouncementId,proto3" json:"known_announcement_id,omitempty"`
+	KnownNoticeId       uint64 `protobuf:"fixed64,4,opt,name=known_notice_id,json=knownNoticeId,proto3" json:"known_notice_id,omitempty"`
+	// When this site received known_notice_id, in Unix nanoseconds.
+	KnownNoticeWallTime int64 `protobuf:"varint,5,opt,name=known_notice_wall_time,json=knownNoticeWallTime,proto3" json:"known_notice_wall_time,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Suspension) Reset() {
+	*x = Suspension{}
+	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspension) ProtoMessage() {}
+
+func (x *Suspension) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
+func (*Suspension) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Suspension) GetAnnouncementId() uint64 {
+	if x != nil {
+		return x.AnnouncementId
+	}
+	return 0
+}
+
+func (x *Suspension) GetNoticeId() uint64 {
+	if x != nil {
+		return x.NoticeId
+	}
+	return 0
+}
+
+func (x *Suspension) GetKnownAnnouncementId() uint64 {
+	if x != nil {
+		return x.KnownAnnouncementId
+	}
+	return 0
+}
+
+func (x *Suspension) GetKnownNoticeId() uint64 {
+	if x != nil {
+		return x.KnownNoticeId
+	}
+	return 0
+}
+
+func (x *Suspension) GetKnownNoticeWallTime() int64 {
+	if x != nil {
+		return x.KnownNoticeWallTime
+	}
+	return 0
+}
+
 // LagLimit follows the lowest lag_limit in the configuration files of both sites.
 type LagLimit struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1181,7 +1279,7 @@ type LagLimit struct {
 
 func (x *LagLimit) Reset() {
 	*x = LagLimit{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	mi := &file_internal_base_wire_site_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1291,7 @@ func (x *LagLimit) String() string {
 func (*LagLimit) ProtoMessage() {}
 
 func (x *LagLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	mi := &file_internal_base_wire_site_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1304,7 @@ func (x *LagLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagLimit.ProtoReflect.Descriptor instead.
 func (*LagLimit) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LagLimit) GetEnforcedMs() uint64 {
@@ -1268,7 +1366,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[9]
+	mi := &file_internal_base_wire_site_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1378,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[9]
+	mi := &file_internal_base_wire_site_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1391,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fence) GetCause() Fence_Cause {
@@ -1384,14 +1482,15 @@ type SiteSummary struct {
 	// From deployment version 3: the count that the site has or must grow to. replica_count rises only after the growth.
 	TargetReplicaCount uint32 `protobuf:"varint,190,opt,name=target_replica_count,json=targetReplicaCount,proto3" json:"target_replica_count,omitempty"`
 	// From deployment version 3: SiteState.awaits_redundancy.
-	AwaitsRedundancy bool `protobuf:"varint,191,opt,name=awaits_redundancy,json=awaitsRedundancy,proto3" json:"awaits_redundancy,omitempty"`
+	AwaitsRedundancy bool        `protobuf:"varint,191,opt,name=awaits_redundancy,json=awaitsRedundancy,proto3" json:"awaits_redundancy,omitempty"`
+	Suspension       *Suspension `protobuf:"bytes,170,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SiteSummary) Reset() {
 	*x = SiteSummary{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[10]
+	mi := &file_internal_base_wire_site_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1502,7 @@ func (x *SiteSummary) String() string {
 func (*SiteSummary) ProtoMessage() {}
 
 func (x *SiteSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[10]
+	mi := &file_internal_base_wire_site_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1515,7 @@ func (x *SiteSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSummary.ProtoReflect.Descriptor instead.
 func (*SiteSummary) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SiteSummary) GetVersion() uint64 {
@@ -1573,6 +1672,13 @@ func (x *SiteSummary) GetAwaitsRedundancy() bool {
 	return false
 }
 
+func (x *SiteSummary) GetSuspension() *Suspension {
+	if x != nil {
+		return x.Suspension
+	}
+	return nil
+}
+
 // MembershipTarget is where a membership procedure ends.
 type MembershipTarget struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1590,7 +1696,7 @@ type MembershipTarget struct {
 
 func (x *MembershipTarget) Reset() {
 	*x = MembershipTarget{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[11]
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1708,7 @@ func (x *MembershipTarget) String() string {
 func (*MembershipTarget) ProtoMessage() {}
 
 func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[11]
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1721,7 @@ func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipTarget.ProtoReflect.Descriptor instead.
 func (*MembershipTarget) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MembershipTarget) GetShards() []*Placement {
@@ -1694,7 +1800,7 @@ type SiteProgress struct {
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1812,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1825,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SiteProgress) GetTimeline() uint64 {
@@ -1841,7 +1947,7 @@ type RefillPacing struct {
 
 func (x *RefillPacing) Reset() {
 	*x = RefillPacing{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1959,7 @@ func (x *RefillPacing) String() string {
 func (*RefillPacing) ProtoMessage() {}
 
 func (x *RefillPacing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1972,7 @@ func (x *RefillPacing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillPacing.ProtoReflect.Descriptor instead.
 func (*RefillPacing) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RefillPacing) GetBytesPerSecond() uint64 {
@@ -1903,7 +2009,7 @@ type ShardBacklog struct {
 
 func (x *ShardBacklog) Reset() {
 	*x = ShardBacklog{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2021,7 @@ func (x *ShardBacklog) String() string {
 func (*ShardBacklog) ProtoMessage() {}
 
 func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2034,7 @@ func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBacklog.ProtoReflect.Descriptor instead.
 func (*ShardBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardBacklog) GetShard() uint32 {
@@ -1973,7 +2079,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2091,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2104,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Liveness) GetDead() []uint32 {
@@ -2061,7 +2167,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2179,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2192,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Load) GetPercent() uint32 {
@@ -2134,7 +2240,7 @@ type StateConfirmed struct {
 
 func (x *StateConfirmed) Reset() {
 	*x = StateConfirmed{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2252,7 @@ func (x *StateConfirmed) String() string {
 func (*StateConfirmed) ProtoMessage() {}
 
 func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2265,7 @@ func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateConfirmed.ProtoReflect.Descriptor instead.
 func (*StateConfirmed) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
 }
 
 // ConnectionLost tells the local agent that the transport lost its control
@@ -2175,7 +2281,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2293,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2306,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -2231,7 +2337,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2349,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2362,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -2302,7 +2408,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2420,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2433,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -2444,7 +2550,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2562,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2575,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -2665,7 +2771,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[22]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2783,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[22]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2796,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -2711,7 +2817,7 @@ type Maintenance_Process struct {
 
 func (x *Maintenance_Process) Reset() {
 	*x = Maintenance_Process{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2829,7 @@ func (x *Maintenance_Process) String() string {
 func (*Maintenance_Process) ProtoMessage() {}
 
 func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2892,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xe9\f\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xd8\r\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -2827,7 +2933,11 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"attachment\x18p \x01(\v2\x19.plimsoll.wire.AttachmentR\n" +
 	"attachment\x125\n" +
-	"\x16required_replica_count\x18\xbe\x01 \x01(\rR\x14requiredReplicaCount\"\xbb\x02\n" +
+	"\x16required_replica_count\x18\xbe\x01 \x01(\rR\x14requiredReplicaCount\x12:\n" +
+	"\n" +
+	"suspension\x18\xaa\x01 \x01(\v2\x19.plimsoll.wire.SuspensionR\n" +
+	"suspension\x121\n" +
+	"\x14notice_leadership_id\x18\xab\x01 \x01(\x06R\x12noticeLeadershipId\"\xbb\x02\n" +
 	"\n" +
 	"Attachment\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
@@ -2848,7 +2958,14 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\rend_timestamp\x18\x02 \x01(\x04R\fendTimestamp\x1a-\n" +
 	"\aProcess\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"\xe6\x01\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\xe3\x01\n" +
+	"\n" +
+	"Suspension\x12'\n" +
+	"\x0fannouncement_id\x18\x01 \x01(\x06R\x0eannouncementId\x12\x1b\n" +
+	"\tnotice_id\x18\x02 \x01(\x06R\bnoticeId\x122\n" +
+	"\x15known_announcement_id\x18\x03 \x01(\x06R\x13knownAnnouncementId\x12&\n" +
+	"\x0fknown_notice_id\x18\x04 \x01(\x06R\rknownNoticeId\x123\n" +
+	"\x16known_notice_wall_time\x18\x05 \x01(\x03R\x13knownNoticeWallTime\"\xe6\x01\n" +
 	"\bLagLimit\x12\x1f\n" +
 	"\venforced_ms\x18\x01 \x01(\x04R\n" +
 	"enforcedMs\x12!\n" +
@@ -2874,7 +2991,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
 	"\aSIBLING\x10\x05\x12\x10\n" +
-	"\fLOST_HISTORY\x10\x06\"\xf2\a\n" +
+	"\fLOST_HISTORY\x10\x06\"\xae\b\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
@@ -2902,7 +3019,10 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x16known_attachment_count\x18r \x01(\x04R\x14knownAttachmentCount\x12*\n" +
 	"\x11known_instance_id\x18s \x01(\x06R\x0fknownInstanceId\x121\n" +
 	"\x14target_replica_count\x18\xbe\x01 \x01(\rR\x12targetReplicaCount\x12,\n" +
-	"\x11awaits_redundancy\x18\xbf\x01 \x01(\bR\x10awaitsRedundancy\"\xdf\x01\n" +
+	"\x11awaits_redundancy\x18\xbf\x01 \x01(\bR\x10awaitsRedundancy\x12:\n" +
+	"\n" +
+	"suspension\x18\xaa\x01 \x01(\v2\x19.plimsoll.wire.SuspensionR\n" +
+	"suspension\"\xdf\x01\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
@@ -3031,7 +3151,7 @@ func file_internal_base_wire_site_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_base_wire_site_proto_goTypes = []any{
 	(Role)(0),                    // 0: plimsoll.wire.Role
 	(LimitState)(0),              // 1: plimsoll.wire.LimitState
@@ -3046,24 +3166,25 @@ var file_internal_base_wire_site_proto_goTypes = []any{
 	(*Attachment)(nil),           // 10: plimsoll.wire.Attachment
 	(*Detachment)(nil),           // 11: plimsoll.wire.Detachment
 	(*Maintenance)(nil),          // 12: plimsoll.wire.Maintenance
-	(*LagLimit)(nil),             // 13: plimsoll.wire.LagLimit
-	(*Fence)(nil),                // 14: plimsoll.wire.Fence
-	(*SiteSummary)(nil),          // 15: plimsoll.wire.SiteSummary
-	(*MembershipTarget)(nil),     // 16: plimsoll.wire.MembershipTarget
-	(*SiteProgress)(nil),         // 17: plimsoll.wire.SiteProgress
-	(*RefillPacing)(nil),         // 18: plimsoll.wire.RefillPacing
-	(*ShardBacklog)(nil),         // 19: plimsoll.wire.ShardBacklog
-	(*Liveness)(nil),             // 20: plimsoll.wire.Liveness
-	(*Load)(nil),                 // 21: plimsoll.wire.Load
-	(*StateConfirmed)(nil),       // 22: plimsoll.wire.StateConfirmed
-	(*ConnectionLost)(nil),       // 23: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),         // 24: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),        // 25: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),          // 26: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),         // 27: plimsoll.wire.ShardReports
-	(*Maintenance_Process)(nil),  // 28: plimsoll.wire.Maintenance.Process
-	(*plimsollv1.Procedure)(nil), // 29: plimsoll.v1.Procedure
-	(HistoryCheck)(0),            // 30: plimsoll.wire.HistoryCheck
+	(*Suspension)(nil),           // 13: plimsoll.wire.Suspension
+	(*LagLimit)(nil),             // 14: plimsoll.wire.LagLimit
+	(*Fence)(nil),                // 15: plimsoll.wire.Fence
+	(*SiteSummary)(nil),          // 16: plimsoll.wire.SiteSummary
+	(*MembershipTarget)(nil),     // 17: plimsoll.wire.MembershipTarget
+	(*SiteProgress)(nil),         // 18: plimsoll.wire.SiteProgress
+	(*RefillPacing)(nil),         // 19: plimsoll.wire.RefillPacing
+	(*ShardBacklog)(nil),         // 20: plimsoll.wire.ShardBacklog
+	(*Liveness)(nil),             // 21: plimsoll.wire.Liveness
+	(*Load)(nil),                 // 22: plimsoll.wire.Load
+	(*StateConfirmed)(nil),       // 23: plimsoll.wire.StateConfirmed
+	(*ConnectionLost)(nil),       // 24: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),         // 25: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),        // 26: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),          // 27: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),         // 28: plimsoll.wire.ShardReports
+	(*Maintenance_Process)(nil),  // 29: plimsoll.wire.Maintenance.Process
+	(*plimsollv1.Procedure)(nil), // 30: plimsoll.v1.Procedure
+	(HistoryCheck)(0),            // 31: plimsoll.wire.HistoryCheck
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -3074,37 +3195,39 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	8,  // 5: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
 	8,  // 6: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
 	1,  // 7: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
-	13, // 8: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
-	14, // 9: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
-	15, // 10: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
+	14, // 8: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
+	15, // 9: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
+	16, // 10: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
 	6,  // 11: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
-	29, // 12: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	29, // 13: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	29, // 14: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
-	16, // 15: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	30, // 12: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	30, // 13: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	30, // 14: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
+	17, // 15: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
 	12, // 16: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
 	10, // 17: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
-	28, // 18: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
-	4,  // 19: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 20: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	6,  // 21: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	8,  // 22: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	1,  // 23: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	14, // 24: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	13, // 25: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
-	11, // 26: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
-	8,  // 27: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	8,  // 28: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	19, // 29: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	18, // 30: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
-	2,  // 31: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	30, // 32: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	26, // 33: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	13, // 18: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
+	29, // 19: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	4,  // 20: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 21: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	6,  // 22: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	8,  // 23: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	1,  // 24: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	15, // 25: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	14, // 26: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
+	11, // 27: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
+	13, // 28: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
+	8,  // 29: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	8,  // 30: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	20, // 31: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	19, // 32: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
+	2,  // 33: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	31, // 34: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	27, // 35: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }
@@ -3119,7 +3242,7 @@ func file_internal_base_wire_site_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_site_proto_rawDesc), len(file_internal_base_wire_site_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
