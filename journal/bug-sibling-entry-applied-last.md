@@ -7,13 +7,12 @@
 **Cause.** The sorter and the receipts compared raw timestamps, and the kept timeline's epochs can stay below its sibling's.
 
 **Fix.** A position is an order group and a timestamp. The group is the commit's epoch stripe, capped below every timeline that began at or after the entry's fork.
-It depends only on the entry, so existing logs need no migration. One scan finds the range of IDs of each group, and the groups are then read in turn.
+It depends only on the entry. One scan finds the range of IDs of each group, and the groups are then read in turn.
 
 **Rejected.** Raising the kept timeline's epochs would make the sibling's transaction IDs look like its own, and would not help existing logs.
 Wall times come from different clocks, and the primary's history has no start time for the sibling. Ordering by fork would misorder one timeline's commits after a rollback.
 
-**Remaining.** By reasoning, not by a test: a fork that reaches back into an earlier timeline, as after a rollback of disks, looks like a sibling's.
-Its commits then precede the pending entries of the later forks that it has undone.
+The cap first applied to every entry, which [reversed the order after a rollback](bug-restored-shard-reverses-entries.md).
 
 **Cost.** One more scan of the entries of each request to apply. Entries have the field `order_group`, and receipts two more fields.
 

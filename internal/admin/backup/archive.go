@@ -90,7 +90,11 @@ func (a *Archive) classifyBaseWithoutManifest(ctx context.Context, sequence uint
 		}
 		hasDataFile = hasDataFile || strings.HasPrefix(entry.Name, "shard-")
 	}
-	if hasDataFile && len(a.Bases) > 0 {
+	if !hasDataFile || len(a.Bases) == 0 {
+		return nil
+	}
+	// 148423d writes neither the marker nor a digest, so its base is unfinished or unreadable, and counts as absent.
+	if previous, err := a.Log.ReadHeader(ctx, sequence-1); err != nil || previous.PreviousDigest != "" {
 		a.UnreadableBases = append(a.UnreadableBases, UnreadableBase{sequence, fmt.Errorf("%s is missing", directory.Join(manifestName))})
 	}
 	return nil

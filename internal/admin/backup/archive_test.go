@@ -350,3 +350,23 @@ func TestTimestampAfterAGapMustNameACommit(t *testing.T) {
 	a.requireState(changelog.Point{Timestamp: 160}, 160)
 	a.requireRefusal(changelog.Point{Timestamp: 155}, "names no commit")
 }
+
+func TestBaseThatSecondReleaseLeftUnfinishedIsNoDamage(t *testing.T) {
+	a := newTestArchive(t, testStartTime)
+	// A segment of 148423d has no previous_digest.
+	builder := changelog.NewBuilder(a.last)
+	builder.Add(&client.ChangeBatch{Timeline: a.end.Timeline, Resolved: a.end.Timestamp, ResolvedTime: a.end.Time, Token: kv.FeedPosition{}.EncodeToken()})
+	segment := builder.Cut()
+	segment.Header.PreviousDigest = ""
+	contents, err := segment.Encode()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(a.getSegmentPath(segment.Header.Sequence), contents, 0o600))
+	a.last = segment.Header
+	a.addBase()
+	require.NoError(t, os.Remove(a.getBasePath(15, manifestName)))
+	require.Empty(t, a.open().UnreadableBases)
+	a.requireState(changelog.Point{}, 130)
+
+	require.NoError(t, os.Remove(a.getBasePath(10, manifestName)))
+	require.Len(t, a.open().UnreadableBases, 1)
+}

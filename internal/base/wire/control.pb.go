@@ -1594,8 +1594,10 @@ type LostChunk struct {
 	// A restore zeroes fork_timestamp. These are its earlier value, and the number of restores. Zero from a release before deployment version 3.
 	OriginalForkTimestamp uint64 `protobuf:"varint,10,opt,name=original_fork_timestamp,json=originalForkTimestamp,proto3" json:"original_fork_timestamp,omitempty"`
 	RestoreCount          uint32 `protobuf:"varint,11,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// timeline is not an ancestor of the one that has merged the row. False from a release before deployment version 3.
+	TimelineAbandoned bool `protobuf:"varint,12,opt,name=timeline_abandoned,json=timelineAbandoned,proto3" json:"timeline_abandoned,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LostChunk) Reset() {
@@ -1703,6 +1705,13 @@ func (x *LostChunk) GetRestoreCount() uint32 {
 		return x.RestoreCount
 	}
 	return 0
+}
+
+func (x *LostChunk) GetTimelineAbandoned() bool {
+	if x != nil {
+		return x.TimelineAbandoned
+	}
+	return false
 }
 
 // ApplyReceipt is a system row that every `reconcile apply` to one key writes, on the condition of the row's version.
@@ -2061,7 +2070,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
 	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\x12W\n" +
 	"\x13finished_tombstones\x18\x03 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\x12finishedTombstones\x12#\n" +
-	"\rpending_count\x18( \x01(\x04R\fpendingCount\"\x98\x03\n" +
+	"\rpending_count\x18( \x01(\x04R\fpendingCount\"\xc7\x03\n" +
 	"\tLostChunk\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12%\n" +
@@ -2075,7 +2084,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x0evote_timestamp\x18\t \x01(\x04R\rvoteTimestamp\x126\n" +
 	"\x17original_fork_timestamp\x18\n" +
 	" \x01(\x04R\x15originalForkTimestamp\x12#\n" +
-	"\rrestore_count\x18\v \x01(\rR\frestoreCount\"\xc7\x02\n" +
+	"\rrestore_count\x18\v \x01(\rR\frestoreCount\x12-\n" +
+	"\x12timeline_abandoned\x18\f \x01(\bR\x11timelineAbandoned\"\xc7\x02\n" +
 	"\fApplyReceipt\x12%\n" +
 	"\x0eclient_version\x18\x01 \x01(\x04R\rclientVersion\x124\n" +
 	"\x16client_version_unknown\x18\x02 \x01(\bR\x14clientVersionUnknown\x121\n" +

@@ -232,3 +232,27 @@ func TestStandbyReplacedByLaterAttachmentDoesNotFencePrimary(t *testing.T) {
 		t.Errorf("the primary has the fence {%v} and the attachment {%v}", state.Fence, state.Attachment)
 	}
 }
+
+func TestStandbyThatHasLostAnAttachmentAcceptsThatSite(t *testing.T) {
+	for _, role := range []wire.Role{wire.Role_ROLE_STANDBY, wire.Role_ROLE_PRIMARY} {
+		s := newSite(t, config.Standby, 3)
+		earlier, later := s.newRemoteStandby("remote", 100, "old", 11), s.newRemoteStandby("remote", 101, "new", 12)
+		earlier.summary.Role, later.summary.Role = wire.Role_ROLE_PRIMARY, role
+		s.sendHeartbeats(earlier, 0)
+		later.summary.KnownAttachmentCount, later.summary.KnownInstanceId = 1, s.getLeader().agent.state.InstanceId
+		s.sendHeartbeats(later, 0)
+		s.requireAttached(later, 100)
+	}
+}
+
+func TestPrimaryThatRemovedNodeHasDisplacedReturnsToPromotedSite(t *testing.T) {
+	s := newSite(t, config.Primary, 3)
+	original, reinitialized := s.newRemoteStandby("remote", 101, "old", 11), s.newRemoteStandby("remote", 100, "old", 12)
+	original.summary.Role, original.summary.RemovedNodes = wire.Role_ROLE_FENCED_PRIMARY, []uint32{100}
+	reinitialized.summary.Role, reinitialized.summary.Version = wire.Role_ROLE_FENCED_PRIMARY, 2
+	for _, remote := range []remoteSite{original, reinitialized, original} {
+		s.advance(timing.LinkTimeout)
+		s.sendHeartbeats(remote, 0)
+		s.requireAttached(remote, 0)
+	}
+}

@@ -73,17 +73,18 @@ func IsUnlistedPrimary(state *wire.SiteState, heartbeat *wire.CrossSiteHeartbeat
 	}
 	if slices.Contains(attachment.FormerInstanceIds, remote.InstanceId) {
 		relation, _ := compareHistories(state.Timelines, remote.Timelines)
-		return state.Mode.Role.IsStandby() && relation != ancestor
+		// A primary keeps an instance that has become its standby.
+		return state.Mode.Role.IsStandby() && relation != ancestor || state.Mode.Role.IsPrimary() && state.Remote.GetRole().IsPrimary()
 	}
 	return slices.Contains(attachment.RemovedNodes, sender)
 }
 
-// HasLostAttachment reports whether state is a primary's, and lacks the `standby attach` that has attached the sender
-// of heartbeat, which may be nil. The primary's disks are then older than that command.
+// HasLostAttachment reports whether state lacks the `standby attach` that has attached the sender of heartbeat, which may be nil.
+// The site's disks are then older than that command. For two primaries, see IsSupersededBy.
 func HasLostAttachment(state *wire.SiteState, heartbeat *wire.CrossSiteHeartbeat) bool {
 	remote := heartbeat.GetSummary()
 	return remote.GetKnownAttachmentCount() > state.Attachment.GetCount() && remote.KnownInstanceId == state.InstanceId &&
-		state.Mode.Role.IsPrimary() && remote.Role.IsStandby() && !IsAttached(state, heartbeat)
+		(state.Mode.Role.IsStandby() || remote.Role.IsStandby()) && !IsAttached(state, heartbeat)
 }
 
 // SummarizeDetachment returns the summary for the site instanceID, which is not attached. A former primary

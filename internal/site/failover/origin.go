@@ -14,10 +14,14 @@ func GetParentTimestampLimit(fork kv.Timestamp) kv.Timestamp {
 }
 
 // GetOrderGroup returns the major sort key of a commit at timestamp that left the history at fork. It is the commit's
-// epoch stripe, but below the stripes of every timeline that began at or after fork. An abandoned sibling's
-// commits thus precede those that the kept timeline loses later, although their timestamps may be higher.
-func GetOrderGroup(fork, timestamp kv.Timestamp) int64 {
-	return int64(min(timestamp.Epoch(), fork.Epoch()+epochGap-epochStripeSize) / epochStripeSize)
+// epoch stripe. If its timeline was abandoned, it is below the stripes of every timeline that began at or after fork.
+// A sibling's commits thus precede those that the kept timeline loses later, although their timestamps may be higher.
+func GetOrderGroup(fork, timestamp kv.Timestamp, isTimelineAbandoned bool) int64 {
+	epoch := timestamp.Epoch()
+	if isTimelineAbandoned {
+		epoch = min(epoch, fork.Epoch()+epochGap-epochStripeSize)
+	}
+	return int64(epoch / epochStripeSize)
 }
 
 // FindOriginTimeline returns the timeline that acknowledged a lost commit at timestamp, which

@@ -283,14 +283,13 @@ func convertBatches(shard uint32, batches []*wire.LostBatch, timelines, abandone
 			isLive := commit.Timestamp <= kv.Timestamp(lost.ForkTimestamp) || !lost.Diverged && failover.IsInHistory(timelines, lost.Batch.Timeline, commit.Timestamp)
 			switch isOwn := commit.ID.IsReserved() || writesLog(commit); {
 			case isOwn:
-				// The chunks of another timeline may be from commits that this one contains.
-				rows = appendMergedRows(rows, commit, lost.Diverged)
+				rows = appendMergedRows(rows, lost, timelines, commit)
 			case isLive:
 			case lost.Diverged:
-				rows = appendRows(rows, shard, lost, lost.Batch.Timeline, commit)
+				rows = appendRows(rows, shard, lost, timelines, lost.Batch.Timeline, commit)
 			default:
 				origin := failover.FindOriginTimeline(timelines, abandoned, lost.Batch.Timeline, kv.Timestamp(lost.ForkTimestamp), commit.Timestamp)
-				rows = appendRows(rows, shard, lost, origin, commit)
+				rows = appendRows(rows, shard, lost, timelines, origin, commit)
 			}
 		}
 	}

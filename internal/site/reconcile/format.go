@@ -16,6 +16,7 @@
 //     condition that there is no mark.
 //   - The entries that write one key are applied in commit order, unless the writes are Adds.
 //     Each apply is conditional on the key's receipt, which names the last applied position.
+//   - A fork that loses a merge merges its rows again, because their batches may have been discarded.
 //   - A merge neither replaces a mark nor undoes a purge.
 //   - From a fork until none of its entries can be pending, deletions leave tombstones.
 //     Without them, an absent key counts as deleted since the fork.
@@ -126,7 +127,7 @@ func writesLog(commit kv.Commit) bool {
 }
 
 // appendRows appends the writes that store shard's part of a commit of lost, which timeline has acknowledged.
-func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, timeline uint64, commit kv.Commit) []*pb.Mutation {
+func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, timelines []*wire.Timeline, timeline uint64, commit kv.Commit) []*pb.Mutation {
 	chunks := slices.Collect(slices.Chunk([]byte(commit.Mutations), maxChunkBytes))
 	if len(chunks) == 0 {
 		// The transaction only read from this shard, but the row shows that nothing is missing.
@@ -147,6 +148,7 @@ func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, timelin
 		rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: wire.Marshal(&wire.LostChunk{
 			FormatVersion: formatVersion, Timeline: timeline, ForkTimestamp: lost.ForkTimestamp, WallTime: lost.Batch.WallTime,
 			Participants: commit.Participants, ChunkCount: uint32(len(chunks)), Data: data, OutcomeUnknown: lost.OutcomeUnknown, VoteTimestamp: uint64(vote),
+			TimelineAbandoned: isAbandoned(timelines, timeline),
 		})})
 	}
 	return rows

@@ -7,6 +7,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
 // settledEntries maps the mark key of each entry that is known to be settled to the key
@@ -103,17 +104,39 @@ func MayLackDismissals(state *wire.SiteState, status *pb.SiteStatus) bool {
 	return status.GetUnmergedLostBatchCount() > 0 || isAwaited && (!hasRejoined || status.GetUnreportedShardCount() > 0)
 }
 
-// appendMergedRows appends the writes to the log by which commit has dismissed entries and, if
-// includesChunks is set, added them. It leaves out the marks of applies, whose writes are lost with them.
-func appendMergedRows(rows []*pb.Mutation, commit kv.Commit, includesChunks bool) []*pb.Mutation {
+// appendMergedRows appends the writes to the log by which commit, which is in lost, has dismissed
+// and added entries. It leaves out the marks of applies, whose writes are lost with them.
+func appendMergedRows(rows []*pb.Mutation, lost *wire.LostBatch, timelines []*wire.Timeline, commit kv.Commit) []*pb.Mutation {
 	for mutation := range commit.Mutations.All() {
 		if mutation.Kind != kv.Put || len(mutation.Key) != keyBytes || !bytes.HasPrefix(mutation.Key, []byte(keyPrefix)) {
 			continue
 		}
-		isMarkKey := bytes.HasSuffix(mutation.Key, []byte(markSuffix))
-		if isMarkKey && bytes.Equal(mutation.Payload, []byte{byte(pb.LostTransaction_DISMISSED)}) || !isMarkKey && includesChunks {
-			rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: mutation.Key, Value: mutation.Payload})
+		value, isMerged := mutation.Payload, true
+		if bytes.HasSuffix(mutation.Key, []byte(markSuffix)) {
+			isMerged = bytes.Equal(value, []byte{byte(pb.LostTransaction_DISMISSED)})
+		} else if !lost.Diverged {
+			value, isMerged = moveChunk(&pb.Row{Key: mutation.Key, Value: value}, lost.ForkTimestamp, timelines)
+		}
+		if isMerged {
+			rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: mutation.Key, Value: value})
 		}
 	}
 	return rows
+}
+
+// moveChunk returns the value that row, which a history that left timelines at fork has merged, takes in timelines.
+// isLost is false if timelines contains the row's commit, or if the row is from a restore, which writes it again.
+func moveChunk(row *pb.Row, fork uint64, timelines []*wire.Timeline) (value []byte, isLost bool) {
+	id, keyErr := decodeKey(row.Key)
+	chunk, chunkErr := decodeChunk(row)
+	if keyErr != nil || chunkErr != nil {
+		// Reading the log reports the row.
+		return row.Value, true
+	}
+	// Both histories have lost a commit below the fork, even if a rollback has left its timestamp in timelines.
+	if chunk.ForkTimestamp == 0 || uint64(id.timestamp) > fork && failover.IsInHistory(timelines, chunk.Timeline, id.timestamp) {
+		return nil, false
+	}
+	chunk.ForkTimestamp, chunk.TimelineAbandoned = min(chunk.ForkTimestamp, fork), isAbandoned(timelines, chunk.Timeline)
+	return wire.Marshal(chunk), true
 }

@@ -29,6 +29,12 @@ func (p position) isBefore(other position) bool {
 	return cmp.Or(cmp.Compare(p.group, other.group), cmp.Compare(p.timestamp, other.timestamp)) < 0
 }
 
+// isAbandoned reports whether timeline is neither the last of timelines nor one of its ancestors.
+func isAbandoned(timelines []*wire.Timeline, timeline uint64) bool {
+	_, isAncestor := wire.ListDescendants(timelines, timeline)
+	return !isAncestor
+}
+
 // getChunkOrigin returns how often chunk has been restored, and its fork in the deployment that lost it.
 func getChunkOrigin(chunk *wire.LostChunk) (restoreCount uint32, fork uint64) {
 	if chunk.ForkTimestamp != 0 {
@@ -42,7 +48,7 @@ func getChunkOrigin(chunk *wire.LostChunk) (restoreCount uint32, fork uint64) {
 func computeOrderGroup(chunks []*wire.LostChunk, commitTimestamp uint64) (group int64) {
 	for index, chunk := range chunks {
 		restoreCount, fork := getChunkOrigin(chunk)
-		chunkGroup := failover.GetOrderGroup(kv.Timestamp(fork), kv.Timestamp(commitTimestamp)) - int64(restoreCount)*orderGroupsPerDeployment
+		chunkGroup := failover.GetOrderGroup(kv.Timestamp(fork), kv.Timestamp(commitTimestamp), chunk.TimelineAbandoned) - int64(restoreCount)*orderGroupsPerDeployment
 		if index == 0 || chunkGroup < group {
 			group = chunkGroup
 		}

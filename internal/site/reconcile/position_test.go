@@ -31,12 +31,12 @@ func (s *memorySite) restoreLog() *memorySite {
 }
 
 // requireOrder requires that the entries that put "first" and "second" to k are applied in that order, in one request or two.
-func requireOrder(t *testing.T, newSite func() (s *memorySite, first, second string)) {
+func requireOrder(t *testing.T, needsSorting bool, newSite func() (s *memorySite, first, second string)) {
 	t.Helper()
 	s, first, second := newSite()
 	summary, err := s.log.Summarize(t.Context())
 	require.NoError(t, err)
-	require.True(t, summary.NeedsSorting)
+	require.Equal(t, needsSorting, summary.NeedsSorting)
 	s.requireApply("the earlier entry "+first, true, second)
 	s.requireApply("", true, second, first)
 	s.requireValue("k", "second")
@@ -49,7 +49,7 @@ func requireOrder(t *testing.T, newSite func() (s *memorySite, first, second str
 
 func TestEntryOfAbandonedSiblingPrecedesLaterLossesOfKeptTimeline(t *testing.T) {
 	for _, isRestored := range []bool{false, true} {
-		requireOrder(t, func() (*memorySite, string, string) {
+		requireOrder(t, true, func() (*memorySite, string, string) {
 			s := newMemorySite(t)
 			first, second := s.mergeSiblingWrites()
 			if isRestored {
@@ -61,7 +61,7 @@ func TestEntryOfAbandonedSiblingPrecedesLaterLossesOfKeptTimeline(t *testing.T) 
 }
 
 func TestEntriesOfSuccessiveDeploymentsKeepTheirOrder(t *testing.T) {
-	requireOrder(t, func() (*memorySite, string, string) {
+	requireOrder(t, true, func() (*memorySite, string, string) {
 		s := newMemorySite(t)
 		first := s.mergeWrite(210, "put k first")
 		s = s.restoreLog()

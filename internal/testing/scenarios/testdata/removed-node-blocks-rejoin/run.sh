@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # The primary has moved from node 1 to node 3. Node 1 is initialized again with its own old configuration file, and runs while node 3 fails.
 # After the failover, node 1 is stopped and node 3 returns. It must rejoin and export its lost commit. CONTROL=1 does not start node 1 again.
-# expected-failure: ^FAIL: the old primary cannot rejoin
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 has_entry() { run_cli reconcile list | grep 'put order/2'; }
 

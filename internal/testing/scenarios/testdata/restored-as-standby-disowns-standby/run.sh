@@ -2,7 +2,6 @@
 # The standby moves from node 2 to node 3 through `standby attach`. The primary is then restored from a copy of the time before,
 # when it was the standby. Node 3 has all commits, so it must be promotable.
 # CONTROL=1 takes the copy after the attachment.
-# expected-failure: ^FAIL: the promotion of the current standby is refused
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 new_config=$cluster/new.toml

@@ -2,7 +2,6 @@
 # After a switchover, a failover loses `put order/3 first`, and the new primary commits `put order/3 second`. The only replica of that key's shard
 # is then restored from a copy of the time before the switchover, and the operator keeps the primary's history, so both commits are pending entries.
 # `reconcile apply --all --overwrite` must leave "second". CONTROL=1 takes the copy after the failover.
-# expected-failure: ^FAIL: order/[0-9]+ is "first" after reconcile apply
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 # Node 3 has the shard of order/3.
 copy_node() {

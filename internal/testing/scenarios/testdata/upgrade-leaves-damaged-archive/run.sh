@@ -1,9 +1,8 @@
 #!/usr/bin/env bash
 # The previous release's continuous backup is stopped for the upgrade while it writes its second base.
 # With CONTROL=1, it is stopped after that base is complete.
-# expected-failure: ^FAIL: restore --dry-run rejects an intact archive
 source "$(dirname "$0")/../lib/common.sh" || exit 2
-location=$directory/backup previous_binary=${PREVIOUS_BINARY:-$directory/plimsoll-previous}
+location=$directory/backup previous_binary=$directory/plimsoll-previous
 start_backup() { "$1" --dir "$cluster" backup --continuous --standby=false --segment-interval 300ms "$location" "${@:2}" 2>>"$directory/backup.log" & background_pid=$!; }
 stop_backup() { kill "$background_pid"; kill -CONT "$background_pid"; wait "$background_pid"; background_pid=; } 2>/dev/null
 count_manifests() { find "$location/base" -name manifest.json | wc -l; }
@@ -21,7 +20,7 @@ pause_in_later_base() {
 	return 1
 }
 
-[ -n "${PREVIOUS_BINARY:-}" ] || build_release 148423d "$previous_binary"
+build_release 148423d "$previous_binary"
 binary=$previous_binary run_step run_cli local up --no-standby --primary-nodes 1 --shards 32 --memory 512MiB
 generate_rows 200000 >"$directory/rows.jsonl"
 binary=$previous_binary run_step run_cli import "$directory/rows.jsonl"
