@@ -1070,6 +1070,8 @@ type StandbyStatus struct {
 	// Why the lag limit is lifted. Empty while it is enforced.
 	LimitLiftedReason string `protobuf:"bytes,5,opt,name=limit_lifted_reason,json=limitLiftedReason,proto3" json:"limit_lifted_reason,omitempty"`
 	WritesRefused     bool   `protobuf:"varint,6,opt,name=writes_refused,json=writesRefused,proto3" json:"writes_refused,omitempty"`
+	// On a primary: the answering node has no read lease, and refuses new reads.
+	ReadsRefused bool `protobuf:"varint,200,opt,name=reads_refused,json=readsRefused,proto3" json:"reads_refused,omitempty"`
 	// What holds the cut back. pinning_cause is empty while nothing does, and
 	// pinning_node is zero if the cause is not one shard's leader.
 	PinningShard uint32 `protobuf:"varint,7,opt,name=pinning_shard,json=pinningShard,proto3" json:"pinning_shard,omitempty"`
@@ -1155,6 +1157,13 @@ func (x *StandbyStatus) GetLimitLiftedReason() string {
 func (x *StandbyStatus) GetWritesRefused() bool {
 	if x != nil {
 		return x.WritesRefused
+	}
+	return false
+}
+
+func (x *StandbyStatus) GetReadsRefused() bool {
+	if x != nil {
+		return x.ReadsRefused
 	}
 	return false
 }
@@ -1684,7 +1693,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\blearners\x18\x05 \x03(\rR\blearners\x12\"\n" +
 	"\fsynchronized\x18\x06 \x03(\rR\fsynchronized\x12-\n" +
 	"\x12complete_timestamp\x18\a \x01(\x04R\x11completeTimestamp\x12$\n" +
-	"\x0ein_doubt_count\x18\b \x01(\rR\finDoubtCount\"\xa8\x04\n" +
+	"\x0ein_doubt_count\x18\b \x01(\rR\finDoubtCount\"\xce\x04\n" +
 	"\rStandbyStatus\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x1f\n" +
 	"\vvisible_cut\x18\x02 \x01(\x04R\n" +
@@ -1693,7 +1702,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\flag_limit_ms\x18\x04 \x01(\x04R\n" +
 	"lagLimitMs\x12.\n" +
 	"\x13limit_lifted_reason\x18\x05 \x01(\tR\x11limitLiftedReason\x12%\n" +
-	"\x0ewrites_refused\x18\x06 \x01(\bR\rwritesRefused\x12#\n" +
+	"\x0ewrites_refused\x18\x06 \x01(\bR\rwritesRefused\x12$\n" +
+	"\rreads_refused\x18\xc8\x01 \x01(\bR\freadsRefused\x12#\n" +
 	"\rpinning_shard\x18\a \x01(\rR\fpinningShard\x12!\n" +
 	"\fpinning_node\x18\b \x01(\rR\vpinningNode\x12#\n" +
 	"\rpinning_cause\x18\t \x01(\tR\fpinningCause\x121\n" +

@@ -314,6 +314,7 @@ func (m *StandbyStatus) CloneVT() *StandbyStatus {
 	r.LagLimitMs = m.LagLimitMs
 	r.LimitLiftedReason = m.LimitLiftedReason
 	r.WritesRefused = m.WritesRefused
+	r.ReadsRefused = m.ReadsRefused
 	r.PinningShard = m.PinningShard
 	r.PinningNode = m.PinningNode
 	r.PinningCause = m.PinningCause
@@ -1507,6 +1508,18 @@ func (m *StandbyStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.ReadsRefused {
+		i--
+		if m.ReadsRefused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.NodesWithoutAutoSuspension) > 0 {
 		var pksize2 int
 		for _, num := range m.NodesWithoutAutoSuspension {
@@ -2403,6 +2416,9 @@ func (m *StandbyStatus) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ReadsRefused {
+		n += 3
 	}
 	if m.CommitArchiveDiscarded {
 		n += 3
@@ -5505,6 +5521,26 @@ func (m *StandbyStatus) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field NodesWithoutAutoSuspension", wireType)
 			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsRefused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsRefused = bool(v != 0)
 		case 220:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommitArchiveDiscarded", wireType)
@@ -9483,6 +9519,26 @@ func (m *StandbyStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field NodesWithoutAutoSuspension", wireType)
 			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsRefused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsRefused = bool(v != 0)
 		case 220:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommitArchiveDiscarded", wireType)

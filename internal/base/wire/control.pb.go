@@ -611,9 +611,10 @@ type NodeSettings struct {
 	// Zero means never.
 	AutoSuspendDelayMs uint64 `protobuf:"varint,61,opt,name=auto_suspend_delay_ms,json=autoSuspendDelayMs,proto3" json:"auto_suspend_delay_ms,omitempty"`
 	// Random, and never zero.
-	ProcessId     uint64 `protobuf:"fixed64,62,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProcessId       uint64 `protobuf:"fixed64,62,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	AllowStaleReads bool   `protobuf:"varint,200,opt,name=allow_stale_reads,json=allowStaleReads,proto3" json:"allow_stale_reads,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeSettings) Reset() {
@@ -693,6 +694,13 @@ func (x *NodeSettings) GetProcessId() uint64 {
 		return x.ProcessId
 	}
 	return 0
+}
+
+func (x *NodeSettings) GetAllowStaleReads() bool {
+	if x != nil {
+		return x.AllowStaleReads
+	}
+	return false
 }
 
 // HeldSnapshot names shards whose state at a pinned timestamp a node has.
@@ -813,10 +821,12 @@ func (x *DiskUsage) GetSpareBytes() uint64 {
 
 // NodeReports forwards a node's shard reports to the control leader.
 type NodeReports struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reports       []*ShardReport         `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reports []*ShardReport         `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	// The time since the node last granted a read lease, or since its process started.
+	LeaseGrantAgeMs uint64 `protobuf:"varint,200,opt,name=lease_grant_age_ms,json=leaseGrantAgeMs,proto3" json:"lease_grant_age_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReports) Reset() {
@@ -854,6 +864,13 @@ func (x *NodeReports) GetReports() []*ShardReport {
 		return x.Reports
 	}
 	return nil
+}
+
+func (x *NodeReports) GetLeaseGrantAgeMs() uint64 {
+	if x != nil {
+		return x.LeaseGrantAgeMs
+	}
+	return 0
 }
 
 // SiteUpdate goes from the control leader to every node of its site.
@@ -1984,7 +2001,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x14is_process_unchecked\x18e \x01(\bR\x12isProcessUnchecked\x123\n" +
 	"\x15has_unchecked_restore\x18\x82\x01 \x01(\bR\x13hasUncheckedRestore\x12U\n" +
 	"\x15expiring_certificates\x18n \x03(\v2 .plimsoll.v1.ExpiringCertificateR\x14expiringCertificates\x12;\n" +
-	"\x19invalid_credentials_files\x18\xd2\x01 \x03(\tR\x17invalidCredentialsFilesJ\x04\b\x14\x10\x15\"\xaa\x02\n" +
+	"\x19invalid_credentials_files\x18\xd2\x01 \x03(\tR\x17invalidCredentialsFilesJ\x04\b\x14\x10\x15\"\xd7\x02\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +
@@ -1995,7 +2012,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x17refill_bytes_per_second\x18< \x01(\x04R\x14refillBytesPerSecond\x121\n" +
 	"\x15auto_suspend_delay_ms\x18= \x01(\x04R\x12autoSuspendDelayMs\x12\x1d\n" +
 	"\n" +
-	"process_id\x18> \x01(\x06R\tprocessId\"k\n" +
+	"process_id\x18> \x01(\x06R\tprocessId\x12+\n" +
+	"\x11allow_stale_reads\x18\xc8\x01 \x01(\bR\x0fallowStaleReads\"k\n" +
 	"\fHeldSnapshot\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12%\n" +
@@ -2004,9 +2022,10 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"data_bytes\x18\x01 \x01(\x04R\tdataBytes\x12\x1f\n" +
 	"\vspare_bytes\x18\x02 \x01(\x04R\n" +
-	"spareBytes\"C\n" +
+	"spareBytes\"q\n" +
 	"\vNodeReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports\"\xe9\x01\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports\x12,\n" +
+	"\x12lease_grant_age_ms\x18\xc8\x01 \x01(\x04R\x0fleaseGrantAgeMs\"\xe9\x01\n" +
 	"\n" +
 	"SiteUpdate\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x127\n" +

@@ -648,6 +648,8 @@ type SiteState struct {
 	// The site was promoted while one lost disk could have destroyed or stopped one of
 	// its groups. It refuses writes until they have the replicas that P1 requires.
 	AwaitsRedundancy bool `protobuf:"varint,22,opt,name=awaits_redundancy,json=awaitsRedundancy,proto3" json:"awaits_redundancy,omitempty"`
+	// After a promotion: the site refuses writes for this long, until the old primary's read lease has expired. Zero afterwards.
+	LeaseWaitMs uint64 `protobuf:"varint,200,opt,name=lease_wait_ms,json=leaseWaitMs,proto3" json:"lease_wait_ms,omitempty"`
 	// Every shard has had a leader. From then on, a primary's shard whose replicas
 	// are all as `init` leaves them has lost its data, and must not start empty.
 	HasStartedShards bool       `protobuf:"varint,23,opt,name=has_started_shards,json=hasStartedShards,proto3" json:"has_started_shards,omitempty"`
@@ -801,6 +803,13 @@ func (x *SiteState) GetAwaitsRedundancy() bool {
 		return x.AwaitsRedundancy
 	}
 	return false
+}
+
+func (x *SiteState) GetLeaseWaitMs() uint64 {
+	if x != nil {
+		return x.LeaseWaitMs
+	}
+	return 0
 }
 
 func (x *SiteState) GetHasStartedShards() bool {
@@ -1273,8 +1282,10 @@ type LagLimit struct {
 	AutoSuspensionAnnounced bool `protobuf:"varint,4,opt,name=auto_suspension_announced,json=autoSuspensionAnnounced,proto3" json:"auto_suspension_announced,omitempty"`
 	// The site may do so. Implies auto_suspension_announced.
 	AutoSuspensionEnabled bool `protobuf:"varint,5,opt,name=auto_suspension_enabled,json=autoSuspensionEnabled,proto3" json:"auto_suspension_enabled,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Every node has allow_stale_reads, so the site uses no read lease.
+	AllowsStaleReads bool `protobuf:"varint,200,opt,name=allows_stale_reads,json=allowsStaleReads,proto3" json:"allows_stale_reads,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LagLimit) Reset() {
@@ -1338,6 +1349,13 @@ func (x *LagLimit) GetAutoSuspensionAnnounced() bool {
 func (x *LagLimit) GetAutoSuspensionEnabled() bool {
 	if x != nil {
 		return x.AutoSuspensionEnabled
+	}
+	return false
+}
+
+func (x *LagLimit) GetAllowsStaleReads() bool {
+	if x != nil {
+		return x.AllowsStaleReads
 	}
 	return false
 }
@@ -1792,6 +1810,8 @@ type SiteProgress struct {
 	RefillPacing *RefillPacing `protobuf:"bytes,60,opt,name=refill_pacing,json=refillPacing,proto3" json:"refill_pacing,omitempty"`
 	// On a primary whose lag is high: why, and at which node.
 	LagCause string `protobuf:"bytes,61,opt,name=lag_cause,json=lagCause,proto3" json:"lag_cause,omitempty"`
+	// On a primary: the epoch of the last LeaseRequest that the other site has granted, or zero.
+	LeaseEpoch uint64 `protobuf:"varint,200,opt,name=lease_epoch,json=leaseEpoch,proto3" json:"lease_epoch,omitempty"`
 	// On a primary: a live node whose commit archive has reached its limit, or zero. Gateways refuse clients' writes meanwhile.
 	FullArchiveNode uint32 `protobuf:"varint,220,opt,name=full_archive_node,json=fullArchiveNode,proto3" json:"full_archive_node,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1924,6 +1944,13 @@ func (x *SiteProgress) GetLagCause() string {
 		return x.LagCause
 	}
 	return ""
+}
+
+func (x *SiteProgress) GetLeaseEpoch() uint64 {
+	if x != nil {
+		return x.LeaseEpoch
+	}
+	return 0
 }
 
 func (x *SiteProgress) GetFullArchiveNode() uint32 {
@@ -2399,11 +2426,12 @@ type EpochResponse struct {
 	RequestWallTime int64 `protobuf:"fixed64,8,opt,name=request_wall_time,json=requestWallTime,proto3" json:"request_wall_time,omitempty"`
 	WallTime        int64 `protobuf:"fixed64,9,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The remaining fields are set by the leader only.
-	Epoch         uint64   `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Voters        []uint64 `protobuf:"fixed64,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Timeline      uint64   `protobuf:"fixed64,6,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch             uint64   `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Voters            []uint64 `protobuf:"fixed64,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Timeline          uint64   `protobuf:"fixed64,6,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	RequiresReadLease bool     `protobuf:"varint,200,opt,name=requires_read_lease,json=requiresReadLease,proto3" json:"requires_read_lease,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EpochResponse) Reset() {
@@ -2497,6 +2525,13 @@ func (x *EpochResponse) GetTimeline() uint64 {
 		return x.Timeline
 	}
 	return 0
+}
+
+func (x *EpochResponse) GetRequiresReadLease() bool {
+	if x != nil {
+		return x.RequiresReadLease
+	}
+	return false
 }
 
 // ShardReport describes a shard as its leader has applied it.
@@ -2892,7 +2927,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xd8\r\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xfd\r\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -2904,7 +2939,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12.\n" +
 	"\x13limit_lifted_reason\x18\t \x01(\tR\x11limitLiftedReason\x12)\n" +
 	"\x10destroyed_shards\x18\x14 \x03(\rR\x0fdestroyedShards\x12+\n" +
-	"\x11awaits_redundancy\x18\x16 \x01(\bR\x10awaitsRedundancy\x12,\n" +
+	"\x11awaits_redundancy\x18\x16 \x01(\bR\x10awaitsRedundancy\x12#\n" +
+	"\rlease_wait_ms\x18\xc8\x01 \x01(\x04R\vleaseWaitMs\x12,\n" +
 	"\x12has_started_shards\x18\x17 \x01(\bR\x10hasStartedShards\x12:\n" +
 	"\vlimit_state\x18\n" +
 	" \x01(\x0e2\x19.plimsoll.wire.LimitStateR\n" +
@@ -2965,14 +3001,15 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\tnotice_id\x18\x02 \x01(\x06R\bnoticeId\x122\n" +
 	"\x15known_announcement_id\x18\x03 \x01(\x06R\x13knownAnnouncementId\x12&\n" +
 	"\x0fknown_notice_id\x18\x04 \x01(\x06R\rknownNoticeId\x123\n" +
-	"\x16known_notice_wall_time\x18\x05 \x01(\x03R\x13knownNoticeWallTime\"\xe6\x01\n" +
+	"\x16known_notice_wall_time\x18\x05 \x01(\x03R\x13knownNoticeWallTime\"\x95\x02\n" +
 	"\bLagLimit\x12\x1f\n" +
 	"\venforced_ms\x18\x01 \x01(\x04R\n" +
 	"enforcedMs\x12!\n" +
 	"\fannounced_ms\x18\x02 \x01(\x04R\vannouncedMs\x12\"\n" +
 	"\fannouncement\x18\x03 \x01(\x04R\fannouncement\x12:\n" +
 	"\x19auto_suspension_announced\x18\x04 \x01(\bR\x17autoSuspensionAnnounced\x126\n" +
-	"\x17auto_suspension_enabled\x18\x05 \x01(\bR\x15autoSuspensionEnabled\"\xa8\x03\n" +
+	"\x17auto_suspension_enabled\x18\x05 \x01(\bR\x15autoSuspensionEnabled\x12-\n" +
+	"\x12allows_stale_reads\x18\xc8\x01 \x01(\bR\x10allowsStaleReads\"\xa8\x03\n" +
 	"\x05Fence\x120\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1a.plimsoll.wire.Fence.CauseR\x05cause\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
@@ -3028,7 +3065,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\rR\aleaving\x126\n" +
 	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\x12\x13\n" +
-	"\x04lost\x18\x82\x01 \x03(\rR\x04lost\"\xf8\x04\n" +
+	"\x04lost\x18\x82\x01 \x03(\rR\x04lost\"\x9a\x05\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +
@@ -3044,7 +3081,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x14is_process_unchecked\x18f \x01(\bR\x12isProcessUnchecked\x12+\n" +
 	"\x11history_challenge\x18g \x01(\x06R\x10historyChallenge\x12@\n" +
 	"\rrefill_pacing\x18< \x01(\v2\x1b.plimsoll.wire.RefillPacingR\frefillPacing\x12\x1b\n" +
-	"\tlag_cause\x18= \x01(\tR\blagCause\x12+\n" +
+	"\tlag_cause\x18= \x01(\tR\blagCause\x12 \n" +
+	"\vlease_epoch\x18\xc8\x01 \x01(\x04R\n" +
+	"leaseEpoch\x12+\n" +
 	"\x11full_archive_node\x18\xdc\x01 \x01(\rR\x0ffullArchiveNode\"\x82\x01\n" +
 	"\fRefillPacing\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x04R\x0ebytesPerSecond\x12\x1f\n" +
@@ -3076,7 +3115,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fEpochRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
 	"\x0euses_data_lane\x18\x02 \x01(\bR\fusesDataLane\x12$\n" +
-	"\x0esend_wall_time\x18\x03 \x01(\x10R\fsendWallTime\"\x97\x02\n" +
+	"\x0esend_wall_time\x18\x03 \x01(\x10R\fsendWallTime\"\xc8\x02\n" +
 	"\rEpochResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
@@ -3087,7 +3126,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\twall_time\x18\t \x01(\x10R\bwallTime\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\x9f\b\n" +
+	"\btimeline\x18\x06 \x01(\x06R\btimeline\x12/\n" +
+	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\"\x9f\b\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +

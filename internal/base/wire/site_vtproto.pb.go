@@ -125,6 +125,7 @@ func (m *SiteState) CloneVT() *SiteState {
 	r.ReplicaCount = m.ReplicaCount
 	r.LimitLiftedReason = m.LimitLiftedReason
 	r.AwaitsRedundancy = m.AwaitsRedundancy
+	r.LeaseWaitMs = m.LeaseWaitMs
 	r.HasStartedShards = m.HasStartedShards
 	r.LimitState = m.LimitState
 	r.EpochFloor = m.EpochFloor
@@ -352,6 +353,7 @@ func (m *LagLimit) CloneVT() *LagLimit {
 	r.Announcement = m.Announcement
 	r.AutoSuspensionAnnounced = m.AutoSuspensionAnnounced
 	r.AutoSuspensionEnabled = m.AutoSuspensionEnabled
+	r.AllowsStaleReads = m.AllowsStaleReads
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -492,6 +494,7 @@ func (m *SiteProgress) CloneVT() *SiteProgress {
 	r.HistoryChallenge = m.HistoryChallenge
 	r.RefillPacing = m.RefillPacing.CloneVT()
 	r.LagCause = m.LagCause
+	r.LeaseEpoch = m.LeaseEpoch
 	r.FullArchiveNode = m.FullArchiveNode
 	if rhs := m.Backlogs; rhs != nil {
 		tmpContainer := make([]*ShardBacklog, len(rhs))
@@ -675,6 +678,7 @@ func (m *EpochResponse) CloneVT() *EpochResponse {
 	r.WallTime = m.WallTime
 	r.Epoch = m.Epoch
 	r.Timeline = m.Timeline
+	r.RequiresReadLease = m.RequiresReadLease
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1117,6 +1121,13 @@ func (m *SiteState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x92
 		}
+	}
+	if m.LeaseWaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseWaitMs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.RequiredReplicaCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredReplicaCount))
@@ -1828,6 +1839,18 @@ func (m *LagLimit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowsStaleReads {
+		i--
+		if m.AllowsStaleReads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.AutoSuspensionEnabled {
 		i--
 		if m.AutoSuspensionEnabled {
@@ -2332,6 +2355,13 @@ func (m *SiteProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.LeaseEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseEpoch))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HistoryChallenge != 0 {
 		i -= 8
@@ -2931,6 +2961,18 @@ func (m *EpochResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiresReadLease {
+		i--
+		if m.RequiresReadLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.WallTime != 0 {
 		i -= 8
@@ -3549,6 +3591,9 @@ func (m *SiteState) SizeVT() (n int) {
 	if m.RequiredReplicaCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredReplicaCount))
 	}
+	if m.LeaseWaitMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseWaitMs))
+	}
 	if len(m.PastProcedures) > 0 {
 		for _, e := range m.PastProcedures {
 			if size, ok := interface{}(e).(interface {
@@ -3703,6 +3748,9 @@ func (m *LagLimit) SizeVT() (n int) {
 	}
 	if m.AutoSuspensionEnabled {
 		n += 2
+	}
+	if m.AllowsStaleReads {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3931,6 +3979,9 @@ func (m *SiteProgress) SizeVT() (n int) {
 	if m.HistoryChallenge != 0 {
 		n += 10
 	}
+	if m.LeaseEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseEpoch))
+	}
 	if m.FullArchiveNode != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FullArchiveNode))
 	}
@@ -4118,6 +4169,9 @@ func (m *EpochResponse) SizeVT() (n int) {
 	}
 	if m.WallTime != 0 {
 		n += 9
+	}
+	if m.RequiresReadLease {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6059,6 +6113,25 @@ func (m *SiteState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseWaitMs", wireType)
+			}
+			m.LeaseWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseWaitMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PastProcedures", wireType)
@@ -6988,6 +7061,26 @@ func (m *LagLimit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AutoSuspensionEnabled = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsStaleReads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsStaleReads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8574,6 +8667,25 @@ func (m *SiteProgress) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistoryChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseEpoch", wireType)
+			}
+			m.LeaseEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 220:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FullArchiveNode", wireType)
@@ -9759,6 +9871,26 @@ func (m *EpochResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresReadLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresReadLease = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12415,6 +12547,25 @@ func (m *SiteState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseWaitMs", wireType)
+			}
+			m.LeaseWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseWaitMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PastProcedures", wireType)
@@ -13344,6 +13495,26 @@ func (m *LagLimit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AutoSuspensionEnabled = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsStaleReads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsStaleReads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14934,6 +15105,25 @@ func (m *SiteProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseEpoch", wireType)
+			}
+			m.LeaseEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 220:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FullArchiveNode", wireType)
@@ -16119,6 +16309,26 @@ func (m *EpochResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresReadLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresReadLease = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

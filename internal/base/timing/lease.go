@@ -1,0 +1,22 @@
+package timing
+
+import "time"
+
+// The read lease. It lasts one lag limit.
+const (
+	LeaseRequestInterval = 100 * time.Millisecond
+	// LeaseWaitTimeout is how long calls wait for a missing lease, as after a start, a pause or an election in the standby.
+	LeaseWaitTimeout = 2 * time.Second
+	// LeaseMargin is what a promotion waits beyond a lease and the drift of the clocks. It covers the time
+	// by which an actor's clock reading precedes its event, and LeaseExemptionLifetime.
+	LeaseMargin = 500 * time.Millisecond
+	// LeaseExemptionLifetime is how long the calls that follow an epoch fetch may rely on its sequencer's lifted lag limit.
+	LeaseExemptionLifetime = 250 * time.Millisecond
+)
+
+const (
+	_ = nonNegative(MinLagLimit - 4*(LeaseRequestInterval+IdleFetchInterval))
+	_ = nonNegative(GatewayCallTimeout - 2*LeaseWaitTimeout)
+	_ = nonNegative(LeaseMargin - LeaseExemptionLifetime)
+	_ = nonNegative(LeaseExemptionLifetime - 2*IdleFetchInterval)
+)
