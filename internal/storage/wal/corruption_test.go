@@ -152,20 +152,15 @@ func TestLostSectorBeforeLaterFrameIsCorruption(t *testing.T) {
 
 func TestTruncationOfRecordedFramesIsCorruption(t *testing.T) {
 	t.Parallel()
-	for name, recordSyncedSize := range map[string]func(*wal.FileLog, vfs.FS){
-		"by Close": func(log *wal.FileLog, _ vfs.FS) { require.NoError(t, log.Close()) },
-		"periodically": func(_ *wal.FileLog, fs vfs.FS) {
-			const syncedSizeOffset = 24
-			waitUntil(t, "the manifest records the synced size", func() bool {
-				return binary.LittleEndian.Uint64(readFile(t, fs, manifestPath)[syncedSizeOffset:]) == 5*blockSize
-			})
-		},
+	for name, recordSyncedSize := range map[string]func(*wal.FileLog){
+		"by Close":                  func(log *wal.FileLog) { require.NoError(t, log.Close()) },
+		"before the acknowledgment": func(*wal.FileLog) {},
 	} {
 		t.Log("recorded", name)
 		fs := vfs.NewMem()
 		log := openLog(t, fs, "wal", wal.Options{})
 		appendRange(t, log, 1, 2, twoBlockEntrySize)
-		recordSyncedSize(log, fs)
+		recordSyncedSize(log)
 		clone := cloneDisk(t, fs)
 		writeFile(t, clone, formatSegmentPath(1), readFile(t, clone, formatSegmentPath(1))[:3*blockSize])
 		requireOpenCorruption(t, clone, formatSegmentPath(1), 3*blockSize)
@@ -305,4 +300,19 @@ func TestZerosAfterLastFrameAreNoCorruption(t *testing.T) {
 	}
 	require.NoError(t, log.Close())
 	checkRange(t, openLog(t, fs, "wal", wal.Options{}), 2, last, zeroAheadBytes/4)
+}
+
+func TestLostSectorOfAcknowledgedFrameIsCorruption(t *testing.T) {
+	t.Parallel()
+	fs := vfs.NewMem()
+	log := openLog(t, fs, "wal", wal.Options{})
+	for index := uint64(1); index <= 20; index++ {
+		appendRange(t, log, index, index, twoBlockEntrySize)
+		crashed := cloneDisk(t, fs)
+		content := readFile(t, crashed, formatSegmentPath(1))
+		clear(content[(2*index-1)*blockSize:][:sectorSize])
+		writeFile(t, crashed, formatSegmentPath(1), content)
+		_, err := wal.Open(crashed, "wal", wal.Options{})
+		require.ErrorAs(t, err, new(*wal.CorruptionError), "after the acknowledgment of entry %d", index)
+	}
 }

@@ -1,5 +1,5 @@
 // Package wal is the write-ahead log that all Raft groups of a node share. One
-// goroutine writes everything that is queued as one frame and syncs it once; a
+// goroutine writes everything that is queued as one frame, and syncs it and the manifest; a
 // second one allocates, recycles and deletes segments and watches the free space.
 //
 // # Files
@@ -50,14 +50,11 @@
 // sector entirely or not at all. The first incomplete frame of the last segment is
 // therefore a torn write, which Open erases, unless one of these proves otherwise:
 //
-//   - The manifest records that the frame was synced. It is updated by Open, by Close
-//     and once a second.
+//   - The manifest records that the frame was synced. It is updated by Open, and
+//     after each frame's sync, before the frame is acknowledged.
 //   - A sector of a later frame exists.
 //   - A sector has the right segment number or the right CRC, but not both, and is not
 //     blank. A stale sector has neither, so this sector was written and then changed.
 //
-// These cases, and a missing file, are reported as a *CorruptionError. One kind of
-// damage is indistinguishable from a torn write: after a crash, the loss of both
-// trailer fields of a sector in the very last frame, or of everything from some
-// frame onwards, if that frame was written in the second before the crash.
+// These cases, and a missing file, are reported as a *CorruptionError.
 package wal

@@ -30,8 +30,6 @@ type FileLog struct {
 	table      *Table
 	index      entryIndex
 	segments   []segmentInfo
-	// syncedSize is the end of the last durable frame in the last segment.
-	syncedSize int64
 
 	queueMutex sync.Mutex
 	queue      *Queue
@@ -144,17 +142,10 @@ func (l *FileLog) closeFiles() error {
 	return err
 }
 
-// updateManifest records the first live segment and the synced size of the last one.
+// updateManifest records the first live segment.
 func (l *FileLog) updateManifest() error {
-	l.stateMutex.RLock()
-	first, last, syncedSize := l.segments[0].sequence, l.segments[len(l.segments)-1].sequence, l.syncedSize
-	l.stateMutex.RUnlock()
-	return l.manifest.update(func(record *manifestRecord) {
-		record.FirstSequence = first
-		if record.LastSequence == last {
-			record.SyncedSize = syncedSize
-		}
-	})
+	first := l.getFirstSequence()
+	return l.manifest.update(func(record *manifestRecord) { record.FirstSequence = first })
 }
 
 // IsRestored reports that the files are not the ones that this log created, as

@@ -12,8 +12,6 @@ import (
 const (
 	// maintenanceInterval is how often free space and releases are examined.
 	maintenanceInterval = 100 * time.Millisecond
-	// manifestInterval is how often the manifest's synced size is brought up to date.
-	manifestInterval = time.Second
 	// maxRecycledSegments is how many dropped segments are kept for reuse. A write to
 	// a reused file changes no file system metadata, which makes its fsync cheaper.
 	maxRecycledSegments = 4
@@ -36,7 +34,6 @@ type maintainer struct {
 	obsolete []segmentInfo
 	// manifestFirst is the manifest's first sequence. Only files below it may go.
 	manifestFirst uint64
-	manifestTime  time.Time
 	hasReserve    bool
 	// isDiskFull records that the previous pass ran out of space.
 	isDiskFull bool
@@ -148,7 +145,7 @@ func (m *maintainer) updateFiles(isSpaceShort bool) error {
 			return err
 		}
 	}
-	if first := l.getFirstSequence(); first != m.manifestFirst || time.Since(m.manifestTime) >= manifestInterval {
+	if first := l.getFirstSequence(); first != m.manifestFirst {
 		if err := l.updateManifest(); err != nil {
 			if fsutil.IsDiskFull(err) {
 				// Only a copy-on-write file system gets here, and no segment can go before this succeeds.
@@ -156,7 +153,7 @@ func (m *maintainer) updateFiles(isSpaceShort bool) error {
 			}
 			return err
 		}
-		m.manifestFirst, m.manifestTime = first, time.Now()
+		m.manifestFirst = first
 	}
 	if err := m.removeObsolete(isSpaceShort); err != nil {
 		return err

@@ -24,7 +24,7 @@ type manifestRecord struct {
 	// FirstSequence and LastSequence bound the live segments, inclusive.
 	// LastSequence is zero until the first segment exists.
 	FirstSequence, LastSequence uint64
-	// SyncedSize is a lower bound of the synced bytes of the last segment.
+	// SyncedSize is a lower bound of the synced bytes of the last segment, and covers every acknowledged frame.
 	SyncedSize int64
 	// ManifestIdentity and SegmentIdentity identify this file and the last segment.
 	ManifestIdentity, SegmentIdentity fileIdentity

@@ -252,7 +252,6 @@ func (l *FileLog) resumeLastSegment(tail logTail) (*segmentWriter, error) {
 	if err != nil {
 		return nil, errors.Join(err, segment.file.Close())
 	}
-	l.syncedSize = tail.endOffset
 	fsutil.EnableDirectIO(segment.file, blockSize)
 	return segment, nil
 }

@@ -155,7 +155,6 @@ func (l *FileLog) startSegment(segment *segmentWriter, body []byte) error {
 	l.stateMutex.Lock()
 	defer l.stateMutex.Unlock()
 	l.segments = append(l.segments, segmentInfo{sequence: segment.sequence, size: max(segment.capacity, size)})
-	l.syncedSize = size
 	// Loading the directory replaces the run lists in memory by their locations.
 	directory := body[lengthSize:][:binary.LittleEndian.Uint32(body)]
 	_, err = l.index.loadDirectory(directory, segment.sequence-1)

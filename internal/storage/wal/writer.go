@@ -126,7 +126,14 @@ func (w *writer) writeBody() error {
 			return err
 		}
 	}
-	return w.retryWhileDiskFull(func() error { return l.writeFrame(w.segment, w.body) })
+	if err := w.retryWhileDiskFull(func() error { return l.writeFrame(w.segment, w.body) }); err != nil {
+		return err
+	}
+	// Without this record, later damage to the frame would look like a torn write. A concurrent one would make a torn write look like damage.
+	syncedSize := w.segment.offset + computeFrameSize(len(w.body))
+	return w.retryWhileDiskFull(func() error {
+		return l.manifest.update(func(record *manifestRecord) { record.SyncedSize = syncedSize })
+	})
 }
 
 // publishFrame makes the frame that was just synced visible to readers.
@@ -144,7 +151,6 @@ func (w *writer) publishFrame() {
 		entryOffsets = l.index.addBatch(request.Batch, segment.sequence, bodyAddress, entryOffsets)
 	}
 	l.position.Store(l.table.position)
-	l.syncedSize = segment.offset
 	last := &l.segments[len(l.segments)-1]
 	last.size = max(last.size, segment.offset)
 }
