@@ -106,8 +106,12 @@ func newPromoteCommand(a *app) *cobra.Command {
 
 The old primary is fenced if it answers. Commits that the standby does not have
 whole are left out, and go to the reconciliation log. The result names the time
-window that contains them. Afterwards, run "plimsoll rejoin" when the old primary
-is back, and "plimsoll site set-replicas" to restore redundancy.`,
+window that contains them. Run "plimsoll rejoin" when the old primary is back.
+
+A site with fewer replicas per shard than the old primary serves only reads until
+it has grown to that count. The command prints the window at once, and returns
+when writes work. It fails if the replicas do not fit the site, which remains the
+primary. --allow-fewer-replicas starts writes at once, also during that wait.`,
 		Args: cobra.NoArgs,
 	}
 	p := newProcedureCommand(a, pb.ProcedureKind_PROMOTE, command, findSiteToPromote)
@@ -125,12 +129,18 @@ func findSiteToPromote(ctx context.Context, p *procedureCommand, _ []string) (st
 	if p.site == "" {
 		// Unlike findSite, this does not wait for the nodes of a silent primary.
 		if connection, err := p.connectToSite(ctx, adminclient.SiteSelector{Role: pb.SiteRole_STANDBY}); err == nil {
-			p.connection = connection
-			return connection.Status.Site, nil
+			if !connection.Status.PrimaryAwaitsRedundancy {
+				p.connection = connection
+				return connection.Status.Site, nil
+			}
+			// The command may be meant to end that wait, and must not reverse the promotion by default.
+			_ = connection.Close()
+			return "", fmt.Errorf("site %q has been promoted and waits for replicas, and site %q is its standby: choose one with --site",
+				connection.Status.OtherSite, connection.Status.Site)
 		}
 	}
 	isPromoted := func(site *pb.SiteStatus) bool {
-		return p.hasRun(pb.Procedure_SUCCEEDED)(site) && site.Role == pb.SiteRole_PRIMARY
+		return (p.hasRun(pb.Procedure_SUCCEEDED)(site) || site.RedundancyWait != "") && site.Role == pb.SiteRole_PRIMARY
 	}
 	return p.findSite(ctx, "the standby", p.hasRun(pb.Procedure_RUNNING), hasRole(pb.SiteRole_STANDBY), isPromoted)
 }

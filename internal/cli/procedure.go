@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -55,12 +56,18 @@ func (p *procedureCommand) run(ctx context.Context, site string) error {
 		return err
 	}
 	var lastProgress time.Time
+	var lastTimeline uint64
 	procedure, err := adminclient.RunProcedureVia(ctx, clientConfig, p.connection, site, p.request, func(procedure *pb.Procedure) {
-		if time.Since(lastProgress) >= progressInterval {
-			lastProgress = time.Now()
+		// The first step on a new timeline has a promotion's loss window, and can last for hours.
+		if time.Since(lastProgress) >= progressInterval || procedure.Kind == pb.ProcedureKind_PROMOTE && procedure.Timeline != lastTimeline {
+			lastProgress, lastTimeline = time.Now(), procedure.Timeline
 			p.reportProgress("%s", procedure.Message)
 		}
 	})
+	if procedure.GetAwaitsOperator() && p.isJSON() {
+		// The result has the loss window.
+		err = errors.Join(err, p.printLine(procedure, ""))
+	}
 	if err != nil {
 		return err
 	}

@@ -74,6 +74,9 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus, availability str
 	if cause := health.DescribePin(standby); cause != "" {
 		writeField("Cut pinned", "%s", cause)
 	}
+	if wait := site.GetRedundancyWait(); wait != "" && site.GetRole() == plimsollv1.SiteRole_STANDBY {
+		writeField("Failover", "%s", wait)
+	}
 	if window := health.DescribeLossWindow(site); window != "" {
 		writeField("Loss window", "%s", window)
 	}

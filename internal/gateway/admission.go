@@ -73,7 +73,8 @@ func (a *admissionControl) mayAcknowledge(commitTimestamp kv.Timestamp) bool {
 // admitCommit returns an error if missing replicas, the standby's lag, or a participant's capacity or backlog forbid the commit.
 func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) *pb.Error {
 	if a.site.GetAwaitsRedundancy() {
-		return newError(pb.Error_THROTTLED, "site %q has been promoted, and accepts writes once its replicas have caught up", a.site.Site)
+		return newError(pb.Error_THROTTLED, "site %q has been promoted, and accepts writes once its replicas have caught up, or after `%s`",
+			a.site.Site, wire.FormatFewerReplicasCommand(a.site.Site))
 	}
 	if !a.isLagAdmissible() {
 		a.stats.LagRefusalCount.Add(1)

@@ -30,7 +30,7 @@ func DescribeNodes(nodes []config.Node) []*plimsollv1.NodeDescription {
 
 // RunProcedure runs request on the named site and returns the finished procedure.
 // It moves to another node if one fails. onProgress, which may be nil, gets each
-// new step. A procedure that was refused or has failed is returned with an error.
+// new step. A procedure that was refused, has failed or awaits an operator is returned with an error.
 func RunProcedure(ctx context.Context, config client.Config, site string, request *plimsollv1.ProcedureRequest,
 	onProgress func(*plimsollv1.Procedure),
 ) (*plimsollv1.Procedure, error) {
@@ -72,7 +72,7 @@ func RunProcedureVia(ctx context.Context, config client.Config, connection *Conn
 			connection = nil
 		}
 		switch code := status.Code(err); {
-		case err == nil && procedure.State == plimsollv1.Procedure_FAILED:
+		case err == nil && (procedure.State == plimsollv1.Procedure_FAILED || procedure.State == plimsollv1.Procedure_RUNNING):
 			return procedure, errors.New(procedure.Message)
 		case err == nil:
 			return procedure, nil
@@ -85,7 +85,7 @@ func RunProcedureVia(ctx context.Context, config client.Config, connection *Conn
 	}
 }
 
-// followProcedure sends request, and reads the node's reports until the procedure has finished.
+// followProcedure sends request, and reads the node's reports until the procedure has finished or awaits an operator.
 func (c *Connection) followProcedure(ctx context.Context, request *plimsollv1.ProcedureRequest,
 	report func(*plimsollv1.Procedure),
 ) (*plimsollv1.Procedure, error) {
@@ -99,7 +99,8 @@ func (c *Connection) followProcedure(ctx context.Context, request *plimsollv1.Pr
 	}
 	for {
 		procedure, err := stream.Recv()
-		if err != nil || procedure.State != plimsollv1.Procedure_RUNNING {
+		// After AllowFewerReplicas, only an outdated report awaits an operator.
+		if err != nil || procedure.State != plimsollv1.Procedure_RUNNING || procedure.AwaitsOperator && !request.AllowFewerReplicas {
 			return procedure, err
 		}
 		watchdog.Reset(timing.ProcedureReportTimeout)

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"strings"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
@@ -38,14 +39,19 @@ func checkLagRefusal(site *pb.SiteStatus) (predicate, nextStep string) {
 	return appendCause("refuses writes because of standby lag", DescribePin(site.GetStandby())), getLagStep(site)
 }
 
-// isAwaitingRedundancy relies on a promotion that ends as soon as the new primary accepts writes.
+// isAwaitingRedundancy relies on a promotion that ends as soon as the new primary accepts writes. The wait can outlast it.
 func isAwaitingRedundancy(site *pb.SiteStatus) bool {
-	return isPrimary(site) && IsServing(site) && isRunning(site.GetSiteProcedure()) && site.GetSiteProcedure().GetKind() == pb.ProcedureKind_PROMOTE
+	isPromoting := isRunning(site.GetSiteProcedure()) && site.GetSiteProcedure().GetKind() == pb.ProcedureKind_PROMOTE
+	return isPrimary(site) && IsServing(site) && (isPromoting || site.GetRedundancyWait() != "")
 }
 
 func checkRedundancyRefusal(site *pb.SiteStatus) (predicate, nextStep string) {
 	if !isAwaitingRedundancy(site) {
 		return "", ""
+	}
+	if wait := site.GetRedundancyWait(); wait != "" {
+		reason, nextStep, _ := strings.Cut(wait, "; ")
+		return "refuses writes since its promotion: " + reason, nextStep
 	}
 	return "refuses writes until its promotion has finished", procedureStep
 }

@@ -39,6 +39,11 @@ func (state *SiteState) GetEffectiveReplicaCount() uint32 {
 	return state.ReplicaCount
 }
 
+// FormatFewerReplicasCommand returns the command that ends the wait of site for replicas after its promotion.
+func FormatFewerReplicasCommand(site string) string {
+	return "plimsoll promote --force --allow-fewer-replicas --site " + site
+}
+
 // NewMembers validates an operator's description of at least one node.
 func NewMembers(nodes []*pb.NodeDescription) ([]*Member, error) {
 	if len(nodes) == 0 {

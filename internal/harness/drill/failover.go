@@ -70,7 +70,9 @@ func (t *trial) failPrimarySite(backlog time.Duration) *fork {
 
 // promoteStandby forces a promotion, and measures the time to the first commit on the new timeline.
 func (t *trial) promoteStandby(bytesBefore int64) *fork {
-	oldTimeline := client.TimelineID(t.fetchStatus(t.listStandbyNodes()[0]).Timeline)
+	status := t.fetchStatus(t.listStandbyNodes()[0])
+	// The promotion time excludes the growth of a smaller standby, which depends on the data size.
+	oldTimeline, isSmaller := client.TimelineID(status.Timeline), status.RedundancyWait != ""
 	t.liftLimit()
 	ctx, cancel := context.WithTimeout(t.ctx, waitTimeout)
 	var probes sync.WaitGroup
@@ -78,7 +80,7 @@ func (t *trial) promoteStandby(bytesBefore int64) *fork {
 	defer cancel()
 	start, firstCommit := t.getTime(), make(chan time.Duration, 1)
 	probes.Go(func() { t.probeForNewTimeline(ctx, oldTimeline, firstCommit) })
-	procedure := t.runProcedure(t.standbySite, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true})
+	procedure := t.runProcedure(t.standbySite, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowFewerReplicas: isSmaller})
 	t.primarySite, t.standbySite = t.standbySite, t.primarySite
 	select {
 	case end := <-firstCommit:

@@ -14,6 +14,9 @@ import (
 // maxTickDelay bounds how far beyond its interval one tick advances the detector's clock.
 const maxTickDelay = 2 * timing.TickInterval
 
+// restartLoopCount is the number of restarts after which a promoted site stops waiting for a node's replicas.
+const restartLoopCount = 3
+
 // detector decides which nodes of the site are dead or draining.
 //
 // Its clock advances only while the agent runs. A pause or CPU starvation of
@@ -57,6 +60,8 @@ type peer struct {
 	aliveUntil time.Duration
 	// workingAt is when the peer was last alive and not draining.
 	workingAt time.Duration
+	// restartCount is the number of the peer's restarts while the site has awaited redundancy.
+	restartCount int
 	// last is nil before the first heartbeat.
 	last  *wire.Heartbeat
 	timer roundTripTimer
@@ -228,6 +233,13 @@ func (d *detector) hasFailed(node kv.NodeID) bool {
 	return p != nil && d.clock-p.workingAt >= timing.NodeFailureTimeout
 }
 
+// isInRestartLoop reports whether node has restarted restartLoopCount times during the site's wait for redundancy.
+// Such a node may never finish a copy, although it is never down for timing.NodeFailureTimeout.
+func (d *detector) isInRestartLoop(node kv.NodeID) bool {
+	p := d.findPeer(node)
+	return p != nil && p.restartCount >= restartLoopCount
+}
+
 func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 	// The control leader sends the state, unless it is the one that has returned with an old disk.
 	leader := a.getControlLeader()
@@ -240,8 +252,14 @@ func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 		a.requestState(from, heartbeat.StateVersion)
 		return
 	}
-	if a.leader != nil && heartbeat.Settings.GetProcessId() != p.last.GetSettings().GetProcessId() {
+	isNewProcess := heartbeat.Settings.GetProcessId() != p.last.GetSettings().GetProcessId()
+	if a.leader != nil && isNewProcess {
 		a.leader.monitor.renewHistoryChallenge()
+	}
+	if !a.state.AwaitsRedundancy {
+		p.restartCount = 0
+	} else if isNewProcess && p.last != nil {
+		p.restartCount++
 	}
 	changesLiveness := a.detector.isDead(from) || p.last.GetDraining() != heartbeat.Draining
 	changesCheck := p.last.GetIsProcessUnchecked() != heartbeat.IsProcessUnchecked

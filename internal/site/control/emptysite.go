@@ -7,6 +7,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
@@ -14,7 +15,7 @@ import (
 func newSiteRecord(state *wire.SiteState) *wire.SiteRecord {
 	return &wire.SiteRecord{
 		Members: state.ListMembers(false), RemovedNodes: state.Attachment.GetRemovedNodes(),
-		ReplicaCount: cmp.Or(state.Remote.GetReplicaCount(), state.Attachment.GetReplicaCount()),
+		ReplicaCount: failover.GetRemoteReplicaCount(state),
 	}
 }
 

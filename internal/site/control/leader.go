@@ -48,6 +48,7 @@ type leader struct {
 	procedureSeenAt time.Duration
 
 	rereplicator rereplicator
+	growthPlan   growthPlan
 
 	refillMeter   refillMeter
 	streamMonitor streamMonitor
@@ -92,6 +93,7 @@ func (l *leader) tick() {
 		l.advanceMembership()
 	}
 	l.maybeUpdateMembers()
+	l.maybeGrowAfterPromotion()
 	l.maybeGrowControlGroup()
 	l.maybeRereplicate()
 	l.maybeRaiseStateVersion()
@@ -159,7 +161,7 @@ func (l *leader) observe() failover.Observation {
 	}
 	remote, remoteMembers := l.link.getCurrentSummary(l.state, now)
 	return failover.Observation{
-		Shards: l.monitor.shards, Redundancy: l.monitor.redundancy, Cut: kv.Timestamp(l.progress.Cut),
+		Shards: l.monitor.shards, Redundancy: l.monitor.redundancy, GrowthObstacle: l.growthPlan.obstacle, Cut: kv.Timestamp(l.progress.Cut),
 		RemoteCut: kv.Timestamp(l.link.getStandbyProgress(l.state.Mode.Timeline).GetCut()), DivergedShards: l.monitor.listDivergedShards(),
 		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.monitor.shards.StagedCount > 0,
 		Remote:              remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),

@@ -29,7 +29,8 @@ func startMembershipChange(state *wire.SiteState, request *pb.ProcedureRequest, 
 	case pb.ProcedureKind_REMOVE_NODES:
 		err = markLeaving(next, target, request.Nodes, placement.Subtract(deadNodes, request.RunningNodes))
 	default:
-		next.ReplicaCount = request.ReplicaCount
+		// A lower count than a promoted site waits for is the operator's choice.
+		next.ReplicaCount, next.RequiredReplicaCount = request.ReplicaCount, min(next.RequiredReplicaCount, request.ReplicaCount)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -213,6 +214,7 @@ func (l *leader) advanceMembership() {
 
 // planStep returns the group's next placement, or nil if it has to wait.
 func (n *nodeView) planStep(move groupMove, copyCounts map[uint32]int) *wire.Placement {
+	move.target = n.skipUnavailableNodes(move)
 	isDead := func(node uint32) bool { return n.detector.isDead(kv.NodeID(node)) }
 	isAbandoned := func(node uint32) bool {
 		return !slices.Contains(move.target.Nodes, node) && (isDead(node) || !slices.Contains(move.voters, node) && len(move.voters) > 0)

@@ -13,7 +13,7 @@ import (
 //
 // After quorum recovery a group grows from one voter. With two, its commits are on two disks, but
 // the loss of either leaves it without a leader. So it also needs the remaining
-// voters, except on nodes that have failed. Those need not be current: a voter
+// voters, except on nodes that have failed or keep restarting. Those need not be current: a voter
 // without a base still votes. A group that has kept its voters therefore needs only a
 // current majority, and one standby node that is down or being rebuilt delays nothing.
 func (m *shardMonitor) assessRedundancy() (redundancy failover.Redundancy) {
@@ -25,20 +25,26 @@ func (m *shardMonitor) assessRedundancy() (redundancy failover.Redundancy) {
 			}
 		}
 	}
-	replicaCount := int(m.state.GetEffectiveReplicaCount())
-	for shard, group := range m.state.Shards {
+	replicaCount, shards, control := int(m.state.GetEffectiveReplicaCount()), m.state.Shards, m.state.Control
+	if target := m.state.MembershipTarget; target != nil && m.state.RequiredReplicaCount > 0 {
+		// The placement reaches the required count one replica at a time.
+		shards, control = target.Shards, target.Control
+	}
+	replicaCount = max(replicaCount, int(m.state.RequiredReplicaCount))
+	for shard, group := range shards {
 		entry := &m.table[shard]
 		if m.state.IsDestroyed(kv.ShardID(shard)) || !entry.hasApplied(m.state.Mode) {
 			continue
 		}
-		if 2*len(entry.Synchronized) <= max(len(entry.Voters), replicaCount) {
+		// With fewer voters, a commit would be on fewer disks than a majority of replicaCount.
+		if 2*len(entry.Synchronized) <= max(len(entry.Voters), replicaCount) || len(entry.Voters)/2 < replicaCount/2 {
 			addGroup(placement.Subtract(group.Nodes, entry.Synchronized))
 		} else if nodes := m.listMissingVoters(group, entry.Voters, replicaCount); len(nodes) > 0 {
 			addGroup(nodes)
 		}
 	}
 	// The control group replicates each decision that follows from this result, so its majority is current.
-	if nodes := m.listMissingVoters(m.state.Control, m.group.replica.ListMembers().Voters, len(m.state.Control.Nodes)); len(nodes) > 0 {
+	if nodes := m.listMissingVoters(control, m.group.replica.ListMembers().Voters, len(control.Nodes)); len(nodes) > 0 {
 		addGroup(nodes)
 	}
 	return redundancy
@@ -49,5 +55,7 @@ func (n *nodeView) listMissingVoters(group *wire.Placement, voters []uint32, exp
 	if len(voters) >= expectedCount {
 		return nil
 	}
-	return slices.DeleteFunc(placement.Subtract(group.Nodes, voters), func(node uint32) bool { return n.detector.hasFailed(kv.NodeID(node)) })
+	return slices.DeleteFunc(placement.Subtract(group.Nodes, voters), func(node uint32) bool {
+		return n.detector.hasFailed(kv.NodeID(node)) || n.detector.isInRestartLoop(kv.NodeID(node))
+	})
 }

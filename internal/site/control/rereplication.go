@@ -58,7 +58,7 @@ func (r *rereplicator) recordConditions(conditions map[kv.NodeID]nodeCondition, 
 // planChange returns the state that starts or redirects a move, or nil.
 func (r *rereplicator) planChange(state *wire.SiteState, delay, now time.Duration) *wire.SiteState {
 	r.obstacle = ""
-	if delay == 0 || state.ReplicaCount < minRereplicatedCount || isRunning(state.SiteProcedure) {
+	if delay == 0 || state.ReplicaCount < minRereplicatedCount || isRunning(state.SiteProcedure) && !state.AwaitsRedundancy {
 		return nil
 	}
 	shards, control := state.Shards, []*wire.Placement{state.Control}
@@ -84,7 +84,7 @@ func (r *rereplicator) planChange(state *wire.SiteState, delay, now time.Duratio
 	if placement.CountCopies(slices.Concat(shards, control), slices.Concat(target.Shards, []*wire.Placement{target.Control})) == 0 {
 		return nil
 	}
-	if r.obstacle = r.findDiskShortage(state.Shards, target.Shards); r.obstacle != "" {
+	if r.obstacle = findDiskShortage(state.Shards, target.Shards, r.getDiskUsage); r.obstacle != "" {
 		return nil
 	}
 	return next
@@ -111,7 +111,7 @@ func (r *rereplicator) redirectProcedure(state *wire.SiteState, replicaCounts ma
 		r.obstacle = describeNodeShortage(state, usable)
 		return nil
 	}
-	if r.obstacle = r.findDiskShortage(state.Shards, next.MembershipTarget.Shards); r.obstacle != "" {
+	if r.obstacle = findDiskShortage(state.Shards, next.MembershipTarget.Shards, r.getDiskUsage); r.obstacle != "" {
 		return nil
 	}
 	return next
@@ -132,16 +132,18 @@ func (r *rereplicator) listUsableNodes(replicaCounts map[kv.NodeID]int, delay, n
 	})
 }
 
+func (r *rereplicator) getDiskUsage(node kv.NodeID) *wire.DiskUsage { return r.nodes[node].disk }
+
 // findDiskShortage describes a node that lacks the space for its replicas in target, or returns "".
-func (r *rereplicator) findDiskShortage(current, target []*wire.Placement) string {
+func findDiskShortage(current, target []*wire.Placement, getDiskUsage func(kv.NodeID) *wire.DiskUsage) string {
 	currentCounts, targetCounts := countReplicas(current), countReplicas(target)
 	var replicaBytes uint64
 	for id, count := range currentCounts {
-		replicaBytes = max(replicaBytes, r.nodes[id].disk.GetDataBytes()/uint64(count))
+		replicaBytes = max(replicaBytes, getDiskUsage(id).GetDataBytes()/uint64(count))
 	}
 	for _, id := range slices.Sorted(maps.Keys(targetCounts)) {
 		neededBytes := uint64(max(targetCounts[id]-currentCounts[id], 0)) * replicaBytes * copyMarginPercent / 100
-		if spareBytes := r.nodes[id].disk.GetSpareBytes(); neededBytes > spareBytes {
+		if spareBytes := getDiskUsage(id).GetSpareBytes(); neededBytes > spareBytes {
 			return fmt.Sprintf("node %d would need %d bytes of disk space, and has %d above min_free_disk", id, neededBytes, spareBytes)
 		}
 	}
@@ -170,21 +172,25 @@ func getFailureDomains(state *wire.SiteState) placement.Domains {
 	return domains
 }
 
+func (n *nodeView) listNodeConditions() map[kv.NodeID]nodeCondition {
+	conditions := map[kv.NodeID]nodeCondition{}
+	for _, node := range n.localNodes {
+		conditions[node] = nodeCondition{disk: n.diskUsage}
+		if p := n.detector.findPeer(node); p != nil {
+			conditions[node] = nodeCondition{n.detector.isDead(node), p.last.GetDiskUsage()}
+		}
+	}
+	return conditions
+}
+
 func (l *leader) maybeRereplicate() {
 	r, now := &l.rereplicator, l.detector.clock
 	if now < r.nextCheck || l.isProposingState {
 		return
 	}
 	r.nextCheck = now + timing.RereplicationInterval
-	conditions := map[kv.NodeID]nodeCondition{}
-	for _, node := range l.localNodes {
-		conditions[node] = nodeCondition{disk: l.diskUsage}
-		if p := l.detector.findPeer(node); p != nil {
-			conditions[node] = nodeCondition{l.detector.isDead(node), p.last.GetDiskUsage()}
-		}
-	}
 	// A group without a majority needs its dead nodes back, so they must keep their replicas.
-	if r.recordConditions(conditions, now); len(l.monitor.shards.Leaderless) > 0 {
+	if r.recordConditions(l.listNodeConditions(), now); len(l.monitor.shards.Leaderless) > 0 {
 		return
 	}
 	delay := findSafestDelay(l.listLocalSettings(), (*wire.NodeSettings).GetRereplicationDelayMs)

@@ -46,8 +46,9 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 		status.Timelines = append(status.Timelines, timeline.Id)
 	}
 	if !isCurrent {
-		status.PromotionObstacle = ""
+		status.PromotionObstacle, status.RedundancyWait = "", ""
 	}
+	status.PrimaryAwaitsRedundancy = state.Mode.Role.IsStandby() && state.Remote.GetAwaitsRedundancy()
 	status.NodeWithdrawn = a.detector.liveness.Withdrawn
 	status.Available = status.Available && isCurrent && !status.NodeWithdrawn && status.ControlLeader != 0 && slices.Contains(a.localNodes, a.config.Self)
 	// The control leader's table is outdated if it has died too.
@@ -155,6 +156,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 	status.Standby.NodesWithoutAutoSuspension = listNodesWithoutAutoSuspension(l.nodes.Live)
 	status.RereplicationObstacle, status.DifferingSettings = l.rereplicator.obstacle, l.listDifferingSettings()
 	status.PromotionObstacle = failover.DescribePromotionObstacle(l.state, l.observe())
+	status.RedundancyWait = failover.DescribeRedundancyWait(l.state, l.observe())
 	status.DivergedShards = l.monitor.listDivergedShards()
 	status.LaggingControlNodes = placement.Subtract(l.state.Control.Nodes, l.group.replica.ListMembers().CurrentVoters)
 	for shard := range l.monitor.table {
@@ -166,6 +168,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 	status.PendingLostTransactionCount, status.LinkSilent = l.merges.getPendingEntryCount(), l.isLinkSilent()
 	if isRunning(l.state.SiteProcedure) {
 		status.SiteProcedure = withMessage(l.state.SiteProcedure, failover.DescribeStep(l.state, l.observe()))
+		status.SiteProcedure.AwaitsOperator = l.state.SiteProcedure.Kind == pb.ProcedureKind_PROMOTE && failover.AwaitsOperator(l.state, l.observe())
 	}
 	if isRunning(l.state.MembershipProcedure) {
 		status.MembershipProcedure = withMessage(l.state.MembershipProcedure, l.monitor.describeMembershipStep())

@@ -14,7 +14,7 @@
 //   - A standby's fork timestamp is at or above every cut that it has confirmed.
 //   - A primary that has offered a handover accepts writes on its timeline again
 //     only after the standby has replicated that it declines.
-//   - A new primary accepts no write before each group has had the redundancy that P1 requires.
+//   - A new primary accepts no write before each group has had the redundancy that P1 requires, unless an operator waives that.
 //   - A primary that learns of a descendant or sibling timeline fences itself. So does one whose
 //     standby has a part of its timeline that it lacks; it serves again only on a new timeline.
 //   - A handover is offered only while every shard has accepted its standby's history.
@@ -92,6 +92,8 @@ type Observation struct {
 	Shards Shards
 	// Redundancy omits the shards that are pending.
 	Redundancy Redundancy
+	// GrowthObstacle says why the replica count of FindRequiredReplicaCount does not fit the site. It is empty otherwise.
+	GrowthObstacle string
 	// Cut is the replicated cut on a standby, and the confirmed cut on a primary.
 	Cut kv.Timestamp
 	// RemoteCut is the cut that a standby of this timeline reports, even if its history is another.
@@ -183,6 +185,9 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 		// The request is for the opposite direction, so it does not repeat the running procedure.
 		return nil, nil, TransientError{fmt.Errorf("site %q is still taking over in the previous switchover", state.Site)}
 	}
+	if request.Kind == pb.ProcedureKind_PROMOTE && request.AllowFewerReplicas && t.isRunning(request.Kind) {
+		return t.allowFewerReplicas(request)
+	}
 	// A rejoin that still waits for its shards can be told that some are destroyed.
 	if t.isRunning(request.Kind) && (len(request.Nodes) == 0 || !t.getRole().IsPrimary()) {
 		return nil, state.SiteProcedure, nil
@@ -228,6 +233,7 @@ func Summarize(state *wire.SiteState) *wire.SiteSummary {
 		KnownLagLimitAnnouncement: state.Remote.GetLagLimit().GetAnnouncement(),
 		AttachmentCount:           state.Attachment.GetCount(),
 	}
+	summarizeRedundancy(state, summary)
 	if count := state.Attachment.GetRemoteCount(); count > 0 {
 		summary.KnownAttachmentCount, summary.KnownInstanceId = count, state.Attachment.InstanceId
 	}
@@ -276,7 +282,8 @@ func (t *transition) setRole(role wire.Role) {
 func (t *transition) enterTimeline(role wire.Role, timelines []*wire.Timeline, forkTimestamp kv.Timestamp) {
 	t.setRole(role)
 	state := t.edit()
-	state.Timelines, state.AwaitsRedundancy = timelines, false
+	state.Timelines = timelines
+	t.endRedundancyWait()
 	state.Mode.Timeline, state.Mode.ForkTimestamp = timelines[len(timelines)-1].Id, uint64(forkTimestamp)
 	state.Mode.ExportsPrepares = len(state.DestroyedShards) > 0
 	state.LostNodes, state.DestroyedShards = nil, nil

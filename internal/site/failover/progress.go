@@ -27,6 +27,9 @@ func (t *transition) describeStep() string {
 		}
 		return fmt.Sprintf("waiting for %d shards without a leader, shard %d among them; if their disks are lost, %s",
 			len(t.Shards.Leaderless), t.Shards.Leaderless[0], remedy)
+	case t.isRunning(pb.ProcedureKind_PROMOTE) && t.getRole() == wire.Role_ROLE_PRIMARY && t.state.AwaitsRedundancy:
+		return fmt.Sprintf("site %q is the primary from timestamp %v; %s; %s",
+			t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp), describeLoss(t.state.SiteProcedure.LossWindow), t.describeRedundancyWait())
 	case t.Shards.PendingCount > 0:
 		return fmt.Sprintf("waiting for %d shards to change their role, shard %d among them", t.Shards.PendingCount, t.Shards.FirstPending)
 	case t.state.Fence != nil && t.Shards.InDoubtCount > 0:
@@ -41,9 +44,6 @@ func (t *transition) describeStep() string {
 		return "asking the old primary to fence itself"
 	case t.isRunning(pb.ProcedureKind_SWITCHOVER) && t.getRole().IsStandby() && t.Redundancy.DeficientGroupCount > 0:
 		return fmt.Sprintf("waiting for the replicas of %d groups on nodes %v", t.Redundancy.DeficientGroupCount, t.Redundancy.AwaitedNodes)
-	case t.state.AwaitsRedundancy:
-		return fmt.Sprintf("serving reads, and refusing writes until the replicas of %d groups on nodes %v have caught up; "+
-			"if nodes are gone, run `plimsoll node remove` or `plimsoll site set-replicas`", t.Redundancy.DeficientGroupCount, t.Redundancy.AwaitedNodes)
 	case len(t.DivergedShards) > 0 && !t.state.Allows(version.V2):
 		return fmt.Sprintf("%d shards must roll back commits that the primary lacks, which needs `plimsoll upgrade finalize`", len(t.DivergedShards))
 	case t.Shards.FetchingCount > 0:

@@ -17,6 +17,9 @@ const wallTimeMargin = 250 * time.Millisecond
 
 func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure, error) {
 	if t.getRole() == wire.Role_ROLE_PRIMARY {
+		if t.state.AwaitsRedundancy {
+			return t.repeatPromotionDuringWait(request)
+		}
 		if last := t.state.SiteProcedure; last.GetKind() == pb.ProcedureKind_PROMOTE && last.State == pb.Procedure_SUCCEEDED {
 			return last.CloneVT(), nil
 		}
@@ -32,6 +35,10 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 	procedure.ForkTimestamp, procedure.LossWindow = uint64(t.Shards.ResolvedTimestamp), t.computeLossWindow()
 	procedure.Message = fmt.Sprintf("site %q becomes the primary at timestamp %v or later; %s",
 		t.state.Site, t.Shards.ResolvedTimestamp, describeLoss(procedure.LossWindow))
+	procedure.AllowsFewerReplicas = request.AllowFewerReplicas
+	if wait := t.describeRedundancyWait(); wait != "" && !request.AllowFewerReplicas {
+		procedure.Message += "; " + wait
+	}
 	switch {
 	case t.getRole() != wire.Role_ROLE_STANDBY:
 	case t.LinkSilence >= timing.PrimarySilenceTimeout:
@@ -141,24 +148,10 @@ func (t *transition) completePromotion() {
 		t.edit().RejectedTimeline = timelines[len(timelines)-1].Id
 	}
 	t.edit().SiteProcedure.LossWindow = t.computeLossWindow()
+	requiredCount := FindRequiredReplicaCount(t.state)
 	t.startTimeline(false)
-	// Waiting before the fork could last forever: a replica is copied from a checkpoint, which needs new timestamps.
-	t.edit().AwaitsRedundancy = t.Redundancy.DeficientGroupCount > 0
+	t.beginRedundancyWait(requiredCount)
 	t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, "the other site has not rejoined and caught up since the forced promotion")
-}
-
-func (t *transition) describeRedundancy() string {
-	if t.state.ReplicaCount > 1 {
-		return ""
-	}
-	return singleReplicaAdvice
-}
-
-// recordRedundancy ends the pause in writes that completePromotion has begun.
-func (t *transition) recordRedundancy() {
-	if t.state.AwaitsRedundancy && t.Shards.PendingCount == 0 && t.Redundancy.DeficientGroupCount == 0 {
-		t.edit().AwaitsRedundancy = false
-	}
 }
 
 // findRemoteFence returns the old primary's fence if it is drained and lasts until this promotion ends.

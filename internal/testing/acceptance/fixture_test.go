@@ -85,7 +85,7 @@ func (o operator) createLostEntries(database *client.Client) {
 	o.runTransaction("put invoice/2 due")
 	o.runTransaction("put order/1 shipped")
 	o.runTransaction("delete order/2", "put invoice/3 due", "put invoice/4 due", "add account/2 1")
-	o.repeatCommand(nil, "promote", "--force", "--site", localcluster.West)
+	o.repeatCommand(nil, "promote", "--force", "--allow-fewer-replicas", "--site", localcluster.West)
 	o.changeLink("--reset")
 	o.repeatCommand(nil, "rejoin", "--site", localcluster.East)
 	o.waitUntilHealthy()

@@ -94,7 +94,7 @@ func TestBenchChecksHistoryAcrossForcedFailover(t *testing.T) {
 		return err
 	}
 	failOver := func(context.Context) error {
-		return errors.Join(retryCommand("promote", "--force"), retryCommand("rejoin"))
+		return errors.Join(retryCommand("promote", "--force", "--allow-fewer-replicas"), retryCommand("rejoin"))
 	}
 	report, err := session.RunBenchmark(t.Context(), bench.Benchmark{
 		Stage: bench.Stage{Rate: 200, Duration: 3 * time.Second}, Events: []bench.Event{{Offset: time.Second, Action: failOver}}, Observed: &clientConfig,

@@ -13,6 +13,21 @@ type mutant struct {
 
 var mutants = []mutant{
 	{
+		name: "P1 a promoted site needs only its own replica count", test: "TestPromotedSiteGrowsAndSurvivesDiskLoss",
+		original:    `t.beginRedundancyWait(requiredCount)`,
+		replacement: `t.beginRedundancyWait(0 * requiredCount)`,
+	},
+	{
+		name: "P1 a majority of the old primary's count ends the wait", test: "TestTwoReplicasDoNotReplaceThree",
+		original:    `&& t.state.ReplicaCount >= t.state.RequiredReplicaCount`,
+		replacement: ``,
+	},
+	{
+		name: "P1 a growing site ignores the voters that it has not placed yet", test: "TestGrowingSiteRefusesWritesUntilThirdVoter",
+		original:    `replicaCount = max(replicaCount, int(m.state.RequiredReplicaCount))`,
+		replacement: ``,
+	},
+	{
 		name: "C9 a value failure is reported before the reads are validated", test: "TestValueFailureIsFinalOnlyAfterValidReads",
 		original:    `p.hasReads && p.shard != t.failure.shard`,
 		replacement: `false`,

@@ -70,7 +70,7 @@ func (s *simulation) checkRoles() error {
 	}
 	for _, site := range s.scenario.deployment.Sites {
 		state := states[site.Name]
-		if !isFound || state.SiteProcedure.GetState() == pb.Procedure_RUNNING {
+		if !isFound || state.SiteProcedure.GetState() == pb.Procedure_RUNNING || state.AwaitsRedundancy {
 			return fmt.Errorf("the modes are {%v} and {%v}, and the procedures {%v} and {%v}",
 				states[east].GetMode(), states[west].GetMode(), states[east].GetSiteProcedure(), states[west].GetSiteProcedure())
 		}
@@ -85,6 +85,10 @@ func (s *simulation) repairRoles() {
 		// A site without any disk can neither accept nor decline a handover.
 		if cause == wire.Fence_HANDOVER && s.faults.hasLostStandbyData && s.now-s.faults.healTime > recoveryTimeout/4 {
 			s.startProcedure(site.Name, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true})
+		}
+		if state.GetMode().GetRole() == wire.Role_ROLE_PRIMARY && int(state.RequiredReplicaCount) > len(state.ListLocalNodes())-len(state.MembershipTarget.GetLeaving()) {
+			s.counts["wait for replicas that do not fit"]++
+			s.startProcedure(site.Name, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowFewerReplicas: true})
 		}
 		if state.GetSiteProcedure().GetState() == pb.Procedure_RUNNING || other.GetSiteProcedure().GetKind() == pb.ProcedureKind_REJOIN &&
 			other.SiteProcedure.State == pb.Procedure_RUNNING {

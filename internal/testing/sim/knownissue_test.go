@@ -102,32 +102,3 @@ func TestStandbyStaysAtomicIfOneRolledBackNodeIsUnheard(t *testing.T) {
 	require.NoError(t, checkDeployments(false))
 	knownissue.RequireFailure(t, `^P2 atomicity at .*: 1 of the 2 markers`, checkDeployments(true))
 }
-
-// promoteBesideRestartingNode promotes a standby that has two voters, while the node of the third crashes and stays down for downtime, again and again.
-func (s *simulation) promoteBesideRestartingNode(p *process, downtime time.Duration) {
-	p.sleep(2 * time.Second)
-	defer s.recoverQuorumsWithTwoVoters(p)()
-	restarting := s.listMachines(west)[2]
-	defer restarting.start()
-	defer s.startProcess(func(p *process) {
-		for {
-			restarting.crash(true)
-			p.sleep(downtime)
-			restarting.start()
-			p.sleep(2 * time.Second)
-		}
-	}).stop()
-	defer s.dropMessages(isBetweenSites)()
-	if procedure := s.runProcedure(p, s.listMachines(west)[0], pb.ProcedureKind_PROMOTE); procedure.GetState() != pb.Procedure_SUCCEEDED {
-		s.fail("promotion", "after %v, the procedure is {%v}", recoveryTimeout, procedure)
-	}
-}
-
-func TestPromotionDoesNotWaitForRestartingNode(t *testing.T) {
-	t.Parallel()
-	checkPromotion := func(downtime time.Duration) error {
-		return checkScript(Options{standbyShapes: []siteShape{{3, 3}}}, func(s *simulation, p *process) { s.promoteBesideRestartingNode(p, downtime) })
-	}
-	require.NoError(t, checkPromotion(10*time.Second))
-	knownissue.RequireFailure(t, `^promotion at .*state:RUNNING.*refusing writes until the replicas`, checkPromotion(2*time.Second))
-}

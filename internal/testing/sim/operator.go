@@ -7,6 +7,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
 // startProcedure sends request to a random node of site, as an operator who does not wait for the result.
@@ -16,6 +17,7 @@ func (s *simulation) startProcedure(site string, request *pb.ProcedureRequest) b
 		return false
 	}
 	request.RequestId = s.random.Uint64() | 1
+	s.maybeAllowFewerReplicas(site, request)
 	i.machine.logger.Info("requesting a procedure", "request", request)
 	i.pendingRequestCount++
 	i.loops[actor.Agent].Post(func() {
@@ -25,6 +27,13 @@ func (s *simulation) startProcedure(site string, request *pb.ProcedureRequest) b
 		})
 	})
 	return true
+}
+
+// maybeAllowFewerReplicas lets the promotion of a site with fewer replicas than the old primary start writes at once.
+func (s *simulation) maybeAllowFewerReplicas(site string, request *pb.ProcedureRequest) {
+	if state := s.monitor.siteStates[site]; state != nil && request.Kind == pb.ProcedureKind_PROMOTE && !s.options.waitsForReplicas {
+		request.AllowFewerReplicas = request.AllowFewerReplicas || failover.FindRequiredReplicaCount(state) > 0
+	}
 }
 
 func (s *simulation) checkRequestsAnswered() error {

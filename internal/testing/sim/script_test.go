@@ -60,6 +60,7 @@ func (s *simulation) runProcedure(p *process, m *machine, kind pb.ProcedureKind)
 // runRequest sends request to m, and returns its procedure once that has finished, or nil after a refusal.
 func (s *simulation) runRequest(p *process, m *machine, request *pb.ProcedureRequest) *pb.Procedure {
 	i := m.instance
+	s.maybeAllowFewerReplicas(m.settings.Site, request)
 	procedure := awaitResult(p, recoveryTimeout, func(complete func(*pb.Procedure)) {
 		i.loops[actor.Agent].Post(func() {
 			i.node.Agent.StartProcedure(request, func(procedure *pb.Procedure, _ error) { complete(procedure) })

@@ -32,6 +32,8 @@ type Options struct {
 	watchesFeed bool
 	// appliesEntries adds a phase of `reconcile apply` after the checks.
 	appliesEntries bool
+	// waitsForReplicas makes operators promote a smaller site without accepting fewer replicas.
+	waitsForReplicas bool
 	// Log, which may be nil, receives the faults, the client calls and the nodes' logs.
 	Log io.Writer
 	// LogsMessages adds every message between actors to Log.

@@ -12,7 +12,7 @@ run_step run_cli import "$directory/rows.jsonl"
 ! is_control_run || sleep 3
 run_step run_cli local link --cut
 run_step run_cli local kill east
-run_step run_cli promote --force
+run_step run_cli promote --force --allow-fewer-replicas
 [ "$(count_rows)" = 1000 ] || report_failure "the failover lost rows of a successful import"
 run_step run_cli job list --output json
 [ "$(get_last_line)" = '[]' ] || report_failure "the failover revived the finished job: $(get_last_line)"

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A standby with the default replica count is promoted, acknowledges a commit, and loses one disk.
 # CONTROL=1 runs `site set-replicas 3` before the commit.
-# expected-failure: ^FAIL: an acknowledged commit is unreadable after the loss of one disk: .*(no leader|unavailable)
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 cli_timeout_seconds=90
 
