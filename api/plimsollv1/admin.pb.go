@@ -170,8 +170,10 @@ type SiteStatus struct {
 	RedundancyWait string `protobuf:"bytes,190,opt,name=redundancy_wait,json=redundancyWait,proto3" json:"redundancy_wait,omitempty"`
 	// On a standby: its primary serves only reads, because it lacks replicas since its promotion.
 	PrimaryAwaitsRedundancy bool `protobuf:"varint,191,opt,name=primary_awaits_redundancy,json=primaryAwaitsRedundancy,proto3" json:"primary_awaits_redundancy,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// `node recover` has continued some shards, and the site serves nothing until PROMOTE has taken all back to one cut.
+	AwaitsRecoveryCut bool `protobuf:"varint,102,opt,name=awaits_recovery_cut,json=awaitsRecoveryCut,proto3" json:"awaits_recovery_cut,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -438,6 +440,13 @@ func (x *SiteStatus) GetRedundancyWait() string {
 func (x *SiteStatus) GetPrimaryAwaitsRedundancy() bool {
 	if x != nil {
 		return x.PrimaryAwaitsRedundancy
+	}
+	return false
+}
+
+func (x *SiteStatus) GetAwaitsRecoveryCut() bool {
+	if x != nil {
+		return x.AwaitsRecoveryCut
 	}
 	return false
 }
@@ -1306,10 +1315,12 @@ func (x *RefillStatus) GetRemainingMs() uint64 {
 type ReformGroupsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nodes that will not return with their disks.
-	LostNodes     []uint32 `protobuf:"varint,1,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
-	DryRun        bool     `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostNodes []uint32 `protobuf:"varint,1,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	DryRun    bool     `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Needed on a primary below deployment version 3, whose shards cannot go back to one cut.
+	AllowPartialTransactions bool `protobuf:"varint,3,opt,name=allow_partial_transactions,json=allowPartialTransactions,proto3" json:"allow_partial_transactions,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ReformGroupsRequest) Reset() {
@@ -1356,15 +1367,26 @@ func (x *ReformGroupsRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *ReformGroupsRequest) GetAllowPartialTransactions() bool {
+	if x != nil {
+		return x.AllowPartialTransactions
+	}
+	return false
+}
+
 type ReformGroupsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Shards that are left with a minority of their replicas, and with none.
 	MinorityShards  []uint32 `protobuf:"varint,1,rep,packed,name=minority_shards,json=minorityShards,proto3" json:"minority_shards,omitempty"`
 	DestroyedShards []uint32 `protobuf:"varint,2,rep,packed,name=destroyed_shards,json=destroyedShards,proto3" json:"destroyed_shards,omitempty"`
 	// The control group has lost its majority.
-	ControlGroup  bool `protobuf:"varint,3,opt,name=control_group,json=controlGroup,proto3" json:"control_group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ControlGroup bool `protobuf:"varint,3,opt,name=control_group,json=controlGroup,proto3" json:"control_group,omitempty"`
+	// The answering node's replicas, on a primary.
+	Replicas []*SurvivingReplica `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The order needs allow_partial_transactions.
+	MaySplitTransactions bool `protobuf:"varint,5,opt,name=may_split_transactions,json=maySplitTransactions,proto3" json:"may_split_transactions,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReformGroupsResponse) Reset() {
@@ -1418,6 +1440,99 @@ func (x *ReformGroupsResponse) GetControlGroup() bool {
 	return false
 }
 
+func (x *ReformGroupsResponse) GetReplicas() []*SurvivingReplica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *ReformGroupsResponse) GetMaySplitTransactions() bool {
+	if x != nil {
+		return x.MaySplitTransactions
+	}
+	return false
+}
+
+// SurvivingReplica has the range of timestamps to which a replica can go back, and their wall times.
+type SurvivingReplica struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The replica's tables have commits up to this timestamp.
+	FloorTimestamp uint64 `protobuf:"varint,2,opt,name=floor_timestamp,json=floorTimestamp,proto3" json:"floor_timestamp,omitempty"`
+	FloorUnixMs    int64  `protobuf:"varint,3,opt,name=floor_unix_ms,json=floorUnixMs,proto3" json:"floor_unix_ms,omitempty"`
+	// The replica has every commit up to this timestamp. The end of its log may add a few more.
+	CompleteTimestamp uint64 `protobuf:"varint,4,opt,name=complete_timestamp,json=completeTimestamp,proto3" json:"complete_timestamp,omitempty"`
+	CompleteUnixMs    int64  `protobuf:"varint,5,opt,name=complete_unix_ms,json=completeUnixMs,proto3" json:"complete_unix_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SurvivingReplica) Reset() {
+	*x = SurvivingReplica{}
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurvivingReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurvivingReplica) ProtoMessage() {}
+
+func (x *SurvivingReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurvivingReplica.ProtoReflect.Descriptor instead.
+func (*SurvivingReplica) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SurvivingReplica) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *SurvivingReplica) GetFloorTimestamp() uint64 {
+	if x != nil {
+		return x.FloorTimestamp
+	}
+	return 0
+}
+
+func (x *SurvivingReplica) GetFloorUnixMs() int64 {
+	if x != nil {
+		return x.FloorUnixMs
+	}
+	return 0
+}
+
+func (x *SurvivingReplica) GetCompleteTimestamp() uint64 {
+	if x != nil {
+		return x.CompleteTimestamp
+	}
+	return 0
+}
+
+func (x *SurvivingReplica) GetCompleteUnixMs() int64 {
+	if x != nil {
+		return x.CompleteUnixMs
+	}
+	return 0
+}
+
 type CollectDigestsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From a PinSnapshot call on either site, made within the last few seconds.
@@ -1428,7 +1543,7 @@ type CollectDigestsRequest struct {
 
 func (x *CollectDigestsRequest) Reset() {
 	*x = CollectDigestsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1555,7 @@ func (x *CollectDigestsRequest) String() string {
 func (*CollectDigestsRequest) ProtoMessage() {}
 
 func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1568,7 @@ func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsRequest.ProtoReflect.Descriptor instead.
 func (*CollectDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CollectDigestsRequest) GetTimestamp() uint64 {
@@ -1473,7 +1588,7 @@ type CollectDigestsResponse struct {
 
 func (x *CollectDigestsResponse) Reset() {
 	*x = CollectDigestsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1600,7 @@ func (x *CollectDigestsResponse) String() string {
 func (*CollectDigestsResponse) ProtoMessage() {}
 
 func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1613,7 @@ func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsResponse.ProtoReflect.Descriptor instead.
 func (*CollectDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CollectDigestsResponse) GetDigests() []*ReplicaDigest {
@@ -1522,7 +1637,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[15]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1649,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[15]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1662,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaDigest) GetShard() uint32 {
@@ -1590,7 +1705,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xb1\f\n" +
+	"\x10GetStatusRequest\"\xe1\f\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -1629,7 +1744,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0enode_withdrawn\x18\xb5\x01 \x01(\bR\rnodeWithdrawn\x12M\n" +
 	"\x12differing_settings\x18\xb6\x01 \x03(\v2\x1d.plimsoll.v1.DifferingSettingR\x11differingSettings\x12(\n" +
 	"\x0fredundancy_wait\x18\xbe\x01 \x01(\tR\x0eredundancyWait\x12;\n" +
-	"\x19primary_awaits_redundancy\x18\xbf\x01 \x01(\bR\x17primaryAwaitsRedundancy\"<\n" +
+	"\x19primary_awaits_redundancy\x18\xbf\x01 \x01(\bR\x17primaryAwaitsRedundancy\x12.\n" +
+	"\x13awaits_recovery_cut\x18f \x01(\bR\x11awaitsRecoveryCut\"<\n" +
 	"\x10DifferingSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"9\n" +
@@ -1718,15 +1834,24 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x04R\x0ebytesPerSecond\x12'\n" +
 	"\x0fremaining_bytes\x18\x05 \x01(\x04R\x0eremainingBytes\x12!\n" +
-	"\fremaining_ms\x18\x06 \x01(\x04R\vremainingMs\"M\n" +
+	"\fremaining_ms\x18\x06 \x01(\x04R\vremainingMs\"\x8b\x01\n" +
 	"\x13ReformGroupsRequest\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x01 \x03(\rR\tlostNodes\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\x8f\x01\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12<\n" +
+	"\x1aallow_partial_transactions\x18\x03 \x01(\bR\x18allowPartialTransactions\"\x80\x02\n" +
 	"\x14ReformGroupsResponse\x12'\n" +
 	"\x0fminority_shards\x18\x01 \x03(\rR\x0eminorityShards\x12)\n" +
 	"\x10destroyed_shards\x18\x02 \x03(\rR\x0fdestroyedShards\x12#\n" +
-	"\rcontrol_group\x18\x03 \x01(\bR\fcontrolGroup\"5\n" +
+	"\rcontrol_group\x18\x03 \x01(\bR\fcontrolGroup\x129\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1d.plimsoll.v1.SurvivingReplicaR\breplicas\x124\n" +
+	"\x16may_split_transactions\x18\x05 \x01(\bR\x14maySplitTransactions\"\xce\x01\n" +
+	"\x10SurvivingReplica\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
+	"\x0ffloor_timestamp\x18\x02 \x01(\x04R\x0efloorTimestamp\x12\"\n" +
+	"\rfloor_unix_ms\x18\x03 \x01(\x03R\vfloorUnixMs\x12-\n" +
+	"\x12complete_timestamp\x18\x04 \x01(\x04R\x11completeTimestamp\x12(\n" +
+	"\x10complete_unix_ms\x18\x05 \x01(\x03R\x0ecompleteUnixMs\"5\n" +
 	"\x15CollectDigestsRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"N\n" +
 	"\x16CollectDigestsResponse\x124\n" +
@@ -1765,7 +1890,7 @@ func file_api_plimsollv1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_plimsollv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(ExpiringCertificate_Kind)(0),            // 0: plimsoll.v1.ExpiringCertificate.Kind
 	(*GetStatusRequest)(nil),                 // 1: plimsoll.v1.GetStatusRequest
@@ -1781,38 +1906,39 @@ var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(*RefillStatus)(nil),                     // 11: plimsoll.v1.RefillStatus
 	(*ReformGroupsRequest)(nil),              // 12: plimsoll.v1.ReformGroupsRequest
 	(*ReformGroupsResponse)(nil),             // 13: plimsoll.v1.ReformGroupsResponse
-	(*CollectDigestsRequest)(nil),            // 14: plimsoll.v1.CollectDigestsRequest
-	(*CollectDigestsResponse)(nil),           // 15: plimsoll.v1.CollectDigestsResponse
-	(*ReplicaDigest)(nil),                    // 16: plimsoll.v1.ReplicaDigest
-	(SiteRole)(0),                            // 17: plimsoll.v1.SiteRole
-	(*Procedure)(nil),                        // 18: plimsoll.v1.Procedure
-	(*ProcedureRequest)(nil),                 // 19: plimsoll.v1.ProcedureRequest
-	(*ListSnapshotsRequest)(nil),             // 20: plimsoll.v1.ListSnapshotsRequest
-	(*ReleaseSnapshotsRequest)(nil),          // 21: plimsoll.v1.ReleaseSnapshotsRequest
-	(*ListLostTransactionsRequest)(nil),      // 22: plimsoll.v1.ListLostTransactionsRequest
-	(*SummarizeLostTransactionsRequest)(nil), // 23: plimsoll.v1.SummarizeLostTransactionsRequest
-	(*SettleLostTransactionsRequest)(nil),    // 24: plimsoll.v1.SettleLostTransactionsRequest
-	(*RestoreLostTransactionsRequest)(nil),   // 25: plimsoll.v1.RestoreLostTransactionsRequest
-	(*PurgeLostTransactionsRequest)(nil),     // 26: plimsoll.v1.PurgeLostTransactionsRequest
-	(*ListAuditRecordsRequest)(nil),          // 27: plimsoll.v1.ListAuditRecordsRequest
-	(*RecordCommandRequest)(nil),             // 28: plimsoll.v1.RecordCommandRequest
-	(*ListSnapshotsResponse)(nil),            // 29: plimsoll.v1.ListSnapshotsResponse
-	(*ReleaseSnapshotsResponse)(nil),         // 30: plimsoll.v1.ReleaseSnapshotsResponse
-	(*ListLostTransactionsResponse)(nil),     // 31: plimsoll.v1.ListLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 32: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 33: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 34: plimsoll.v1.RestoreLostTransactionsResponse
-	(*PurgeLostTransactionsResponse)(nil),    // 35: plimsoll.v1.PurgeLostTransactionsResponse
-	(*ListAuditRecordsResponse)(nil),         // 36: plimsoll.v1.ListAuditRecordsResponse
-	(*RecordCommandResponse)(nil),            // 37: plimsoll.v1.RecordCommandResponse
+	(*SurvivingReplica)(nil),                 // 14: plimsoll.v1.SurvivingReplica
+	(*CollectDigestsRequest)(nil),            // 15: plimsoll.v1.CollectDigestsRequest
+	(*CollectDigestsResponse)(nil),           // 16: plimsoll.v1.CollectDigestsResponse
+	(*ReplicaDigest)(nil),                    // 17: plimsoll.v1.ReplicaDigest
+	(SiteRole)(0),                            // 18: plimsoll.v1.SiteRole
+	(*Procedure)(nil),                        // 19: plimsoll.v1.Procedure
+	(*ProcedureRequest)(nil),                 // 20: plimsoll.v1.ProcedureRequest
+	(*ListSnapshotsRequest)(nil),             // 21: plimsoll.v1.ListSnapshotsRequest
+	(*ReleaseSnapshotsRequest)(nil),          // 22: plimsoll.v1.ReleaseSnapshotsRequest
+	(*ListLostTransactionsRequest)(nil),      // 23: plimsoll.v1.ListLostTransactionsRequest
+	(*SummarizeLostTransactionsRequest)(nil), // 24: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*SettleLostTransactionsRequest)(nil),    // 25: plimsoll.v1.SettleLostTransactionsRequest
+	(*RestoreLostTransactionsRequest)(nil),   // 26: plimsoll.v1.RestoreLostTransactionsRequest
+	(*PurgeLostTransactionsRequest)(nil),     // 27: plimsoll.v1.PurgeLostTransactionsRequest
+	(*ListAuditRecordsRequest)(nil),          // 28: plimsoll.v1.ListAuditRecordsRequest
+	(*RecordCommandRequest)(nil),             // 29: plimsoll.v1.RecordCommandRequest
+	(*ListSnapshotsResponse)(nil),            // 30: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 31: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 32: plimsoll.v1.ListLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 33: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 34: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 35: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsResponse)(nil),    // 36: plimsoll.v1.PurgeLostTransactionsResponse
+	(*ListAuditRecordsResponse)(nil),         // 37: plimsoll.v1.ListAuditRecordsResponse
+	(*RecordCommandResponse)(nil),            // 38: plimsoll.v1.RecordCommandResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
-	17, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
+	18, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
 	5,  // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
 	9,  // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
 	10, // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
-	18, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
-	18, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
+	19, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
+	19, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
 	4,  // 6: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
 	3,  // 7: plimsoll.v1.SiteStatus.differing_settings:type_name -> plimsoll.v1.DifferingSetting
 	7,  // 8: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
@@ -1820,38 +1946,39 @@ var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	0,  // 10: plimsoll.v1.ExpiringCertificate.kind:type_name -> plimsoll.v1.ExpiringCertificate.Kind
 	8,  // 11: plimsoll.v1.AdmissionStatus.commit_archive:type_name -> plimsoll.v1.CommitArchiveStatus
 	11, // 12: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
-	16, // 13: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
-	1,  // 14: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
-	19, // 15: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
-	12, // 16: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
-	14, // 17: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
-	20, // 18: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
-	21, // 19: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
-	22, // 20: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
-	23, // 21: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
-	24, // 22: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	25, // 23: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	26, // 24: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
-	27, // 25: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
-	28, // 26: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
-	2,  // 27: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	18, // 28: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	13, // 29: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	15, // 30: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	29, // 31: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	30, // 32: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	31, // 33: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	32, // 34: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	33, // 35: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	34, // 36: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	35, // 37: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
-	36, // 38: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
-	37, // 39: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
-	27, // [27:40] is the sub-list for method output_type
-	14, // [14:27] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 13: plimsoll.v1.ReformGroupsResponse.replicas:type_name -> plimsoll.v1.SurvivingReplica
+	17, // 14: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
+	1,  // 15: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
+	20, // 16: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
+	12, // 17: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
+	15, // 18: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
+	21, // 19: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
+	22, // 20: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
+	23, // 21: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
+	24, // 22: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	25, // 23: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	26, // 24: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	27, // 25: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
+	28, // 26: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
+	29, // 27: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
+	2,  // 28: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	19, // 29: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	13, // 30: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	16, // 31: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	30, // 32: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	31, // 33: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	32, // 34: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	33, // 35: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	34, // 36: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	35, // 37: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	36, // 38: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
+	37, // 39: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
+	38, // 40: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
+	28, // [28:41] is the sub-list for method output_type
+	15, // [15:28] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_admin_proto_init() }
@@ -1870,7 +1997,7 @@ func file_api_plimsollv1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_admin_proto_rawDesc), len(file_api_plimsollv1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

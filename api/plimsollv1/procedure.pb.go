@@ -340,8 +340,10 @@ type ProcedureRequest struct {
 	AllowUnreportedLoss bool `protobuf:"varint,70,opt,name=allow_unreported_loss,json=allowUnreportedLoss,proto3" json:"allow_unreported_loss,omitempty"`
 	// The Procedure.announcement_id of a refusal, after which RECORD_SUSPENSION has succeeded on the other site.
 	RecordedAnnouncementId uint64 `protobuf:"fixed64,71,opt,name=recorded_announcement_id,json=recordedAnnouncementId,proto3" json:"recorded_announcement_id,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// For PROMOTE on a primary that has lost commits: continue even if its shards cannot go back to one cut.
+	AllowPartialTransactions bool `protobuf:"varint,100,opt,name=allow_partial_transactions,json=allowPartialTransactions,proto3" json:"allow_partial_transactions,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ProcedureRequest) Reset() {
@@ -449,6 +451,13 @@ func (x *ProcedureRequest) GetRecordedAnnouncementId() uint64 {
 		return x.RecordedAnnouncementId
 	}
 	return 0
+}
+
+func (x *ProcedureRequest) GetAllowPartialTransactions() bool {
+	if x != nil {
+		return x.AllowPartialTransactions
+	}
+	return false
 }
 
 // Procedure is replicated in the site's control group, so it continues when the
@@ -688,7 +697,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x125\n" +
 	"\x17cross_site_peer_address\x18\x04 \x01(\tR\x14crossSitePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12%\n" +
-	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xd1\x03\n" +
+	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\x8f\x04\n" +
 	"\x10ProcedureRequest\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -701,7 +710,8 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\rrunning_nodes\x18\b \x03(\rR\frunningNodes\x120\n" +
 	"\x14allow_fewer_replicas\x18\x14 \x01(\bR\x12allowFewerReplicas\x122\n" +
 	"\x15allow_unreported_loss\x18F \x01(\bR\x13allowUnreportedLoss\x128\n" +
-	"\x18recorded_announcement_id\x18G \x01(\x06R\x16recordedAnnouncementId\"\xde\x04\n" +
+	"\x18recorded_announcement_id\x18G \x01(\x06R\x16recordedAnnouncementId\x12<\n" +
+	"\x1aallow_partial_transactions\x18d \x01(\bR\x18allowPartialTransactions\"\xde\x04\n" +
 	"\tProcedure\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +

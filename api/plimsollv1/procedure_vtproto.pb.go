@@ -57,6 +57,7 @@ func (m *ProcedureRequest) CloneVT() *ProcedureRequest {
 	r.AllowFewerReplicas = m.AllowFewerReplicas
 	r.AllowUnreportedLoss = m.AllowUnreportedLoss
 	r.RecordedAnnouncementId = m.RecordedAnnouncementId
+	r.AllowPartialTransactions = m.AllowPartialTransactions
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeDescription, len(rhs))
 		for k, v := range rhs {
@@ -235,6 +236,18 @@ func (m *ProcedureRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AllowPartialTransactions {
+		i--
+		if m.AllowPartialTransactions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.RecordedAnnouncementId != 0 {
 		i -= 8
@@ -621,6 +634,9 @@ func (m *ProcedureRequest) SizeVT() (n int) {
 	}
 	if m.RecordedAnnouncementId != 0 {
 		n += 10
+	}
+	if m.AllowPartialTransactions {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1229,6 +1245,26 @@ func (m *ProcedureRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RecordedAnnouncementId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowPartialTransactions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowPartialTransactions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2285,6 +2321,26 @@ func (m *ProcedureRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RecordedAnnouncementId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowPartialTransactions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowPartialTransactions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

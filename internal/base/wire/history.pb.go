@@ -110,8 +110,12 @@ type Incarnation struct {
 	// The leader's checkpoint if that is above start, which takes a row diff, or else zero.
 	// The commits up to it are then live even if their records never arrive.
 	CheckpointTimestamp uint64 `protobuf:"varint,8,opt,name=checkpoint_timestamp,json=checkpointTimestamp,proto3" json:"checkpoint_timestamp,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The leader's node. Zero from earlier releases, and if follows_recovery is set.
+	LeaderNode uint32 `protobuf:"varint,9,opt,name=leader_node,json=leaderNode,proto3" json:"leader_node,omitempty"`
+	// With leader_node: the highest vote or commit timestamp that was already in the log or the base.
+	LastVote      uint64 `protobuf:"varint,10,opt,name=last_vote,json=lastVote,proto3" json:"last_vote,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -196,6 +200,20 @@ func (x *Incarnation) GetInheritedUpTo() uint64 {
 func (x *Incarnation) GetCheckpointTimestamp() uint64 {
 	if x != nil {
 		return x.CheckpointTimestamp
+	}
+	return 0
+}
+
+func (x *Incarnation) GetLeaderNode() uint32 {
+	if x != nil {
+		return x.LeaderNode
+	}
+	return 0
+}
+
+func (x *Incarnation) GetLastVote() uint64 {
+	if x != nil {
+		return x.LastVote
 	}
 	return 0
 }
@@ -470,11 +488,273 @@ func (x *Rollback) GetInheritedCommits() []uint64 {
 	return nil
 }
 
+// Recovery is the first record of a primary shard that `node recover` has continued from a minority. The shard may lack
+// commits that the others have, so it serves nothing until a fork removes those. It needs deployment version 3.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The site's timeline. A fork to it is one that the survivor had missed.
+	Timeline uint64 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The survivor has every commit up to this timestamp, by the entries that it knew to be committed.
+	CommittedUpTo uint64 `protobuf:"varint,2,opt,name=committed_up_to,json=committedUpTo,proto3" json:"committed_up_to,omitempty"`
+	// The survivor's node, if every majority includes it or any one other voter. Otherwise zero.
+	BlockingVoter uint32 `protobuf:"varint,3,opt,name=blocking_voter,json=blockingVoter,proto3" json:"blocking_voter,omitempty"`
+	// The lowest fork that the survivor has missed, or the highest timestamp.
+	MissedFork    uint64 `protobuf:"varint,4,opt,name=missed_fork,json=missedFork,proto3" json:"missed_fork,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_internal_base_wire_history_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_history_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Recovery) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Recovery) GetCommittedUpTo() uint64 {
+	if x != nil {
+		return x.CommittedUpTo
+	}
+	return 0
+}
+
+func (x *Recovery) GetBlockingVoter() uint32 {
+	if x != nil {
+		return x.BlockingVoter
+	}
+	return 0
+}
+
+func (x *Recovery) GetMissedFork() uint64 {
+	if x != nil {
+		return x.MissedFork
+	}
+	return 0
+}
+
+// CommonHistory is what a primary shard has in common with its standby, after the primary has lost history.
+type CommonHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both have the same commits up to this timestamp.
+	End uint64 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`
+	// No vote that the primary has kept from before its loss is above this timestamp.
+	LastKeptVote  uint64 `protobuf:"varint,2,opt,name=last_kept_vote,json=lastKeptVote,proto3" json:"last_kept_vote,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommonHistory) Reset() {
+	*x = CommonHistory{}
+	mi := &file_internal_base_wire_history_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommonHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommonHistory) ProtoMessage() {}
+
+func (x *CommonHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_history_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommonHistory.ProtoReflect.Descriptor instead.
+func (*CommonHistory) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CommonHistory) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *CommonHistory) GetLastKeptVote() uint64 {
+	if x != nil {
+		return x.LastKeptVote
+	}
+	return 0
+}
+
+// RollbackFloors goes from a worker to its agent and, while the fence needs them, to those of the site's other nodes.
+type RollbackFloors struct {
+	state    protoimpl.MessageState    `protogen:"open.v1"`
+	Replicas []*RollbackFloors_Replica `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The Fence.id for which the replicas have stopped their checkpoints, or zero.
+	FenceId       uint64 `protobuf:"varint,2,opt,name=fence_id,json=fenceId,proto3" json:"fence_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollbackFloors) Reset() {
+	*x = RollbackFloors{}
+	mi := &file_internal_base_wire_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollbackFloors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollbackFloors) ProtoMessage() {}
+
+func (x *RollbackFloors) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollbackFloors.ProtoReflect.Descriptor instead.
+func (*RollbackFloors) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RollbackFloors) GetReplicas() []*RollbackFloors_Replica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *RollbackFloors) GetFenceId() uint64 {
+	if x != nil {
+		return x.FenceId
+	}
+	return 0
+}
+
+type RollbackFloors_Replica struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The lowest timestamp to which the replica can roll back.
+	Floor uint64 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The replica has every commit up to this timestamp.
+	CompleteUpTo uint64 `protobuf:"varint,3,opt,name=complete_up_to,json=completeUpTo,proto3" json:"complete_up_to,omitempty"`
+	// In Unix nanoseconds.
+	FloorWallTime    int64 `protobuf:"varint,4,opt,name=floor_wall_time,json=floorWallTime,proto3" json:"floor_wall_time,omitempty"`
+	CompleteWallTime int64 `protobuf:"varint,5,opt,name=complete_wall_time,json=completeWallTime,proto3" json:"complete_wall_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RollbackFloors_Replica) Reset() {
+	*x = RollbackFloors_Replica{}
+	mi := &file_internal_base_wire_history_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollbackFloors_Replica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollbackFloors_Replica) ProtoMessage() {}
+
+func (x *RollbackFloors_Replica) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_history_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollbackFloors_Replica.ProtoReflect.Descriptor instead.
+func (*RollbackFloors_Replica) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *RollbackFloors_Replica) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *RollbackFloors_Replica) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *RollbackFloors_Replica) GetCompleteUpTo() uint64 {
+	if x != nil {
+		return x.CompleteUpTo
+	}
+	return 0
+}
+
+func (x *RollbackFloors_Replica) GetFloorWallTime() int64 {
+	if x != nil {
+		return x.FloorWallTime
+	}
+	return 0
+}
+
+func (x *RollbackFloors_Replica) GetCompleteWallTime() int64 {
+	if x != nil {
+		return x.CompleteWallTime
+	}
+	return 0
+}
+
 var File_internal_base_wire_history_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/history.proto\x12\rplimsoll.wire\"\xa8\x02\n" +
+	" internal/base/wire/history.proto\x12\rplimsoll.wire\"\xe6\x02\n" +
 	"\vIncarnation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12,\n" +
@@ -483,7 +763,11 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\x11inherited_commits\x18\x05 \x03(\x06R\x10inheritedCommits\x12\x12\n" +
 	"\x04site\x18\x06 \x01(\tR\x04site\x12&\n" +
 	"\x0finherited_up_to\x18\a \x01(\x04R\rinheritedUpTo\x121\n" +
-	"\x14checkpoint_timestamp\x18\b \x01(\x04R\x13checkpointTimestamp\"[\n" +
+	"\x14checkpoint_timestamp\x18\b \x01(\x04R\x13checkpointTimestamp\x12\x1f\n" +
+	"\vleader_node\x18\t \x01(\rR\n" +
+	"leaderNode\x12\x1b\n" +
+	"\tlast_vote\x18\n" +
+	" \x01(\x04R\blastVote\"[\n" +
 	"\aHistory\x12>\n" +
 	"\fincarnations\x18\x01 \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"u\n" +
@@ -502,7 +786,25 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12 \n" +
 	"\fshared_up_to\x18\x05 \x01(\x04R\n" +
 	"sharedUpTo\x12+\n" +
-	"\x11inherited_commits\x18\x06 \x03(\x06R\x10inheritedCommits*\xa5\x01\n" +
+	"\x11inherited_commits\x18\x06 \x03(\x06R\x10inheritedCommits\"\x96\x01\n" +
+	"\bRecovery\x12\x1a\n" +
+	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12&\n" +
+	"\x0fcommitted_up_to\x18\x02 \x01(\x04R\rcommittedUpTo\x12%\n" +
+	"\x0eblocking_voter\x18\x03 \x01(\rR\rblockingVoter\x12\x1f\n" +
+	"\vmissed_fork\x18\x04 \x01(\x04R\n" +
+	"missedFork\"G\n" +
+	"\rCommonHistory\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\x04R\x03end\x12$\n" +
+	"\x0elast_kept_vote\x18\x02 \x01(\x04R\flastKeptVote\"\xa2\x02\n" +
+	"\x0eRollbackFloors\x12A\n" +
+	"\breplicas\x18\x01 \x03(\v2%.plimsoll.wire.RollbackFloors.ReplicaR\breplicas\x12\x19\n" +
+	"\bfence_id\x18\x02 \x01(\x04R\afenceId\x1a\xb1\x01\n" +
+	"\aReplica\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12$\n" +
+	"\x0ecomplete_up_to\x18\x03 \x01(\x04R\fcompleteUpTo\x12&\n" +
+	"\x0ffloor_wall_time\x18\x04 \x01(\x03R\rfloorWallTime\x12,\n" +
+	"\x12complete_wall_time\x18\x05 \x01(\x03R\x10completeWallTime*\xa5\x01\n" +
 	"\fHistoryCheck\x12\x13\n" +
 	"\x0fHISTORY_ASSUMED\x10\x00\x12\x13\n" +
 	"\x0fHISTORY_PENDING\x10\x01\x12\x12\n" +
@@ -525,23 +827,28 @@ func file_internal_base_wire_history_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_base_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_base_wire_history_proto_goTypes = []any{
-	(HistoryCheck)(0),        // 0: plimsoll.wire.HistoryCheck
-	(*Incarnation)(nil),      // 1: plimsoll.wire.Incarnation
-	(*History)(nil),          // 2: plimsoll.wire.History
-	(*CheckpointOrigin)(nil), // 3: plimsoll.wire.CheckpointOrigin
-	(*HistoryMismatch)(nil),  // 4: plimsoll.wire.HistoryMismatch
-	(*Rollback)(nil),         // 5: plimsoll.wire.Rollback
+	(HistoryCheck)(0),              // 0: plimsoll.wire.HistoryCheck
+	(*Incarnation)(nil),            // 1: plimsoll.wire.Incarnation
+	(*History)(nil),                // 2: plimsoll.wire.History
+	(*CheckpointOrigin)(nil),       // 3: plimsoll.wire.CheckpointOrigin
+	(*HistoryMismatch)(nil),        // 4: plimsoll.wire.HistoryMismatch
+	(*Rollback)(nil),               // 5: plimsoll.wire.Rollback
+	(*Recovery)(nil),               // 6: plimsoll.wire.Recovery
+	(*CommonHistory)(nil),          // 7: plimsoll.wire.CommonHistory
+	(*RollbackFloors)(nil),         // 8: plimsoll.wire.RollbackFloors
+	(*RollbackFloors_Replica)(nil), // 9: plimsoll.wire.RollbackFloors.Replica
 }
 var file_internal_base_wire_history_proto_depIdxs = []int32{
 	1, // 0: plimsoll.wire.History.incarnations:type_name -> plimsoll.wire.Incarnation
 	2, // 1: plimsoll.wire.HistoryMismatch.history:type_name -> plimsoll.wire.History
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	9, // 2: plimsoll.wire.RollbackFloors.replicas:type_name -> plimsoll.wire.RollbackFloors.Replica
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_history_proto_init() }
@@ -555,7 +862,7 @@ func file_internal_base_wire_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_history_proto_rawDesc), len(file_internal_base_wire_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -329,8 +329,12 @@ type Mode struct {
 	// The fork was made without some shards, so prepares can be undecided. They
 	// become lost batches whose outcome is unknown.
 	ExportsPrepares bool `protobuf:"varint,5,opt,name=exports_prepares,json=exportsPrepares,proto3" json:"exports_prepares,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The fork follows a loss of history, and removes the commits above fork_timestamp from both sites. From deployment version 3.
+	IsRollback bool `protobuf:"varint,100,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
+	// An operator has accepted that the fork keeps transactions of which some shards have lost their part.
+	KeepsPartialTransactions bool `protobuf:"varint,101,opt,name=keeps_partial_transactions,json=keepsPartialTransactions,proto3" json:"keeps_partial_transactions,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Mode) Reset() {
@@ -398,6 +402,20 @@ func (x *Mode) GetExportsPrepares() bool {
 	return false
 }
 
+func (x *Mode) GetIsRollback() bool {
+	if x != nil {
+		return x.IsRollback
+	}
+	return false
+}
+
+func (x *Mode) GetKeepsPartialTransactions() bool {
+	if x != nil {
+		return x.KeepsPartialTransactions
+	}
+	return false
+}
+
 type Timeline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -410,6 +428,8 @@ type Timeline struct {
 	FollowsLostHistory bool `protobuf:"varint,100,opt,name=follows_lost_history,json=followsLostHistory,proto3" json:"follows_lost_history,omitempty"`
 	// Precedes its commits, in Unix nanoseconds. Zero if a binary below version 3 has started it.
 	StartWallTime int64 `protobuf:"varint,5,opt,name=start_wall_time,json=startWallTime,proto3" json:"start_wall_time,omitempty"`
+	// It began with a Mode that has is_rollback.
+	IsRollback    bool `protobuf:"varint,101,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +504,13 @@ func (x *Timeline) GetStartWallTime() int64 {
 		return x.StartWallTime
 	}
 	return 0
+}
+
+func (x *Timeline) GetIsRollback() bool {
+	if x != nil {
+		return x.IsRollback
+	}
+	return false
 }
 
 type Member struct {
@@ -1377,9 +1404,18 @@ type Fence struct {
 	// The site has not checked its history since it started, so there may be later commits that it has lost.
 	IsHistoryUnchecked bool `protobuf:"varint,100,opt,name=is_history_unchecked,json=isHistoryUnchecked,proto3" json:"is_history_unchecked,omitempty"`
 	// With LOST_HISTORY: the shards, or the control group, with HISTORY_SPLIT.
-	SplitShards   []uint32 `protobuf:"varint,101,rep,packed,name=split_shards,json=splitShards,proto3" json:"split_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SplitShards []uint32 `protobuf:"varint,101,rep,packed,name=split_shards,json=splitShards,proto3" json:"split_shards,omitempty"`
+	// Some shard has a Recovery record.
+	HasRecoveredShards bool `protobuf:"varint,102,opt,name=has_recovered_shards,json=hasRecoveredShards,proto3" json:"has_recovered_shards,omitempty"`
+	// With LOST_HISTORY: the standby has shown a loss that `node recover` does not explain.
+	DiffersFromStandby bool `protobuf:"varint,103,opt,name=differs_from_standby,json=differsFromStandby,proto3" json:"differs_from_standby,omitempty"`
+	// With LOST_HISTORY: `node recover` is the only reason for the fence.
+	IsRecovery bool `protobuf:"varint,104,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	// The running promotion may keep partial transactions, and has found that it must.
+	AllowsPartialTransactions bool `protobuf:"varint,105,opt,name=allows_partial_transactions,json=allowsPartialTransactions,proto3" json:"allows_partial_transactions,omitempty"`
+	KeepsPartialTransactions  bool `protobuf:"varint,106,opt,name=keeps_partial_transactions,json=keepsPartialTransactions,proto3" json:"keeps_partial_transactions,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Fence) Reset() {
@@ -1466,6 +1502,41 @@ func (x *Fence) GetSplitShards() []uint32 {
 		return x.SplitShards
 	}
 	return nil
+}
+
+func (x *Fence) GetHasRecoveredShards() bool {
+	if x != nil {
+		return x.HasRecoveredShards
+	}
+	return false
+}
+
+func (x *Fence) GetDiffersFromStandby() bool {
+	if x != nil {
+		return x.DiffersFromStandby
+	}
+	return false
+}
+
+func (x *Fence) GetIsRecovery() bool {
+	if x != nil {
+		return x.IsRecovery
+	}
+	return false
+}
+
+func (x *Fence) GetAllowsPartialTransactions() bool {
+	if x != nil {
+		return x.AllowsPartialTransactions
+	}
+	return false
+}
+
+func (x *Fence) GetKeepsPartialTransactions() bool {
+	if x != nil {
+		return x.KeepsPartialTransactions
+	}
+	return false
 }
 
 // SiteSummary is the part of a SiteState that the other site acts on.
@@ -2579,8 +2650,14 @@ type ShardReport struct {
 	IsStreaming bool `protobuf:"varint,62,opt,name=is_streaming,json=isStreaming,proto3" json:"is_streaming,omitempty"`
 	// The timestamp of the rows that are being fetched or are staged. Zero until the primary has answered, and from earlier releases.
 	RefillTimestamp uint64 `protobuf:"varint,130,opt,name=refill_timestamp,json=refillTimestamp,proto3" json:"refill_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set from a Recovery record to the next fork: the shard has every commit up to this timestamp, and may lack any later one.
+	RecoveredUpTo *uint64 `protobuf:"varint,102,opt,name=recovered_up_to,json=recoveredUpTo,proto3,oneof" json:"recovered_up_to,omitempty"`
+	// Precedes every commit above recovered_up_to, in Unix nanoseconds.
+	RecoveredWallTime int64 `protobuf:"varint,103,opt,name=recovered_wall_time,json=recoveredWallTime,proto3" json:"recovered_wall_time,omitempty"`
+	// Set once the standby has sent StreamAck.full_history.
+	CommonHistory *CommonHistory `protobuf:"bytes,104,opt,name=common_history,json=commonHistory,proto3" json:"common_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -2795,6 +2872,27 @@ func (x *ShardReport) GetRefillTimestamp() uint64 {
 	return 0
 }
 
+func (x *ShardReport) GetRecoveredUpTo() uint64 {
+	if x != nil && x.RecoveredUpTo != nil {
+		return *x.RecoveredUpTo
+	}
+	return 0
+}
+
+func (x *ShardReport) GetRecoveredWallTime() int64 {
+	if x != nil {
+		return x.RecoveredWallTime
+	}
+	return 0
+}
+
+func (x *ShardReport) GetCommonHistory() *CommonHistory {
+	if x != nil {
+		return x.CommonHistory
+	}
+	return nil
+}
+
 // ShardReports goes from a worker to the local agent, with the shards that it
 // leads and whose report changed or is due again.
 type ShardReports struct {
@@ -2898,13 +2996,16 @@ var File_internal_base_wire_site_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/base/wire/site.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\x1a internal/base/wire/history.proto\"\xb7\x01\n" +
+	"\x1dinternal/base/wire/site.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\x1a internal/base/wire/history.proto\"\x96\x02\n" +
 	"\x04Mode\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x12\x1a\n" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12%\n" +
 	"\x0efork_timestamp\x18\x04 \x01(\x04R\rforkTimestamp\x12)\n" +
-	"\x10exports_prepares\x18\x05 \x01(\bR\x0fexportsPrepares\"\xb8\x02\n" +
+	"\x10exports_prepares\x18\x05 \x01(\bR\x0fexportsPrepares\x12\x1f\n" +
+	"\vis_rollback\x18d \x01(\bR\n" +
+	"isRollback\x12<\n" +
+	"\x1akeeps_partial_transactions\x18e \x01(\bR\x18keepsPartialTransactions\"\xd9\x02\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x12\x1a\n" +
@@ -2913,7 +3014,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"tombstones\x18\x04 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\n" +
 	"tombstones\x120\n" +
 	"\x14follows_lost_history\x18d \x01(\bR\x12followsLostHistory\x12&\n" +
-	"\x0fstart_wall_time\x18\x05 \x01(\x03R\rstartWallTime\"7\n" +
+	"\x0fstart_wall_time\x18\x05 \x01(\x03R\rstartWallTime\x12\x1f\n" +
+	"\vis_rollback\x18e \x01(\bR\n" +
+	"isRollback\"7\n" +
 	"\x0eTombstoneState\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bOBSOLETE\x10\x01\x12\r\n" +
@@ -3009,7 +3112,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fannouncement\x18\x03 \x01(\x04R\fannouncement\x12:\n" +
 	"\x19auto_suspension_announced\x18\x04 \x01(\bR\x17autoSuspensionAnnounced\x126\n" +
 	"\x17auto_suspension_enabled\x18\x05 \x01(\bR\x15autoSuspensionEnabled\x12-\n" +
-	"\x12allows_stale_reads\x18\xc8\x01 \x01(\bR\x10allowsStaleReads\"\xa8\x03\n" +
+	"\x12allows_stale_reads\x18\xc8\x01 \x01(\bR\x10allowsStaleReads\"\xab\x05\n" +
 	"\x05Fence\x120\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1a.plimsoll.wire.Fence.CauseR\x05cause\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
@@ -3018,7 +3121,13 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x15last_commit_timestamp\x18\x05 \x01(\x04R\x13lastCommitTimestamp\x12\x1b\n" +
 	"\twall_time\x18\x06 \x01(\x03R\bwallTime\x120\n" +
 	"\x14is_history_unchecked\x18d \x01(\bR\x12isHistoryUnchecked\x12!\n" +
-	"\fsplit_shards\x18e \x03(\rR\vsplitShards\"z\n" +
+	"\fsplit_shards\x18e \x03(\rR\vsplitShards\x120\n" +
+	"\x14has_recovered_shards\x18f \x01(\bR\x12hasRecoveredShards\x120\n" +
+	"\x14differs_from_standby\x18g \x01(\bR\x12differsFromStandby\x12\x1f\n" +
+	"\vis_recovery\x18h \x01(\bR\n" +
+	"isRecovery\x12>\n" +
+	"\x1ballows_partial_transactions\x18i \x01(\bR\x19allowsPartialTransactions\x12<\n" +
+	"\x1akeeps_partial_transactions\x18j \x01(\bR\x18keepsPartialTransactions\"z\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3127,7 +3236,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\x12/\n" +
-	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\"\x9f\b\n" +
+	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\"\xd5\t\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -3156,7 +3265,11 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x15refill_received_bytes\x18< \x01(\x04R\x13refillReceivedBytes\x122\n" +
 	"\x15refill_expected_bytes\x18= \x01(\x04R\x13refillExpectedBytes\x12!\n" +
 	"\fis_streaming\x18> \x01(\bR\visStreaming\x12*\n" +
-	"\x10refill_timestamp\x18\x82\x01 \x01(\x04R\x0frefillTimestamp\"D\n" +
+	"\x10refill_timestamp\x18\x82\x01 \x01(\x04R\x0frefillTimestamp\x12+\n" +
+	"\x0frecovered_up_to\x18f \x01(\x04H\x00R\rrecoveredUpTo\x88\x01\x01\x12.\n" +
+	"\x13recovered_wall_time\x18g \x01(\x03R\x11recoveredWallTime\x12C\n" +
+	"\x0ecommon_history\x18h \x01(\v2\x1c.plimsoll.wire.CommonHistoryR\rcommonHistoryB\x12\n" +
+	"\x10_recovered_up_to\"D\n" +
 	"\fShardReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports*r\n" +
 	"\x04Role\x12\x14\n" +
@@ -3225,6 +3338,7 @@ var file_internal_base_wire_site_proto_goTypes = []any{
 	(*Maintenance_Process)(nil),  // 29: plimsoll.wire.Maintenance.Process
 	(*plimsollv1.Procedure)(nil), // 30: plimsoll.v1.Procedure
 	(HistoryCheck)(0),            // 31: plimsoll.wire.HistoryCheck
+	(*CommonHistory)(nil),        // 32: plimsoll.wire.CommonHistory
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -3262,12 +3376,13 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	19, // 32: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
 	2,  // 33: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
 	31, // 34: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	27, // 35: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	32, // 35: plimsoll.wire.ShardReport.common_history:type_name -> plimsoll.wire.CommonHistory
+	27, // 36: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }
@@ -3276,6 +3391,7 @@ func file_internal_base_wire_site_proto_init() {
 		return
 	}
 	file_internal_base_wire_history_proto_init()
+	file_internal_base_wire_site_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -215,7 +215,9 @@ type StreamAck struct {
 	// With its newest incarnation only. The first release does not send it.
 	History *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
 	// The token that batches must have. The first release does not send it.
-	FencingToken  uint64 `protobuf:"fixed64,101,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
+	FencingToken uint64 `protobuf:"fixed64,101,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
+	// Sometimes set while the primary's fence has differs_from_standby: history with all of its incarnations.
+	FullHistory   *History `protobuf:"bytes,102,opt,name=full_history,json=fullHistory,proto3" json:"full_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,13 @@ func (x *StreamAck) GetFencingToken() uint64 {
 		return x.FencingToken
 	}
 	return 0
+}
+
+func (x *StreamAck) GetFullHistory() *History {
+	if x != nil {
+		return x.FullHistory
+	}
+	return nil
 }
 
 // LostBatch holds commits that a fork moved out of a shard's live state.
@@ -584,7 +593,7 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\ais_full\x18n \x01(\bR\x06isFull\x12-\n" +
 	"\x12deployment_version\x18\x0e \x01(\rR\x11deploymentVersion\x128\n" +
 	"\x18sample_timestamp_offsets\x18o \x03(\x04R\x16sampleTimestampOffsets\x127\n" +
-	"\x18sample_wall_time_offsets\x18p \x03(\x12R\x15sampleWallTimeOffsets\"\xbb\x02\n" +
+	"\x18sample_wall_time_offsets\x18p \x03(\x12R\x15sampleWallTimeOffsets\"\xf6\x02\n" +
 	"\tStreamAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x1a\n" +
@@ -596,7 +605,8 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"subscriber\x12)\n" +
 	"\x10refill_timestamp\x18\x14 \x01(\x04R\x0frefillTimestamp\x120\n" +
 	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12#\n" +
-	"\rfencing_token\x18e \x01(\x06R\ffencingToken\"\xc5\x01\n" +
+	"\rfencing_token\x18e \x01(\x06R\ffencingToken\x129\n" +
+	"\ffull_history\x18f \x01(\v2\x16.plimsoll.wire.HistoryR\vfullHistory\"\xc5\x01\n" +
 	"\tLostBatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x120\n" +
@@ -644,13 +654,14 @@ var file_internal_base_wire_standby_proto_goTypes = []any{
 var file_internal_base_wire_standby_proto_depIdxs = []int32{
 	5, // 0: plimsoll.wire.ChangeBatch.history:type_name -> plimsoll.wire.History
 	5, // 1: plimsoll.wire.StreamAck.history:type_name -> plimsoll.wire.History
-	0, // 2: plimsoll.wire.LostBatch.batch:type_name -> plimsoll.wire.ChangeBatch
-	2, // 3: plimsoll.wire.FetchLostResult.lost:type_name -> plimsoll.wire.LostBatch
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 2: plimsoll.wire.StreamAck.full_history:type_name -> plimsoll.wire.History
+	0, // 3: plimsoll.wire.LostBatch.batch:type_name -> plimsoll.wire.ChangeBatch
+	2, // 4: plimsoll.wire.FetchLostResult.lost:type_name -> plimsoll.wire.LostBatch
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_standby_proto_init() }
