@@ -1446,6 +1446,8 @@ type CommitRequest struct {
 	// The caller sends this request, to any node of either site, until the answer is final: a CommitResponse,
 	// an Error with aborted, or one with permanent. Any other Error is OUTCOME_UNKNOWN, or precedes the
 	// node's look at the request, as UNAUTHENTICATED does. It needs transaction_id, and no Resolve.
+	// The method Commit implies it for a request with transaction_id and without vote_shards. In a Batch,
+	// leaving it out declares that the request is sent for the first time.
 	Repeatable    bool `protobuf:"varint,40,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -36,7 +36,9 @@ func (k keyValueService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb
 	return response.GetScan(), err
 }
 
+// Commit treats every request that has an ID as repeatable, because a proxy or a retry policy may resend a unary call.
 func (k keyValueService) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
+	request.Repeatable = request.Repeatable || len(request.TransactionId) > 0 && len(request.VoteShards) == 0
 	response, err := k.serveRequest(ctx, &pb.Request{Commit: request})
 	return response.GetCommit(), err
 }

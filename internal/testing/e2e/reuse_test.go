@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -78,6 +79,22 @@ func (c apiCaller) isApplied(request *pb.CommitRequest) bool {
 	return values[0].Found
 }
 
+// commitInBatch sends request as a first transmission, and returns its error or nil.
+func (c apiCaller) commitInBatch(request *pb.CommitRequest) *pb.Error {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer cancel()
+	stream, err := c.Batch(ctx)
+	require.NoError(c.t, err)
+	require.NoError(c.t, stream.Send(&pb.BatchRequest{Requests: []*pb.Request{{Id: 1, Commit: request}}}))
+	for {
+		batch, err := stream.Recv()
+		require.NoError(c.t, err)
+		if len(batch.Responses) > 0 {
+			return batch.Responses[0].Error
+		}
+	}
+}
+
 // commitAndVerify requires the answers of Commit and Resolve to agree with the data.
 func (c apiCaller) commitAndVerify(request *pb.CommitRequest) (isApplied bool) {
 	c.t.Helper()
@@ -152,11 +169,11 @@ func TestReusedTransactionIDAcrossForcedFailover(t *testing.T) {
 	})
 	c.waitForOutput("is the primary", "promote", "--force")
 	waitUntil(t, func() (bool, string) {
-		_, err := west.Commit(t.Context(), first)
-		if err == nil {
+		failure := west.commitInBatch(first)
+		if failure == nil {
 			t.Fatal("the repeat of a lost request has committed a second time")
 		}
-		return status.Code(err) == codes.OutOfRange, err.Error()
+		return failure.Code == pb.Error_SNAPSHOT_EXPIRED, failure.String()
 	})
 	begin, err := west.Begin(t.Context(), &pb.BeginRequest{})
 	if err != nil {
@@ -167,6 +184,9 @@ func TestReusedTransactionIDAcrossForcedFailover(t *testing.T) {
 	if _, err := west.Commit(t.Context(), onNewTimeline); status.Code(err) != codes.OutOfRange {
 		t.Fatalf("the repeat of a lost request on the new timeline returned %v, expected the code OutOfRange", err)
 	}
+	// A unary call may be a resend, so its error must not advise a new attempt.
+	_, err = west.Commit(t.Context(), first)
+	require.Equal(t, codes.Unknown, status.Code(err), "the unary repeat of a lost request returned %v", err)
 
 	c.run("local", "link", "--heal")
 	c.waitForOutput("", "rejoin")

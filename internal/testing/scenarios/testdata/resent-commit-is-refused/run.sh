@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A commit with an ID succeeds, and is sent again without `repeatable` while the node refuses writes. CONTROL=1 sets `repeatable`.
-# expected-failure: ^FAIL: a committed transaction got THROTTLED, which tells its caller to retry$
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 send_commit() { send_http_request 1 /v1/KeyValue/Commit --data "$request" "$@"; }
