@@ -37,6 +37,7 @@ var (
 	// ErrHistoryExpired reports that the position of a Watch is older than the change history.
 	ErrHistoryExpired = errors.New("change history expired")
 	// ErrHistoryDiverged reports that the position of a Watch is above a fork or in another history.
+	// A standby read returns it once if restored disks have lost the state of an earlier standby read of its Client.
 	ErrHistoryDiverged = errors.New("change history diverged")
 	// ErrClosed reports use of a Client, Snapshot or Txn after its end.
 	ErrClosed = errors.New("closed")

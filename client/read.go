@@ -51,33 +51,6 @@ type reader struct {
 	binding *pb.LeaderBinding
 }
 
-// standbyFloor is the newest standby read point that a Client has seen.
-type standbyFloor struct {
-	mutex sync.Mutex
-	point ReadPoint
-}
-
-// getMinimum returns zero for another timeline, whose timestamps are not comparable.
-func (floor *standbyFloor) getMinimum(timeline TimelineID) Timestamp {
-	floor.mutex.Lock()
-	defer floor.mutex.Unlock()
-	if floor.point.Timeline != timeline {
-		return 0
-	}
-	return floor.point.Timestamp
-}
-
-// raise ignores a late response of another timeline than the current one.
-func (floor *standbyFloor) raise(point ReadPoint, current TimelineID) {
-	floor.mutex.Lock()
-	defer floor.mutex.Unlock()
-	if point.Timeline == floor.point.Timeline {
-		floor.point.Timestamp = max(floor.point.Timestamp, point.Timestamp)
-	} else if point.Timeline == current || current == 0 {
-		floor.point = point
-	}
-}
-
 // WaitForStandby returns the read point that is visible on the standby, as soon
 // as it includes commit. Later standby reads of this Client observe that commit.
 // If a forced promotion has lost it, the error is ErrSnapshotExpired.
@@ -85,22 +58,9 @@ func (floor *standbyFloor) raise(point ReadPoint, current TimelineID) {
 // It uses only CommitTimestamp and Timeline. Without the first it does not wait,
 // and without the second it assumes the current timeline.
 func (c *Client) WaitForStandby(ctx context.Context, commit Result) (ReadPoint, error) {
-	for {
-		source := reader{client: c, standby: true, minimum: ReadPoint{Timestamp: commit.CommitTimestamp, Timeline: commit.Timeline}}
-		if failure := source.begin(ctx); failure != nil || commit.Timeline == 0 || source.point.Timeline == commit.Timeline {
-			return source.point, failure.asError()
-		}
-		// A request for a commit of an earlier timeline cannot name the standbyFloor too. That includes the commit now.
-		current := reader{client: c, standby: true}
-		failure := current.begin(ctx)
-		if failure != nil {
-			return ReadPoint{}, failure
-		}
-		if current.point.Timeline == source.point.Timeline {
-			current.point.Timestamp = max(current.point.Timestamp, source.point.Timestamp)
-			return current.point, nil
-		}
-	}
+	source := reader{client: c, standby: true, minimum: ReadPoint{Timestamp: commit.CommitTimestamp, Timeline: commit.Timeline}}
+	failure := source.begin(ctx)
+	return source.point, failure.asError()
 }
 
 // isLost reports whether the primary knows that its history lacks point. A new timeline has no standby to ask until the rejoin.
@@ -139,14 +99,30 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 	if request.Get.GetLockOwner() != 0 {
 		lockStart = time.Now()
 	}
+	var floors floorPoints
+	usesFloor := r.standby && r.point.Timestamp == 0
+	if usesFloor {
+		floors = r.client.standbyFloor.getPoints()
+	}
 	for e.isRetry = r.isRetry || r.avoidsDirectRead; ; e.isRetry = true {
 		selected, failure := r.client.pool.selectRoute(ctx, target)
+		if failure == nil && usesFloor {
+			if failure := r.client.standbyFloor.takeRollbackError(TimelineID(selected.timeline)); failure != nil {
+				return nil, failure
+			}
+		}
 		if failure == nil {
 			r.startRequest(e, selected, shard, request, point)
 			r.client.pool.relays.wait(e, request.Get.GetRelay())
 			var response *pb.Response
 			if response, failure = e.calls[0].getResult(); failure == nil {
+				if usesFloor && r.raiseMinimum(response, floors) {
+					continue
+				}
 				return response, nil
+			}
+			if usesFloor && failure.is(ErrUnavailable) {
+				go r.client.checkStandbyFloor()
 			}
 		}
 		if selected.conn == nil && r.client.isLost(ctx, r.minimum) {
@@ -201,7 +177,7 @@ func (r *reader) fillReadPoint(point *pb.ReadPoint, routeTimeline TimelineID) {
 		// Only the node knows whether its timeline has inherited the commit.
 		point.Timeline, point.MinTimestamp = uint64(r.minimum.Timeline), uint64(r.minimum.Timestamp)
 	default:
-		point.MinTimestamp = uint64(max(r.minimum.Timestamp, r.client.standbyFloor.getMinimum(routeTimeline)))
+		point.MinTimestamp = uint64(max(r.minimum.Timestamp, r.client.standbyFloor.getPoints().getMinimum(routeTimeline)))
 	}
 }
 
@@ -221,7 +197,7 @@ func (r *reader) adoptReadPoint(point *pb.ReadPoint) {
 	}
 	r.pinID = point.GetPinId()
 	if r.standby {
-		r.client.standbyFloor.raise(r.point, TimelineID(r.client.pool.routes.Load().standby.timeline))
+		r.client.standbyFloor.raise(r.point)
 	}
 }
 

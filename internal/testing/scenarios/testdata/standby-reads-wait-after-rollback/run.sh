@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A Go client reads the standby. The disks of both sites are then reverted to a time before several elections. CONTROL=1 only restarts the nodes.
-# expected-failure: ^FAIL: a new client reads the standby, and the earlier client's read ended at its timeout
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/disk_snapshots.sh" || exit 2
 
