@@ -56,6 +56,8 @@ const (
 const (
 	ControlSnapshotInterval = 200 * time.Millisecond
 	RereplicationInterval   = time.Second
+	// StalledChangeTimeout is how long a membership change waits to copy to a dead node, in a site without re-replication.
+	StalledChangeTimeout = 30 * time.Second
 	// MaxNodeReturnDelay is the longest time for which a node without replicas must be healthy before it gets some.
 	MaxNodeReturnDelay = time.Minute
 	// CatchUpAckTimeout is how long a leader waits for a lagging follower's acknowledgment before it sends more of its log.

@@ -35,6 +35,8 @@ type rereplicator struct {
 	nextCheck time.Duration
 	// obstacle says why a move that is due cannot start. It is empty otherwise.
 	obstacle string
+	// obstructedProcedureID is the membership change that was running when obstacle was found, or zero.
+	obstructedProcedureID uint64
 }
 
 type observedNode struct {
@@ -58,7 +60,7 @@ func (r *rereplicator) recordConditions(conditions map[kv.NodeID]nodeCondition, 
 // planChange returns the state that starts or redirects a move, or nil.
 func (r *rereplicator) planChange(state *wire.SiteState, delay, now time.Duration) *wire.SiteState {
 	r.obstacle = ""
-	if delay == 0 || state.ReplicaCount < minRereplicatedCount || isRunning(state.SiteProcedure) && !state.AwaitsRedundancy {
+	if delay == 0 || state.ReplicaCount == 1 || isRunning(state.SiteProcedure) && !state.AwaitsRedundancy {
 		return nil
 	}
 	shards, control := state.Shards, []*wire.Placement{state.Control}
@@ -67,6 +69,11 @@ func (r *rereplicator) planChange(state *wire.SiteState, delay, now time.Duratio
 	}
 	replicaCounts, domains := countReplicas(slices.Concat(shards, control)), getFailureDomains(state)
 	nodes := r.listUsableNodes(replicaCounts, delay, now)
+	// A group of two moves only apart, and only while both of its nodes work.
+	isMovingApartOnly := state.ReplicaCount < minRereplicatedCount
+	if isMovingApartOnly && (isRunning(state.MembershipProcedure) || r.hasDeadHost(replicaCounts)) {
+		return nil
+	}
 	if isRunning(state.MembershipProcedure) && state.MembershipProcedure.Kind != pb.ProcedureKind_REREPLICATE {
 		return r.redirectProcedure(state, replicaCounts, nodes)
 	}
@@ -74,7 +81,7 @@ func (r *rereplicator) planChange(state *wire.SiteState, delay, now time.Duratio
 		r.obstacle = describeNodeShortage(state, nodes)
 		return nil
 	}
-	hasEmptyNode := slices.ContainsFunc(nodes, func(node kv.NodeID) bool { return replicaCounts[node] == 0 })
+	hasEmptyNode := !isMovingApartOnly && slices.ContainsFunc(nodes, func(node kv.NodeID) bool { return replicaCounts[node] == 0 })
 	if !hasEmptyNode && placement.IsSpread(shards, nodes, domains) && placement.IsSpread(control, nodes, domains) {
 		return nil
 	}
@@ -115,6 +122,10 @@ func (r *rereplicator) redirectProcedure(state *wire.SiteState, replicaCounts ma
 		return nil
 	}
 	return next
+}
+
+func (r *rereplicator) hasDeadHost(replicaCounts map[kv.NodeID]int) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(replicaCounts)), func(node kv.NodeID) bool { return r.nodes[node].isDead })
 }
 
 func describeNodeShortage(state *wire.SiteState, nodes []kv.NodeID) string {
@@ -194,7 +205,14 @@ func (l *leader) maybeRereplicate() {
 		return
 	}
 	delay := findSafestDelay(l.listLocalSettings(), (*wire.NodeSettings).GetRereplicationDelayMs)
-	if next := r.planChange(l.state, delay, now); next != nil {
+	next := r.planChange(l.state, delay, now)
+	if r.obstructedProcedureID = 0; l.state.MembershipTarget != nil {
+		r.obstructedProcedureID = l.state.MembershipProcedure.Id
+		if delay == 0 || l.state.ReplicaCount < minRereplicatedCount {
+			next = r.redirectCopies(l.state, l.monitor.listMoves(), now)
+		}
+	}
+	if next != nil {
 		l.env.Logger().Warn("moving replicas automatically", "dead", l.detector.liveness.Dead, "plan", next.MembershipProcedure.Message)
 		l.proposeState(next)
 	}

@@ -171,7 +171,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 		status.SiteProcedure.AwaitsOperator = l.state.SiteProcedure.Kind == pb.ProcedureKind_PROMOTE && failover.AwaitsOperator(l.state, l.observe())
 	}
 	if isRunning(l.state.MembershipProcedure) {
-		status.MembershipProcedure = withMessage(l.state.MembershipProcedure, l.monitor.describeMembershipStep())
+		status.MembershipProcedure = l.describeMembershipProcedure()
 	}
 	return status
 }

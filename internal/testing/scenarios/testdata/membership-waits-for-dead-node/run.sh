@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # With rereplication_delay = "0s", node 3 of five dies just before `node remove 5`. The command must end, or fail
 # with its cause. With CONTROL=1, node 3 stays up. REREPLICATION_DELAY overrides the delay.
-# expected-failure: ^FAIL: node remove 5 has neither ended nor failed
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 run_step run_cli local up --shards 10 --memory 400MiB --primary-nodes 5 --no-standby --rereplication-delay "${REREPLICATION_DELAY:-0s}"
