@@ -23,7 +23,7 @@ wait "$background_pid" || report_setup_error "the removal failed: $(tail -n 1 "$
 background_pid=
 ! grep -q 're-forming a shard' "$cluster"/logs/* || report_failure "a shard was re-formed without its intact replica"
 run_step run_cli local kill east
-poll_until 20 run_cli promote --force || report_failure "the standby cannot be promoted: $(get_last_line)"
+poll_until 20 run_cli promote --force --allow-fewer-replicas || report_failure "the standby cannot be promoted: $(get_last_line)"
 wait_until run_cli get row/0000001
 [ "$(run_cli export --prefix row/ 2>/dev/null | wc -l)" = 1000 ] || report_failure "the promoted site lacks rows"
 report_success "the standby kept its cut, and has all 1000 rows"
