@@ -27,6 +27,7 @@ type Engine interface {
 // concurrent use. Any method of it, its views and its batches may block, except
 // View.Timestamp, View.EstimateBytes, View.MayContain and View.Close.
 type Base interface {
+	SegmentStore
 	// NewView returns the state after the last committed Batch.
 	NewView() (View, error)
 	// NewBatch starts a write. With recordKeys, the keys of the batch become a

@@ -37,7 +37,8 @@ type Checkpoint struct {
 	// encoders return further metadata.
 	encoders []func() Meta
 	// pins are the snapshots at the checkpoint's timestamp that must survive restarts.
-	pins []*PinnedSnapshot
+	pins    []*PinnedSnapshot
+	archive archiveUpdate
 
 	// view is the base after the write.
 	view         View
@@ -54,6 +55,8 @@ func (s *Store) BeginCheckpoint(at kv.Timestamp, meta []Meta) *Checkpoint {
 	}
 	s.checkpointTimestamp = at
 	c := &Checkpoint{base: s.base, cache: s.cache, delta: s.freezeDelta(at), meta: meta}
+	// A checkpoint at timestamp zero must not undo an interrupted copy.
+	c.archive = archiveUpdate{previous: s.archive, mayHaveUnlistedSegments: s.mayHaveUnlistedSegments && at > 0}
 	for _, pinned := range s.pins {
 		if pinned.needsBasePin(at) {
 			c.pins = append(c.pins, pinned)
@@ -79,6 +82,9 @@ func (c *Checkpoint) Run() error {
 		if err == nil {
 			err = c.base.Pin(pinned.name, c.view)
 		}
+	}
+	if err == nil && c.archive.mayHaveUnlistedSegments {
+		err = c.archive.next.deleteUnlistedSegments(c.base)
 	}
 	if err != nil {
 		return fmt.Errorf("checkpoint at %v: %w", c.delta.upTo, err)
@@ -114,7 +120,11 @@ func (c *Checkpoint) write() error {
 			}
 		}
 	}
-	if err := batch.Commit(c.delta.upTo, c.meta); err != nil {
+	meta, err := c.archive.writeSegments(c.base, c.meta)
+	if err != nil {
+		return err
+	}
+	if err := batch.Commit(c.delta.upTo, meta); err != nil {
 		return err
 	}
 	if c.view, err = c.base.NewView(); err != nil {
@@ -139,6 +149,9 @@ func (s *Store) FinishCheckpoint(c *Checkpoint) {
 	}
 	s.rebasePins()
 	s.coldCounters = c.coldCounters
+	s.archive, s.mayHaveUnlistedSegments = c.archive.next, s.mayHaveUnlistedSegments && !c.archive.mayHaveUnlistedSegments
+	s.counters.ArchivedBytes += c.archive.archivedBytes
+	s.counters.RecordBytes += c.archive.recordBytes
 	if !s.versionsUsed {
 		s.versions = nil
 	}

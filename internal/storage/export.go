@@ -62,6 +62,8 @@ func (export *Export) Serve(encodedRequest []byte) ([]byte, error) {
 		}
 	case *diffpb.Request_Image:
 		err = export.serveImage(step.Image, response)
+	case *diffpb.Request_ArchiveSegment:
+		err = export.serveArchiveSegment(step.ArchiveSegment, response)
 	case *diffpb.Request_Ranges:
 		err = export.serveRanges(step.Ranges, response)
 	case *diffpb.Request_ChangedRows:

@@ -73,7 +73,8 @@ type Import struct {
 	// committedBytes is the part of progress.RowBytes that is in a partial copy.
 	committedBytes uint64
 	// installed is the base after Install.
-	installed View
+	installed        View
+	installedArchive archive
 }
 
 // NewImport starts a row diff into the base. The base and the source must have
@@ -81,6 +82,7 @@ type Import struct {
 // undoes. With since zero, or when either side lacks the changed-key lists, it
 // compares range digests, which for an empty base is a full copy.
 func (s *Store) NewImport(since kv.Timestamp) *Import {
+	s.mayHaveUnlistedSegments = true
 	return &Import{
 		ResponseBytes: maxResponseBytes, MinPieceBytes: minPieceBytes, MinImageBytes: minImageBytes,
 		base: s.base, own: s.Freeze(), since: min(since, s.view.timestamp),
@@ -138,11 +140,16 @@ func (i *Import) prepareRequest() error {
 	}
 	for request.Step == nil {
 		isNeeded, err := i.method.fillRequest(request)
-		if errors.Is(err, ErrNoKeyHistory) {
+		_, isLastMethod := i.method.(*archiveMethod)
+		switch {
+		case errors.Is(err, ErrNoKeyHistory):
 			err = i.startMethod(true)
-		} else if err == nil && !isNeeded {
+		case err != nil || isNeeded:
+		case isLastMethod || i.reportReplaced != nil:
 			i.request, i.isComplete = nil, true
 			return nil
+		default:
+			i.method, err = newArchiveMethod(i.base, i.meta)
 		}
 		if err != nil {
 			return err
@@ -274,7 +281,13 @@ func (i *Import) Install(meta []Meta) error {
 		updates[index].Value = nil
 	}
 	if err == nil {
+		i.installedArchive, err = decodeArchive(meta)
+	}
+	if err == nil {
 		err = i.batch.Commit(i.timestamp, append(updates, meta...))
+	}
+	if err == nil {
+		err = i.installedArchive.deleteUnlistedSegments(i.base)
 	}
 	if err == nil {
 		i.installed, err = i.base.NewView()
@@ -314,7 +327,7 @@ func (i *Import) Abort() {
 func (s *Store) FinishImport(installed *Import) {
 	s.view.release()
 	s.detachPins(0)
-	*s = *newStore(s.base, installed.installed, s.options, s.pins)
+	*s = *newStore(s.base, installed.installed, s.options, s.pins, installed.installedArchive)
 }
 
 // newChange converts a received row.

@@ -22,9 +22,10 @@ const maxForegroundRowCount = 100
 // the delta as of its creation and the base rows that are overwritten later, so a
 // reader that lasts longer than one job uses a PinnedSnapshot.
 type Snapshot struct {
-	view      *sharedView
-	delta     frozenDelta
-	hasMeta   bool
+	view  *sharedView
+	delta frozenDelta
+	// segments is nil unless the snapshot has the base's metadata.
+	segments  SegmentStore
 	closeOnce sync.Once
 }
 
@@ -39,7 +40,7 @@ func (s *Store) NewSnapshot(at kv.Timestamp) (*Snapshot, bool) {
 
 // Freeze returns a Snapshot of the last finished checkpoint, with its metadata.
 func (s *Store) Freeze() *Snapshot {
-	return &Snapshot{view: s.view.acquire(), delta: s.freezeDelta(s.view.timestamp), hasMeta: true}
+	return &Snapshot{view: s.view.acquire(), delta: s.freezeDelta(s.view.timestamp), segments: s.base}
 }
 
 // newViewSnapshot returns a Snapshot of only view, which it owns.
@@ -49,12 +50,12 @@ func newViewSnapshot(view View) *Snapshot {
 
 // clone returns a Snapshot of the same state that is closed separately. snapshot must be open.
 func (snapshot *Snapshot) clone() *Snapshot {
-	return &Snapshot{view: snapshot.view.acquire(), delta: snapshot.delta, hasMeta: snapshot.hasMeta}
+	return &Snapshot{view: snapshot.view.acquire(), delta: snapshot.delta, segments: snapshot.segments}
 }
 
 // ReadMeta returns the metadata, ascending by Key. A snapshot from Pin has none.
 func (snapshot *Snapshot) ReadMeta() ([]Meta, error) {
-	if !snapshot.hasMeta {
+	if snapshot.segments == nil {
 		return nil, nil
 	}
 	return snapshot.view.ReadMeta()

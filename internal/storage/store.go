@@ -51,6 +51,10 @@ type Store struct {
 	pins       []*PinnedSnapshot
 	// coldCounters are keys that the last checkpoint added to and the row cache lacks.
 	coldCounters [][]byte
+	archive      archive
+	// mayHaveUnlistedSegments makes the next checkpoint look for the segments of an interrupted checkpoint or Import.
+	mayHaveUnlistedSegments bool
+	counters                CommitCounters
 }
 
 // Open returns a Store over base and all metadata, ascending by Key. It blocks.
@@ -68,15 +72,20 @@ func Open(base Base, options Options) (*Store, []Meta, error) {
 	if slices.ContainsFunc(meta, isPartialCopyMarker) {
 		view, meta = emptyView{view}, slices.DeleteFunc(meta, isPartialCopyMarker)
 	}
+	archived, err := decodeArchive(meta)
+	if err != nil {
+		view.Close()
+		return nil, nil, err
+	}
 	pins, err := openDurablePins(base)
 	if err != nil {
 		view.Close()
 		return nil, nil, fmt.Errorf("open pinned views: %w", err)
 	}
-	return newStore(base, view, options, pins), meta, nil
+	return newStore(base, view, options, pins, archived), meta, nil
 }
 
-func newStore(base Base, view View, options Options, pins []*PinnedSnapshot) *Store {
+func newStore(base Base, view View, options Options, pins []*PinnedSnapshot, archived archive) *Store {
 	return &Store{
 		base:                base,
 		options:             options,
@@ -84,6 +93,9 @@ func newStore(base Base, view View, options Options, pins []*PinnedSnapshot) *St
 		view:                newSharedView(view),
 		checkpointTimestamp: view.Timestamp(),
 		cache:               newRowCache(options.RowCacheBytes),
+		archive:             archived,
+
+		mayHaveUnlistedSegments: true,
 	}
 }
 
@@ -153,6 +165,7 @@ func (s *Store) Apply(commit kv.Commit) {
 		return
 	}
 	s.delta.append(commit)
+	s.counters.AppliedBytes += uint64(commit.MaxEncodedBytes())
 	if s.unindexedBytes += len(commit.Mutations); s.unindexedBytes >= maxUnindexedBytes {
 		s.updateIndex()
 	}

@@ -10,6 +10,7 @@
 //	NAME.pin          the timestamp and the tables of a pinned view
 //	N.meta            one large metadata value
 //	N-TIMESTAMP.keys  the keys that one batch changed
+//	NAME.commits      a segment of the archive
 //	N.tmp             a file of an uncommitted batch
 //	rows/             the Pebble database
 //

@@ -51,7 +51,7 @@ func (v *view) ReadMeta() ([]storage.Meta, error) {
 				return nil, err
 			}
 			if computeChecksum(value) != entry.Checksum {
-				return nil, v.reportReadFailure(fmt.Errorf("%s is corrupt: checksum mismatch", v.base.getPath(entry.File)))
+				return nil, v.base.reportReadFailure(fmt.Errorf("%s is corrupt: checksum mismatch", v.base.getPath(entry.File)))
 			}
 		}
 		meta = append(meta, storage.Meta{Key: string(entry.Key), Value: value})
@@ -67,15 +67,15 @@ func (v *view) withRows(read func() error) error {
 		if v.isReleased {
 			return storage.ErrClosed
 		}
-		return v.reportReadFailure(read())
+		return v.base.reportReadFailure(read())
 	})
 }
 
 // reportReadFailure returns err, which may be nil. If that means unreadable data, it also reports it
 // to the engine, because a caller that only retries, as a row diff does, would never succeed.
-func (v *view) reportReadFailure(err error) error {
+func (b *base) reportReadFailure(err error) error {
 	if err != nil && !errors.Is(err, storage.ErrClosed) && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
-		v.base.engine.reportFailure(fmt.Errorf("read %s: %w", v.base.directory, err))
+		b.engine.reportFailure(fmt.Errorf("read %s: %w", b.directory, err))
 	}
 	return err
 }

@@ -171,6 +171,7 @@ type state struct {
 	keyLists     []keyList
 	historyStart kv.Timestamp
 	pins         map[string]storage.View
+	segments     map[string][]byte
 	// retained is nil unless a batch has been retained.
 	retained *retainedBatch
 }
