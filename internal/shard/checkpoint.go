@@ -72,7 +72,7 @@ func (c *checkpointer) startStep(goal kv.Timestamp) {
 		timestamp = goal
 	}
 	timeline, rollbackCount := c.state.Mode().Timeline, c.state.GetRollbackCount()
-	checkpoint, replayIndex := c.state.BeginCheckpoint(timestamp)
+	checkpoint, replayIndex := c.state.BeginCheckpoint(timestamp, c.getRetention())
 	c.isRunning = true
 	c.jobs.run(checkpoint.Run, func() {
 		c.isRunning = false
@@ -126,7 +126,7 @@ func (c *checkpointer) getInterval() time.Duration {
 	return timing.CheckpointInterval
 }
 
-// getLimit returns the highest timestamp that no failover can roll back (S1).
+// getLimit returns the highest timestamp that no failover can roll back (S1), unless the lag limit is lifted (S5).
 // shipped is the position of the change stream, or kv.MaxTimestamp if this replica sends none.
 func (c *checkpointer) getLimit(shipped kv.Timestamp) kv.Timestamp {
 	progress := c.getProgress()

@@ -189,7 +189,7 @@ func TestLeaderVotesAboveItsUnloggedCheckpoint(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	checkpoint, _ := state.BeginCheckpoint((c.epoch + 500).Timestamp())
+	checkpoint, _ := state.BeginCheckpoint((c.epoch + 500).Timestamp(), shardstate.Retention{After: kv.MaxTimestamp})
 	if err := checkpoint.Run(); err != nil {
 		t.Fatal(err)
 	}

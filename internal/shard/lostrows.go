@@ -5,9 +5,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/changehistory"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
@@ -16,8 +16,8 @@ import (
 const lostRowPageBytes = 1 << 20
 
 // lostRows exports what an abandoned history has changed in a base, before a
-// refill undoes it. The transactions are gone from the delta, so the last change
-// of each key becomes an incomplete transaction of its own.
+// refill undoes it. The transactions are gone from the delta, so they come from the archive or the log.
+// If those lack any, the last change of each key also becomes an incomplete transaction of its own.
 //
 // There can be any amount of these, so the collector pulls them from the base a
 // page at a time. Nothing is logged: a new leader starts over, which is harmless.
@@ -30,11 +30,14 @@ type lostRows struct {
 
 	staleness *shardstate.Staleness
 	snapshot  *storage.Snapshot
-	reader    changeReader
+	// commits is nil once only rows are left to export.
+	commits *changehistory.LostReader
+	reader  changeReader
 	// comparison is nil unless it is reader.
 	comparison *rowComparison
 	// page is served until the collector has merged it. It is nil while a job reads the next.
-	page    *wire.LostBatch
+	// It has at least one batch, and all have the same sequence.
+	page    []*wire.LostBatch
 	hasMore bool
 	// request, if not nil, is answered to requester once page is read.
 	request   *wire.FetchLost
@@ -69,6 +72,8 @@ func (l *standbyLeader) openLostRows(pacers *rowdiff.Pacers, stats *Stats) *lost
 			localShard: l.localShard, pacers: pacers, stats: stats, findSource: l.findSource, snapshot: snapshot, lostTimeline: staleness.LostTimeline,
 		}
 		rows.reader = rows.comparison
+	} else if staleness.Fork != nil && !staleness.IsDiverged {
+		rows.commits = changehistory.NewLostReader(staleness.Fork, l.store, l.raft.GetAppliedLog(), l.scratch.Clone())
 	}
 	// The collector may still hold a sequence number of an earlier leader on this node.
 	rows.readPage(l.env.Random()>>1 + 1)
@@ -86,11 +91,43 @@ func (rows *lostRows) close() {
 
 func (rows *lostRows) readPage(sequence uint64) {
 	rows.page = nil
-	if rows.comparison == nil {
+	switch {
+	case rows.commits != nil:
+		rows.startCommitPageJob(sequence)
+	case rows.comparison != nil:
+		rows.comparison.compareNextRange(func() { rows.startPageJob(sequence) })
+	default:
 		rows.startPageJob(sequence)
-		return
 	}
-	rows.comparison.compareNextRange(func() { rows.startPageJob(sequence) })
+}
+
+func (rows *lostRows) startCommitPageJob(sequence uint64) {
+	var batches []*wire.ChangeBatch
+	var hasMore bool
+	rows.jobs.run(func() (err error) {
+		batches, hasMore, err = rows.commits.ReadPage()
+		return err
+	}, func() {
+		// The empty batch carries the sequence of a page without commits.
+		page := []*wire.LostBatch{rows.newBatch(sequence, nil)}
+		for _, batch := range batches {
+			batch.Timeline = rows.staleness.LostTimeline
+			page = append(page, &wire.LostBatch{Sequence: sequence, ForkTimestamp: uint64(rows.staleness.Fork.Timestamp), Batch: batch})
+		}
+		if gap := rows.commits.DescribeGap(); !hasMore && gap != nil {
+			rows.env.Logger().Warn("exporting rows, because some lost transactions are not retained", "shard", rows.shard, "cause", gap)
+			rows.commits, hasMore = nil, true
+		}
+		rows.setPage(page, hasMore)
+	})
+}
+
+func (rows *lostRows) setPage(page []*wire.LostBatch, hasMore bool) {
+	rows.page, rows.hasMore = page, hasMore
+	if request := rows.request; request != nil && rows.isLeading() {
+		rows.request = nil
+		rows.serve(rows.requester, request)
+	}
 }
 
 func (rows *lostRows) startPageJob(sequence uint64) {
@@ -101,13 +138,7 @@ func (rows *lostRows) startPageJob(sequence uint64) {
 		changes, more, err := rows.reader.ReadPage(lostRowPageBytes)
 		commits, hasMore = scratch.Compress(nil, encodeLostChanges(changes, rows.staleness.IsDiverged)), more
 		return err
-	}, func() {
-		rows.page, rows.hasMore = rows.newBatch(sequence, commits), hasMore
-		if request := rows.request; request != nil && rows.isLeading() {
-			rows.request = nil
-			rows.serve(rows.requester, request)
-		}
-	})
+	}, func() { rows.setPage([]*wire.LostBatch{rows.newBatch(sequence, commits)}, hasMore) })
 }
 
 func (rows *lostRows) newBatch(sequence uint64, commits []byte) *wire.LostBatch {
@@ -120,16 +151,16 @@ func (rows *lostRows) newBatch(sequence uint64, commits []byte) *wire.LostBatch 
 
 // serve answers with the first page that the collector has not merged.
 func (rows *lostRows) serve(from kv.NodeID, request *wire.FetchLost) {
-	if rows.page != nil && rows.page.Sequence == request.AfterSequence && rows.hasMore {
-		rows.readPage(rows.page.Sequence + 1)
+	if rows.page != nil && rows.page[0].Sequence == request.AfterSequence && rows.hasMore {
+		rows.readPage(rows.page[0].Sequence + 1)
 	}
 	if rows.page == nil {
 		rows.request, rows.requester = request, from
 		return
 	}
 	result := &wire.FetchLostResult{Shard: request.Shard, RequestId: request.RequestId}
-	if rows.page.Sequence != request.AfterSequence {
-		result.Lost = []*wire.LostBatch{rows.page}
+	if rows.page[0].Sequence != request.AfterSequence {
+		result.Lost = rows.page
 	} else if request.Barrier != 0 {
 		rows.onMerged(kv.Timestamp(request.Barrier))
 	}
@@ -152,7 +183,7 @@ func encodeLostChanges(changes []storage.Change, includesEntries bool) (commits 
 	participants := kv.ShardList(nil).Append(kv.ControlGroup)
 	for _, change := range changes {
 		isLogRow := bytes.HasPrefix(change.Key, []byte(kv.ReconciliationKeyPrefix)) && change.Kind == kv.Put
-		if !kv.IsSystemKey(change.Key) || isLogRow && (includesEntries || bytes.Equal(change.Value, []byte{byte(plimsollv1.LostTransaction_DISMISSED)})) {
+		if !kv.IsSystemKey(change.Key) || isLogRow && (includesEntries || shardstate.IsDismissal(change.Key, change.Value)) {
 			commits = kv.AppendCommit(commits, kv.Commit{
 				Timestamp: change.Version, ID: kv.TxnID{High: uint64(change.Version), Low: xxhash.Sum64(change.Key)}, Participants: participants,
 				Mutations: kv.Mutations(nil).Append(kv.Mutation{Kind: change.Kind, Key: change.Key, Payload: change.Value}),

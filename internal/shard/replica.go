@@ -37,6 +37,8 @@ type replica struct {
 	historyStart int64
 	// nextThrottledAppend is when a replica that is over its budget takes further entries.
 	nextThrottledAppend time.Duration
+	// publishedCounters is the part of the store's counters that Stats includes.
+	publishedCounters storage.CommitCounters
 	// isSuccessor marks the follower that would win the election if the leader failed.
 	isSuccessor bool
 	// hasRetiredLog is set while a retired replica deletes its log.

@@ -32,9 +32,11 @@ func (c *testCluster) failOver() {
 	c.setRole(c.standby, wire.Role_ROLE_FENCED_STANDBY)
 	c.setRole(c.primary, wire.Role_ROLE_FENCED_PRIMARY)
 	c.requireVote(c.requestVote(c.newPrepare(newPut("fenced", "1"))), aborted, wire.Failure_FAILURE_WRONG_MODE)
-	c.primary, c.standby, c.isCutFrozen = c.standby, c.primary, false
+	// Until its fork, the old primary's resolved timestamp is no cut.
+	c.primary, c.standby, c.isCutFrozen = c.standby, c.primary, true
 	c.forkSite(c.primary, wire.Role_ROLE_PRIMARY, cut)
 	c.forkSite(c.standby, wire.Role_ROLE_STANDBY, cut)
+	c.isCutFrozen = false
 }
 
 // listLostKeys returns the keys that the site's lost commits write, in order.
@@ -76,7 +78,9 @@ func (c *testCluster) collectLostRows() (keys []string, barrier kv.Timestamp) {
 		c.send(leader, request.CloneVT())
 		switch batches := take[*wire.FetchLostResult](c).Lost; {
 		case len(batches) > 0:
-			keys, request.AfterSequence = append(keys, c.decodeLostKeys(batches[0])...), batches[0].Sequence
+			for _, lost := range batches {
+				keys, request.AfterSequence = append(keys, c.decodeLostKeys(lost)...), lost.Sequence
+			}
 		case request.Barrier != 0:
 			return keys, kv.Timestamp(request.Barrier)
 		default:
@@ -328,6 +332,8 @@ func TestBasePastForkIsExportedAsRowsAndRestored(t *testing.T) {
 	const rowCount = 3000
 	c.writeRows(0, rowCount)
 	c.advance(7 * time.Minute)
+	// Deployment version 1 has no archive, so the transactions are gone with the log.
+	c.truncateLogs()
 	c.commit(newPut("tail", "3"))
 	c.isCutFrozen = true
 	c.start(c.getNode(4))

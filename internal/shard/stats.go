@@ -16,6 +16,10 @@ type Stats struct {
 	IndexedCount atomic.Int64
 	// UrgentWorkerCount is the number of workers that need checkpoints to free memory or disk space soon.
 	UrgentWorkerCount atomic.Int64
+	// ArchiveBytes is the size of the commit archives that the standby still needs. ArchivingCount replicas extend theirs.
+	ArchiveBytes, ArchivingCount atomic.Int64
+	// Those replicas have applied UnprotectedBytes of commits. ArchivedBytes of these have become ArchiveRecordBytes on disk.
+	UnprotectedBytes, ArchivedBytes, ArchiveRecordBytes atomic.Uint64
 	// LogReaderBytes is the memory of the replays for change feeds.
 	LogReaderBytes atomic.Int64
 	History        HistoryStarts
@@ -33,6 +37,7 @@ type publishedStats struct {
 	replicaCount, leaderCount, inDoubtCount, deltaBytes, backlogBytes, retainedBytes int
 	outcomeBytes, rowCacheBytes, urgentCount, logReaderBytes                         int
 	successorCount, successorCacheBytes, indexedCount, deltaLimitBytes               int
+	archiveBytes, archivingCount                                                     int64
 }
 
 func (w *Worker) publishStats() {
@@ -48,6 +53,7 @@ func (w *Worker) publishStats() {
 		current.deltaBytes += r.store.MeasureDeltaMemory()
 		current.retainedBytes += r.state.LostBytes() + r.store.MeasurePinnedBytes()
 		current.outcomeBytes += r.state.OutcomeBytes()
+		r.measureArchive(&current)
 		if r.store.IsIndexed() {
 			current.indexedCount++
 		}
@@ -80,5 +86,7 @@ func (w *Worker) publishStats() {
 	stats.IndexedCount.Add(int64(current.indexedCount - previous.indexedCount))
 	stats.DeltaLimitBytes.Add(int64(current.deltaLimitBytes - previous.deltaLimitBytes))
 	stats.UrgentWorkerCount.Add(int64(current.urgentCount - previous.urgentCount))
+	stats.ArchiveBytes.Add(current.archiveBytes - previous.archiveBytes)
+	stats.ArchivingCount.Add(current.archivingCount - previous.archivingCount)
 	w.published = current
 }

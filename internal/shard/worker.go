@@ -20,7 +20,7 @@
 //   - A vote or an abort is reported only once its record has been applied (C3).
 //   - A read above the closed timestamp and the last commit is answered only after a majority has
 //     confirmed the leader's term, unless its client does that (T6).
-//   - While the lag limit is in force, no checkpoint passes the confirmed cut (S1).
+//   - While the lag limit is in force, no checkpoint passes the confirmed cut (S1). One that does archives its commits (S5).
 //   - Checkpoints, and reads of the base that may block, run as jobs outside the worker's loop.
 package shard
 
@@ -230,6 +230,9 @@ func (w *Worker) runMaintenance() {
 		}
 	}
 	w.checkpoints.startDueCheckpoints(w.replicas.running, w.env.Now())
+	for _, r := range w.replicas.running {
+		r.maybeShrinkArchive()
+	}
 	w.replicas.deleteRemovedReplicas()
 	w.replicas.recoverLostQuorums()
 }

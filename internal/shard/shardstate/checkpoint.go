@@ -207,7 +207,7 @@ func (s *State) CanCheckpointAt(timestamp kv.Timestamp) bool {
 
 // BeginCheckpoint starts a checkpoint at a timestamp that AdvanceCheckpointLimit has just returned
 // or CanCheckpointAt has accepted. Once it is durable, the log up to replayIndex is not needed.
-func (s *State) BeginCheckpoint(timestamp kv.Timestamp) (checkpoint *storage.Checkpoint, replayIndex uint64) {
+func (s *State) BeginCheckpoint(timestamp kv.Timestamp, retention Retention) (checkpoint *storage.Checkpoint, replayIndex uint64) {
 	var newest *mark
 	var marks []*mark
 	for len(s.marks) > 0 && s.marks[0].isSealed && s.marks[0].timestamp <= timestamp {
@@ -215,15 +215,15 @@ func (s *State) BeginCheckpoint(timestamp kv.Timestamp) (checkpoint *storage.Che
 		s.marks = slices.Delete(s.marks, 0, 1)
 	}
 	if newest == nil {
-		return s.store.BeginCheckpoint(timestamp, s.updateOrigin(nil, timestamp)), 0
+		return s.beginStoreCheckpoint(timestamp, s.updateOrigin(nil, timestamp), retention), 0
 	}
 	s.persisted.timeline, s.persisted.resolved = newest.state.Mode.Timeline, kv.Timestamp(newest.state.ResolvedTimestamp)
 	metadata := s.updateOrigin([]storage.Meta{EncodeCheckpoint(newest.state)}, timestamp)
 	metadata = s.persisted.outcomeChunks.removeExpired(metadata, kv.Timestamp(newest.state.GcThreshold))
 	metadata = s.persisted.updateLost(metadata, newest.lost)
-	s.wallTimes = slices.Delete(s.wallTimes, 0, max(s.findWallTimeIndex(timestamp)-1, 0))
 	// A mark from the replay after a restart can be below the checkpoint that it started from.
-	checkpoint = s.store.BeginCheckpoint(max(timestamp, s.store.CheckpointTimestamp()), metadata)
+	checkpoint = s.beginStoreCheckpoint(max(timestamp, s.store.CheckpointTimestamp()), metadata, retention)
+	s.wallTimes = slices.Delete(s.wallTimes, 0, max(s.findWallTimeIndex(timestamp)-1, 0))
 	s.persisted.outcomeChunks.add(checkpoint, marks, s.scratch.Version >= version.V2)
 	return checkpoint, newest.state.Position.Index
 }

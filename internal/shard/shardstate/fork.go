@@ -3,7 +3,9 @@ package shardstate
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -45,11 +47,12 @@ func (s *State) applyMode(mode *wire.Mode) error {
 	// A new shard's first mode record only names its role and timeline.
 	if s.mode.Version > 0 && mode.Timeline != s.mode.Timeline {
 		forkTimestamp := kv.Timestamp(mode.ForkTimestamp)
+		passed := &PassedFork{Timestamp: forkTimestamp, modeVersion: s.mode.Version, logIndex: s.logIndex}
 		s.logIndex.addFork(mode)
 		if mode.ExportsPrepares {
 			s.savePrepares(forkTimestamp)
 		}
-		if err := s.fork(forkTimestamp, mode.Role); err != nil {
+		if err := s.fork(passed, mode.Role); err != nil {
 			return err
 		}
 		if mode.Role.IsPrimary() && s.resolved < forkTimestamp {
@@ -61,9 +64,10 @@ func (s *State) applyMode(mode *wire.Mode) error {
 	return nil
 }
 
-// fork moves the commits above forkTimestamp into lost batches, and resets the
-// timestamps and outcomes to forkTimestamp. Its cost depends only on that tail.
-func (s *State) fork(forkTimestamp kv.Timestamp, nextRole wire.Role) error {
+// fork moves the commits above passed.Timestamp into lost batches, and resets the
+// timestamps and outcomes to it. Its cost depends only on that tail.
+func (s *State) fork(passed *PassedFork, nextRole wire.Role) error {
+	forkTimestamp := passed.Timestamp
 	if s.InDoubtCount() > 0 {
 		return fmt.Errorf("fork at %v with %d transactions in doubt", forkTimestamp, s.InDoubtCount())
 	}
@@ -84,6 +88,7 @@ func (s *State) fork(forkTimestamp kv.Timestamp, nextRole wire.Role) error {
 	if isPastFork := s.CheckpointTimestamp() > forkTimestamp && !keepsEveryCommit; isPastFork || s.staleness != nil {
 		if s.markStale(forkTimestamp); isPastFork {
 			s.staleness.LostTimeline = cmp.Or(s.staleness.LostTimeline, s.mode.Timeline)
+			s.staleness.Fork = s.staleness.Fork.getLower(passed)
 		}
 	}
 
@@ -132,18 +137,34 @@ func (s *State) savePrepares(forkTimestamp kv.Timestamp) {
 // saveCommits packs commits, which ascend by timestamp, into lost batches.
 func (s *State) saveCommits(commits []kv.Commit, cause loss) {
 	// The scratch of the state may hold the entry that is being applied.
-	scratch := s.scratch.Clone()
-	var encoded []byte
-	for after := cause.forkTimestamp; len(commits) > 0; {
-		batch := &wire.ChangeBatch{Timeline: cause.timeline, After: uint64(after), WallTime: s.estimateCommitTime(commits[0].Timestamp)}
-		for encoded = encoded[:0]; len(commits) > 0; commits = commits[1:] {
-			isFull := len(encoded) >= maxLostBatchBytes || time.Duration(s.estimateCommitTime(commits[0].Timestamp)-batch.WallTime) > maxLostBatchSpan
-			if isFull && commits[0].Timestamp > after {
-				break
-			}
-			encoded, after = kv.AppendCommit(encoded, commits[0]), commits[0].Timestamp
-		}
-		batch.UpTo, batch.Commits = uint64(after), scratch.Compress(nil, encoded)
+	for batch := range s.packCommits(slices.Values(commits), cause.forkTimestamp, s.scratch.Clone()) {
+		batch.Timeline = cause.timeline
 		s.saveLost(batch, cause)
+	}
+}
+
+// packCommits divides commits, which ascend by timestamp from after, into batches without a timeline.
+func (w *wallTimeIndex) packCommits(commits iter.Seq[kv.Commit], after kv.Timestamp, scratch *wire.Scratch) iter.Seq[*wire.ChangeBatch] {
+	return func(yield func(*wire.ChangeBatch) bool) {
+		var batch *wire.ChangeBatch
+		var encoded []byte
+		finishBatch := func() bool {
+			batch.UpTo, batch.Commits = uint64(after), scratch.Compress(nil, encoded)
+			return yield(batch)
+		}
+		for commit := range commits {
+			wallTime := w.estimateCommitTime(commit.Timestamp)
+			isFull := len(encoded) >= maxLostBatchBytes || time.Duration(wallTime-batch.GetWallTime()) > maxLostBatchSpan
+			if batch == nil || isFull && commit.Timestamp > after {
+				if batch != nil && !finishBatch() {
+					return
+				}
+				batch, encoded = &wire.ChangeBatch{After: uint64(after), WallTime: wallTime}, encoded[:0]
+			}
+			encoded, after = kv.AppendCommit(encoded, commit), commit.Timestamp
+		}
+		if batch != nil {
+			finishBatch()
+		}
 	}
 }

@@ -92,7 +92,7 @@ func TestRollbackOmitsCommitsOfACheckpointWithoutItsLog(t *testing.T) {
 			b.AddClose(20, 0, 0)
 		})
 	}
-	checkpoint, _ := source.BeginCheckpoint(12)
+	checkpoint, _ := source.BeginCheckpoint(12, shardstate.Retention{After: kv.MaxTimestamp})
 	if err := checkpoint.Run(); err != nil {
 		t.Fatal(err)
 	}

@@ -27,7 +27,7 @@ func openCheckpoint(t *testing.T, timestamp kv.Timestamp) *shardstate.State {
 		b.AddCommit(newCommitAt(12))
 		b.AddClose(20, 0, 0)
 	})
-	checkpoint, _ := source.BeginCheckpoint(timestamp)
+	checkpoint, _ := source.BeginCheckpoint(timestamp, shardstate.Retention{After: kv.MaxTimestamp})
 	if err := checkpoint.Run(); err != nil {
 		t.Fatal(err)
 	}

@@ -31,17 +31,19 @@ type Replay struct {
 
 // NewReplay returns a Replay that expects the entries after point. It is valid until
 // the replica applies a fork or a rollback.
-func (s *State) NewReplay(point *wire.SeekPoint) *Replay {
+func (s *State) NewReplay(point *wire.SeekPoint) *Replay { return s.logIndex.newReplay(point) }
+
+func (index *logIndex) newReplay(point *wire.SeekPoint) *Replay {
 	start := kv.Timestamp(point.Timestamp)
 	state := &State{
 		store: storage.NewVolatileStore(), scratch: &wire.Scratch{}, mode: point.Mode, resolved: start, applied: start,
 		skippedVotes: map[voteKey]bool{},
 	}
-	for _, vote := range s.logIndex.overriddenVotes {
+	for _, vote := range index.overriddenVotes {
 		state.skippedVotes[voteKey{kv.Timestamp(vote.Timestamp), vote.Hash}] = true
 	}
 	state.store.DiscardCommits(start)
-	return &Replay{state: state, forks: s.logIndex.forks}
+	return &Replay{state: state, forks: index.forks}
 }
 
 // getNextFork returns the timestamp above which a later entry removes the commits.

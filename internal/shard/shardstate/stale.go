@@ -18,6 +18,8 @@ type Staleness struct {
 	LostTimeline uint64
 	// IsDiverged is as in wire.LostBatch, for those rows.
 	IsDiverged bool
+	// Fork is nil unless a fork has abandoned such rows.
+	Fork *PassedFork
 	// historyEnd is how far the state's incarnations describe the store.
 	historyEnd kv.Timestamp
 }

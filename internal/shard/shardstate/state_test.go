@@ -116,7 +116,7 @@ func TestCheckpointPastForkIsValidOnlyForPromotedPrimary(t *testing.T) {
 		state := openPrimary(t)
 		apply(t, state, func(b *shardstate.EntryBuilder) { b.AddClose(closed, 0, 0) })
 		state.AddMark(&wire.LogPosition{Index: 2})
-		state.BeginCheckpoint(closed)
+		state.BeginCheckpoint(closed, shardstate.Retention{After: kv.MaxTimestamp})
 		apply(t, state, func(b *shardstate.EntryBuilder) {
 			b.AddMode(&wire.Mode{Version: 3, Role: role, Timeline: 2, ForkTimestamp: uint64(fork)})
 		})

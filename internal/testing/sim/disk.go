@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
@@ -12,6 +13,8 @@ const (
 	// compactionChance is the probability that a sync also deletes the released entries.
 	compactionChance = 0.05
 	writeBlockBytes  = 512
+	// defaultSpareBytes is far more than a run writes.
+	defaultSpareBytes = 1 << 40
 )
 
 // disk is a node's log and bases. It implements wal.Log, and syncs after a delay.
@@ -52,6 +55,7 @@ func (d *disk) Append(batch wal.Batch, done func()) {
 // GetStats implements wal.Log.
 func (d *disk) GetStats() wal.Stats {
 	stats := d.Log.GetStats()
+	stats.SpareBytes = cmp.Or(stats.SpareBytes, defaultSpareBytes)
 	if d.isSyncing {
 		stats.SyncStall = d.machine.sim.now - d.syncStartTime
 	}

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # While the lag limit is lifted, the primary merges a transaction that the standby lacks into its tables. The standby is then promoted.
 # Large writes force that merge, which otherwise takes 5 minutes. CONTROL=1 leaves them out.
-# expected-failure: ^FAIL: the lost transaction was exported as 2 entries, of which 2 are incomplete$
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 cli_timeout_seconds=90
 

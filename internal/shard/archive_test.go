@@ -1,0 +1,145 @@
+package shard_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// archivedRowCount rows fill several segments and pages.
+const archivedRowCount = 3000
+
+// writeWithoutStandby checkpoints commits that the standby lacks, and returns their keys in commit
+// order. An export of rows would have each key once, in key order.
+func writeWithoutStandby(t *testing.T, deployment version.Deployment) (c *testCluster, keys []string) {
+	c = newCluster(t, 1)
+	for _, site := range []*testSite{c.primary, c.standby} {
+		c.updateSite(site, func(state *wire.SiteState) { state.DeploymentVersion = uint32(deployment) })
+	}
+	c.commit(newPut("kept", "1"), newPut("twice", "1"))
+	c.advance(time.Second)
+	c.crash(c.getNode(4))
+	c.liftLimit()
+	c.commit(newPut("twice", "2"))
+	c.writeRows(0, archivedRowCount)
+	c.advance(7 * time.Minute)
+	c.commit(newDelete("twice"))
+	c.advance(12 * time.Minute)
+	keys = []string{"twice"}
+	for index := range archivedRowCount {
+		keys = append(keys, fmt.Sprintf("row/%05d", index))
+	}
+	return c, append(keys, "twice")
+}
+
+// promoteStandby leaves the old primary with stale bases.
+func (c *testCluster) promoteStandby() {
+	c.isCutFrozen = true
+	c.start(c.getNode(4))
+	c.setRole(c.standby, wire.Role_ROLE_FENCED_STANDBY)
+	c.failOver()
+	c.advance(20 * time.Second)
+	require.True(c.t, c.waitForLeader(c.standby).report.BaseStale)
+}
+
+func (c *testCluster) requireNoArchive(nodes ...*testNode) {
+	c.t.Helper()
+	for _, n := range nodes {
+		base, err := n.engine.Clone().OpenBase(0)
+		require.NoError(c.t, err)
+		names, err := base.ListSegments()
+		require.NoError(c.t, err)
+		require.Empty(c.t, names, "node %d", n.id)
+		require.Zero(c.t, n.stats.ArchiveBytes.Load(), "node %d", n.id)
+	}
+}
+
+func (c *testCluster) restartAll(site *testSite) {
+	for _, n := range site.nodes {
+		c.crash(n)
+	}
+	for _, n := range site.nodes {
+		c.start(n)
+	}
+	c.advance(10 * time.Second)
+}
+
+func TestArchivedCommitsAreExportedWhole(t *testing.T) {
+	for name, disturb := range map[string]func(c *testCluster){
+		"undisturbed": func(*testCluster) {},
+		"restart":     func(c *testCluster) { c.restartAll(c.primary) },
+		"every replica rebuilt": func(c *testCluster) {
+			for _, n := range c.primary.nodes {
+				c.wipe(n)
+				c.start(n)
+				c.advance(30 * time.Second)
+				c.waitForVoters(c.primary, 1, 2, 3)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, expected := writeWithoutStandby(t, version.V3)
+			c.truncateLogs()
+			disturb(c)
+			c.promoteStandby()
+			// The export starts over on another leader, whose archive the role of standby must not have ended.
+			c.send(c.waitForLeader(c.standby), &wire.FetchLost{BaseStale: true})
+			take[*wire.FetchLostResult](c)
+			c.restartAll(c.standby)
+			keys, _ := c.collectLostRows()
+			require.Equal(t, expected, keys)
+			c.advance(30 * time.Second)
+			c.requireEqualReplicas(2, 4, 1, 2, 3)
+			c.requireNoArchive(c.standby.nodes...)
+		})
+	}
+}
+
+func TestCommitsWithoutArchiveAreExportedFromLog(t *testing.T) {
+	t.Parallel()
+	c, expected := writeWithoutStandby(t, version.V2)
+	c.requireNoArchive(c.primary.nodes...)
+	c.promoteStandby()
+	keys, _ := c.collectLostRows()
+	require.Equal(t, expected, keys)
+}
+
+func TestArchiveWithLateStartIsExportedWithRows(t *testing.T) {
+	t.Parallel()
+	c, _ := writeWithoutStandby(t, version.V2)
+	c.updateSite(c.primary, func(state *wire.SiteState) { state.DeploymentVersion = uint32(version.V3) })
+	c.commit(newPut("archived", "1"))
+	c.advance(12 * time.Minute)
+	c.truncateLogs()
+	c.promoteStandby()
+	keys, _ := c.collectLostRows()
+	require.Equal(t, []string{"archived", "archived", "row/00000"}, keys[:3])
+	require.Len(t, keys, 3+archivedRowCount)
+}
+
+func TestArchiveEndsWhenStandbyHasItsCommits(t *testing.T) {
+	t.Parallel()
+	c, _ := writeWithoutStandby(t, version.V3)
+	require.False(t, slices.ContainsFunc(c.primary.nodes, func(n *testNode) bool { return n.stats.ArchiveBytes.Load() < archivedRowCount*rowBytes }))
+	c.start(c.getNode(4))
+	c.advance(20 * time.Second)
+	c.requireNoArchive(c.nodes...)
+}
+
+func TestDiscardedArchiveIsDeletedAtOnce(t *testing.T) {
+	t.Parallel()
+	c, _ := writeWithoutStandby(t, version.V3)
+	c.updateSite(c.primary, func(state *wire.SiteState) { state.DiscardedArchiveTimeline = state.Mode.Timeline })
+	c.advance(time.Second)
+	c.requireNoArchive(c.primary.nodes...)
+	c.writeRows(0, 500)
+	c.advance(7 * time.Minute)
+	c.requireNoArchive(c.primary.nodes...)
+}

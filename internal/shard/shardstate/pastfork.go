@@ -1,0 +1,87 @@
+package shardstate
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// PassedFork is a fork below the checkpoint. The commits between the two have left the delta,
+// so only the archive and the log still have them whole. It is immutable.
+type PassedFork struct {
+	Timestamp kv.Timestamp
+	// modeVersion is that of the last Mode before the fork, and logIndex describes the log up to it.
+	modeVersion uint64
+	logIndex    logIndex
+}
+
+// getLower combines fork, which may be nil, with a later one. The log index of a stale replica is empty, so the first one's stays.
+func (fork *PassedFork) getLower(later *PassedFork) *PassedFork {
+	if fork == nil {
+		return later
+	}
+	return &PassedFork{Timestamp: min(fork.Timestamp, later.Timestamp), modeVersion: fork.modeVersion, logIndex: fork.logIndex}
+}
+
+// ForkReplay derives the commits above a PassedFork from the log before it. It shares no mutable memory with the replica.
+type ForkReplay struct {
+	replay      *Replay
+	scratch     *wire.Scratch
+	modeVersion uint64
+	// The commits in (after, upTo] have not been taken.
+	after, upTo kv.Timestamp
+}
+
+// NewReplay returns a ForkReplay up to a timestamp at or below the checkpoint, and the point whose later entries it expects.
+// That is above the fork if a log that starts at firstIndex lacks some commits. Both are nil if it lacks all.
+func (fork *PassedFork) NewReplay(firstIndex uint64, upTo kv.Timestamp, scratch *wire.Scratch) (*ForkReplay, *wire.SeekPoint) {
+	index := fork.logIndex
+	index.trim(firstIndex)
+	points := index.seekPoints
+	count := sort.Search(len(points), func(position int) bool { return kv.Timestamp(points[position].Timestamp) > fork.Timestamp })
+	if len(points) == 0 || count == 0 && kv.Timestamp(points[0].Timestamp) >= upTo {
+		return nil, nil
+	}
+	point := points[max(count-1, 0)]
+	created := &ForkReplay{
+		replay: index.newReplay(point), scratch: scratch, modeVersion: fork.modeVersion, after: max(fork.Timestamp, kv.Timestamp(point.Timestamp)), upTo: upTo,
+	}
+	created.replay.Discard(created.after)
+	return created, point
+}
+
+// IsComplete reports whether further entries would add no commit.
+func (r *ForkReplay) IsComplete() bool { return r.replay.GetEnd() >= r.upTo }
+
+// GetBufferedBytes returns the size of the commits that have not been taken.
+func (r *ForkReplay) GetBufferedBytes() int { return r.replay.GetBufferedBytes() }
+
+// Apply executes the next log entry, unless the replay is complete.
+func (r *ForkReplay) Apply(entry []byte) error {
+	if r.IsComplete() {
+		return nil
+	}
+	if err := r.replay.Apply(entry); err != nil {
+		return err
+	}
+	if r.replay.state.mode.Version > r.modeVersion {
+		return fmt.Errorf("the log reaches its fork before timestamp %v", r.upTo)
+	}
+	return nil
+}
+
+// TakeBatches returns the commits that have become final since the last call.
+func (r *ForkReplay) TakeBatches() []*wire.ChangeBatch {
+	state, end := r.replay.state, min(r.replay.GetEnd(), r.upTo)
+	if end <= r.after {
+		r.replay.Discard(r.after)
+		return nil
+	}
+	batches := slices.Collect(state.packCommits(state.ListCommits(r.after, end), r.after, r.scratch))
+	r.after = end
+	r.replay.Discard(end)
+	return batches
+}
