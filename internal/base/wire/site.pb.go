@@ -329,8 +329,8 @@ type Mode struct {
 	// The fork was made without some shards, so prepares can be undecided. They
 	// become lost batches whose outcome is unknown.
 	ExportsPrepares bool `protobuf:"varint,5,opt,name=exports_prepares,json=exportsPrepares,proto3" json:"exports_prepares,omitempty"`
-	// The fork follows a loss of history, and removes the commits above fork_timestamp from both sites. From deployment version 3.
-	IsRollback bool `protobuf:"varint,100,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
+	// Set by a shard's leader: the commits that the fork removes are from another history than the standby's. From deployment version 3.
+	IsDiverged bool `protobuf:"varint,100,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	// An operator has accepted that the fork keeps transactions of which some shards have lost their part.
 	KeepsPartialTransactions bool `protobuf:"varint,101,opt,name=keeps_partial_transactions,json=keepsPartialTransactions,proto3" json:"keeps_partial_transactions,omitempty"`
 	unknownFields            protoimpl.UnknownFields
@@ -402,9 +402,9 @@ func (x *Mode) GetExportsPrepares() bool {
 	return false
 }
 
-func (x *Mode) GetIsRollback() bool {
+func (x *Mode) GetIsDiverged() bool {
 	if x != nil {
-		return x.IsRollback
+		return x.IsDiverged
 	}
 	return false
 }
@@ -428,7 +428,7 @@ type Timeline struct {
 	FollowsLostHistory bool `protobuf:"varint,100,opt,name=follows_lost_history,json=followsLostHistory,proto3" json:"follows_lost_history,omitempty"`
 	// Precedes its commits, in Unix nanoseconds. Zero if a binary below version 3 has started it.
 	StartWallTime int64 `protobuf:"varint,5,opt,name=start_wall_time,json=startWallTime,proto3" json:"start_wall_time,omitempty"`
-	// It began with a Mode that has is_rollback.
+	// It began after a loss of history, below commits that the standby may have confirmed.
 	IsRollback    bool `protobuf:"varint,101,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3003,8 +3003,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12%\n" +
 	"\x0efork_timestamp\x18\x04 \x01(\x04R\rforkTimestamp\x12)\n" +
 	"\x10exports_prepares\x18\x05 \x01(\bR\x0fexportsPrepares\x12\x1f\n" +
-	"\vis_rollback\x18d \x01(\bR\n" +
-	"isRollback\x12<\n" +
+	"\vis_diverged\x18d \x01(\bR\n" +
+	"isDiverged\x12<\n" +
 	"\x1akeeps_partial_transactions\x18e \x01(\bR\x18keepsPartialTransactions\"\xd9\x02\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +

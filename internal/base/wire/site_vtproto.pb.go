@@ -32,7 +32,7 @@ func (m *Mode) CloneVT() *Mode {
 	r.Timeline = m.Timeline
 	r.ForkTimestamp = m.ForkTimestamp
 	r.ExportsPrepares = m.ExportsPrepares
-	r.IsRollback = m.IsRollback
+	r.IsDiverged = m.IsDiverged
 	r.KeepsPartialTransactions = m.KeepsPartialTransactions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -828,9 +828,9 @@ func (m *Mode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.IsRollback {
+	if m.IsDiverged {
 		i--
-		if m.IsRollback {
+		if m.IsDiverged {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3484,7 +3484,7 @@ func (m *Mode) SizeVT() (n int) {
 	if m.ExportsPrepares {
 		n += 2
 	}
-	if m.IsRollback {
+	if m.IsDiverged {
 		n += 3
 	}
 	if m.KeepsPartialTransactions {
@@ -4581,7 +4581,7 @@ func (m *Mode) UnmarshalVT(dAtA []byte) error {
 			m.ExportsPrepares = bool(v != 0)
 		case 100:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRollback", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiverged", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4598,7 +4598,7 @@ func (m *Mode) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsRollback = bool(v != 0)
+			m.IsDiverged = bool(v != 0)
 		case 101:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeepsPartialTransactions", wireType)
@@ -11222,7 +11222,7 @@ func (m *Mode) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.ExportsPrepares = bool(v != 0)
 		case 100:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRollback", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiverged", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -11239,7 +11239,7 @@ func (m *Mode) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsRollback = bool(v != 0)
+			m.IsDiverged = bool(v != 0)
 		case 101:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeepsPartialTransactions", wireType)
