@@ -367,8 +367,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P8 an abandoned sibling is ordered by its timestamps", test: "TestEntryOfAbandonedSiblingPrecedesLaterLossesOfKeptTimeline",
-		original:    `min(timestamp.Epoch(), fork.Epoch()+epochGap-epochStripeSize)`,
-		replacement: `timestamp.Epoch()`,
+		original:    `epoch = min(epoch, fork.Epoch()+epochGap-epochStripeSize)`,
+		replacement: `_ = fork`,
 	},
 	{
 		name: "P8 restores are not counted", test: "TestEntriesOfSuccessiveDeploymentsKeepTheirOrder",
@@ -407,8 +407,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P8 a lost dismissal is dropped", test: "TestLostDismissalIsMergedAndLostApplyIsNot",
-		original:    `isMarkKey && bytes.Equal(mutation.Payload,`,
-		replacement: `false && bytes.Equal(mutation.Payload,`,
+		original:    `isMerged = bytes.Equal(value,`,
+		replacement: `isMerged = false && bytes.Equal(value,`,
 	},
 	{
 		name: "P1 the encoder is trusted", test: "TestSeeds",
