@@ -24,6 +24,8 @@ type committer struct {
 	byteCount int
 	request   pb.Request
 	result    Result
+	// omitsID lets the node assign the ID, because one that is chosen before the upload expires during it.
+	omitsID bool
 }
 
 // runCommit takes one attempt to a definite outcome, or to ErrOutcomeUnknown.
@@ -66,7 +68,10 @@ func (c *committer) startCommit(e *exchange, selected route, idPoint ReadPoint) 
 	c.point.Timeline, c.request.Commit = uint64(idPoint.Timeline), &c.commit
 	c.commit.TransactionId, c.commit.ReadPoint, c.commit.Priority = c.result.TransactionID[:], &c.point, c.priority
 	e.isRetry = c.failureCount > 0
-	if !c.trySendToLeaders(e, selected.site) {
+	if c.omitsID {
+		c.commit.TransactionId, c.result.TransactionID = nil, TransactionID{}
+	}
+	if c.omitsID || !c.trySendToLeaders(e, selected.site) {
 		e.start(selected.conn, &c.request)
 	}
 }
@@ -74,17 +79,23 @@ func (c *committer) startCommit(e *exchange, selected route, idPoint ReadPoint) 
 // finishCommit follows the completion of e. It blocks only if findCommitTimestamp returns zero.
 func (c *committer) finishCommit(e *exchange) *Error {
 	if c.result.CommitTimestamp = findCommitTimestamp(e.calls); c.result.CommitTimestamp != 0 {
+		if c.omitsID {
+			copy(c.result.TransactionID[:], e.calls[0].response.Commit.TransactionId)
+		}
 		return nil
 	}
 	conn, failure, isDefinite := summarizeFailures(e.calls)
 	switch {
 	case failure.permanent:
 		failure.TransactionID = c.result.TransactionID
+	case !isDefinite && c.omitsID:
+		failure = &Error{Kind: ErrOutcomeUnknown, Message: "the upload is too slow for the commit to be resolved: " + failure.Message, Cause: e.ctx.Err()}
 	case !isDefinite:
 		c.result.CommitTimestamp, failure = c.client.resolve(e.ctx, &c.commit, conn, failure)
 	}
 	if failure != nil {
 		c.target.exclude(conn, failure)
+		c.omitsID = c.point.Timestamp == 0 && (c.omitsID || failure.is(ErrSnapshotExpired) && conn.hasSlowUpload())
 	}
 	return failure
 }

@@ -202,6 +202,9 @@ func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) erro
 		if message.Epoch != conn.epoch.Load().value {
 			conn.epoch.Store(&observedEpoch{value: message.Epoch, time: time.Now()})
 		}
+		if message.IsReceiving {
+			conn.recordUploadProgress()
+		}
 		for _, response := range message.Responses {
 			if response.Get.GetRelay() != nil {
 				conn.relays.receiveCopy(response)

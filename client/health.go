@@ -30,8 +30,9 @@ const (
 	scannedCallsPerTick = 2048
 	maxScanPeriodTicks  = 8
 	scannedCallsPerLock = 256
-	// uploadBytesPerTick is the assumed minimum bandwidth, 2 MiB/s. A probe queues
-	// behind large requests, so they extend its timeout.
+	// A probe queues behind large requests, so they extend its timeout, as at 2 MiB/s. On a slower
+	// link, the node's reports of progress end the silence. An upload ends after uploadGapTicks without one.
+	uploadGapTicks     = uint64(time.Second / timing.ClientTickInterval)
 	uploadBytesPerTick = 100 << 10
 	largeBatchBytes    = 1 << 20
 
@@ -59,6 +60,9 @@ type health struct {
 	uploadTicksAtProbe atomic.Uint64
 	// confirmedUploadTicks is the part that precedes the last answered probe.
 	confirmedUploadTicks atomic.Uint64
+
+	// uploadStartTick and uploadEndTick bound the node's last run of reports of progress. The connection's mutex guards them.
+	uploadStartTick, uploadEndTick uint64
 
 	// consecutiveFailureCount belongs to the receiving goroutine.
 	consecutiveFailureCount int
@@ -106,6 +110,23 @@ func (h *health) recordUpload(byteCount int) {
 	}
 }
 
+func (conn *connection) recordUploadProgress() {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	if conn.tickCount-conn.uploadEndTick > uploadGapTicks {
+		conn.uploadStartTick = conn.tickCount
+	}
+	conn.uploadEndTick = conn.tickCount
+}
+
+// hasSlowUpload reports whether a recent upload has taken so long that it explains an expired transaction ID.
+func (conn *connection) hasSlowUpload() bool {
+	const minTicks = uint64(timing.MaxEpochAge / timing.ClientTickInterval)
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	return conn.uploadEndTick-conn.uploadStartTick >= minTicks && conn.tickCount-conn.uploadEndTick < minTicks
+}
+
 // tick advances the failure detector by timing.ClientTickInterval. With refresh, it requests
 // the topology in any case.
 func (conn *connection) tick(refresh bool) {
@@ -143,7 +164,7 @@ func (conn *connection) checkProbeTimeout() {
 }
 
 // expireCalls counts one tick, and fails the calls whose context has ended or
-// that are older than callTimeoutTicks.
+// that are older than callTimeoutTicks, counted from the end of the last slow upload.
 func (conn *connection) expireCalls() (tickCount uint64, pendingCount int) {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
@@ -158,7 +179,7 @@ func (conn *connection) expireCalls() (tickCount uint64, pendingCount int) {
 		switch {
 		case waiter.exchange.ctx.Err() != nil:
 			conn.failCall(waiter.id, newContextError(waiter.exchange.ctx))
-		case conn.tickCount-waiter.startTick >= callTimeoutTicks:
+		case conn.tickCount-max(waiter.startTick, conn.uploadEndTick) >= callTimeoutTicks:
 			conn.failCall(waiter.id, newError(ErrUnavailable, "node %s: no response for %s", conn.address, time.Duration(callTimeoutTicks)*timing.ClientTickInterval))
 		}
 		if scannedCount++; scannedCount%scannedCallsPerLock == 0 {

@@ -1558,7 +1558,9 @@ type CommitResponse struct {
 	CommitTimestamp uint64                 `protobuf:"varint,1,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	// In place of commit_timestamp: the highest vote of vote_shards. Once such responses cover every shard
 	// that the request reads, checks or writes, it has committed at the highest of them.
-	HighestVote   uint64 `protobuf:"varint,2,opt,name=highest_vote,json=highestVote,proto3" json:"highest_vote,omitempty"`
+	HighestVote uint64 `protobuf:"varint,2,opt,name=highest_vote,json=highestVote,proto3" json:"highest_vote,omitempty"`
+	// The ID that the node has assigned, if the request had none.
+	TransactionId []byte `protobuf:"bytes,3,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1605,6 +1607,13 @@ func (x *CommitResponse) GetHighestVote() uint64 {
 		return x.HighestVote
 	}
 	return 0
+}
+
+func (x *CommitResponse) GetTransactionId() []byte {
+	if x != nil {
+		return x.TransactionId
+	}
+	return nil
 }
 
 type ResolveRequest struct {
@@ -2446,8 +2455,10 @@ type BatchResponse struct {
 	FlushIntervalNanoseconds uint32 `protobuf:"varint,15,opt,name=flush_interval_nanoseconds,json=flushIntervalNanoseconds,proto3" json:"flush_interval_nanoseconds,omitempty"`
 	// The node invites BatchRequest.compressed. It does so unless the client is on loopback.
 	AcceptsCompression bool `protobuf:"varint,30,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// More bytes of an incomplete BatchRequest have arrived. On a slow link, this shows that the node is alive.
+	IsReceiving   bool `protobuf:"varint,31,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchResponse) Reset() {
@@ -2532,6 +2543,13 @@ func (x *BatchResponse) GetFlushIntervalNanoseconds() uint32 {
 func (x *BatchResponse) GetAcceptsCompression() bool {
 	if x != nil {
 		return x.AcceptsCompression
+	}
+	return false
+}
+
+func (x *BatchResponse) GetIsReceiving() bool {
+	if x != nil {
+		return x.IsReceiving
 	}
 	return false
 }
@@ -2724,10 +2742,11 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"voteShards\x12\x1e\n" +
 	"\n" +
 	"repeatable\x18( \x01(\bR\n" +
-	"repeatable\"^\n" +
+	"repeatable\"\x85\x01\n" +
 	"\x0eCommitResponse\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\x12!\n" +
-	"\fhighest_vote\x18\x02 \x01(\x04R\vhighestVote\"F\n" +
+	"\fhighest_vote\x18\x02 \x01(\x04R\vhighestVote\x12%\n" +
+	"\x0etransaction_id\x18\x03 \x01(\fR\rtransactionId\"F\n" +
 	"\x0eResolveRequest\x124\n" +
 	"\arequest\x18\x01 \x01(\v2\x1a.plimsoll.v1.CommitRequestR\arequest\"Z\n" +
 	"\x0fResolveResponse\x12\x1c\n" +
@@ -2811,7 +2830,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\frelay_client\x18\x14 \x01(\x04R\vrelayClient\x12\x1e\n" +
 	"\n" +
 	"compressed\x18\x1e \x01(\fR\n" +
-	"compressed\"\xfb\x02\n" +
+	"compressed\"\x9e\x03\n" +
 	"\rBatchResponse\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.plimsoll.v1.ResponseR\tresponses\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
@@ -2822,7 +2841,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\rreplica_terms\x18\v \x01(\v2\x19.plimsoll.v1.ReplicaTermsR\freplicaTerms\x12&\n" +
 	"\x0faccepts_fan_out\x18\f \x01(\bR\racceptsFanOut\x12<\n" +
 	"\x1aflush_interval_nanoseconds\x18\x0f \x01(\rR\x18flushIntervalNanoseconds\x12/\n" +
-	"\x13accepts_compression\x18\x1e \x01(\bR\x12acceptsCompression\"E\n" +
+	"\x13accepts_compression\x18\x1e \x01(\bR\x12acceptsCompression\x12!\n" +
+	"\fis_receiving\x18\x1f \x01(\bR\visReceiving\"E\n" +
 	"\fReplicaTerms\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12\x14\n" +

@@ -61,6 +61,7 @@ func (commit *commitOperation) resume(s *services, call *Call) {
 	t := &commit.transaction
 	if !commit.hasID {
 		t.id = s.newTxnID(call.timestamp.Epoch())
+		commit.result.TransactionId = t.id.Append(nil)
 	}
 	switch running := s.coordinator.findTransaction(t.transactionKey); {
 	case t.id.Epoch() > call.timestamp.Epoch():

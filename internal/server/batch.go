@@ -53,6 +53,8 @@ type batchStream struct {
 	// unansweredCount counts the requests that were read and whose response is not yet sent.
 	unansweredCount atomic.Int64
 	termProbes      termProbes
+	// hasProgress is set while BatchResponse.IsReceiving is due.
+	hasProgress atomic.Bool
 	// isFinishing is set once the stream may end with its last response.
 	isFinishing atomic.Bool
 	// These have capacity one. urgentWakeup ends the sender's wait for the flush interval.
@@ -79,6 +81,10 @@ func (f *frontend) serveBatch(stream *limitedStream) error {
 		b.publish(b.staged)
 		clear(b.staged)
 		b.staged = b.staged[:0]
+	}
+	stream.onProgress = func() {
+		b.hasProgress.Store(true)
+		b.wakeSender()
 	}
 	f.mutex.Lock()
 	f.streams[b] = struct{}{}
@@ -230,7 +236,7 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 		taken, b.ready = b.ready, taken[:0]
 		b.frontend.runtime.Stages[stagetime.Reply].Record(b.frontend.runtime.Now()-b.sampleTime, len(taken))
 		b.mutex.Unlock()
-		for remaining := taken; len(remaining) > 0 || b.termProbes.isAnswerDue() || message.TopologyVersion != b.frontend.gateway.GetTopologyVersion(); {
+		for remaining := taken; len(remaining) > 0 || b.hasProgress.Load() || b.termProbes.isAnswerDue() || message.TopologyVersion != b.frontend.gateway.GetTopologyVersion(); {
 			stalled.Reset(timing.StreamSendTimeout)
 			sentCount, err := b.sendMessage(message, remaining)
 			stalled.Stop()
@@ -249,7 +255,7 @@ func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedRe
 	message.Epoch = uint64(b.frontend.gateway.GetEpoch())
 	message.TopologyVersion = b.frontend.gateway.GetTopologyVersion()
 	message.FlushIntervalNanoseconds = uint32(max(b.frontend.runtime.GetFlushIntervals().Write, 1))
-	message.AcceptsFanOut = b.acceptsFanOut()
+	message.AcceptsFanOut, message.IsReceiving = b.acceptsFanOut(), b.hasProgress.Swap(false)
 	b.termProbes.fillAnswer(message, b.frontend.terms)
 	count, byteCount := 0, 0
 	for ; count < len(responses) && (count == 0 || byteCount+responses[count].byteCount <= targetResponseBytes); count++ {

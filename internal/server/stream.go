@@ -23,6 +23,9 @@ import (
 // A connection is closed if it moves less than transferChunkBytes of a message in timing.TransferChunkTimeout.
 const transferChunkBytes = 1 << 20
 
+// progressChunkBytes take 156 ms at the lowest bandwidth that transferChunkBytes permits, a third of the Go client's probe timeout.
+const progressChunkBytes = 16 << 10
+
 // gRPC reports when it has freed a buffer only if that is large enough to pool.
 const minTrackedBufferBytes = 4 << 10
 
@@ -48,6 +51,8 @@ type limitedStream struct {
 	awaitsAllResponses bool
 	// reservation is that of the last message from RecvMsg.
 	reservation requestReservation
+	// onProgress, unless it is nil, is called at most once per timing.UploadProgressInterval while a message is arriving.
+	onProgress func()
 }
 
 func (s *limitedStream) Context() context.Context { return s.ctx }
@@ -98,35 +103,44 @@ func (s *limitedStream) readMessage(maxUnreservedBytes int) (encoded []byte, res
 		return nil, reservation, err
 	}
 	if length <= maxUnreservedBytes {
-		timer := time.AfterFunc(timing.TransferChunkTimeout, s.closeConnection)
-		defer timer.Stop()
 		// The copy is allocated only once the bytes have arrived.
-		buffers, err := s.reader.Read(length)
+		var buffers mem.BufferSlice
+		err := s.readChunks(length, func(chunk mem.BufferSlice) { buffers = append(buffers, chunk...) })
 		defer buffers.Free()
 		return buffers.Materialize(), reservation, err
 	}
 	if reservation, err = s.requests.reserve(s.ctx, int64(length)); err != nil {
 		return nil, reservation, err
 	}
-	if encoded, err = s.readChunks(length); err != nil {
+	encoded, offset := make([]byte, length), 0
+	if err = s.readChunks(length, func(chunk mem.BufferSlice) {
+		offset += chunk.CopyTo(encoded[offset:])
+		chunk.Free()
+	}); err != nil {
 		s.requests.release(&reservation)
 	}
 	return encoded, reservation, err
 }
 
-func (s *limitedStream) readChunks(length int) ([]byte, error) {
+// readChunks passes the next length bytes to consume, which must free them.
+func (s *limitedStream) readChunks(length int, consume func(mem.BufferSlice)) error {
 	timer := time.AfterFunc(timing.TransferChunkTimeout, s.closeConnection)
 	defer timer.Stop()
-	encoded := make([]byte, length)
-	for offset := 0; offset < length; timer.Reset(timing.TransferChunkTimeout) {
-		buffers, err := s.reader.Read(min(length-offset, transferChunkBytes))
+	for offset, reportTime := 0, time.Now(); offset < length; {
+		chunk, err := s.reader.Read(min(length-offset, progressChunkBytes))
 		if err != nil {
-			return nil, err
+			return err
 		}
-		offset += buffers.CopyTo(encoded[offset:])
-		buffers.Free()
+		offset += chunk.Len()
+		if consume(chunk); offset%transferChunkBytes == 0 {
+			timer.Reset(timing.TransferChunkTimeout)
+		}
+		if offset < length && s.onProgress != nil && time.Since(reportTime) >= timing.UploadProgressInterval {
+			reportTime = time.Now()
+			s.onProgress()
+		}
 	}
-	return encoded, nil
+	return nil
 }
 
 func (s *limitedStream) closeConnection() { s.conn.Close() }

@@ -31,6 +31,8 @@ const (
 	// WatchSilenceTimeout moves a feed to another node.
 	WatchSilenceTimeout     = 1500 * time.Millisecond
 	TopologyRefreshInterval = time.Second
+	// UploadProgressInterval spaces the responses by which a node shows that a request is still arriving.
+	UploadProgressInterval = 50 * time.Millisecond
 	// ClientCallTimeout bounds the wait for a node that answers probes but not a call.
 	ClientCallTimeout = 23 * time.Second
 )

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # One put of 500 kB over a link with 60 ms of delay each way, no loss and no rate limit. CONTROL=1 uses 10 ms.
 # Run it in a private network namespace, because it adds a TUN device and an nftables table.
-# expected-failure: ^FAIL: .*outcome unknown
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 run_step hash nft ip python3
 clean_up_extra() { nft delete table ip delay_link 2>/dev/null; }

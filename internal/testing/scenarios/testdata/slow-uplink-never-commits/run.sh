@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # One commit of 300 kB over an uplink of 2 Mbit/s without loss. CONTROL=1 uses 32 Mbit/s.
-# expected-failure: ^FAIL: Commit at .*transaction outcome unknown
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 build_probe
 run_step run_cli local up --memory 512MiB --shards 4 --primary-nodes 1 --no-standby
