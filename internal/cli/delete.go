@@ -38,6 +38,7 @@ once both sites lack the rows. After an interruption, run it again to resume it.
 		},
 	}
 	command.Flags().StringVar(&prefix, "prefix", "", "delete all keys that start with `prefix`")
+	addJobFlags(command)
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "with --prefix, count the rows and delete nothing")
 	deleteKeys := flags.bind(a, command, func(ctx context.Context, db *client.Client, keys [][]byte) error {
 		var transaction client.OneShot

@@ -20,7 +20,10 @@ func newStandbyCommand(a *app) *cobra.Command {
 While it is lifted, a forced failover can lose any number of commits. The limit
 returns by itself once the standby has fallen behind and caught up again.
 With --node, it returns once those nodes have restarted or been removed, and the
-standby has caught up.`,
+standby has caught up.
+
+The command first tells the standby, over the link or on its own connection, so
+that a promotion reports an open-ended loss window.`,
 		Args: cobra.NoArgs,
 	}
 	nodes := suspend.Flags().StringSlice("node", nil, "`IDs` of the standby nodes that you will reboot or replace")
@@ -84,7 +87,8 @@ func newSwitchoverCommand(a *app) *cobra.Command {
 The command first waits up to 5 s for the standby to catch up. Writes then pause
 while the primary ships its last commits, and clients move to the new primary.
 If that does not finish within seconds, the original primary resumes writes and
-the command fails.`,
+the command fails. If the link fails at the handover, no site accepts writes, and
+the command names the steps that end that.`,
 		Args: cobra.NoArgs,
 	}
 	p := newProcedureCommand(a, pb.ProcedureKind_SWITCHOVER, command, func(ctx context.Context, p *procedureCommand, _ []string) (string, error) {

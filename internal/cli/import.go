@@ -57,6 +57,7 @@ writes again any earlier rows that have changed since.`,
 			return a.printLine(counts, "%s %s", verb, formatCounts(counts))
 		},
 	}
+	addJobFlags(command)
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "check the file and write nothing")
 	return command
 }

@@ -11,13 +11,24 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/job"
 )
 
+const withoutStandbyFlag = "without-standby"
+
+// addJobFlags adds the flags that withJobTarget reads.
+func addJobFlags(command *cobra.Command) {
+	command.Flags().Bool(withoutStandbyFlag, false, "while the lag limit is lifted, succeed although a failover can lose the result")
+}
+
 func (a *app) withJobTarget(ctx context.Context, action func(context.Context, job.Target) error) error {
 	clientConfig, err := a.loadClientConfig()
 	if err != nil {
 		return err
 	}
+	skipsStandby, err := a.command.Flags().GetBool(withoutStandbyFlag)
+	if err != nil {
+		return err
+	}
 	return a.withAuditedClient(ctx, func(ctx context.Context, db *client.Client) error {
-		return action(ctx, job.Target{DB: db, Config: clientConfig})
+		return action(ctx, job.Target{DB: db, Config: clientConfig, SkipsSuspendedStandby: skipsStandby})
 	})
 }
 

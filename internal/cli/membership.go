@@ -38,6 +38,7 @@ It gives up the disks only of nodes that are down when it starts and stay down f
 	}
 	p := newProcedureCommand(a, pb.ProcedureKind_REMOVE_NODES, remove, prepareNodeRemoval)
 	remove.Flags().StringVar(&p.site, "site", "", "`name` of the nodes' site (default: found by membership)")
+	p.addUnreportedLossFlag(remove)
 	return newParentCommand("node", "Add or remove nodes, or recover from the loss of a majority", add, remove, newRecoverCommand(a))
 }
 

@@ -108,7 +108,7 @@ func (s *settleCommand) settleEntries(ctx context.Context, connection *adminclie
 	if err != nil {
 		return err
 	}
-	if _, err := job.CheckForFailover(ctx, clientConfig, client.TimelineID(connection.Status.Timeline)); err != nil {
+	if err := job.CheckForFailover(ctx, clientConfig, client.TimelineID(connection.Status.Timeline)); err != nil {
 		return fmt.Errorf("the command is incomplete, run it again: %w", err)
 	}
 	return nil

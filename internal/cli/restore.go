@@ -42,6 +42,7 @@ failover, run it again: it resumes.` + locationHelp,
 	}
 	command.Flags().Var(pointFlag{&options.To}, "to", "restore a continuous backup to this RFC 3339 time or timestamp:N (default: the latest)")
 	command.Flags().Var(&options.Part, "part", "load only part I of N; after all parts, run the command without --part")
+	addJobFlags(command)
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "only verify all files of the backup, or those that --to needs; needs no deployment")
 	command.Flags().BoolVar(&list, "list", false, "only list the periods that a continuous backup covers; needs no deployment")
 	command.MarkFlagsMutuallyExclusive("list", "dry-run", "part")

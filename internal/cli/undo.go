@@ -43,6 +43,7 @@ With --output json, each listed row is one line, and the totals are the last.` +
 	command.Flags().BoolVar(&hasAllKeys, "all-keys", false, "revert all keys, in place of --prefix")
 	command.Flags().Var(pointFlag{&options.From}, "from", "start of the window: an RFC 3339 time or timestamp:N")
 	command.Flags().Var(pointFlag{&options.To}, "to", "end of the window, inclusive")
+	addJobFlags(command)
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "write nothing, and also list the rows that would be reverted")
 	command.Flags().Var(&memory, "memory", "size of the rows that one pass over the backup reverts")
 	for _, name := range []string{"from", "to"} {

@@ -36,6 +36,14 @@ func (r *Replica) RaiseTerm(minTerm uint64) bool {
 	return true
 }
 
+// EndTerm makes the replica reject the leaders of its current term, and of those that it may have missed. It does not campaign.
+func (r *Replica) EndTerm() {
+	const endedTermCount = 1 << 16
+	r.endDelegation()
+	// Any message with a higher term makes the library adopt that term.
+	r.step(&wire.Raft{Type: uint32(raftpb.MsgForgetLeader), Term: r.Term() + endedTermCount})
+}
+
 // TakeLeadership makes a voter campaign although its leader works. It loses if its log is behind.
 func (r *Replica) TakeLeadership() {
 	if r.status.RaftState == raft.StateFollower && r.members.isVoter(r.id) && r.recovery.MayCampaign(new(r.getView()), r.Term()+1) {

@@ -41,6 +41,21 @@ func RunProcedure(ctx context.Context, config client.Config, site string, reques
 func RunProcedureVia(ctx context.Context, config client.Config, connection *Connection, site string,
 	request *plimsollv1.ProcedureRequest, onProgress func(*plimsollv1.Procedure),
 ) (*plimsollv1.Procedure, error) {
+	defer func() {
+		if connection != nil {
+			_ = connection.Close()
+		}
+	}()
+	return runWithAnnouncement(ctx, config, site, request, func(request *plimsollv1.ProcedureRequest) (*plimsollv1.Procedure, error) {
+		defer func() { connection = nil }()
+		return runOnSite(ctx, config, connection, site, request, onProgress)
+	})
+}
+
+// runOnSite is RunProcedureVia without any call to the other site.
+func runOnSite(ctx context.Context, config client.Config, connection *Connection, site string,
+	request *plimsollv1.ProcedureRequest, onProgress func(*plimsollv1.Procedure),
+) (*plimsollv1.Procedure, error) {
 	if request.RequestId == 0 {
 		request = request.CloneVT()
 		request.RequestId = rand.Uint64() | 1

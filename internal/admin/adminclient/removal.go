@@ -80,7 +80,7 @@ func RecoverQuorums(ctx context.Context, config client.Config, lostNodes []uint3
 // It sets request.RunningNodes.
 func PrepareRemoval(ctx context.Context, config client.Config, site string, request *plimsollv1.ProcedureRequest, report func(step string)) error {
 	replies := FetchAllStatuses(ctx, config)
-	suspension := &plimsollv1.ProcedureRequest{Kind: plimsollv1.ProcedureKind_SUSPEND_STANDBY, DryRun: request.DryRun}
+	suspension := &plimsollv1.ProcedureRequest{Kind: plimsollv1.ProcedureKind_SUSPEND_STANDBY, DryRun: request.DryRun, AllowUnreportedLoss: request.AllowUnreportedLoss}
 	silentNodes := listSilentNodes(replies, request.Nodes)
 	defer func() { request.RunningNodes = listRunningNodes(request.Nodes, silentNodes) }()
 	if len(silentNodes) == 0 {

@@ -24,7 +24,8 @@ func formatSuspensionAdvice(site *pb.SiteStatus) string {
 	case site.GetStandby().GetLimitLiftedReason() != "":
 		return ""
 	case site.GetLinkSilent():
-		return fmt.Sprintf("; if you are sure that site %s has not been promoted, `plimsoll standby suspend` keeps writes going, with an unbounded loss window", site.GetOtherSite())
+		return fmt.Sprintf("; if you are sure that site %s has not been promoted, `plimsoll standby suspend` keeps writes going, with an unbounded loss window; "+
+			"it needs --allow-unreported-loss if that site does not answer", site.GetOtherSite())
 	default:
 		return "; `plimsoll standby suspend` keeps writes going, with an unbounded loss window"
 	}
@@ -113,6 +114,9 @@ func DescribeLossWindow(site *pb.SiteStatus) string {
 	window, start := site.GetSiteProcedure().GetLossWindow(), "an unknown start"
 	if window.GetStartUnixMs() > 0 {
 		start = formatTime(window.StartUnixMs)
+	}
+	if site.GetSiteProcedure().GetKind() == pb.ProcedureKind_REJOIN {
+		return ""
 	}
 	switch window.GetBound() {
 	case pb.LossWindow_BOUND_UNSPECIFIED:

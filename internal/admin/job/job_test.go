@@ -24,7 +24,7 @@ func TestJobNoticesEveryChangeOfItsProgress(t *testing.T) {
 	requireError(err, nil)
 	ctx, db, definition := t.Context(), localclustertest.OpenClient(t, cluster), Definition{"test", "a test"}
 	startJob := func() (*Job, *Cursor) {
-		job, err := Start(ctx, Target{db, clientConfig}, definition, nil)
+		job, err := Start(ctx, Target{DB: db, Config: clientConfig}, definition, nil)
 		requireError(err, nil)
 		return job, job.OpenCursor(5, 0)
 	}
@@ -65,7 +65,7 @@ func TestRunWritesNothingOnceItsJobHasEnded(t *testing.T) {
 	require.NoError(t, err)
 	ctx, db := t.Context(), localclustertest.OpenClient(t, cluster)
 	startJob := func() *Job {
-		job, err := Start(ctx, Target{db, clientConfig}, Definition{Name: RestoreName}, nil)
+		job, err := Start(ctx, Target{DB: db, Config: clientConfig}, Definition{Name: RestoreName}, nil)
 		require.NoError(t, err)
 		return job
 	}
@@ -86,6 +86,6 @@ func TestRunWritesNothingOnceItsJobHasEnded(t *testing.T) {
 	requireFenced()
 	require.ErrorIs(t, stalled.Finish(ctx, nil), ErrProgressLost)
 
-	_, err = Start(ctx, Target{db, clientConfig}, Definition{Name: "delete"}, nil)
+	_, err = Start(ctx, Target{DB: db, Config: clientConfig}, Definition{Name: "delete"}, nil)
 	require.ErrorContains(t, err, "unfinished restore")
 }

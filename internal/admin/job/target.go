@@ -25,6 +25,8 @@ type Target struct {
 	DB *client.Client
 	// Config is that of DB.
 	Config client.Config
+	// SkipsSuspendedStandby lets a job succeed without the standby while the lag limit is lifted.
+	SkipsSuspendedStandby bool
 }
 
 // chooseKeyPrefix returns a prefix that every binary to which the deployment can roll back accepts.
@@ -44,42 +46,57 @@ func (t Target) chooseKeyPrefix(ctx context.Context) (string, error) {
 	return prefix, nil
 }
 
-// waitForStandby returns nil once the standby has commit, or if the primary runs without a standby.
+// waitForStandby returns nil once the standby has commit, or if the deployment has no standby.
 func (t Target) waitForStandby(ctx context.Context, commit client.Result) error {
 	for deadline := time.Now().Add(standbyTimeout); ; {
-		if isUnprotected, err := CheckForFailover(ctx, t.Config, commit.Timeline); isUnprotected || err != nil {
+		replies := adminclient.FetchAllStatuses(ctx, t.Config)
+		unprotected, err := findUnprotectedPrimary(replies, commit.Timeline)
+		if err != nil || unprotected != nil && (unprotected.OtherSite == "" || t.SkipsSuspendedStandby) {
 			return err
 		}
 		attempt, cancel := context.WithTimeout(ctx, statusInterval)
-		_, err := t.DB.WaitForStandby(attempt, commit)
-		if err != nil {
+		if _, err = t.DB.WaitForStandby(attempt, commit); err != nil {
 			<-attempt.Done()
 		}
 		cancel()
-		switch {
+		switch isExpired := ctx.Err() != nil || time.Now().After(deadline); {
 		case err == nil:
 			return nil
 		case errors.Is(err, client.ErrSnapshotExpired):
 			return ErrProgressLost
-		case ctx.Err() != nil || time.Now().After(deadline):
+		case unprotected != nil && (isExpired || lacksFollowingStandby(unprotected, replies)):
+			return fmt.Errorf("site %s has its commits, but a failover would lose them, because the standby does not and the lag limit is lifted; "+
+				"let the standby catch up, or pass --without-standby", unprotected.Site)
+		case isExpired:
 			return fmt.Errorf("the standby has not confirmed its last commits: %w", err)
 		}
 	}
 }
 
-// CheckForFailover returns an error if a site has been promoted by force in place of the primary of timeline,
-// which may not know it yet. isUnprotected means that this primary runs with its lag limit lifted, and has no successor.
-func CheckForFailover(ctx context.Context, config client.Config, timeline client.TimelineID) (isUnprotected bool, err error) {
-	replies := adminclient.FetchAllStatuses(ctx, config)
+// lacksFollowingStandby reports whether the other site of primary is silent, or waits for `rejoin`.
+func lacksFollowingStandby(primary *pb.SiteStatus, replies []adminclient.Reply) bool {
+	return primary.LinkSilent || slices.ContainsFunc(replies, func(reply adminclient.Reply) bool {
+		return reply.Status.GetSite() == primary.OtherSite && reply.Status.Role == pb.SiteRole_FENCED &&
+			reply.Status.SiteProcedure.GetState() != pb.Procedure_RUNNING
+	})
+}
+
+// CheckForFailover returns an error if a site has been promoted by force in place of the primary of timeline, which may not know it yet.
+func CheckForFailover(ctx context.Context, config client.Config, timeline client.TimelineID) error {
+	_, err := findUnprotectedPrimary(adminclient.FetchAllStatuses(ctx, config), timeline)
+	return err
+}
+
+// findUnprotectedPrimary returns the primary of timeline if its lag limit is lifted and it has no successor, and the error of CheckForFailover.
+func findUnprotectedPrimary(replies []adminclient.Reply, timeline client.TimelineID) (primary *pb.SiteStatus, _ error) {
 	for _, reply := range replies {
-		if reply.Status.GetRole() != pb.SiteRole_PRIMARY || reply.Status.GetStandby().GetLimitLiftedReason() == "" {
-			continue
-		}
-		if client.TimelineID(reply.Status.Timeline) == timeline {
-			isUnprotected = !adminclient.IsSuperseded(reply.Status, replies)
-		} else if slices.Contains(reply.Status.Timelines, uint64(timeline)) {
-			return false, fmt.Errorf("a failover to site %s may have lost its last commits", reply.Status.Site)
+		switch status := reply.Status; {
+		case status.GetRole() != pb.SiteRole_PRIMARY || status.GetStandby().GetLimitLiftedReason() == "":
+		case client.TimelineID(status.Timeline) != timeline && slices.Contains(status.Timelines, uint64(timeline)):
+			return nil, fmt.Errorf("a failover to site %s may have lost its last commits", status.Site)
+		case client.TimelineID(status.Timeline) == timeline && !adminclient.IsSuperseded(status, replies):
+			primary = status
 		}
 	}
-	return isUnprotected, nil
+	return primary, nil
 }

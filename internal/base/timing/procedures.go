@@ -10,6 +10,10 @@ const (
 	ProcedureReadinessTimeout = 5 * time.Second
 	// ControlWarmUpTime is how long a new leader collects reports and cross-site heartbeats before it refuses a procedure.
 	ControlWarmUpTime = 1500 * time.Millisecond
+	// AnnouncementTimeout is how long a primary lets an operator record a suspension in the standby, whose loss window is open meanwhile.
+	AnnouncementTimeout = 30 * time.Second
+	// LeadershipGapTimeout is the time without a running control leader after which an operator may have taken the standby for down.
+	LeadershipGapTimeout = 2 * time.Second
 
 	// FenceTimeout is how long a promotion waits for the old primary to fence and
 	// ship its last commits.

@@ -882,9 +882,11 @@ type SiteUpdate struct {
 	// Set if the receiver may not have it.
 	State *SiteState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// Sometimes set: an encoded plimsoll.v1.SiteStatus, as of state_version and mode_version.
-	Status        []byte `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
-	StateVersion  uint64 `protobuf:"varint,5,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
-	ModeVersion   uint64 `protobuf:"varint,6,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
+	Status       []byte `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
+	StateVersion uint64 `protobuf:"varint,5,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	ModeVersion  uint64 `protobuf:"varint,6,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
+	// The sender's failover.Observation.LeadershipID. Earlier releases send none.
+	LeadershipId  uint64 `protobuf:"fixed64,70,opt,name=leadership_id,json=leadershipId,proto3" json:"leadership_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -957,6 +959,13 @@ func (x *SiteUpdate) GetStateVersion() uint64 {
 func (x *SiteUpdate) GetModeVersion() uint64 {
 	if x != nil {
 		return x.ModeVersion
+	}
+	return 0
+}
+
+func (x *SiteUpdate) GetLeadershipId() uint64 {
+	if x != nil {
+		return x.LeadershipId
 	}
 	return 0
 }
@@ -2025,7 +2034,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"spareBytes\"q\n" +
 	"\vNodeReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports\x12,\n" +
-	"\x12lease_grant_age_ms\x18\xc8\x01 \x01(\x04R\x0fleaseGrantAgeMs\"\xe9\x01\n" +
+	"\x12lease_grant_age_ms\x18\xc8\x01 \x01(\x04R\x0fleaseGrantAgeMs\"\x8e\x02\n" +
 	"\n" +
 	"SiteUpdate\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x127\n" +
@@ -2033,7 +2042,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12\x16\n" +
 	"\x06status\x18\x04 \x01(\fR\x06status\x12#\n" +
 	"\rstate_version\x18\x05 \x01(\x04R\fstateVersion\x12!\n" +
-	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\xee\x03\n" +
+	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\x12#\n" +
+	"\rleadership_id\x18F \x01(\x06R\fleadershipId\"\xee\x03\n" +
 	"\x12CrossSiteHeartbeat\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
 	"\asummary\x18\x02 \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\asummary\x122\n" +

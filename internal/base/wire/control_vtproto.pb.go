@@ -266,6 +266,7 @@ func (m *SiteUpdate) CloneVT() *SiteUpdate {
 	r.State = m.State.CloneVT()
 	r.StateVersion = m.StateVersion
 	r.ModeVersion = m.ModeVersion
+	r.LeadershipId = m.LeadershipId
 	if rhs := m.Status; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1433,6 +1434,14 @@ func (m *SiteUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeadershipId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeadershipId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.ModeVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModeVersion))
@@ -2725,6 +2734,9 @@ func (m *SiteUpdate) SizeVT() (n int) {
 	}
 	if m.ModeVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModeVersion))
+	}
+	if m.LeadershipId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5164,6 +5176,16 @@ func (m *SiteUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadershipId", wireType)
+			}
+			m.LeadershipId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeadershipId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9468,6 +9490,16 @@ func (m *SiteUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadershipId", wireType)
+			}
+			m.LeadershipId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeadershipId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

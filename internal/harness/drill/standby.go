@@ -137,7 +137,7 @@ func runSuspendStandby(t *trial) {
 	t.killNodes(t.listStandbyNodes()...)
 	t.waitForRefusal("lag")
 	t.liftLimit()
-	t.runProcedure(t.primarySite, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY})
+	t.runProcedure(t.primarySite, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true})
 	t.sleep(t.getLagLimit() + t.options.FaultDuration)
 	t.waitForCommit()
 

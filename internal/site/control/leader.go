@@ -46,6 +46,10 @@ type leader struct {
 	// procedureID has been the site procedure since procedureSeenAt.
 	procedureID     uint64
 	procedureSeenAt time.Duration
+	// announcementID has been the site's wire.Suspension.AnnouncementId since announcementSeenAt.
+	announcementID     uint64
+	announcementSeenAt time.Duration
+	continuity         continuity
 
 	rereplicator rereplicator
 	growthPlan   growthPlan
@@ -60,6 +64,7 @@ type leader struct {
 
 func newLeader(node *nodeView, g *group) *leader {
 	l := &leader{nodeView: node, group: g, term: g.replica.Term(), startedAt: node.env.Now(), isStale: true}
+	l.continuity = node.takeContinuity(l.term)
 	l.monitor = shardMonitor{nodeView: node, group: g, table: make(shardTable, len(node.state.Shards))}
 	l.merges = mergeSupervisor{nodeView: node, monitor: &l.monitor, term: l.term}
 	l.sequencer.raiseFloor(kv.Epoch(max(g.machine.EpochCeiling, l.state.EpochFloor)))
@@ -159,6 +164,9 @@ func (l *leader) observe() failover.Observation {
 	if id := l.state.SiteProcedure.GetId(); id != l.procedureID {
 		l.procedureID, l.procedureSeenAt = id, now
 	}
+	if id := l.state.Suspension.GetAnnouncementId(); id != l.announcementID {
+		l.announcementID, l.announcementSeenAt = id, now
+	}
 	remote, remoteMembers := l.link.getCurrentSummary(l.state, now)
 	return failover.Observation{
 		Shards: l.monitor.shards, Redundancy: l.monitor.redundancy, GrowthObstacle: l.growthPlan.obstacle, Cut: kv.Timestamp(l.progress.Cut),
@@ -170,6 +178,7 @@ func (l *leader) observe() failover.Observation {
 		Nodes: l.nodes, IsBehind: l.link.heartbeat.GetStandbyBehind(), StandbyStallTime: l.standbyStall.update(l.progress, now),
 		Lag: l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.getLagLimit(),
 		ProcedureTime: now - l.procedureSeenAt, LeadershipTime: now - l.startedAt,
+		LeadershipID: l.continuity.getID(l.env), AnnouncementTime: now - l.announcementSeenAt,
 		NextEpoch: l.sequencer.next, EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),
 		WallTime: l.env.WallTime(), Random: l.env.Random, FinishedTombstones: l.merges.getFinishedTombstones(),
 	}

@@ -42,6 +42,9 @@ func isRunning(procedure *pb.Procedure) bool { return procedure.GetState() == pb
 // running procedure with GetProcedure. After cancel, which must run on the loop,
 // the procedure starts only if a leader has already been sent the request.
 func (a *Agent) StartProcedure(request *pb.ProcedureRequest, done func(*pb.Procedure, error)) (cancel func()) {
+	if a.maybeRecordSuspensionLocally(request, done) {
+		return func() {}
+	}
 	if len(a.calls.pending) == maxPendingCalls {
 		done(nil, fmt.Errorf("%d requests are waiting: %w", maxPendingCalls, ErrNoControlLeader))
 		return func() {}
@@ -125,6 +128,13 @@ func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 		return
 	}
 	next, procedure, err := l.startProcedure(request, call.MayWait)
+	if err != nil && next != nil && !request.DryRun {
+		// next announces the request, which is decided once that has been replicated.
+		l.proposeState(next)
+		return
+	} else if err != nil {
+		next = nil
+	}
 	switch _, isTransient := errors.AsType[failover.TransientError](err); {
 	case isTransient && call.MayWait:
 		// The reply has no procedure.
@@ -132,6 +142,9 @@ func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 		return
 	case err != nil:
 		procedure = &pb.Procedure{Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED, Message: err.Error()}
+		if refusal, isUnconfirmed := errors.AsType[failover.AnnouncementError](err); isUnconfirmed {
+			procedure.AnnouncementId = refusal.ID
+		}
 	case request.DryRun && next != nil:
 		next, procedure.Id, procedure.State = nil, 0, pb.Procedure_PLANNED
 	case next != nil && procedure.Id == 0:

@@ -85,7 +85,7 @@ func isStandby(state *wire.SiteState) bool { return state.Mode.Role.IsStandby() 
 // mayGroupAdopt reports whether a control group at the state known may continue from newer, which it has not committed.
 // A primary's group lacks the epochs that were reserved since, but a split site serves again only on a new timeline.
 func mayGroupAdopt(known, newer *wire.SiteState) bool {
-	return isStandby(known) && isStandby(newer) || isSplit(newer) && newer.Mode.Timeline == known.Mode.Timeline
+	return isStandby(known) && isStandby(newer) || isSplit(newer) && newer.Mode.Timeline == known.Mode.Timeline || differsOnlyInRemote(known, newer)
 }
 
 // maybeProposeAdoptedState brings a group from an old disk up to the state that the site's other nodes have.

@@ -21,6 +21,8 @@ type leaderView struct {
 	leader  kv.NodeID
 	term    uint64
 	heardAt time.Duration
+	// leadershipID is from the last update of another node, or zero if this one has led since.
+	leadershipID uint64
 	// status is the last update that had a status, or nil.
 	status *wire.SiteUpdate
 }
@@ -60,6 +62,7 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 		return
 	}
 	a.view.leader, a.view.term, a.view.heardAt = from, update.Term, a.env.Now()
+	a.view.leadershipID = update.LeadershipId
 	if len(update.Status) > 0 {
 		a.view.status = update
 	}
@@ -86,7 +89,7 @@ func (n *nodeView) requestState(node kv.NodeID, version uint64) {
 }
 
 func (l *leader) newUpdate() *wire.SiteUpdate {
-	return &wire.SiteUpdate{Term: l.term, Progress: l.progress, StateVersion: l.state.Version, ModeVersion: l.state.Mode.Version}
+	return &wire.SiteUpdate{Term: l.term, Progress: l.progress, StateVersion: l.state.Version, ModeVersion: l.state.Mode.Version, LeadershipId: l.continuity.getID(l.env)}
 }
 
 func (l *leader) broadcast(update *wire.SiteUpdate) {

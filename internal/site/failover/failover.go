@@ -18,6 +18,7 @@
 //   - A primary that learns of a descendant or sibling timeline fences itself. So does one whose
 //     standby has a part of its timeline that it lacks; it serves again only on a new timeline.
 //   - A handover is offered only while every shard has accepted its standby's history.
+//   - An operator lifts the lag limit only once the other site knows of it, or with AllowUnreportedLoss.
 //   - A newly initialized primary serves nothing until its standby has reported
 //     that it is empty, or an operator has suspended the standby.
 package failover
@@ -128,6 +129,10 @@ type Observation struct {
 	ProcedureTime time.Duration
 	// LeadershipTime is how long this leader has led.
 	LeadershipTime time.Duration
+	// LeadershipID is random. It stays the same only while one leader directly follows another, without a pause.
+	LeadershipID uint64
+	// AnnouncementTime is how long this leader has seen the current wire.Suspension.AnnouncementId.
+	AnnouncementTime time.Duration
 	// NextEpoch is above every epoch that this site has issued, or zero if unknown.
 	NextEpoch kv.Epoch
 	// EpochCeiling is the highest epoch that either site is known to have reserved.
@@ -151,6 +156,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	t := &transition{Observation: observation, state: state}
 	t.recordRemote()
 	t.advanceVersion()
+	t.advanceSuspension()
 	t.recordDrainedFence()
 	t.recordRedundancy()
 	t.fenceForLostHistory()
@@ -178,7 +184,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 }
 
 // Start checks request. It returns the procedure, and the state that starts it
-// or nil if nothing changes. An error is a refusal.
+// or nil if nothing changes. An error is a refusal, which can come with a state that announces the request.
 func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Observation) (*wire.SiteState, *pb.Procedure, error) {
 	t := &transition{Observation: observation, state: state}
 	if request.Kind == pb.ProcedureKind_SWITCHOVER && t.isTakingOver() {
@@ -199,6 +205,8 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 	switch request.Kind {
 	case pb.ProcedureKind_SUSPEND_STANDBY:
 		start = t.suspendStandby
+	case pb.ProcedureKind_RECORD_SUSPENSION:
+		start = t.recordSuspension
 	case pb.ProcedureKind_RESUME_STANDBY:
 		start = t.resumeStandby
 	case pb.ProcedureKind_ATTACH_STANDBY:
@@ -215,7 +223,9 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 		return nil, nil, fmt.Errorf("procedure kind %v is not supported", request.Kind)
 	}
 	procedure, err := start(request)
-	if err != nil {
+	if err != nil && t.state.Suspension.GetAnnouncementId() != state.Suspension.GetAnnouncementId() {
+		return t.state, nil, err
+	} else if err != nil {
 		return nil, nil, err
 	}
 	procedure.Kind, procedure.RequestId = request.Kind, request.RequestId
@@ -229,7 +239,7 @@ func Summarize(state *wire.SiteState) *wire.SiteSummary {
 		Control: state.Control, ReplicaCount: state.GetEffectiveReplicaCount(), LimitState: state.LimitState,
 		Fence: state.Fence, DeclinedHandover: state.DeclinedHandover, KnownRejoinId: state.Remote.GetRejoinId(),
 		DeploymentVersion: state.DeploymentVersion, LagLimit: state.LagLimit,
-		InstanceId: state.InstanceId, RemovedNodes: state.RemovedNodes,
+		InstanceId: state.InstanceId, RemovedNodes: state.RemovedNodes, Suspension: state.Suspension,
 		KnownLagLimitAnnouncement: state.Remote.GetLagLimit().GetAnnouncement(),
 		AttachmentCount:           state.Attachment.GetCount(),
 	}

@@ -116,7 +116,7 @@ func DescribeFence(state *wire.SiteState) string {
 	case wire.Fence_SWITCHOVER:
 		return "a switchover is draining the last commits"
 	case wire.Fence_HANDOVER:
-		return "a switchover has offered the primary role to the other site; if that site is lost, run `plimsoll promote --force` here"
+		return "a switchover has offered the primary role to the other site; " + describeHandoverRemedy(state)
 	case wire.Fence_PROMOTION:
 		return "the other site is being promoted"
 	case wire.Fence_SUPERSEDED:

@@ -77,6 +77,11 @@ func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure
 	if err != nil {
 		return nil, err
 	}
+	if t.state.LimitLiftedReason == "" {
+		if err := t.announceSuspension(request); err != nil {
+			return nil, err
+		}
+	}
 	if len(request.Nodes) > 0 && t.state.Allows(version.V2) {
 		return t.beginMaintenance(maintenance), nil
 	}

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -38,6 +39,8 @@ func (t *transition) describeStep() string {
 		return "waiting for the other site to confirm that it stays a primary"
 	case cause == wire.Fence_SWITCHOVER:
 		return fmt.Sprintf("waiting for the standby to confirm the last commit, at timestamp %v (its cut is %v)", t.Shards.LastCommit, t.Cut)
+	case cause == wire.Fence_HANDOVER && t.LinkSilence >= timing.LinkTimeout:
+		return "the link has failed, and the other site may have taken over; " + describeHandoverRemedy(t.state)
 	case cause == wire.Fence_HANDOVER:
 		return "waiting for the other site to take over"
 	case t.isRunning(pb.ProcedureKind_PROMOTE) && t.getRole() == wire.Role_ROLE_STANDBY:

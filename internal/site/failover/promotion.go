@@ -31,6 +31,9 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 	if err := t.requirePromotable(); err != nil {
 		return nil, err
 	}
+	if err := t.announcePromotion(request); err != nil {
+		return nil, err
+	}
 	procedure := t.beginProcedure(pb.ProcedureKind_PROMOTE, "")
 	procedure.ForkTimestamp, procedure.LossWindow = uint64(t.Shards.ResolvedTimestamp), t.computeLossWindow()
 	procedure.Message = fmt.Sprintf("site %q becomes the primary at timestamp %v or later; %s",
@@ -183,6 +186,7 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.Shards.EarliestWallTime).Add(-wallTimeMargin).UnixMilli()}
 	relation, _ := t.compareWithRemote()
 	switch fence := t.findRemoteFence(); {
+	case t.mayRemoteHaveLiftedLimit():
 	case fence != nil && kv.Timestamp(fence.LastCommitTimestamp) <= t.Shards.ResolvedTimestamp:
 		return &pb.LossWindow{Bound: pb.LossWindow_EMPTY}
 	case fence != nil:
@@ -191,7 +195,7 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 	case relation == same && t.state.Remote.LimitState == wire.LimitState_LIMIT_ENFORCED && t.Shards.ResolvedWallTime != 0 && !t.mayRemoteSuspendAutomatically():
 		// The primary measures lag from the visible cut that it last heard of. That can be above Applied after a restart.
 		// If the site's disks have been rolled back, it can be above ResolvedTimestamp too, but it precedes this leader.
-		cutWallTime := max(t.Shards.ResolvedWallTime, t.WallTime.Add(-t.LeadershipTime).UnixNano())
+		cutWallTime := max(t.Shards.ResolvedWallTime, t.getLeadershipWallTime())
 		window.Bound, window.EndUnixMs = pb.LossWindow_LAG_LIMIT, time.Unix(0, cutWallTime).Add(t.getRemoteLagLimit()).UnixMilli()+1
 	}
 	return window
@@ -223,7 +227,7 @@ func describeLoss(window *pb.LossWindow) string {
 	case pb.LossWindow_FENCE:
 		return fmt.Sprintf("commits from %s until the old primary's fence at %s may be lost", start, end)
 	case pb.LossWindow_LAG_LIMIT:
-		return fmt.Sprintf("commits from %s to %s may be lost, unless `standby suspend` ran on the old primary while it was unreachable", start, end)
+		return fmt.Sprintf("commits from %s to %s may be lost, unless `standby suspend` ran on the old primary without reaching this site", start, end)
 	default:
 		return fmt.Sprintf("any commit on the other site from %s on may be lost, because its lag limit was not known to be in force", start)
 	}

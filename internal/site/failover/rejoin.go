@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -35,6 +36,10 @@ func (t *transition) startRejoin(request *pb.ProcedureRequest) (*pb.Procedure, e
 		procedure.Message += fmt.Sprintf("; its last commit is at %v", t.Shards.LastCommit)
 	}
 	procedure.ForkTimestamp = uint64(divergence)
+	if relation == sibling && t.getRole().IsPrimary() {
+		procedure.LossWindow = t.computeAbandonedWindow()
+		procedure.Message += describeAbandonedWindow(procedure.LossWindow)
+	}
 	if len(lostNodes) > 0 && t.getRole().IsPrimary() {
 		t.edit().LostNodes = lostNodes
 		procedure.Message += fmt.Sprintf("; it gives up the later commits of the shards that only nodes %v had", lostNodes)
@@ -51,6 +56,23 @@ func (t *transition) startRejoin(request *pb.ProcedureRequest) (*pb.Procedure, e
 		t.setRole(wire.Role_ROLE_FENCED_STANDBY)
 	}
 	return procedure, nil
+}
+
+// computeAbandonedWindow returns the window of the commits that this site has acknowledged on timelines that the other site lacks.
+func (t *transition) computeAbandonedWindow() *pb.LossWindow {
+	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED}
+	if start := t.state.Timelines[countCommonTimelines(t.state.Timelines, t.state.Remote.Timelines)].StartWallTime; start != 0 {
+		window.StartUnixMs = time.Unix(0, start).Add(-wallTimeMargin).UnixMilli()
+	}
+	return window
+}
+
+// describeAbandonedWindow returns the end of a rejoin's message. window may be nil.
+func describeAbandonedWindow(window *pb.LossWindow) string {
+	if window.GetStartUnixMs() == 0 {
+		return ""
+	}
+	return "; every commit on its own timeline, from " + time.UnixMilli(window.StartUnixMs).UTC().Format(time.RFC3339Nano) + " on, is lost"
 }
 
 func (t *transition) listLostNodes(request *pb.ProcedureRequest) (lostNodes []uint32, err error) {
@@ -112,8 +134,8 @@ func (t *transition) advanceRejoin() {
 	case t.getRole() == wire.Role_ROLE_STANDBY:
 		isCaughtUp := t.Cut > kv.Timestamp(t.state.Mode.ForkTimestamp) && t.state.Remote.LimitState != wire.LimitState_LIMIT_CATCHING_UP && !t.IsBehind
 		if t.Shards.PendingCount == 0 && isCaughtUp {
-			t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q rolled back to timestamp %v, is the standby and has caught up",
-				t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp))
+			t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q rolled back to timestamp %v, is the standby and has caught up%s",
+				t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp), describeAbandonedWindow(t.state.SiteProcedure.LossWindow))
 		}
 	case t.requireLaterPrimary() != nil:
 		t.finishProcedure(pb.Procedure_FAILED, "%v", t.requireLaterPrimary())

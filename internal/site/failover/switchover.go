@@ -140,3 +140,14 @@ func (t *transition) advanceTakeover() {
 		t.setRole(wire.Role_ROLE_STANDBY)
 	}
 }
+
+// describeHandoverRemedy names the commands that end a handover without the link. The old primary
+// cannot resume by itself, because a lost offer and a lost acceptance look the same to it.
+func describeHandoverRemedy(state *wire.SiteState) string {
+	other := "SITE"
+	if members := state.ListMembers(false); len(members) > 0 {
+		other = members[0].Site
+	}
+	return fmt.Sprintf("to accept writes without the link, run `plimsoll promote --force --site %[1]s` and `plimsoll standby suspend --site %[1]s`, "+
+		"because that site has confirmed the last commit; if it is lost, run `plimsoll promote --force --site %[2]s --allow-unreported-loss`", other, state.Site)
+}

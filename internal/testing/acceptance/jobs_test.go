@@ -96,7 +96,8 @@ func TestImportFailsAfterFailoverAndResumes(t *testing.T) {
 	o.forceFailover()
 	o.requireNoError(pipe.Close())
 	o.requireJobResult(wait, false, "run it again")
-	o.runJob(input, true, "resumed", "import", "-")
+	o.runJob(input, false, "pass --without-standby", "import", "-")
+	o.runJob(input, true, "resumed", "import", "--without-standby", "-")
 	o.requireFinishedJob(input)
 }
 
@@ -131,7 +132,7 @@ func TestRestoreFailsAfterFailoverAndResumes(t *testing.T) {
 	o, _, wait := startRestore(10)
 	o.forceFailover()
 	o.requireJobResult(wait, false, "run it again")
-	o.runJob(nil, true, "restored 20000 rows", "restore", directory)
+	o.runJob(nil, true, "restored 20000 rows", "restore", "--without-standby", directory)
 	o.requireFinishedJob(input)
 
 	o, process, wait := startRestore(3)

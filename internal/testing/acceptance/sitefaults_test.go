@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -65,36 +66,27 @@ func (r *run) suspendStandby() {
 	r.logStep("suspending the standby")
 	nodes := r.listNodes(r.standby)
 	r.requireNoError(r.cluster.Kill(nodes...))
-	r.repeatCommand(nil, "standby", "suspend", "--site", r.primary)
+	r.repeatCommand(nil, "standby", "suspend", "--site", r.primary, "--allow-unreported-loss")
 	time.Sleep(r.history.LagLimit)
 	r.writeBulkData()
 	r.startNodes(nodes...)
 	r.repeatCommand(nil, "standby", "resume", "--site", r.primary)
 }
 
-// failOverDuringRefill kills the primary while the standby catches up after a suspension. The promotion may be refused.
+// failOverDuringRefill kills the primary while the standby catches up after a suspension. The standby must stay promotable.
 func (r *run) failOverDuringRefill() {
 	r.logStep("suspending the standby before a failover")
 	oldNodes, newNodes := r.listNodes(r.primary), r.listNodes(r.standby)
 	r.requireNoError(r.cluster.Kill(newNodes...))
-	r.repeatCommand(nil, "standby", "suspend", "--site", r.primary)
+	r.repeatCommand(nil, "standby", "suspend", "--site", r.primary, "--allow-unreported-loss")
 	r.writeBulkData()
 	r.startNodes(newNodes...)
 	r.hold()
 	r.requireNoError(r.cluster.Kill(oldNodes...))
 	time.Sleep(time.Second) // Long enough for the standby's elections.
-	err := r.tryChangingPrimary(r.getTime(), "promote", "--force", "--site", r.standby)
-	r.logStep("the promotion during the refill returned %.300v", err)
+	r.promoteStandby(false)
+	r.history.Forks[len(r.history.Forks)-1].IsLimitLifted = true
 	r.startNodes(oldNodes...)
-	if err != nil {
-		r.repeatCommand(nil, "standby", "resume", "--site", r.primary)
-		return
-	}
-	fork := &r.history.Forks[len(r.history.Forks)-1]
-	// The standby may not have heard of the suspension, and the window says that it assumes none.
-	if fork.IsLimitLifted = true; fork.LossWindow != nil {
-		fork.LossWindow.End = history.OpenEnd
-	}
 	r.setReplicaCount(r.primary, 3)
 	r.rejoinStandby(r.random.IntN(2) == 0)
 }
@@ -268,7 +260,7 @@ func (r *run) promoteBothSites() {
 	r.changeLink("--cut")
 	sibling := r.timeline
 	r.timeline = parent
-	r.promoteStandby(false)
+	r.changePrimary(false, "promote", "--force", "--site", r.standby, "--allow-unreported-loss")
 	r.hold()
 	r.changeLink("--reset")
 	r.waitForRole(r.primary, "FENCED")
@@ -278,18 +270,29 @@ func (r *run) promoteBothSites() {
 	r.rejoinStandby(false)
 }
 
-// promoteDamagedStandby tries to promote a standby that has lost a disk and cannot refill. The promotion may be refused.
+// lostShardRefusal matches the errors of a standby that has lost a shard's majority, or the commits up to its cut.
+var lostShardRefusal = regexp.MustCompile(`has no complete cut|shards of site \S+ have no leader`)
+
+// promoteDamagedStandby tries to promote a standby that has lost a disk and cannot refill. Only one without three replicas may refuse.
 func (r *run) promoteDamagedStandby() {
 	node := r.shuffleNodes(r.standby)[0]
 	r.requireNoError(r.cluster.SaveDisk(node))
 	r.hold()
 	r.waitForStandby()
+	status, err := r.fetchSiteStatus(r.standby)
+	r.requireNoError(err)
 	r.changeLink("--cut")
 	r.requireNoError(r.cluster.Kill(node))
 	forgettingFaults[r.random.IntN(len(forgettingFaults))](r, node)
 	r.startNodes(node)
 	r.hold()
-	err := r.tryChangingPrimary(r.getTime(), "promote", "--force", "--site", r.standby)
+	start := r.getTime()
+	r.waitUntil("the promotion succeeds, or is refused for the lost shard", func() error {
+		if err = r.tryChangingPrimary(start, "promote", "--force", "--site", r.standby); err != nil && status.ReplicaCount < 3 && lostShardRefusal.MatchString(err.Error()) {
+			return nil
+		}
+		return err
+	})
 	r.logStep("the promotion of the damaged standby returned %.300v", err)
 	r.changeLink("--reset")
 	if err == nil {

@@ -49,7 +49,7 @@ func TestPrefixDeletionThatAFailoverLosesFailsAndIsRepeatable(t *testing.T) {
 	if err := <-failures; err == nil || !strings.Contains(err.Error(), "the deletion is incomplete") {
 		t.Fatalf("the deletion returned %v, expected it to be incomplete", err)
 	}
-	c.expectOutput("deleted 10000 rows", "delete", "--prefix", "old/")
+	c.expectOutput("deleted 10000 rows", "delete", "--prefix", "old/", "--without-standby")
 	c.expectOutput("would delete 2 rows", "delete", "--prefix", "old", "--dry-run")
 	c.expectOutput("No unfinished jobs", "job", "list")
 }

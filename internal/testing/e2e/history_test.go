@@ -93,7 +93,7 @@ func TestReinitializedPrimaryWithCommitsIsFencedAndRejoins(t *testing.T) {
 	s := startHistoryScenario(t)
 	require.NoError(t, s.cluster.Kill(s.west...))
 	reinitializePrimary(t, s.cluster)
-	s.run("standby", "suspend")
+	s.run("standby", "suspend", "--allow-unreported-loss")
 	s.run("put", "new", "1")
 	// An election takes the epochs past those of the standby's cut.
 	require.NoError(t, s.cluster.Restart(t.Context(), s.east...))
@@ -240,7 +240,7 @@ func TestReleaseStandbyFencesReinitializedPrimary(t *testing.T) {
 		current.run("init", "--node", node)
 	}
 	current.run("local", "restart", "east")
-	current.run("standby", "suspend")
+	current.run("standby", "suspend", "--allow-unreported-loss")
 	current.run("local", "restart", "east")
 	current.run("put", "new", "1")
 	current.run("local", "restart", "west")

@@ -101,7 +101,7 @@ func TestNewPrimaryServesWithoutStandbyAfterSuspension(t *testing.T) {
 	cluster := localclustertest.Start(t, localcluster.Options{})
 	c := commandLine{t: t, directory: cluster.Directory()}
 	reinitializePrimary(t, cluster)
-	c.run("standby", "suspend")
+	c.run("standby", "suspend", "--allow-unreported-loss")
 	c.run("put", "order/1", "accepted")
 	c.expectOutput("accepted", "get", "order/1")
 }

@@ -66,6 +66,26 @@ var mutants = []mutant{
 		replacement: `true`,
 	},
 	{
+		name: "P7 a standby ignores the announcement of a suspension", test: "TestSuspensionOverLinkOpensWindowFirst",
+		original:    `remote.GetAnnouncementId() != 0 ||`,
+		replacement: ``,
+	},
+	{
+		name: "P7 a new control leader trusts the primary's last summary", test: "TestStandbyThatStartedDuringSilenceReportsOpenEnd",
+		original:    `t.state.NoticeLeadershipId != t.LeadershipID`,
+		replacement: `false`,
+	},
+	{
+		name: "P7 a control leader outlasts a record by half of its voters", test: "TestRecordWithoutControlLeaderEndsItsLeadership",
+		original:    `g.replica.EndTerm()`,
+		replacement: ``,
+	},
+	{
+		name: "P7 a loss window ends by the standby's clock", test: "TestWindowOfRestoredStandbyIgnoresItsSlowClock",
+		original:    `t.state.Remote.GetSuspension().GetKnownNoticeWallTime() + int64(wallTimeMargin)`,
+		replacement: `t.WallTime.Add(-t.LeadershipTime).UnixNano()`,
+	},
+	{
 		name: "P6 a replaced standby confirms the cut", test: "TestReplacedStandbyConfirmsNothing",
 		original:    `return hasMemberAddress && attachment.InstanceId == 0`,
 		replacement: `return true`,

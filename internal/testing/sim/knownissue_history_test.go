@@ -123,30 +123,6 @@ func TestCommitLostWithStandbyDiskIsExportedWhole(t *testing.T) {
 	knownissue.RequireFailure(t, `^P8 export at .*: the transaction has 2 entries, of which 2 are incomplete$`, checkExport(true))
 }
 
-// West is promoted, which fences east, and the link is cut. East is promoted too, except in the control, gets a write, and then rejoins.
-func TestFirstLossWindowCoversCommitsOfSitePromotedSecond(t *testing.T) {
-	t.Parallel()
-	checkWindow := func(promotesBoth bool) error {
-		return checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
-			s.requireProcedure(p, s.listMachines(west)[0], pb.ProcedureKind_PROMOTE)
-			window, healLink := s.monitor.timelineOrder[1].lossWindow, s.dropMessages(isBetweenSites)
-			p.sleep(5 * time.Second)
-			if promotesBoth {
-				s.requireProcedure(p, s.machines[0], pb.ProcedureKind_PROMOTE)
-			}
-			key, sendUnixMs := formatKey(paddingPrefix, 0), wallClockStart.Add(s.getClock()).UnixMilli()
-			isAcknowledged := s.tryPut(p, s.machines[0], key)
-			healLink()
-			isLost := !s.readConvergedState(p).hasRow(key) && isAcknowledged
-			if isLost && window.Bound != pb.LossWindow_OPEN_ENDED && sendUnixMs > window.EndUnixMs {
-				s.fail("P7 loss window", "a lost commit is outside the window with the bound %v", window.Bound)
-			}
-		})
-	}
-	require.NoError(t, checkWindow(false))
-	knownissue.RequireFailure(t, `^P7 loss window at .*: a lost commit is outside the window with the bound (EMPTY|FENCE)$`, checkWindow(true))
-}
-
 // The replicas of one shard are rolled back past a cross-shard commit. The operator keeps the primary's history, or the standby's in the control.
 func TestKeptHistoryOfPrimaryHasWholeTransactions(t *testing.T) {
 	t.Parallel()
@@ -287,7 +263,12 @@ func TestRolledBackMajorityAbortsNoCommitOfTheKeptOne(t *testing.T) {
 		})
 	}
 	require.NoError(t, checkSeeds(func(seed uint64) error { return checkCommit(seed, time.Second) }))
-	knownissue.RequireFailure(t, lostRowPattern, checkSeeds(func(seed uint64) error { return checkCommit(seed, 0) }))
+	// The bug shows in about one deployment of eight.
+	var err error
+	for seed := uint64(0); seed < 48 && err == nil; seed++ {
+		err = checkCommit(seed, 0)
+	}
+	knownissue.RequireFailure(t, lostRowPattern, err)
 }
 
 // A consumer resumes a token of an unknown timeline on a healthy primary, and opens a new stream after each timeout.

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
@@ -19,11 +20,17 @@ func (s *simulation) startProcedure(site string, request *pb.ProcedureRequest) b
 	request.RequestId = s.random.Uint64() | 1
 	s.maybeAllowFewerReplicas(site, request)
 	i.machine.logger.Info("requesting a procedure", "request", request)
+	if state := s.monitor.siteStates[site]; !state.Allows(version.V3) && state.GetMode().GetRole().IsPrimary() {
+		s.faults.mayExceedLagLimit = s.faults.mayExceedLagLimit || request.Kind == pb.ProcedureKind_SUSPEND_STANDBY || request.Kind == pb.ProcedureKind_PROMOTE
+	}
 	i.pendingRequestCount++
 	i.loops[actor.Agent].Post(func() {
 		i.node.Agent.StartProcedure(request, func(procedure *pb.Procedure, err error) {
 			i.pendingRequestCount--
 			i.machine.logger.Info("procedure reply", "procedure", procedure, "error", err)
+			if id := procedure.GetAnnouncementId(); id != 0 {
+				s.startProcess(func(p *process) { s.recordSuspension(p, site, request, id) })
+			}
 		})
 	})
 	return true
@@ -58,16 +65,11 @@ func (s *simulation) findSite(roles ...wire.Role) (site string, isFound bool) {
 
 func (s *simulation) startSiteProcedure(kind pb.ProcedureKind, roles ...wire.Role) bool {
 	site, isFound := s.findSite(roles...)
-	if kind == pb.ProcedureKind_PROMOTE && s.monitor.siteStates[site].GetMode().GetRole().IsPrimary() {
-		// This lifts the old primary's lag limit, as a suspension does.
-		s.faults.mayExceedLagLimit = true
-	}
 	s.faults.hasChangedRoles = s.faults.hasChangedRoles || kind == pb.ProcedureKind_PROMOTE || kind == pb.ProcedureKind_SWITCHOVER
 	return s.hasStandby() && isFound && s.startProcedure(site, &pb.ProcedureRequest{Kind: kind, Force: true})
 }
 
 func (s *simulation) toggleSuspension() bool {
-	s.faults.mayExceedLagLimit = true
 	kind := drawElement(s, pb.ProcedureKind_SUSPEND_STANDBY, pb.ProcedureKind_SUSPEND_STANDBY, pb.ProcedureKind_RESUME_STANDBY)
 	return s.startSiteProcedure(kind, wire.Role_ROLE_PRIMARY)
 }

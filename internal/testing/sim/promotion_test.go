@@ -37,7 +37,6 @@ func (s *simulation) promoteWithOneCopy(p *process, allowCopies func()) {
 
 // forceRefill makes the primary checkpoint commits that the standby lacks. The refill starts when it returns.
 func (s *simulation) forceRefill(p *process) {
-	s.faults.mayExceedLagLimit = true
 	s.requireProcedure(p, s.machines[0], pb.ProcedureKind_SUSPEND_STANDBY)
 	defer s.dropMessages(isBetweenSites)()
 	for range 3 {

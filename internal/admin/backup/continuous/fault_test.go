@@ -169,6 +169,7 @@ func TestBackupDoesNotFollowAReinitializedDeployment(t *testing.T) {
 func TestUndoIgnoresCommitsThatAPromotionHasLost(t *testing.T) {
 	t.Parallel()
 	source := startFixture(t, t.TempDir(), localcluster.Options{StandbyNodeCount: 1})
+	source.SkipsSuspendedStandby = true
 	runUndo := func(from, to client.Timestamp) error {
 		options := undo.Options{From: changelog.Point{Timestamp: from}, To: changelog.Point{Timestamp: to}, PageBytes: 1 << 20}
 		options.Report = func([]byte, undo.Action) error { return nil }

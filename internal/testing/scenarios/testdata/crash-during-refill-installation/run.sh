@@ -11,7 +11,7 @@ wait_until run_cli verify
 run_step run_cli standby suspend
 run_step run_cli local link --cut
 # The load overwrites 16 MB of rows until the primary has checkpointed commits that the standby lacks.
-for _ in $(seq 20); do cli_timeout_seconds=90 run_step run_cli import "$directory/documents.jsonl"; done
+for _ in $(seq 20); do cli_timeout_seconds=90 run_step run_cli import --without-standby "$directory/documents.jsonl"; done
 write_node_list
 pids=$(jq '.. | .pid? // empty' "$directory/nodes.json")
 run_step run_cli local link --heal

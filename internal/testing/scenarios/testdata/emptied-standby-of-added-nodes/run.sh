@@ -13,7 +13,7 @@ run_step run_cli site set-replicas 2 --site west
 run_step run_cli local wipe 4
 wait_until run_cli status --check
 run_step run_cli local wipe 5 6
-run_step run_cli standby suspend
+run_step run_cli standby suspend --allow-unreported-loss
 is_control_run || run_step run_cli standby attach
 run_step run_cli local restart 5 6
 poll_until 60 has_value order/1 accepted --standby || report_failure "the standby has not been refilled 60 s after it started with empty disks"

@@ -16,8 +16,8 @@ run_step run_cli promote --force --allow-fewer-replicas
 [ "$(count_rows)" = 1000 ] || report_failure "the failover lost rows of a successful import"
 run_step run_cli job list --output json
 [ "$(get_last_line)" = '[]' ] || report_failure "the failover revived the finished job: $(get_last_line)"
-run_step run_cli delete --prefix row/
-run_cli import "$directory/rows.jsonl" >"$directory/import.log" || report_failure "the second import failed"
+run_step run_cli delete --without-standby --prefix row/
+run_cli import --without-standby "$directory/rows.jsonl" >"$directory/import.log" || report_failure "the second import failed"
 actual_count=$(count_rows)
 [ "$actual_count" = 1000 ] || report_failure "import exited with 0 and printed '$(cat "$directory/import.log")', but $actual_count of 1000 rows exist"
 report_success "all 1000 rows exist"

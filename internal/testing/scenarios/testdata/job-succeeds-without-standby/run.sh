@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # An import runs while the lag limit is lifted and the link is cut. The standby is then promoted. CONTROL=1 does not cut the link or lift the limit.
-# expected-failure: ^FAIL: import succeeded, and the promoted standby has 0 of its 100 rows$
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 generate_rows 100 >"$directory/rows.jsonl"
@@ -13,6 +12,8 @@ if ! is_control_run; then
 fi
 if ! run_cli import "$directory/rows.jsonl" >"$directory/step.log" 2>&1; then
 	! is_control_run || report_setup_error "import failed"
+	grep -q -- --without-standby "$directory/step.log" || report_failure "the error names no next step: $(get_last_line)"
+	check_step "import --without-standby fails" run_cli import --without-standby "$directory/rows.jsonl"
 	run_step run_cli get row/0000100
 	report_success "import wrote its rows, and did not succeed without the standby"
 fi

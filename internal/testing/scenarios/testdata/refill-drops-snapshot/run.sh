@@ -15,7 +15,7 @@ run_step run_cli standby suspend
 row_count=2000
 ! is_control_run || row_count=20
 generate_large_rows "$row_count" >"$directory/rows.jsonl"
-cli_timeout_seconds=90 run_step run_cli import "$directory/rows.jsonl"
+cli_timeout_seconds=90 run_step run_cli import --without-standby "$directory/rows.jsonl"
 run_step run_cli put during-outage value
 start_probe
 wait_for_probe_ready

@@ -25,7 +25,7 @@ wait_until run_cli switchover
 run_step run_cli local add west
 run_step run_cli local wipe 3
 awk -v RS= -v ORS='\n\n' '!/\nid = 2\n/' "$cluster/plimsoll.toml" | grep -v '^joins_later' >"$new_config"
-run_step run_cli standby suspend
+run_step run_cli standby suspend --allow-unreported-loss
 run_step run_cli local kill 2
 run_step run_new_cli init --node 3
 "$binary" --config "$new_config" start --node 3 2>"$directory/node-3.log" &

@@ -20,7 +20,7 @@ wait_until has_status_text 'a later history'
 [ "$abandoned" != west ] || put_abandoned_rows
 run_step run_cli local kill west
 wait_until has_status_text 'has been silent'
-wait_until run_cli promote --force --site east
+wait_until run_cli promote --force --site east --allow-unreported-loss
 [ "$abandoned" != east ] || put_abandoned_rows
 run_step run_cli local restart west
 wait_until has_status_text 'both sites started a timeline'

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # `standby suspend` runs on a primary that is cut off, which then commits and fails. The standby is promoted.
 # CONTROL=1 suspends the standby before the link fails.
-# expected-failure: ^FAIL: a lost commit was sent [0-9]+ ms after the end of the reported window$
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 run_step run_cli local up --memory 512MiB --shards 4 --standby-nodes 1

@@ -14,13 +14,13 @@ run_step run_cli put invoice/7 due
 expected_timeline=$(run_cli status --output json | jq --raw-output '.sites[] | select(.site == "west") | .timeline')
 run_step run_cli local kill west
 wait_until has_status_text 'has been silent'
-wait_until run_cli promote --force --site east
+wait_until run_cli promote --force --site east --allow-unreported-loss
 run_step run_cli local restart west
 wait_until has_two_fenced_sites
 if ! is_control_run; then
 	run_step run_cli local kill east
 	wait_until has_status_text 'has been silent'
-	wait_until run_cli promote --force --site west
+	wait_until run_cli promote --force --site west --allow-unreported-loss
 	run_step run_cli local restart east
 	wait_until has_status_text 'Site east: fenced'
 fi

@@ -1,0 +1,79 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+)
+
+// continuity identifies a run of leaderships during which the site has neither stopped nor recorded a suspension without a leader.
+type continuity struct {
+	id     uint64
+	usedAt time.Duration
+}
+
+// takeContinuity continues the run of the previous term's leader, if this process has followed it.
+func (n *nodeView) takeContinuity(term uint64) (c continuity) {
+	if n.view.term+1 == term {
+		c = continuity{n.view.leadershipID, n.view.heardAt}
+	}
+	n.view.leadershipID = 0
+	return c
+}
+
+// getID starts a new run after a gap, such as a pause of the process. A leader calls it for each of its updates.
+func (c *continuity) getID(env actor.Env) uint64 {
+	if c.id == 0 || env.Now()-c.usedAt >= timing.LeadershipGapTimeout {
+		c.id = env.Random() | 1
+	}
+	c.usedAt = env.Now()
+	return c.id
+}
+
+// differsOnlyInRemote reports whether newer has only recorded and answered the other site's summaries since known. Each
+// restart of the standby causes such a state, so the lack of one must not keep a primary's group from changing its own.
+func differsOnlyInRemote(known, newer *wire.SiteState) bool {
+	expected := known.CloneVT()
+	expected.Version, expected.SummaryVersion, expected.Remote, expected.Suspension = newer.Version, newer.SummaryVersion, newer.Remote, newer.Suspension
+	return proto.Equal(expected, newer)
+}
+
+// maybeRecordSuspensionLocally answers RECORD_SUSPENSION on a node without a control leader, and reports whether it does.
+// The node ends its term. Once half of the voters have, only a leader with a new continuity can promote the site, and that starts with an open loss window.
+func (a *Agent) maybeRecordSuspensionLocally(request *pb.ProcedureRequest, done func(*pb.Procedure, error)) bool {
+	g := a.lifecycle.group
+	if request.Kind != pb.ProcedureKind_RECORD_SUSPENSION || a.getControlLeader() != 0 || g == nil || !a.state.Allows(version.V3) {
+		return false
+	}
+	procedure := &pb.Procedure{Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED}
+	if err := failover.CheckSuspensionRecord(a.state); err != nil {
+		procedure.Message = err.Error()
+		done(procedure, nil)
+		return true
+	}
+	voters := g.replica.AppliedPosition().Voters
+	if !slices.Contains(voters, g.replica.ID()) {
+		return false
+	}
+	for _, voter := range voters {
+		procedure.ControlVoters = append(procedure.ControlVoters, uint32(kv.NodeOfReplica(voter)))
+	}
+	procedure.State, procedure.Message = pb.Procedure_PLANNED, fmt.Sprintf("node %d follows no earlier control leader", a.config.Self)
+	if !request.DryRun {
+		procedure.State = pb.Procedure_SUCCEEDED
+		g.replica.EndTerm()
+		a.host.Flush()
+	}
+	a.host.WaitForWrites(func() { done(procedure, nil) })
+	return true
+}

@@ -1,0 +1,136 @@
+package failover
+
+import (
+	"cmp"
+	"fmt"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// A standby bounds its loss window by the primary's lag limit or fence, so it must know before an operator ends either:
+//
+//	primary: replicate an announcement
+//	standby: replicate it from the link, or replicate a notice on the operator's RECORD_SUSPENSION
+//	primary: lift the limit
+//
+// A notice opens the window until the primary has returned it. The summary that does so is later than the
+// announcement, so it has the announcement, the lifted limit, or proof that neither applies any longer.
+// A standby also starts a notice for each Observation.LeadershipID, because it may have been down or restored before that.
+
+// AnnouncementError refuses a request whose announcement the other site has not confirmed.
+type AnnouncementError struct {
+	error
+	// ID is the value for pb.Procedure.AnnouncementId.
+	ID uint64
+}
+
+// announceSuspension returns an error until request may lift the limit. It changes the state even if it returns an error.
+func (t *transition) announceSuspension(request *pb.ProcedureRequest) error {
+	// A new primary chooses its deployment version when it lifts the limit.
+	isRequired := t.state.Allows(version.V3) || t.state.IsAwaitingStandby() && t.Nodes.LowestVersion >= version.V3
+	if !isRequired || len(t.state.ListMembers(false)) == 0 {
+		return nil
+	}
+	if t.state.Suspension.GetAnnouncementId() == 0 {
+		t.editSuspension().AnnouncementId = max(t.Random(), 1)
+	}
+	id, hasLink := t.state.Suspension.AnnouncementId, t.requireLink() == nil
+	// A dry run replicates no announcement.
+	isPlausible := request.DryRun && (hasLink || request.RecordedAnnouncementId != 0)
+	if t.isSuspensionKnown() || request.RecordedAnnouncementId == id || request.AllowUnreportedLoss || isPlausible {
+		return nil
+	}
+	err := fmt.Errorf("site %q cannot tell the other site that it lifts its lag limit. If that site is down and has not been promoted, "+
+		"pass --allow-unreported-loss, which then gives up nothing. Otherwise that flag can make its loss window too short", t.state.Site)
+	if hasLink && t.MayWait {
+		return TransientError{err}
+	}
+	return AnnouncementError{err, id}
+}
+
+// announcePromotion is announceSuspension for the promotion of a fenced primary, which ends its fence and its limit.
+func (t *transition) announcePromotion(request *pb.ProcedureRequest) error {
+	if !t.getRole().IsPrimary() {
+		return nil
+	}
+	return t.announceSuspension(request)
+}
+
+// isSuspensionKnown reports whether the other site has replicated the announcement before any promotion of its own.
+func (t *transition) isSuspensionKnown() bool {
+	id := t.state.Suspension.GetAnnouncementId()
+	return id != 0 && t.state.Remote.GetSuspension().GetKnownAnnouncementId() == id && t.state.Remote.Role != wire.Role_ROLE_PRIMARY
+}
+
+// CheckSuspensionRecord returns an error if a record would come too late, because the site of state is or becomes the primary.
+func CheckSuspensionRecord(state *wire.SiteState) error {
+	if t := (&transition{state: state}); t.getRole() == wire.Role_ROLE_PRIMARY || t.isRunning(pb.ProcedureKind_PROMOTE) || t.isTakingOver() {
+		return fmt.Errorf("site %q is the primary, or is becoming it", state.Site)
+	}
+	return nil
+}
+
+func (t *transition) recordSuspension(*pb.ProcedureRequest) (*pb.Procedure, error) {
+	if err := CheckSuspensionRecord(t.state); err != nil {
+		return nil, err
+	}
+	t.renewNotice()
+	return newSuccess("site %q reports an open-ended loss window until it hears from the primary", t.state.Site), nil
+}
+
+func (t *transition) renewNotice() {
+	t.editSuspension().NoticeId = max(t.Random(), 1)
+	t.edit().NoticeLeadershipId = t.LeadershipID
+}
+
+// advanceSuspension returns the other site's IDs, starts a leader's notice, and ends an announcement.
+func (t *transition) advanceSuspension() {
+	current, remote := t.state.Suspension, t.state.Remote.GetSuspension()
+	if current.GetKnownAnnouncementId() != remote.GetAnnouncementId() {
+		t.editSuspension().KnownAnnouncementId = remote.GetAnnouncementId()
+	}
+	if current.GetKnownNoticeId() != remote.GetNoticeId() {
+		suspension := t.editSuspension()
+		suspension.KnownNoticeId, suspension.KnownNoticeWallTime = remote.GetNoticeId(), t.WallTime.UnixNano()
+	}
+	if t.getRole().IsStandby() && t.lacksLeadershipNotice() {
+		t.renewNotice()
+	}
+	isLifted := t.getRole() == wire.Role_ROLE_PRIMARY && t.state.LimitLiftedReason != ""
+	isAbandoned := t.AnnouncementTime >= timing.AnnouncementTimeout && !t.isRunning(pb.ProcedureKind_PROMOTE)
+	if current.GetAnnouncementId() != 0 && (isLifted || isAbandoned || t.getRole().IsStandby()) {
+		t.editSuspension().AnnouncementId = 0
+	}
+}
+
+func (t *transition) lacksLeadershipNotice() bool {
+	return t.state.Allows(version.V3) && t.state.NoticeLeadershipId != t.LeadershipID
+}
+
+// mayRemoteHaveLiftedLimit reports whether the limit and the fence in the primary's last summary may have ended since.
+func (t *transition) mayRemoteHaveLiftedLimit() bool {
+	if !t.state.Allows(version.V3) && t.LinkSilence > t.LeadershipTime {
+		// The disks may be older than the primary's deployment version.
+		return true
+	}
+	remote := t.state.Remote.GetSuspension()
+	return remote.GetAnnouncementId() != 0 || remote.GetKnownNoticeId() != t.state.Suspension.GetNoticeId() || t.lacksLeadershipNotice()
+}
+
+// getLeadershipWallTime returns a time after the start of this standby's leadership, in Unix nanoseconds.
+// From version.V3 on it is the primary's, so that the standby's clock does not affect a loss window.
+func (t *transition) getLeadershipWallTime() int64 {
+	if t.state.Allows(version.V3) {
+		return t.state.Remote.GetSuspension().GetKnownNoticeWallTime() + int64(wallTimeMargin)
+	}
+	return t.WallTime.Add(-t.LeadershipTime).UnixNano()
+}
+
+func (t *transition) editSuspension() *wire.Suspension {
+	state := t.edit()
+	state.Suspension = cmp.Or(state.Suspension, &wire.Suspension{})
+	return state.Suspension
+}
