@@ -100,6 +100,9 @@ func describeLag(standby *plimsollv1.StandbyStatus) string {
 	if standby.GetWritesRefused() {
 		text += ", writes are refused"
 	}
+	if standby.GetReadsRefused() {
+		text += ", new reads are refused"
+	}
 	return text
 }
 

@@ -76,6 +76,9 @@ func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) 
 		return newError(pb.Error_THROTTLED, "site %q has been promoted, and accepts writes once its replicas have caught up, or after `%s`",
 			a.site.Site, wire.FormatFewerReplicasCommand(a.site.Site))
 	}
+	if a.site.GetLeaseWaitMs() != 0 {
+		return newError(pb.Error_THROTTLED, "site %q has been promoted, and accepts writes once the old primary's read lease has expired", a.site.Site)
+	}
 	if !a.isLagAdmissible() {
 		a.stats.LagRefusalCount.Add(1)
 		return a.newLagError()

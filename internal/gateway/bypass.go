@@ -41,6 +41,8 @@ type bypassView struct {
 	topology *pb.GetTopologyResponse
 	// epoch has been issued in timeline.
 	epoch atomic.Uint64
+	// leaseExpiry is readLease.getExpiry. The loop may be too late to close the bypass at that time.
+	leaseExpiry atomic.Int64
 }
 
 // raiseEpoch may lose a race with another call, which costs a commit at most a fetch.
@@ -87,7 +89,7 @@ func (b *ReadBypass) PlanRead(request *pb.Request, sink Sink, arrivalTime time.D
 		return nil
 	}
 	shard := kv.ShardOfKey(get.Keys[0], len(view.topology.ShardLeaders))
-	if view.topology.ShardLeaders[shard] != uint32(b.node) || b.getUnsentPercent() >= 100 {
+	if view.topology.ShardLeaders[shard] != uint32(b.node) || b.getUnsentPercent() >= 100 || int64(arrivalTime) >= view.leaseExpiry.Load() {
 		return nil
 	}
 	added := &bypassedRead{view: view, sink: sink, arrivalTime: arrivalTime, read: wire.Read{

@@ -26,7 +26,7 @@ func (function SinkFunc) Reply(response *pb.Response) { function(response) }
 type CallOptions struct {
 	// Internal permits writes to system keys, and scans that reach them.
 	Internal bool
-	// IgnoresLag exempts a commit from the lag limit. It is for writes that the
+	// IgnoresLag exempts a call from the lag limit and the read lease. It is for writes that the
 	// standby's refill waits for, and of which no client learns.
 	IgnoresLag bool
 	// ArrivalTime is when the request reached this node, on the clock of
@@ -165,6 +165,10 @@ func (g *Gateway) Submit(call *Call) {
 	}
 	g.calls.overload.addCall(call)
 	g.calls.ordinary.schedule(&call.timeoutLink, call, g.env.Now())
+	g.startUnderLease(call)
+}
+
+func (g *Gateway) startOperation(call *Call) {
 	if call.isLargeWrite() {
 		g.calls.largeWrites.waiters.schedule(&call.waitLink, call, g.env.Now())
 		return
@@ -179,6 +183,8 @@ func (g *Gateway) describeWait(call *Call) string {
 		return "the sequencer"
 	case &g.timestamps.cutWaiters:
 		return "the primary that raises the standby's cut to the read point"
+	case &g.lease.waiters:
+		return "the standby that grants its read lease"
 	case &g.lagWaiters:
 		return "the standby, whose lag exceeds the limit,"
 	}

@@ -55,5 +55,6 @@ func (g *Gateway) publishBypassView() {
 		view = &bypassView{timeline: g.getTimeline(), topology: topology}
 	}
 	view.raiseEpoch(g.epochs.newest)
+	view.leaseExpiry.Store(int64(g.lease.getExpiry()))
 	g.Bypass.view.Store(view)
 }

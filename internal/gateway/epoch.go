@@ -78,7 +78,7 @@ type epochFetcher struct {
 	sendTime            time.Duration
 	unansweredTickCount int
 	isIdleFetchDue      bool
-	// isPaused delays the next fetch until a tick, while the sequencer is on another timeline.
+	// isPaused delays the next fetch until a tick, while the sequencer is on another timeline, or alone requires a read lease.
 	isPaused bool
 
 	// newest is the highest epoch seen in the site's timeline.
@@ -312,7 +312,8 @@ func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSampl
 			f.env.RecordStage(stagetime.Epoch, requestTime)
 		}
 	}
-	f.unansweredTickCount, f.isPaused = 0, leader.Timeline != f.site.GetMode().GetTimeline()
+	isStateOutdated := leader.Timeline != f.site.GetMode().GetTimeline() || leader.RequiresReadLease && !f.site.RequiresReadLease()
+	f.unansweredTickCount, f.isPaused = 0, isStateOutdated
 	if f.isPaused {
 		return epochSample{}, false
 	}

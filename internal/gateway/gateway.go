@@ -13,6 +13,7 @@
 //     makes the gateway ask for an abort record, or report an unknown outcome (C1).
 //   - A commit is acknowledged only while the standby's lag is within the limit,
 //     or if the standby has confirmed it.
+//   - While the lag limit is in force, a call that can observe the present state starts only if it arrived under a read lease.
 //   - Every submitted call gets exactly one response.
 //
 // Routing and admission affect only progress: any message may be lost, repeated
@@ -61,6 +62,8 @@ type Gateway struct {
 	config Config
 	// followUps has the resolutions of repeatable commits, until the next Flush.
 	followUps list[Call]
+	lease     readLease
+	lastFetch epochSample
 }
 
 // New returns a gateway that serves requests once it has received a wire.SiteState.
@@ -79,6 +82,11 @@ func New(env actor.Env, config Config) *Gateway {
 
 // GetStats returns the live counters. Any goroutine may call it.
 func (g *Gateway) GetStats() *Stats { return &g.stats }
+
+// GetLastFetch returns the epoch of the newest served fetch of the timeline, or zero, and the time at which it was sent.
+func (g *Gateway) GetLastFetch() (kv.Epoch, time.Duration) {
+	return g.lastFetch.epoch, g.lastFetch.time
+}
 
 // Receive implements actor.Actor.
 func (g *Gateway) Receive(from kv.NodeID, message wire.Message) {
@@ -136,6 +144,7 @@ func (g *Gateway) Tick() {
 	}
 	g.router.retransmitExpired()
 	g.admission.tick()
+	g.tickLease()
 	if !g.admission.lag.isMeasured && !g.admission.isAwaitingFirstMeasurement() {
 		g.resumeLagWaiters()
 	}

@@ -29,6 +29,8 @@ type harness struct {
 	gateway *Gateway
 	epoch   kv.Epoch
 	site    *wire.SiteState
+	// isStandbySilent stops the read lease that otherwise follows each fetch.
+	isStandbySilent bool
 }
 
 func newHarness(t testing.TB, configure ...func(*Config, *wire.SiteState)) *harness {
@@ -84,7 +86,12 @@ func (h *harness) answerEpochFetch() {
 	h.deliver(2, &wire.EpochResponse{Sequence: sequence, ReplicaId: 2, Term: 1})
 	h.deliver(1, &wire.EpochResponse{
 		Sequence: sequence, ReplicaId: 1, Term: 1, Epoch: uint64(h.epoch), Voters: []uint64{1, 2, 3}, Timeline: h.site.Mode.Timeline,
+		RequiresReadLease: h.site.RequiresReadLease(),
 	})
+	if !h.isStandbySilent {
+		h.gateway.lease.setProgress(&wire.SiteProgress{LeaseEpoch: uint64(h.epoch)})
+		h.gateway.resumeLeaseWaiters()
+	}
 }
 
 // reply holds a call's response, which is nil until the gateway has replied.

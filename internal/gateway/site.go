@@ -27,6 +27,7 @@ func (g *Gateway) handleSiteState(site *wire.SiteState) {
 	if g.getTimeline() != previousTimeline || g.getRole().IsPrimary() != wasPrimary {
 		g.leaveTimeline()
 	}
+	g.updateLeaseRequirement()
 	if g.isMember = site.FindMember(uint32(g.config.NodeID)) != nil; !g.isMember {
 		g.calls.abandonCalls(g.newNonMemberError())
 	}
@@ -44,7 +45,8 @@ func (g *Gateway) leaveTimeline() {
 	g.Bypass.view.Store(nil)
 	g.publishedEpoch.Store(0)
 	g.admission.reset()
-	g.isCutOff = false
+	g.lease.reset()
+	g.isCutOff, g.lastFetch = false, epochSample{}
 }
 
 // applyProgress acts on latestProgress, which may arrive before or after the SiteState of its timeline.
@@ -54,6 +56,8 @@ func (g *Gateway) applyProgress() {
 		g.progress = g.latestProgress
 	}
 	g.admission.setProgress(g.progress)
+	g.lease.setProgress(g.progress)
+	g.resumeLeaseWaiters()
 	if g.getRole().IsPrimary() {
 		g.resumeLagWaiters()
 		return
@@ -108,9 +112,10 @@ func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
 	if !isServed {
 		return
 	}
-	g.isCutOff = false
+	g.isCutOff, g.lastFetch = false, sample
 	g.publishedEpoch.Store(uint64(g.epochs.newest))
 	g.admission.lag.addSample(sample)
+	g.lease.grants.addSample(sample)
 	g.epochs.announceResult(sample.epoch)
 	g.coordinator.sendLatePrepares(g.epochs.served, sample.epoch)
 	g.timestamps.resumeEpochWaiters(sample.epoch)

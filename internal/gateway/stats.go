@@ -32,6 +32,8 @@ type Stats struct {
 	WritesRefused atomic.Bool
 	// IsAtLagLimit is WritesRefused, except while commits wait for the first measurement of the lag.
 	IsAtLagLimit atomic.Bool
+	// ReadsRefused is true while the lack of a read lease refuses every new read.
+	ReadsRefused atomic.Bool
 	// SlowedShardCount is the number of shards whose backlog limits their write rate.
 	SlowedShardCount atomic.Int64
 

@@ -29,7 +29,7 @@ func (s *server) getSiteStatus(ctx context.Context) (*pb.SiteStatus, error) {
 	stats := s.node.Gateway.GetStats()
 	if siteStatus.Role == pb.SiteRole_PRIMARY && siteStatus.Standby != nil {
 		siteStatus.Standby.LagMs = uint64(time.Duration(stats.LagNanoseconds.Load()).Milliseconds())
-		siteStatus.Standby.WritesRefused = stats.WritesRefused.Load()
+		siteStatus.Standby.WritesRefused, siteStatus.Standby.ReadsRefused = stats.WritesRefused.Load(), stats.ReadsRefused.Load()
 	}
 	siteStatus.Available = siteStatus.Available && !s.frontend.isDraining.Load()
 	return siteStatus, nil

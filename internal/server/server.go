@@ -298,7 +298,8 @@ func (s *server) startActors() (err error) {
 		GetWorkerMemoryLimit: s.workerMemory.GetLimitBytes, RowCacheBytes: s.budgets.rowCacheBytes, RequestBytes: int(s.budgets.requestBytes),
 		GetUnsentPercent: func() int { return s.frontend.getUnsentPercent() }, RereplicationDelay: s.deployment.RereplicationDelay.Duration,
 		RefillBytesPerSecond: uint64(s.deployment.RefillRate), AutoSuspendDelay: s.deployment.AutoSuspendDelay.Duration,
-		FeedBytes: int(s.budgets.feedBytes),
+		AllowStaleReads: s.deployment.AllowStaleReads,
+		FeedBytes:       int(s.budgets.feedBytes),
 	}, node.Host{
 		GetEnv: s.getEnv, DeliverRelay: relays.deliver,
 		Log: s.log, Engine: s.engine, RunInParallel: s.runtime.RunInParallel,

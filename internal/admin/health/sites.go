@@ -36,6 +36,9 @@ func checkLagRefusal(site *pb.SiteStatus) (predicate, nextStep string) {
 	if !isRefusingForLag(site) || lacksLeader(site) {
 		return "", ""
 	}
+	if site.GetStandby().GetReadsRefused() {
+		return appendCause("refuses writes and new reads, because the standby does not answer", DescribePin(site.GetStandby())), getLagStep(site)
+	}
 	return appendCause("refuses writes because of standby lag", DescribePin(site.GetStandby())), getLagStep(site)
 }
 

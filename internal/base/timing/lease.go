@@ -14,6 +14,12 @@ const (
 	LeaseExemptionLifetime = 250 * time.Millisecond
 )
 
+// ComputeMaxLeaseWait returns how long after a grant a promotion refuses writes, if the primary has lagLimit.
+// The rates of two monotonic clocks may differ by 1%.
+func ComputeMaxLeaseWait(lagLimit time.Duration) time.Duration {
+	return lagLimit + lagLimit/100 + LeaseMargin
+}
+
 const (
 	_ = nonNegative(MinLagLimit - 4*(LeaseRequestInterval+IdleFetchInterval))
 	_ = nonNegative(GatewayCallTimeout - 2*LeaseWaitTimeout)

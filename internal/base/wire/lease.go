@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/jinhai-freight/plimsoll/internal/base/version"
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+)
 
 func init() {
 	register[LeaseRequest](ToAgent, ControlLane)
@@ -16,7 +20,8 @@ func (*LeaseGrant) Kind() Kind { return 201 }
 // UsesReadLease reports whether the site requests read leases as a primary. It does so
 // while its lag limit is lifted too, so that it has one when the limit returns. state may be nil.
 func (state *SiteState) UsesReadLease() bool {
-	return state.Allows(version.V3) && state.LimitState != LimitState_LIMIT_NO_STANDBY && !state.LagLimit.GetAllowsStaleReads()
+	return state.Allows(version.V3) && !state.LagLimit.GetAllowsStaleReads() &&
+		slices.ContainsFunc(state.Members, func(member *Member) bool { return member.Site != state.Site })
 }
 
 // RequiresReadLease reports whether the site serves as a primary only under a read lease. state may be nil.

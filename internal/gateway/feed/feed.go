@@ -42,12 +42,13 @@ type Feed struct {
 	start start
 	// fetchers is indexed by shard. It is nil until the start is known to be in the site's past.
 	fetchers []*fetcher
+	// freshEpoch was issued after the feed was opened. It is zero until there is one, and on a standby.
+	freshEpoch kv.Epoch
 	// position is the end of the last Window. Its Timeline is zero before the first one.
 	position kv.FeedPosition
 
-	// limit is a sample of siteView.getLimit. It has risen limitRiseCount times, the last at limitRoseAt.
+	// limit is a sample of siteView.getLimit. It last rose at limitRoseAt.
 	limit                           kv.Timestamp
-	limitRiseCount                  int
 	openedAt, limitRoseAt, nextPoll time.Duration
 
 	// consumer is the callback of the pending call of Next, or nil.
@@ -80,11 +81,11 @@ func (f *Feed) Next(consumer func(*Window, *pb.Error)) {
 
 // IsStalled reports whether the feed has long been waiting for its site, so that another may serve it better.
 func (f *Feed) IsStalled() bool {
-	// Only a primary can tell that a start will never be reached.
-	if f.fetchers == nil && f.view.site.Mode.Role.IsStandby() {
+	// Only a primary that has not been superseded can tell that a start will never be reached.
+	if f.fetchers == nil {
 		return f.view.env.Now()-f.openedAt >= timing.FeedStallTimeout
 	}
-	return (f.fetchers == nil || f.position.Timestamp >= f.limit) && f.view.env.Now()-f.limitRoseAt >= timing.FeedStallTimeout
+	return f.position.Timestamp >= f.limit && f.view.env.Now()-f.limitRoseAt >= timing.FeedStallTimeout
 }
 
 // Close frees the feed.
@@ -118,7 +119,7 @@ func (f *Feed) pollLimit() {
 	if now := f.view.env.Now(); now >= f.nextPoll && f.view.site.Mode.Timeline == f.timeline {
 		if limit := f.view.getLimit(f.isUnconfirmed); limit > f.limit {
 			f.limit, f.limitRoseAt, f.nextPoll = limit, now, now+timing.FeedPollInterval-timing.TickInterval/2
-			f.limitRiseCount, f.isAdvanceDue = f.limitRiseCount+1, true
+			f.isAdvanceDue = true
 		}
 	}
 }
@@ -201,21 +202,23 @@ func (f *Feed) fetchWindow() (*Window, *pb.Error) {
 
 // resolveStart creates the fetchers once the limit has reached the start.
 func (f *Feed) resolveStart() (failure *pb.Error) {
-	// A site that has been superseded, or cut off from its standby, may only be outdated.
-	isCurrentPrimary := f.view.site.Mode.Role.IsPrimary() && f.limitRiseCount > 1 && f.limitRoseAt-f.openedAt >= timing.FeedStallTimeout
+	if epoch, fetchTime := f.view.config.GetLastFetch(); f.freshEpoch == 0 && fetchTime > f.openedAt && f.view.site.Mode.Role.IsPrimary() {
+		f.freshEpoch = epoch
+	}
 	if f.start.Timeline == 0 && !f.start.hasProof {
 		f.start.Timestamp = f.limit
 	} else if descendants, isKnown := wire.ListDescendants(f.view.site.Timelines, f.start.Timeline); isKnown {
 		if f.start, failure = f.start.followForks(descendants); failure != nil {
 			return failure
 		}
-	} else if isCurrentPrimary {
+	} else if f.freshEpoch != 0 && f.view.wasOnlyPrimaryAt(f.freshEpoch) {
 		return newError(pb.Error_HISTORY_DIVERGED, "timeline %016x is not an ancestor of the timeline of site %q: it was abandoned, or belongs to another deployment", f.start.Timeline, f.view.site.Site)
 	} else {
 		return nil
 	}
 	if f.limit == 0 || f.start.Timestamp > f.limit {
-		if isCurrentPrimary && f.start.Timestamp.Epoch() > f.view.config.GetEpoch() && f.view.config.GetEpoch() >= f.limit.Epoch() {
+		// While the lag limit is in force, a limit that rises shows that the standby lacks the start too.
+		if f.freshEpoch != 0 && f.limit.Epoch() >= f.freshEpoch && f.start.Timestamp.Epoch() > f.freshEpoch {
 			return newError(pb.Error_HISTORY_DIVERGED, "site %q has not issued timestamp %v: the position belongs to another history", f.view.site.Site, f.start.Timestamp)
 		}
 		return nil

@@ -3,6 +3,7 @@ package feed
 import (
 	"slices"
 	"testing"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
@@ -27,11 +28,13 @@ type fixture struct {
 	// editReply changes the reply of a node, which has no commit in all of the requested interval. It returns false to drop it.
 	editReply    func(node kv.NodeID, request *wire.FetchChanges, reply *wire.Changes) bool
 	requestCount int
+	// epoch answers every fetch.
+	epoch kv.Epoch
 }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, env: actortest.NewEnv(1), editReply: func(kv.NodeID, *wire.FetchChanges, *wire.Changes) bool { return true }}
-	f.hub = NewHub(f.env, Config{Node: 1, GetEpoch: func() kv.Epoch { return 1 }})
+	f.hub = NewHub(f.env, Config{Node: 1, GetLastFetch: func() (kv.Epoch, time.Duration) { return f.epoch, f.env.Now() }})
 	placement := &wire.Placement{Nodes: []uint32{2, 1, 3}}
 	f.site = &wire.SiteState{
 		Site: "east", DeploymentVersion: uint32(version.V2), Shards: []*wire.Placement{placement, placement},
@@ -114,13 +117,33 @@ func TestTokenMustBelongToSitesHistory(t *testing.T) {
 }
 
 func TestOnlyAdvancingPrimaryRefusesUnknownPosition(t *testing.T) {
-	for _, request := range []*pb.WatchRequest{newResumeRequest(99, 1, 10), newResumeRequest(testTimeline, 1, kv.Epoch(2).Timestamp())} {
+	for _, request := range []*pb.WatchRequest{newResumeRequest(99, 1, 10), newResumeRequest(testTimeline, 1, kv.Epoch(9).Timestamp())} {
 		f := newFixture(t)
+		f.epoch = 2
 		opened := f.open(request)
 		f.requireNext(opened, 0, 0)
-		f.setCut(101)
+		// This cut may have been confirmed before the feed was opened.
+		f.setCut(uint64(kv.Epoch(1).Timestamp()))
+		f.requireNext(opened, 0, 0)
+		f.setCut(uint64(f.epoch.Timestamp()))
 		f.requireNext(opened, 0, pb.Error_HISTORY_DIVERGED)
 	}
+}
+
+func TestPrimaryWithLiftedLimitRefusesUnknownTimelineOnlyWithProofFromStandby(t *testing.T) {
+	f := newFixture(t)
+	f.site.LimitLiftedReason, f.epoch = "suspended", 2
+	opened := f.open(newResumeRequest(99, 1, 10))
+	for ; f.epoch < 5; f.epoch++ {
+		f.env.Deliver(f.hub, 1, &wire.SiteProgress{Timeline: testTimeline, Cut: 100, Watermark: uint64(f.epoch.Timestamp()), LeaseEpoch: 1})
+		f.requireNext(opened, 0, 0)
+	}
+	f.env.Deliver(f.hub, 1, &wire.SiteProgress{Timeline: testTimeline, Cut: 100, Watermark: uint64(f.epoch.Timestamp())})
+	if !opened.IsStalled() {
+		t.Error("the feed is not stalled, so its client would never ask the other site")
+	}
+	f.env.Deliver(f.hub, 1, &wire.SiteProgress{Timeline: testTimeline, Cut: 100, LeaseEpoch: 2})
+	f.requireNext(opened, 0, pb.Error_HISTORY_DIVERGED)
 }
 
 func TestFeedSkipsReplicasThatAreSilentOrOfAnotherHistory(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
@@ -36,8 +37,8 @@ type Config struct {
 	Node kv.NodeID
 	// MemoryBytes is the budget for the fetched commits of all feeds.
 	MemoryBytes int
-	// GetEpoch returns a recent epoch of a primary.
-	GetEpoch func() kv.Epoch
+	// GetLastFetch returns the epoch of a primary's last fetch, or zero, and the time at which that was sent.
+	GetLastFetch func() (kv.Epoch, time.Duration)
 }
 
 // Stats may be read from any goroutine.

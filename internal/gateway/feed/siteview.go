@@ -45,6 +45,15 @@ func (v *siteView) getLimit(isUnconfirmed bool) kv.Timestamp {
 	return kv.Timestamp(min(v.progress.Cut, v.progress.Watermark))
 }
 
+// wasOnlyPrimaryAt reports whether the other site, if there is one, was still a standby of this timeline after epoch was issued.
+// The watermark proves nothing, because it also rises on a primary that has been superseded.
+func (v *siteView) wasOnlyPrimaryAt(epoch kv.Epoch) bool {
+	if len(v.site.ListRemoteNodes()) == 0 {
+		return true
+	}
+	return v.progress.GetTimeline() == v.site.Mode.Timeline && max(kv.Timestamp(v.progress.Cut).Epoch(), kv.Epoch(v.progress.LeaseEpoch)) >= epoch
+}
+
 func (v *siteView) isDead(node kv.NodeID) bool { return slices.Contains(v.liveness.Dead, uint32(node)) }
 
 // listReplicas returns the site's nodes that should have a replica of shard, this node first.

@@ -8,7 +8,9 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/harness/checker"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/workload"
 	"github.com/jinhai-freight/plimsoll/internal/server/faults"
 )
@@ -27,7 +29,7 @@ var failoverScenarios = []Scenario{
 	{Name: "double-failover", Description: "force a failover, rejoin, and force one back", script: runDoubleFailover},
 	{Name: "crash-during-rejoin", Description: "kill nodes of both sites while the old primary rejoins", script: runCrashDuringRejoin},
 	{Name: "switchover", Description: "exchange the roles of the sites twice", script: runSwitchover},
-	{Name: "switchover-broken-link", Description: "request a switchover that cannot finish", script: runBrokenSwitchover},
+	{Name: "switchover-broken-link", Description: "request a switchover that cannot finish", script: runBrokenSwitchover, configure: allowStaleReads},
 }
 
 // fork is a forced promotion.
@@ -85,7 +87,7 @@ func (t *trial) promoteStandby(bytesBefore int64) *fork {
 	select {
 	case end := <-firstCommit:
 		raiseFigure(&t.report.PromotionMs, new(toMilliseconds(end-start)))
-		t.report.addTarget("promotion_ms", toMilliseconds(end-start), promotionTargetMs)
+		t.report.addTarget("promotion_ms", toMilliseconds(end-start), promotionTargetMs+toMilliseconds(timing.ComputeMaxLeaseWait(t.getLagLimit())))
 	case <-ctx.Done():
 		t.fail("wait for a commit on the promoted site: %w", ctx.Err())
 	}
@@ -146,15 +148,16 @@ func runSplitBrain(t *trial) {
 	oldPrimaries, bytesBefore := t.listPrimaryNodes(), t.session.CommittedBytes()
 	t.cutLink(true, true)
 	t.sleep(t.getLagLimit() / 10)
-	f := t.promoteStandby(bytesBefore)
+	// The old primary stops before the promotion has finished, which waits for its read lease.
 	countAtPromotion := t.fetchMetric(oldPrimaries, "commits_total")
+	f := t.promoteStandby(bytesBefore)
 	t.waitForStatus(oldPrimaries[0], "a lag above the limit", func(status *pb.SiteStatus) bool {
 		return status.Standby.GetLagMs() > uint64((t.getLagLimit() * 5 / 4).Milliseconds())
 	})
 	// The Go client has moved on, but the recorder also writes to each node directly.
 	t.report.Details["old_primary_commit_count"] = t.fetchMetric(oldPrimaries, "commits_total") - countAtPromotion
 	if t.report.Details["old_primary_commit_count"] == 0 {
-		t.fail("the old primary acknowledged nothing after the promotion")
+		t.fail("the old primary acknowledged nothing after the promotion was requested")
 	}
 	t.cutLink(false, false)
 	t.rejoin(f)
@@ -235,6 +238,9 @@ func (t *trial) switchOver() {
 }
 
 // runBrokenSwitchover requests a switchover at the moment at which shipping breaks, and again later.
+// allowStaleReads lets a scenario measure resolution by reads during an outage of the link that outlasts the read lease.
+func allowStaleReads(options *localcluster.Options) { options.AllowStaleReads = true }
+
 func runBrokenSwitchover(t *trial) {
 	before := t.waitForCommit()
 	t.cutLink(true, false)

@@ -40,7 +40,7 @@ func runSlowStandbyShard(t *trial) {
 	t.report.addTarget("site_wide_refusals_while_slow", t.fetchMetric(primaries, "throttled_requests_total", "lag"), 0)
 
 	t.setFaults(faults.Set{StreamBytesPerSecond: map[kv.ShardID]int{shard: 0}}, t.listStandbyNodes()...)
-	t.waitPastLagLimit()
+	t.waitPastLagLimit(false)
 	t.setFaults(faults.Set{}, t.listStandbyNodes()...)
 	t.measureWriteResumption()
 }
@@ -49,7 +49,7 @@ func runStalledStandbyApply(t *trial) {
 	node := kv.NodeID(t.fetchStatus(t.listStandbyNodes()[0]).Shards[0].Leader)
 	t.setFaults(faults.Set{ApplyStalled: true}, node)
 	t.waitUntilPinned(func(status *pb.StandbyStatus) bool { return kv.NodeID(status.PinningNode) == node })
-	t.waitPastLagLimit()
+	t.waitPastLagLimit(false)
 	t.setFaults(faults.Set{}, node)
 	t.measureWriteResumption()
 }
@@ -63,8 +63,8 @@ func (t *trial) waitUntilPinned(isExpected func(*pb.StandbyStatus) bool) {
 }
 
 // waitPastLagLimit waits until the lag is well above the limit. Writes must then be
-// refused, and reads must go on.
-func (t *trial) waitPastLagLimit() {
+// refused, and reads must go on unless the standby is silent.
+func (t *trial) waitPastLagLimit(isStandbySilent bool) {
 	t.waitForStatus(t.listPrimaryNodes()[0], "a lag above the limit", func(status *pb.SiteStatus) bool {
 		return status.Standby.GetLagMs() > uint64((t.getLagLimit() * 5 / 4).Milliseconds())
 	})
@@ -73,7 +73,11 @@ func (t *trial) waitPastLagLimit() {
 		return
 	}
 	t.waitForRefusal("lag")
-	t.fetchTimestamp()
+	if isStandbySilent {
+		t.waitForStatus(t.listPrimaryNodes()[0], "reads to be refused", func(status *pb.SiteStatus) bool { return status.Standby.GetReadsRefused() })
+	} else {
+		t.fetchTimestamp()
+	}
 	t.report.Details["peak_backlog_bytes"] = max(t.report.Details["peak_backlog_bytes"], t.fetchMetric(t.cluster.NodeIDs(), "backlog_bytes"))
 }
 
@@ -91,7 +95,7 @@ func runCutLink(t *trial) {
 	for _, toStandby := range []bool{true, false} {
 		t.cutLink(toStandby, true)
 		t.waitUntilPinned(func(*pb.StandbyStatus) bool { return true })
-		t.waitPastLagLimit()
+		t.waitPastLagLimit(true)
 		t.cutLink(false, false)
 		t.measureWriteResumption()
 	}
@@ -149,7 +153,7 @@ func runSuspendStandby(t *trial) {
 
 	// The limit holds again.
 	t.cutLink(true, true)
-	t.waitPastLagLimit()
+	t.waitPastLagLimit(true)
 	t.cutLink(false, false)
 	t.measureWriteResumption()
 }

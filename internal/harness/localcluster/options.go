@@ -50,8 +50,9 @@ type Options struct {
 	LagLimit                                 time.Duration
 	// RereplicationDelay is rereplication_delay. Nil selects the default.
 	RereplicationDelay *time.Duration
-	// RefillRate and AutoSuspendDelay are as in config.Config.
+	// RefillRate, AutoSuspendDelay and AllowStaleReads are as in config.Config.
 	AutoSuspendDelay time.Duration
+	AllowStaleReads  bool
 	RefillRate       config.ByteSize
 	// FailureDomainCount, unless it is zero, divides the nodes of each site among that many racks.
 	FailureDomainCount int
@@ -104,7 +105,7 @@ func (o Options) buildConfig(directory string, layouts []siteLayout, ports portR
 	cfg.ShardCount = cmp.Or(o.ShardCount, cfg.ShardCount)
 	cfg.LagLimit.Duration = cmp.Or(o.LagLimit, cfg.LagLimit.Duration)
 	cfg.LogLevel, cfg.Debug = o.LogLevel, o.Debug
-	cfg.RefillRate, cfg.AutoSuspendDelay.Duration = o.RefillRate, o.AutoSuspendDelay
+	cfg.RefillRate, cfg.AutoSuspendDelay.Duration, cfg.AllowStaleReads = o.RefillRate, o.AutoSuspendDelay, o.AllowStaleReads
 	if o.RereplicationDelay != nil {
 		cfg.RereplicationDelay.Duration = *o.RereplicationDelay
 	}

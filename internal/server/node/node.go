@@ -51,6 +51,7 @@ type Config struct {
 	RereplicationDelay   time.Duration
 	RefillBytesPerSecond uint64
 	AutoSuspendDelay     time.Duration
+	AllowStaleReads      bool
 	// GetUnsentPercent is that of gateway.Config.
 	GetUnsentPercent func() int
 	// ShardStats, which may be nil, receives the statistics of the workers.
@@ -106,7 +107,7 @@ func New(config Config, host Host) (*Node, error) {
 		ShardCount: len(config.InitialState.Shards), LagLimit: config.LagLimit, MaxInFlightBytes: config.RequestBytes,
 		GetUnsentPercent: config.GetUnsentPercent,
 	})
-	n.Feeds = feed.NewHub(host.GetEnv(actor.Gateway), feed.Config{Node: config.Self, MemoryBytes: config.FeedBytes, GetEpoch: n.Gateway.GetEpoch})
+	n.Feeds = feed.NewHub(host.GetEnv(actor.Gateway), feed.Config{Node: config.Self, MemoryBytes: config.FeedBytes, GetLastFetch: n.Gateway.GetLastFetch})
 	n.collector = reconcile.NewCollector(host.GetEnv(actor.Gateway), config.Self, n.Gateway)
 	n.admission = admissionReporter{stats: n.Gateway.GetStats(), log: host.Log, getTime: host.GetEnv(actor.Agent).Now}
 	constructors := []func() error{func() error { return n.createAgent(config, host) }}
@@ -128,6 +129,7 @@ func (n *Node) createAgent(config Config, host Host) (err error) {
 		Self: config.Self, InitialState: config.InitialState, LagLimit: config.LagLimit, GetCounters: n.getCounters,
 		Member: config.Member, Build: config.Build, BinaryVersion: config.BinaryVersion, RereplicationDelay: config.RereplicationDelay,
 		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelay: config.AutoSuspendDelay, ConfiguredNodes: config.ConfiguredNodes,
+		AllowStaleReads:   config.AllowStaleReads,
 		ListHeldSnapshots: n.ShardStats.Snapshots.List,
 	})
 	if err != nil {

@@ -47,6 +47,8 @@ type Config struct {
 	RefillBytesPerSecond uint64
 	// AutoSuspendDelay is auto_suspend_delay in the configuration file.
 	AutoSuspendDelay time.Duration
+	// AllowStaleReads is allow_stale_reads in the configuration file.
+	AllowStaleReads bool
 	// Build is the version of the binary, for the status.
 	Build string
 	// GetCounters, which may be nil, returns the node's counters for the status.
@@ -153,6 +155,13 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.NodeReports:
 		if a.leader != nil && !a.state.IsRemoved(from) {
 			a.leader.receiveReports(from, message.Reports)
+			a.leader.recordGrantAge(message.LeaseGrantAgeMs)
+		}
+	case *wire.LeaseRequest:
+		a.receiveLeaseRequest(from, message)
+	case *wire.LeaseGrant:
+		if a.leader != nil {
+			a.leader.receiveLeaseGrant(from, message)
 		}
 	case *wire.SiteUpdate:
 		a.receiveUpdate(from, message)
@@ -252,6 +261,9 @@ func (a *Agent) adoptState(state *wire.SiteState) {
 	}
 	if state.Mode.Timeline != previous.Mode.Timeline {
 		a.progress = &wire.SiteProgress{Timeline: state.Mode.Timeline}
+	}
+	if state.Mode.Timeline != previous.Mode.Timeline || previous.LeaseWaitMs == 0 {
+		a.leaseTimes.waitStart = a.env.Now()
 	}
 	a.logStateChange(previous)
 	a.env.Send(a.config.Self, state)

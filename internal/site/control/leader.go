@@ -60,6 +60,7 @@ type leader struct {
 
 	updates             updateSchedule
 	crossSiteHeartbeats crossSiteHeartbeatSchedule
+	leases              leaseExchange
 }
 
 func newLeader(node *nodeView, g *group) *leader {
@@ -102,11 +103,13 @@ func (l *leader) tick() {
 	l.maybeGrowControlGroup()
 	l.maybeRereplicate()
 	l.maybeRaiseStateVersion()
+	l.maybeRequestLease()
 	l.sendStatus()
 	l.merges.sendLostSources()
 }
 
 func (l *leader) flush() {
+	l.sendConfirmedGrants()
 	if l.state.Mode.Role.IsPrimary() {
 		l.grantTerms()
 		if l.state.Fence != nil {
@@ -151,6 +154,7 @@ func (l *leader) updateProgress() {
 		l.planRefills(progress)
 	} else {
 		progress.Watermark, progress.LagCause = uint64(l.monitor.shards.ResolvedTimestamp), l.lagCause
+		progress.LeaseEpoch = l.leases.grantedEpoch
 		l.monitor.adoptStandbyProgress(progress)
 	}
 	if l.adoptProgress(progress, l.monitor.hasCommonHistory()) {
@@ -179,6 +183,7 @@ func (l *leader) observe() failover.Observation {
 		Lag: l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.getLagLimit(),
 		ProcedureTime: now - l.procedureSeenAt, LeadershipTime: now - l.startedAt,
 		LeadershipID: l.continuity.getID(l.env), AnnouncementTime: now - l.announcementSeenAt,
+		LeaseGrantAge: l.getLeaseGrantAge(), LeaseWaitTime: now - l.leaseTimes.waitStart,
 		NextEpoch: l.sequencer.next, EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),
 		WallTime: l.env.WallTime(), Random: l.env.Random, FinishedTombstones: l.merges.getFinishedTombstones(),
 	}
@@ -207,6 +212,7 @@ func (l *leader) completeProposal(record *wire.ControlRecord) {
 		l.sequencer.raiseFloor(kv.Epoch(l.state.EpochFloor))
 		if l.lag.timeline != l.state.Mode.Timeline || l.state.Remote == nil {
 			l.lag, l.monitor.frontiers, l.monitor.backlogs = lagProbe{timeline: l.state.Mode.Timeline}, frontierHistory{}, nil
+			l.leases.grantedEpoch = 0
 		}
 		l.monitor.aggregateShards()
 		l.announceState()

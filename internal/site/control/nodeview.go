@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -37,10 +38,11 @@ type nodeView struct {
 	// isProcessChecked and hasUncheckedMajority determine wire.SiteProgress.IsProcessUnchecked.
 	isProcessChecked, hasUncheckedMajority bool
 
-	detector *detector
-	view     leaderView
-	link     link
-	outages  outageNotices
+	detector   *detector
+	view       leaderView
+	link       link
+	outages    outageNotices
+	leaseTimes leaseTimes
 }
 
 // GetState returns the newest state that the node knows. Callers must not modify it.
@@ -71,6 +73,7 @@ func (n *nodeView) logStateChange(previous *wire.SiteState) {
 func (n *nodeView) adoptProgress(update *wire.SiteProgress, isChecked bool) bool {
 	n.isProcessChecked = n.isProcessChecked || isStandby(n.state) || isChecked
 	current, isUnchecked := n.progress, !n.isProcessChecked || n.hasUncheckedMajority
+	leaseEpoch := cmp.Or(update.GetLeaseEpoch(), current.LeaseEpoch)
 	isSameBacklog := func(left, right *wire.ShardBacklog) bool {
 		return left.Shard == right.Shard && left.Timestamp == right.Timestamp
 	}
@@ -78,7 +81,8 @@ func (n *nodeView) adoptProgress(update *wire.SiteProgress, isChecked bool) bool
 		update.VisibleCut <= current.VisibleCut && update.RefillsStaged == current.RefillsStaged && update.RefillTimestamp == current.RefillTimestamp &&
 		update.AwaitsHistoryCheck == current.AwaitsHistoryCheck && update.HistoryChallenge == current.HistoryChallenge &&
 		slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) &&
-		proto.Equal(update.RefillPacing, current.RefillPacing) && update.LagCause == current.LagCause && current.IsProcessUnchecked == isUnchecked {
+		proto.Equal(update.RefillPacing, current.RefillPacing) && update.LagCause == current.LagCause &&
+		leaseEpoch == current.LeaseEpoch && current.IsProcessUnchecked == isUnchecked {
 		return false
 	}
 	n.progress = &wire.SiteProgress{
@@ -86,6 +90,7 @@ func (n *nodeView) adoptProgress(update *wire.SiteProgress, isChecked bool) bool
 		VisibleCut: current.VisibleCut, VisibleWallTime: current.VisibleWallTime, Backlogs: update.Backlogs,
 		RefillsStaged: update.RefillsStaged, RefillTimestamp: update.RefillTimestamp, AwaitsHistoryCheck: update.AwaitsHistoryCheck,
 		RefillPacing: update.RefillPacing, LagCause: update.LagCause, IsProcessUnchecked: isUnchecked, HistoryChallenge: update.HistoryChallenge,
+		LeaseEpoch: leaseEpoch,
 	}
 	if update.VisibleCut > current.VisibleCut {
 		n.progress.VisibleCut, n.progress.VisibleWallTime = update.VisibleCut, update.VisibleWallTime

@@ -60,7 +60,7 @@ func (a *Agent) forwardReports() {
 	if len(r.unsent) == 0 || r.recipient == 0 || now-r.lastSend < interval {
 		return
 	}
-	message := &wire.NodeReports{Reports: make([]*wire.ShardReport, len(r.unsent))}
+	message := &wire.NodeReports{Reports: make([]*wire.ShardReport, len(r.unsent)), LeaseGrantAgeMs: uint64((now - a.leaseTimes.lastGrant).Milliseconds())}
 	for index, shard := range r.unsent {
 		message.Reports[index], r.reports[shard].isUnsent = r.reports[shard].ShardReport, false
 	}

@@ -66,6 +66,7 @@ func (a *Agent) answerEpochRequests() {
 				return false
 			}
 			response.Epoch, response.Voters, response.Timeline = uint64(s.next), voters, mode.Timeline
+			response.RequiresReadLease = a.lifecycle.group.machine.State.RequiresReadLease()
 			s.next++
 		}
 		a.env.Send(request.from, response)

@@ -15,6 +15,7 @@
 //   - A primary that has offered a handover accepts writes on its timeline again
 //     only after the standby has replicated that it declines.
 //   - A new primary accepts no write before each group has had the redundancy that P1 requires, unless an operator waives that.
+//   - A promoted site accepts no write while the other site may serve under a read lease that it has granted.
 //   - A primary that learns of a descendant or sibling timeline fences itself. So does one whose
 //     standby has a part of its timeline that it lacks; it serves again only on a new timeline.
 //   - A handover is offered only while every shard has accepted its standby's history.
@@ -133,6 +134,10 @@ type Observation struct {
 	LeadershipID uint64
 	// AnnouncementTime is how long this leader has seen the current wire.Suspension.AnnouncementId.
 	AnnouncementTime time.Duration
+	// LeaseGrantAge is a lower bound on the time since this site granted a read lease, once all shards have reported a fenced Mode.
+	LeaseGrantAge time.Duration
+	// LeaseWaitTime is how long this node has known wire.SiteState.LeaseWaitMs.
+	LeaseWaitTime time.Duration
 	// NextEpoch is above every epoch that this site has issued, or zero if unknown.
 	NextEpoch kv.Epoch
 	// EpochCeiling is the highest epoch that either site is known to have reserved.
@@ -159,6 +164,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	t.advanceSuspension()
 	t.recordDrainedFence()
 	t.recordRedundancy()
+	t.advanceLeaseWait()
 	t.fenceForLostHistory()
 	if t.state.Remote != nil {
 		t.reactToRemote()
@@ -176,6 +182,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	t.advanceLimit()
 	t.advanceLagLimit()
 	t.advanceAutoSuspension()
+	t.advanceStaleReads()
 	t.advanceTombstones()
 	if !t.state.HasStartedShards && t.Shards.PendingCount == 0 {
 		t.edit().HasStartedShards = true

@@ -16,7 +16,9 @@ type Nodes struct {
 	LowestLagLimit, HighestLagLimit time.Duration
 	// AutoSuspendDelay is the longest auto_suspend_delay, or zero unless all have one.
 	AutoSuspendDelay time.Duration
-	Live             []*wire.NodeSettings
+	// AllowStaleReads means that all have allow_stale_reads.
+	AllowStaleReads bool
+	Live            []*wire.NodeSettings
 	// Silent are the other members, in the order of wire.SiteState.Members.
 	Silent []kv.NodeID
 	// HaveCurrentState means that every node of this site has the current wire.SiteState.

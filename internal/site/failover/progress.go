@@ -47,6 +47,8 @@ func (t *transition) describeStep() string {
 		return "asking the old primary to fence itself"
 	case t.isRunning(pb.ProcedureKind_SWITCHOVER) && t.getRole().IsStandby() && t.Redundancy.DeficientGroupCount > 0:
 		return fmt.Sprintf("waiting for the replicas of %d groups on nodes %v", t.Redundancy.DeficientGroupCount, t.Redundancy.AwaitedNodes)
+	case t.state.LeaseWaitMs != 0:
+		return t.describeLeaseWait()
 	case len(t.DivergedShards) > 0 && !t.state.Allows(version.V2):
 		return fmt.Sprintf("%d shards must roll back commits that the primary lacks, which needs `plimsoll upgrade finalize`", len(t.DivergedShards))
 	case t.Shards.FetchingCount > 0:

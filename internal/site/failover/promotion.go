@@ -104,7 +104,7 @@ func (t *transition) advancePromotion() {
 			t.setRole(wire.Role_ROLE_FENCED_STANDBY)
 		}
 	case wire.Role_ROLE_PRIMARY:
-		if t.Shards.PendingCount == 0 && !t.state.AwaitsRedundancy {
+		if t.Shards.PendingCount == 0 && !t.state.AwaitsRedundancy && t.state.LeaseWaitMs == 0 {
 			t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q is the primary from timestamp %v; %s%s",
 				t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp), describeLoss(t.state.SiteProcedure.LossWindow), t.describeRedundancy())
 		}
@@ -152,7 +152,9 @@ func (t *transition) completePromotion() {
 	}
 	t.edit().SiteProcedure.LossWindow = t.computeLossWindow()
 	requiredCount := FindRequiredReplicaCount(t.state)
+	leaseWait := t.computeLeaseWait()
 	t.startTimeline(false)
+	t.beginLeaseWait(leaseWait)
 	t.beginRedundancyWait(requiredCount)
 	t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, "the other site has not rejoined and caught up since the forced promotion")
 }

@@ -98,6 +98,8 @@ func (c testCluster) requireBalance(expected int) {
 
 func startCluster(t *testing.T, options localcluster.Options) testCluster {
 	t.Helper()
+	// A promotion would otherwise wait for the read lease, which lasts as long as the raised lag limits of these tests.
+	options.AllowStaleReads = options.LagLimit != 0
 	c := testCluster{t: t, Cluster: localclustertest.Start(t, options)}
 	var err error
 	c.config, err = c.LoadClientConfig()

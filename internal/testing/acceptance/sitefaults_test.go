@@ -13,7 +13,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/testing/acceptance/history"
 )
 
-// observeStandbyOutage holds a fault that stops the standby until past the lag limit. Reads must continue.
+// observeStandbyOutage holds a fault that stops the cut of a standby that still answers, until past the lag limit. Reads must continue.
 func (r *run) observeStandbyOutage() {
 	start := r.getTime()
 	time.Sleep(r.history.LagLimit + 500*time.Millisecond)
@@ -25,7 +25,7 @@ func (r *run) cutLink() {
 	direction := [][]string{nil, {"--from", r.primary}, {"--from", r.standby}}[r.random.IntN(3)]
 	r.logStep("cutting the link %v", direction)
 	r.changeLink(append(direction, "--cut")...)
-	r.observeStandbyOutage()
+	r.observeStandbySilence()
 	r.changeLink("--reset")
 }
 
@@ -55,7 +55,11 @@ func (r *run) stopStandby() {
 	default:
 		r.stopOneStream()
 	}
-	r.observeStandbyOutage()
+	if choice <= 1 {
+		r.observeStandbySilence()
+	} else {
+		r.observeStandbyOutage()
+	}
 	r.startNodes(nodes...)
 	r.setFaults(faults.Set{}, nodes...)
 }
@@ -202,6 +206,9 @@ func (r *run) failOver(options failoverOptions) {
 	r.observeMinorityFault("the promotion")
 	r.setReplicaCount(r.primary, 3)
 	r.waitForCommits()
+	if !options.killsPrimary {
+		r.requireNoReads(oldNodes)
+	}
 
 	rejoinTime, bytesBefore := r.getTime(), r.fetchLinkBytes()
 	r.changeLink("--reset")

@@ -5,15 +5,21 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/server/faults"
 	"github.com/jinhai-freight/plimsoll/internal/testing/acceptance/history"
 )
 
-// outlastCloseRecords cuts the link until the primary has paused its close records,
-// and then reads a new snapshot. The standby returns, is suspended or is promoted.
+// outlastCloseRecords stops the change streams until the primary has paused its close records,
+// reads a new snapshot and cuts the link. The standby returns, is suspended or is promoted.
 func (r *run) outlastCloseRecords() {
 	const standstillTime = 2 * time.Second
-	r.logStep("cutting the link until the watermark stalls")
-	r.changeLink("--cut")
+	r.logStep("stopping the streams until the watermark stalls")
+	stopped := faults.Set{StreamBytesPerSecond: map[kv.ShardID]int{}}
+	for shard := range kv.ShardID(r.database.ShardCount()) {
+		stopped.StreamBytesPerSecond[shard] = 0
+	}
+	r.setFaults(stopped, r.listNodes(r.standby)...)
 	r.observeStandbyOutage()
 	// The workload's snapshots raise the watermark. Between them, only close records would.
 	r.waitUntil("the watermark stalls", func() error {
@@ -25,6 +31,8 @@ func (r *run) outlastCloseRecords() {
 		return nil
 	})
 	r.probeSnapshot("pausing the close records")
+	r.changeLink("--cut")
+	r.setFaults(faults.Set{}, r.listNodes(r.standby)...)
 	switch r.random.IntN(3) {
 	case 0:
 		r.changeLink("--reset")

@@ -13,6 +13,31 @@ type mutant struct {
 
 var mutants = []mutant{
 	{
+		name: "P4 a promoted site writes before the read lease has expired", test: "TestCutOffPrimaryServesNoStaleRead",
+		original:    `t.beginLeaseWait(leaseWait)`,
+		replacement: `t.beginLeaseWait(leaseWait / 2)`,
+	},
+	{
+		name: "P4 the bypass ignores the read lease", test: "TestLeaseIsComparedWithArrivalTime",
+		original:    `|| int64(arrivalTime) >= view.leaseExpiry.Load()`,
+		replacement: ``,
+	},
+	{
+		name: "P4 a promotion ignores another node's grants", test: "TestPromotionWaitsForLeaseOfAnotherNode",
+		original:    `l.leaseTimes.lastGrant, l.leases.lastReportedGrant)`,
+		replacement: `l.leaseTimes.lastGrant)`,
+	},
+	{
+		name: "P4 any standby node grants a read lease", test: "TestDeposedLeaderOfStandbyGrantsNoLease",
+		original:    `case a.isNeededForPromotion():`,
+		replacement: `case true:`,
+	},
+	{
+		name: "P4 a gateway relies on an outdated lifted limit", test: "TestCallUnderOutdatedExemptionIsRefused",
+		original:    `|| leader.RequiresReadLease && !f.site.RequiresReadLease()`,
+		replacement: ``,
+	},
+	{
 		name: "P1 a promoted site needs only its own replica count", test: "TestPromotedSiteGrowsAndSurvivesDiskLoss",
 		original:    `t.beginRedundancyWait(requiredCount)`,
 		replacement: `t.beginRedundancyWait(0 * requiredCount)`,

@@ -44,12 +44,15 @@ type call struct {
 	transaction *transaction
 	// continuedPoint is set once a later read has succeeded at the read point of a bound read.
 	continuedPoint *pb.ReadPoint
+	// neededLease is the result of isLeasePromised when the request arrived.
+	neededLease bool
 }
 
 type timelineProgress struct {
 	timeline     *timeline
 	completed    kv.Timestamp
 	isSuperseded bool
+	isReplaced   bool
 }
 
 // transaction is what is known about one commit request. Several may have the same ID.
@@ -93,9 +96,9 @@ func (c *call) getProgress(t *timeline) timelineProgress {
 }
 
 func (s *simulation) recordRequest(m *machine, request *pb.Request) *call {
-	c := &call{machine: m, request: request}
+	c := &call{machine: m, request: request, neededLease: s.isLeasePromised(m)}
 	for _, t := range s.monitor.timelineOrder {
-		c.before = append(c.before, timelineProgress{t, t.completed, t.isSuperseded})
+		c.before = append(c.before, timelineProgress{t, t.completed, t.isSuperseded, t.isReplaced})
 	}
 	commit := cmp.Or(s.history.originals[request.Commit], request.Commit, request.Resolve.GetRequest())
 	if commit == nil {
@@ -133,6 +136,7 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 	if c.request.Commit.GetRepeatable() && response.Error != nil && response.Error.Aborted == (code == pb.Error_OUTCOME_UNKNOWN) {
 		s.fail("P2 outcome", "the repeatable commit %v got %v, expected an abort or an unknown outcome", c.transaction.id, response)
 	}
+	s.checkReadLease(c)
 	switch t := c.transaction; {
 	case s.faults.historyLoss != nil:
 		if response.Commit != nil {
@@ -224,6 +228,7 @@ func (s *simulation) recordAcknowledgment(c *call, commitTimestamp kv.Timestamp)
 	s.checkLag(c.machine, t.timeline, commitTimestamp)
 	s.recordCompletion(t.timeline, commitTimestamp)
 	if !t.isAcknowledged {
+		s.markReplacedTimelines(t)
 		s.counts["acknowledged commit"]++
 		t.isAcknowledged, t.acknowledgeClock = true, s.getClock()
 		t.wasLimitLifted = c.machine.instance.gatewayState.LimitLiftedReason != ""

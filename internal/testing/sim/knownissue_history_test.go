@@ -306,5 +306,5 @@ func TestConsumerWithShortTimeoutLearnsOfDivergedHistory(t *testing.T) {
 		})
 	}
 	require.NoError(t, checkRefusal(5*time.Second))
-	knownissue.RequireFailure(t, `^P11 feed at .*: 20 streams timed out after 1.5s`, checkRefusal(1500*time.Millisecond))
+	require.NoError(t, checkRefusal(1500*time.Millisecond))
 }

@@ -44,6 +44,8 @@ type timeline struct {
 	completed kv.Timestamp
 	// isSuperseded is set once a call has finished on a timeline that a switchover started from this one.
 	isSuperseded bool
+	// isReplaced is set once a write has been acknowledged on a descendant.
+	isReplaced bool
 	// wasUnprotected means that the lag limit was lifted, or that the standby lost confirmed data.
 	wasUnprotected bool
 }

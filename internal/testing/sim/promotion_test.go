@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -71,7 +72,7 @@ func TestPromotionWithOneStandbyNodeDownDoesNotWait(t *testing.T) {
 		machines[2].crash(true)
 		defer machines[2].start()
 		defer s.dropMessages(isBetweenSites)()
-		p.sleep(time.Second)
+		p.sleep(timing.ComputeMaxLeaseWait(s.scenario.deployment.LagLimit.Duration) + time.Second)
 		startTime := s.now
 		s.requireProcedure(p, machines[0], pb.ProcedureKind_PROMOTE)
 		if duration := s.now - startTime; duration > 500*time.Millisecond {

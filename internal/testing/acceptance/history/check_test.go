@@ -186,6 +186,11 @@ var doctoredHistories = []struct {
 		read := h.getOperation("read")
 		read.Interval, read.ClientIndex = newInterval(21, 22), 1
 	}},
+	{"old primary answers after a promoted site's commit", Serializability, "known successor", func(h *History) {
+		read := h.getOperation("read")
+		read.Interval, read.ClientIndex, read.Attempts[0].ReadPoint = newInterval(41, 42), 1, Position{switched, 121}
+	}},
+	{"read past the lease", Serializability, "after the standby had gone silent", func(h *History) { h.StandbySilences = []Interval{newInterval(-9, 3)} }},
 	{"client returns to an old timeline", Serializability, "known successor", func(h *History) {
 		h.getOperation("read").Interval, h.getOperation("read").Attempts[0].ReadPoint = newInterval(41, 42), Position{switched, 121}
 	}},

@@ -53,9 +53,11 @@ type History struct {
 	MajorityOutages []Interval
 	// StandbyOutages are periods in which the lag limit was in force and the standby's visible cut could not advance.
 	StandbyOutages []Interval
-	Probes         []Probe
-	CatchUps       []CatchUp
-	Feeds          []Feed
+	// StandbySilences are those in which the primary also could get no answer from it.
+	StandbySilences []Interval
+	Probes          []Probe
+	CatchUps        []CatchUp
+	Feeds           []Feed
 
 	// ApplyTimestamp is a read timestamp on FinalTimeline from before the first `reconcile apply`.
 	ApplyTimestamp Timestamp

@@ -13,6 +13,8 @@ type knowledge struct {
 	floors map[TimelineID]Timestamp
 	// standbyFloors holds the highest standby read timestamp of each client.
 	standbyFloors map[clientTimeline]Timestamp
+	// writtenTimelines holds the timelines on which a commit has been acknowledged.
+	writtenTimelines map[TimelineID]bool
 	// usedTimelines holds the timelines on which each client has had an answer.
 	usedTimelines map[clientTimeline]bool
 }
@@ -42,13 +44,14 @@ func (c *checker) checkReadsAndOrder() {
 			commits[committed.operation] = committed
 		}
 	}
-	known := &knowledge{map[TimelineID]Timestamp{}, map[clientTimeline]Timestamp{}, map[clientTimeline]bool{}}
+	known := &knowledge{map[TimelineID]Timestamp{}, map[clientTimeline]Timestamp{}, map[TimelineID]bool{}, map[clientTimeline]bool{}}
 	var pending []answer // Sorted by time.
 	for _, operation := range operations {
 		for len(pending) > 0 && pending[0].time < operation.Start {
 			c.learnAnswer(known, pending[0])
 			pending = pending[1:]
 		}
+		c.checkReadLease(operation)
 		answers := c.checkAttempts(known, operation)
 		if committed, found := commits[operation]; found {
 			answers = append(answers, c.checkCommit(known, committed)...)
@@ -63,6 +66,16 @@ func (c *checker) checkReadsAndOrder() {
 	}
 }
 
+// checkReadLease checks that a primary whose standby may have been promoted has answered no read (P4).
+func (c *checker) checkReadLease(operation *Operation) {
+	for _, silence := range c.StandbySilences {
+		isAnswered := func(attempt Attempt) bool { return len(attempt.Reads) > 0 && attempt.BuildTime < silence.End }
+		if !operation.IsStandby && silence.Start+c.LagLimit < operation.Start && slices.ContainsFunc(operation.Attempts, isAnswered) {
+			c.addViolation(Serializability, "%v read the primary %v after the standby had gone silent, and the lag limit is %v", operation, operation.Start-silence.Start, c.LagLimit)
+		}
+	}
+}
+
 func (c *checker) learnAnswer(known *knowledge, received answer) {
 	key := clientTimeline{received.operation.ClientIndex, received.Timeline}
 	known.usedTimelines[key] = true
@@ -71,6 +84,9 @@ func (c *checker) learnAnswer(known *knowledge, received answer) {
 		return
 	}
 	known.floors[received.Timeline] = max(known.floors[received.Timeline], received.Timestamp)
+	if received.Position == received.operation.Commit {
+		known.writtenTimelines[received.Timeline] = true
+	}
 }
 
 // getFloor returns the timestamp that an operation on the primary of timeline must not precede.
@@ -82,14 +98,15 @@ func (c *checker) getFloor(known *knowledge, timeline TimelineID) Timestamp {
 }
 
 // isAbandoned reports whether operation must not use timeline: its client has used a
-// child of it or, after a switchover, any client has.
+// child of it or, after a switchover, any client has. After a promotion under the lag limit, any client has written to the child.
 func (c *checker) isAbandoned(known *knowledge, operation *Operation, timeline TimelineID) bool {
 	return slices.ContainsFunc(c.Forks, func(fork Fork) bool {
 		if fork.Parent.Timeline != timeline {
 			return false
 		}
 		_, isUsed := known.floors[fork.Timeline]
-		return known.usedTimelines[clientTimeline{operation.ClientIndex, fork.Timeline}] || (isUsed && !fork.IsForced && !operation.IsStandby)
+		isReplaced := isUsed && !fork.IsForced || known.writtenTimelines[fork.Timeline] && !fork.IsLimitLifted
+		return known.usedTimelines[clientTimeline{operation.ClientIndex, fork.Timeline}] || isReplaced && !operation.IsStandby
 	})
 }
 

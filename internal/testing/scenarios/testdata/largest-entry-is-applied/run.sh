@@ -11,7 +11,7 @@ commit_keys() {
 		awk -v untagged_count="$1" '{ printf "put %s%s x\n", NR <= untagged_count ? "(a)" : "{a}", $1 }' | run_cli txn
 }
 
-run_step run_cli local up --memory 1GiB --shards 2 --primary-nodes 1 --standby-replicas 3 --lag-limit 300s
+run_step run_cli local up --memory 1GiB --shards 2 --primary-nodes 1 --standby-replicas 3 --lag-limit 300s --allow-stale-reads
 run_step run_cli put replication-marker value
 wait_until has_value replication-marker value --standby
 run_step run_cli local link --cut

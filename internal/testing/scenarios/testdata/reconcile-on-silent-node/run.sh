@@ -9,7 +9,7 @@ put_positions() {
 }
 has_apply_exited() { ! kill -0 "$background_pid" 2>/dev/null; }
 
-run_step run_cli local up --memory 512MiB --shards 3 --standby-replicas 3 --lag-limit 120s
+run_step run_cli local up --memory 512MiB --shards 3 --standby-replicas 3 --lag-limit 120s --allow-stale-reads
 run_step run_cli put replication-marker value
 wait_until has_value replication-marker value --standby
 run_step run_cli local link --cut

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # The standby is promoted while the link is cut and the lag limit is lifted. A gRPC consumer resumes a token of the new primary on the old one.
 # CONTROL=1 leaves the limit in force.
-# expected-failure: ^FAIL: the old primary answered HISTORY_DIVERGED to a token of the new primary$
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 build_probe

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # The standby is promoted while the link is cut, and overwrites a key. A client that reaches only the old primary reads it.
 # CONTROL=1 heals the link before the read.
-# expected-failure: ^FAIL: the old primary returned a value that the new primary had overwritten$
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 is_east_fenced() { send_http_request 1 /v1/KeyValue/GetTopology --fail --data '{}' | jq --exit-status '.role == "FENCED"'; }

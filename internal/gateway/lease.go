@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"math"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// leaseWaitTickCount is for how many ticks without a lease calls wait for one. Later calls are refused at once.
+const leaseWaitTickCount = int(timing.LeaseWaitTimeout / timing.TickInterval)
+
+// readLease decides whether a call has arrived before any commit of a site that replaces this one (P4).
+//
+// The lease lasts one lag limit from the sending of a fetch whose epoch the standby has since seen in a request that it
+// granted. It is compared with a call's arrival and not with its response, so no pause after the check can make it wrong.
+type readLease struct {
+	isRequired bool
+	// grants measures the age of grantedEpoch, and has the lease's duration as its limit.
+	grants       lagMeter
+	grantedEpoch uint64
+	// missingTickCount counts the consecutive ticks without a lease at which the sequencer was reachable.
+	missingTickCount int
+	waiters          list[Call]
+}
+
+// reset forgets the grants of a timeline.
+func (l *readLease) reset() {
+	l.grants, l.grantedEpoch, l.missingTickCount = lagMeter{limit: l.grants.limit}, 0, 0
+}
+
+// setProgress takes nil, or the progress of the site's timeline. It applies an epoch
+// only to the fetches that were served before it arrived, because a rolled-back sequencer repeats epochs.
+func (l *readLease) setProgress(progress *wire.SiteProgress) {
+	if epoch := progress.GetLeaseEpoch(); epoch != 0 && epoch != l.grantedEpoch {
+		l.grantedEpoch = epoch
+		l.grants.advanceCut(kv.Epoch(epoch).Timestamp())
+	}
+}
+
+// getExpiry returns the first arrival time that the lease does not cover.
+func (l *readLease) getExpiry() time.Duration {
+	switch {
+	case !l.isRequired:
+		return math.MaxInt64
+	case !l.grants.isMeasured:
+		return 0
+	default:
+		return l.grants.samples[0].time + l.grants.limit
+	}
+}
+
+func (l *readLease) permits(call *Call) bool {
+	return call.arrivalTime < l.getExpiry() || !call.needsLease()
+}
+
+// isLost reports whether a grant is no longer expected soon.
+func (l *readLease) isLost() bool { return l.missingTickCount >= leaseWaitTickCount }
+
+// needsLease reports whether call's response may claim to describe the present state.
+func (call *Call) needsLease() bool {
+	if call.readPoint.GetStandby() || call.ignoresLag {
+		return false
+	}
+	switch operation := call.operation.(type) {
+	case *resolveOperation, *digestOperation:
+		return false
+	case *commitOperation:
+		return true
+	case *getOperation:
+		// A lock grant may raise the timestamp.
+		return !operation.isUnlock && (operation.lock.owner != 0 || !call.readPoint.GetPinned())
+	case *pinOperation:
+		return operation.ttlMilliseconds != 0 && !call.readPoint.GetPinned()
+	default:
+		return !call.readPoint.GetPinned()
+	}
+}
+
+// startUnderLease starts call, queues it for the next grant, or refuses it.
+func (g *Gateway) startUnderLease(call *Call) {
+	_, isCommit := call.operation.(*commitOperation)
+	switch {
+	case g.lease.permits(call):
+		g.startOperation(call)
+	case isCommit && !g.admission.isLagAdmissible() && (g.admission.lag.isMeasured || g.lease.isLost()):
+		g.stats.LagRefusalCount.Add(1)
+		g.calls.finishCall(call, g.admission.newLagError())
+	case g.lease.isLost():
+		g.calls.finishCall(call, g.newLeaseError())
+	default:
+		g.lease.waiters.pushBack(&call.waitLink, call)
+	}
+}
+
+// resumeLeaseWaiters checks the site again, because its role may have changed during the wait.
+func (g *Gateway) resumeLeaseWaiters() {
+	g.lease.waiters.drain(func(call *Call) {
+		if err := g.checkSite(call); err != nil {
+			g.calls.finishCall(call, err)
+		} else {
+			g.startUnderLease(call)
+		}
+	})
+}
+
+// updateLeaseRequirement follows a new wire.SiteState.
+//
+// While the state was outdated, as after a pause of this process, calls may have started without a lease. They cannot
+// have finished, because no fetch is served whose sequencer requires a lease before this gateway does.
+func (g *Gateway) updateLeaseRequirement() {
+	wasRequired := g.lease.isRequired
+	g.lease.isRequired, g.lease.grants.limit = g.site.RequiresReadLease(), g.admission.lag.limit
+	if wasRequired || !g.lease.isRequired {
+		return
+	}
+	var unprotected []*Call
+	for _, queue := range g.calls.listCallQueues() {
+		for element := range queue.All {
+			if call := element.Value.owner; call.arrivalTime >= g.lastFetch.time+timing.LeaseExemptionLifetime && !g.lease.permits(call) {
+				unprotected = append(unprotected, call)
+			}
+		}
+	}
+	for _, call := range unprotected {
+		g.calls.abandonCall(call, g.newLeaseError())
+	}
+}
+
+func (g *Gateway) tickLease() {
+	if g.getRole() != wire.Role_ROLE_PRIMARY || g.env.Now() < g.lease.getExpiry() || g.isCutOff || g.epochs.newest == 0 {
+		g.lease.missingTickCount = 0
+	} else if g.lease.missingTickCount++; g.lease.missingTickCount == leaseWaitTickCount {
+		g.env.Logger().Warn("refusing reads until the standby grants a read lease, or the lag limit is lifted")
+		g.resumeLeaseWaiters()
+	}
+	g.stats.ReadsRefused.Store(g.lease.isLost())
+}
+
+func (g *Gateway) newLeaseError() *pb.Error {
+	return newError(pb.Error_UNAVAILABLE, "node %d has no read lease, because the standby has not answered within the lag limit of %v and may have been promoted; "+
+		"if it has not been, `plimsoll standby suspend` lets reads and writes go on without it", g.config.NodeID, g.lease.grants.limit)
+}

@@ -1,0 +1,132 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+)
+
+// A read lease is granted only by a node that every promotion involves, so that the promoting leader can bound the time of
+// the last grant: the control leader, after a majority has confirmed its term, or a node without which some group has no majority.
+// The latter keeps the primary's reads going while the standby has no control leader.
+
+// maxPendingGrantCount bounds the requests that wait for a round of leadership confirmation.
+const maxPendingGrantCount = 64
+
+// leaseTimes has a node's times for the read lease. Zero, the start of the process, follows whatever an earlier process did.
+type leaseTimes struct {
+	lastGrant time.Duration
+	// waitStart is when the node learned of the wait in wire.SiteState.LeaseWaitMs.
+	waitStart time.Duration
+}
+
+// leaseExchange is the part of the read lease that lasts for one leadership.
+type leaseExchange struct {
+	nextRequest time.Duration
+	// grantedEpoch is wire.SiteProgress.LeaseEpoch.
+	grantedEpoch uint64
+	// pendingGrants are in the order of their rounds.
+	pendingGrants []pendingGrant
+	// lastReportedGrant is the latest leaseTimes.lastGrant of the nodes that have reported shards, on this node's clock.
+	lastReportedGrant time.Duration
+}
+
+type pendingGrant struct {
+	request *wire.LeaseRequest
+	from    kv.NodeID
+	round   uint64
+}
+
+func (l *leader) maybeRequestLease() {
+	now, state := l.env.Now(), l.state
+	// A binary below version 3 knows no wire.LeaseRequest.
+	isSupported := wire.ToDeploymentVersion(state.Remote.GetDeploymentVersion()) >= version.V3
+	if now < l.leases.nextRequest || state.Mode.Role != wire.Role_ROLE_PRIMARY || !state.UsesReadLease() || !isSupported {
+		return
+	}
+	l.leases.nextRequest = now.Truncate(timing.LeaseRequestInterval) + timing.LeaseRequestInterval
+	if l.leases.grantedEpoch == 0 && l.link.getSilence(now) < timing.LinkTimeout {
+		// Reads may be waiting, after a switchover for example.
+		l.leases.nextRequest = now + timing.LeaseRequestInterval/4
+	}
+	request := &wire.LeaseRequest{Timeline: state.Mode.Timeline, Term: l.term, Epoch: uint64(l.sequencer.next - 1)}
+	if count := len(state.Timelines); count > 1 && state.Timelines[count-1].Lossless {
+		request.HandoverTimeline = state.Timelines[count-2].Id
+	}
+	for _, node := range state.ListRemoteNodes() {
+		l.env.Send(node, request)
+	}
+}
+
+func (l *leader) receiveLeaseGrant(from kv.NodeID, grant *wire.LeaseGrant) {
+	state, request := l.state, grant.Request
+	isAttached := state.FindMember(uint32(from)) != nil && grant.InstanceId == state.Attachment.GetInstanceId()
+	// A node with an older summary may have missed a change that lets its site be promoted without it.
+	isCurrent := grant.SummaryVersion >= state.Remote.GetVersion()
+	if isAttached && isCurrent && request.GetTimeline() == state.Mode.Timeline && request.Term == l.term && request.Epoch > l.leases.grantedEpoch {
+		l.leases.grantedEpoch, l.isStale = request.Epoch, true
+	}
+}
+
+func (a *Agent) receiveLeaseRequest(from kv.NodeID, request *wire.LeaseRequest) {
+	switch l := a.leader; {
+	case !a.hasState || !failover.MayGrantLease(a.state, request):
+	case a.isNeededForPromotion():
+		a.grantLease(from, request)
+	case l != nil && len(l.leases.pendingGrants) < maxPendingGrantCount:
+		l.leases.pendingGrants = append(l.leases.pendingGrants, pendingGrant{request, from, l.group.replica.ConfirmLeadership()})
+	}
+}
+
+// isNeededForPromotion reports whether this node has the only replica of a shard, or one of two of the control group.
+// It then adopts the state of any promotion before that starts a timeline.
+func (a *Agent) isNeededForPromotion() bool {
+	if a.detector.restore.isMarked {
+		return false
+	}
+	self := uint32(a.config.Self)
+	if g, nodes := a.lifecycle.group, a.state.Control.Nodes; g != nil && len(nodes) <= 2 && slices.Contains(nodes, self) {
+		if voters := g.replica.AppliedPosition().Voters; len(voters) <= 2 && slices.Contains(voters, g.replica.ID()) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(a.state.Shards, func(shard *wire.Placement) bool {
+		return len(shard.Nodes) == 1 && shard.Nodes[0] == self && len(shard.PreviousVoters) == 0
+	})
+}
+
+func (l *leader) sendConfirmedGrants() {
+	for grants := &l.leases.pendingGrants; len(*grants) > 0 && (*grants)[0].round <= l.group.replica.ConfirmedRound(); *grants = (*grants)[1:] {
+		if grant := (*grants)[0]; failover.MayGrantLease(l.state, grant.request) {
+			l.grantLease(grant.from, grant.request)
+		}
+	}
+}
+
+func (n *nodeView) grantLease(to kv.NodeID, request *wire.LeaseRequest) {
+	n.leaseTimes.lastGrant = n.env.Now()
+	n.env.Send(to, &wire.LeaseGrant{Request: request, InstanceId: n.state.InstanceId, SummaryVersion: n.state.SummaryVersion})
+}
+
+// recordGrantAge takes wire.NodeReports.LeaseGrantAgeMs.
+func (l *leader) recordGrantAge(milliseconds uint64) {
+	l.leases.lastReportedGrant = max(l.leases.lastReportedGrant, l.env.Now()-time.Duration(milliseconds)*time.Millisecond)
+}
+
+// getLeaseGrantAge returns failover.Observation.LeaseGrantAge. An earlier leader's requests precede this leadership.
+func (l *leader) getLeaseGrantAge() time.Duration {
+	if nodes := l.state.Control.Nodes; len(nodes) <= 2 {
+		for _, node := range toNodeIDs(nodes) {
+			if node != l.config.Self && !slices.ContainsFunc(l.monitor.table, func(entry shardEntry) bool { return entry.leader == node }) {
+				// That node grants by itself, and sends no reports.
+				return 0
+			}
+		}
+	}
+	return l.env.Now() - max(l.startedAt, l.leaseTimes.lastGrant, l.leases.lastReportedGrant)
+}

@@ -1,0 +1,87 @@
+package failover
+
+import (
+	"fmt"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// MayGrantLease reports whether a promotion that follows state would wait for a lease that answers request.
+func MayGrantLease(state *wire.SiteState, request *wire.LeaseRequest) bool {
+	t := &transition{state: state}
+	if !t.isRemoteUsingLease() || t.isRunning(pb.ProcedureKind_PROMOTE) {
+		return false
+	}
+	if state.Fence.GetCause() == wire.Fence_HANDOVER {
+		// The new primary of a switchover serves reads before this site has become its standby.
+		return request.HandoverTimeline == state.Mode.Timeline
+	}
+	return state.Mode.Role.IsStandby() && request.Timeline == state.Mode.Timeline
+}
+
+func (t *transition) isRemoteUsingLease() bool {
+	return t.state.Allows(version.V3) && !t.state.Remote.GetLagLimit().GetAllowsStaleReads()
+}
+
+// advanceStaleReads follows allow_stale_reads. A silent node may have the setting off.
+func (t *transition) advanceStaleReads() {
+	isConfigured := t.Nodes.AllowStaleReads
+	if current := t.state.LagLimit; current != nil && current.AllowsStaleReads != isConfigured && (!isConfigured || len(t.Nodes.Silent) == 0) {
+		t.edit().LagLimit.AllowsStaleReads = isConfigured
+	}
+}
+
+// computeLeaseWait returns how long the other site may still hold a read lease from this one, which is drained and about to be promoted.
+func (t *transition) computeLeaseWait() time.Duration {
+	// A fenced primary has granted leases only after a handover, or as the standby that its restored disks have forgotten.
+	mayHaveGranted := t.getRole().IsStandby() || t.state.Fence.GetCause() == wire.Fence_HANDOVER || t.state.Remote.GetRole() == wire.Role_ROLE_PRIMARY
+	if !mayHaveGranted || !t.isRemoteUsingLease() || t.Nodes.AllowStaleReads || t.hasRemoteStoppedServing() || t.findRemoteFence() != nil {
+		return 0
+	}
+	// The nodes' own values cover a state from an old disk.
+	duration := max(time.Duration(t.state.Remote.GetLagLimit().GetAnnouncedMs())*time.Millisecond, t.Nodes.LowestLagLimit)
+	return max(timing.ComputeMaxLeaseWait(duration)-t.LeaseGrantAge, 0)
+}
+
+// hasRemoteStoppedServing reports whether every shard of the other site has applied a fence that ends only with a new timeline or with this promotion.
+func (t *transition) hasRemoteStoppedServing() bool {
+	remote := t.state.Remote
+	fence := remote.GetFence()
+	// The earlier instance of a site that was initialized again, or the second majority of a split one, may be running.
+	if !fence.GetDrained() || remote.LimitState == wire.LimitState_LIMIT_AWAITING_STANDBY || len(fence.SplitShards) > 0 {
+		return false
+	}
+	return fence.Cause == wire.Fence_SUPERSEDED || fence.Cause == wire.Fence_LOST_HISTORY ||
+		fence.Cause == wire.Fence_PROMOTION && t.isRunning(pb.ProcedureKind_PROMOTE) && fence.PromotionId == t.state.SiteProcedure.Id
+}
+
+// beginLeaseWait refuses writes on the timeline that has just started, for the result of computeLeaseWait.
+func (t *transition) beginLeaseWait(wait time.Duration) {
+	// An earlier promotion's wait may not have ended.
+	wait = max(wait, t.getRemainingLeaseWait())
+	t.edit().LeaseWaitMs, t.LeaseWaitTime = uint64((wait + time.Millisecond - 1).Milliseconds()), 0
+}
+
+func (t *transition) getRemainingLeaseWait() time.Duration {
+	return time.Duration(t.state.LeaseWaitMs)*time.Millisecond - t.LeaseWaitTime
+}
+
+// advanceLeaseWait ends the wait when the lease has expired, the other site has fenced itself, or an operator accepts stale reads.
+func (t *transition) advanceLeaseWait() {
+	if t.state.LeaseWaitMs == 0 {
+		return
+	}
+	relation, _ := t.compareWithRemote()
+	if t.getRemainingLeaseWait() <= 0 || t.Nodes.AllowStaleReads || t.hasRemoteStoppedServing() || relation == same && t.state.Remote.Role.IsStandby() {
+		t.edit().LeaseWaitMs = 0
+	}
+}
+
+func (t *transition) describeLeaseWait() string {
+	return fmt.Sprintf("serving reads, and refusing writes for %v, until the old primary's read lease has expired",
+		max(t.getRemainingLeaseWait().Round(time.Second), time.Second))
+}

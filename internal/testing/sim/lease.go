@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// isLeasePromised reports whether m must give no stale answer now. The site's state decides that, whatever m knows of it.
+func (s *simulation) isLeasePromised(m *machine) bool {
+	return s.monitor.siteStates[m.settings.Site].RequiresReadLease() &&
+		!slices.ContainsFunc(s.machines, func(other *machine) bool { return other.startSettings.allowStaleReads })
+}
+
+// markReplacedTimelines follows the first acknowledgment of t.
+func (s *simulation) markReplacedTimelines(t *transaction) {
+	if len(t.request.Mutations) == 0 {
+		return
+	}
+	for _, ancestor := range t.timeline.lineage[:len(t.timeline.lineage)-1] {
+		s.monitor.timelines[ancestor.Id].isReplaced = true
+	}
+}
+
+// findObservedTimeline returns the timeline whose present state c's response describes, or zero.
+func (c *call) findObservedTimeline() uint64 {
+	response := c.response
+	requested := cmp.Or(c.request.Get.GetReadPoint(), c.request.Scan.GetReadPoint(), c.request.Begin.GetReadPoint(), c.request.PinSnapshot.GetReadPoint())
+	used := cmp.Or(response.Get.GetReadPoint(), response.Scan.GetReadPoint(), response.Begin.GetReadPoint(), response.PinSnapshot.GetReadPoint())
+	switch {
+	case used != nil && !used.Standby && requested.GetTimestamp() == 0:
+		return used.Timeline
+	case c.request.Commit != nil && c.transaction.submitCount == 1 && (response.Commit != nil || response.Error.GetCode() == pb.Error_CONDITION_FAILED):
+		return c.request.Commit.ReadPoint.Timeline
+	default:
+		return 0
+	}
+}
+
+// checkReadLease requires that no answer comes from a timeline that a write had replaced before the request arrived (P4).
+func (s *simulation) checkReadLease(c *call) {
+	line := s.monitor.timelines[c.findObservedTimeline()]
+	if line == nil || !c.getProgress(line).isReplaced {
+		return
+	}
+	if c.neededLease && s.isLeasePromised(c.machine) {
+		s.fail("P4 stale read", "node %d answered {%v} with {%v} after a write on a successor of timeline %x", c.machine.settings.ID, c.request, c.response, line.getID())
+	}
+	s.counts["stale answer without a read lease"]++
+}
