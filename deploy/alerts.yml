@@ -71,6 +71,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within 4 hours."
 
+      - alert: PlimsollCommitArchiveFilling
+        expr: min by (site) (plimsoll_commit_archive_remaining_seconds) < 4 * 3600
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} refuses writes in {{ $value | humanizeDuration }}, unless its standby catches up or its commit archive is discarded."
+
       # This rule also fires for a week after the process has disappeared.
       - alert: PlimsollBackupBehind
         expr: time() - max(max_over_time(plimsoll_backup_restorable_timestamp_seconds[7d])) > 60

@@ -75,3 +75,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The continuous backup cannot restore the last 15m 0s."}
+  - name: the commit archive has less than 4 hours left from the fifth minute on
+    interval: 1m
+    input_series:
+      - series: plimsoll_commit_archive_remaining_seconds{instance="east-1", site="east"}
+        values: Inf Inf 20000 20000 20000 3600 3600 3600
+    alert_rule_test:
+      - {eval_time: 4m, alertname: PlimsollCommitArchiveFilling}
+      - eval_time: 7m
+        alertname: PlimsollCommitArchiveFilling
+        exp_alerts:
+          - exp_labels: {severity: critical, site: east}
+            exp_annotations: {summary: "Site east refuses writes in 1h 0m 0s, unless its standby catches up or its commit archive is discarded."}

@@ -58,7 +58,7 @@ lost. The lag limit stays lifted until the standby has taken its first copy.`,
 			procedure.addUnreportedLossFlag(suspend)
 		}
 	}
-	return newParentCommand("standby", "Suspend, resume or attach the standby site", suspend, resume, attach)
+	return newParentCommand("standby", "Suspend, resume or attach the standby site", suspend, resume, attach, newDiscardArchiveCommand(a))
 }
 
 func prepareAttachment(ctx context.Context, p *procedureCommand, _ []string) (string, error) {

@@ -91,6 +91,9 @@ type Budgets struct {
 	LogRetention ByteSize `toml:"log_retention"`
 	MinFreeDisk  ByteSize `toml:"min_free_disk"`
 	WorkerCount  int      `toml:"worker_count"`
+
+	// CommitArchive can only lower the default, which follows the free disk space.
+	CommitArchive ByteSize `toml:"commit_archive"`
 }
 
 // Site is a group of nodes that holds a full copy of the data.
@@ -195,6 +198,8 @@ func (c *Config) BudgetsOf(node Node) Budgets {
 		LogRetention: cmp.Or(node.Budgets.LogRetention, c.Budgets.LogRetention),
 		MinFreeDisk:  cmp.Or(node.Budgets.MinFreeDisk, c.Budgets.MinFreeDisk),
 		WorkerCount:  cmp.Or(node.Budgets.WorkerCount, c.Budgets.WorkerCount),
+
+		CommitArchive: cmp.Or(node.Budgets.CommitArchive, c.Budgets.CommitArchive),
 	}
 }
 

@@ -19,11 +19,12 @@ import (
 
 // Limits on settings.
 const (
-	MaxReplicaCount = 7
-	MinCache        = 8 * MiB
-	MaxWorkerCount  = 256
-	MinMemory       = 64 * MiB
-	MinLogRetention = MiB
+	MaxReplicaCount  = 7
+	MinCache         = 8 * MiB
+	MaxWorkerCount   = 256
+	MinMemory        = 64 * MiB
+	MinLogRetention  = MiB
+	MinCommitArchive = MiB
 )
 
 var (
@@ -105,6 +106,9 @@ func (v *validator) checkBudgets(prefix string, budgets Budgets) {
 	}
 	if budgets.LogRetention != 0 && budgets.LogRetention < MinLogRetention {
 		v.reject(prefix+"log_retention", "%v is below the minimum of %v", budgets.LogRetention, MinLogRetention)
+	}
+	if budgets.CommitArchive != 0 && budgets.CommitArchive < MinCommitArchive {
+		v.reject(prefix+"commit_archive", "%v is below the minimum of %v", budgets.CommitArchive, MinCommitArchive)
 	}
 	if budgets.MinFreeDisk < 0 {
 		v.reject(prefix+"min_free_disk", "%v is negative", budgets.MinFreeDisk)

@@ -95,7 +95,11 @@ func (commit *commitOperation) prepare(s *services, call *Call) {
 		return
 	}
 	if !call.ignoresLag {
-		if err := s.admission.admitCommit(commit.prepares, s.router.routes); err != nil {
+		err := s.admission.checkArchiveSpace(t.id, commit.prepares)
+		if err == nil {
+			err = s.admission.admitCommit(commit.prepares, s.router.routes)
+		}
+		if err != nil {
 			s.calls.finishCall(call, err)
 			return
 		}

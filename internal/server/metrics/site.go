@@ -22,6 +22,10 @@ func (s scrape) collectSite(status *pb.SiteStatus) {
 		history = max(time.Since(start), 0)
 	}
 	s.addGauge("feed_history_seconds", "How far back the site's change history is known to reach.", history.Seconds())
+	fullest := health.FindFullestArchive(status)
+	s.addGauge("commit_archive_bytes", "Size of the commit archive on the node that has the least time left.", float64(fullest.GetAdmission().GetCommitArchive().GetUsedBytes()))
+	s.addGauge("commit_archive_remaining_seconds", "Time until a full commit archive stops writes; +Inf while none grows.", health.GetArchiveSecondsLeft(fullest),
+		"site", status.Site)
 	var deadCount, slowDiskCount, leaderlessCount, underReplicatedCount float64
 	for _, node := range status.Nodes {
 		if !node.Alive {

@@ -17,12 +17,14 @@ type admissionReporter struct {
 	log               wal.Log
 	getTime           func() time.Duration
 	overload, backlog counterWatch
+	archive           archiveReporter
 }
 
 func (r *admissionReporter) getStatus() *pb.AdmissionStatus {
-	now := r.getTime()
+	now, disk := r.getTime(), r.log.GetStats()
 	return &pb.AdmissionStatus{
-		LowDiskSpace:     r.log.GetStats().LowSpace,
+		LowDiskSpace:     disk.LowSpace,
+		CommitArchive:    r.archive.getStatus(disk.SpareBytes, now),
 		AtLagLimit:       r.stats.IsAtLagLimit.Load(),
 		Overloaded:       r.overload.hasRisenRecently(r.stats.OverloadRefusalCount.Load()+r.stats.ShardRefusalCount.Load(), now),
 		SlowedForStandby: r.backlog.hasRisenRecently(r.stats.BacklogRefusalCount.Load(), now),

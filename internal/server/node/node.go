@@ -47,6 +47,8 @@ type Config struct {
 	RequestBytes int
 	// FeedBytes is feed.Config.MemoryBytes.
 	FeedBytes int
+	// CommitArchiveBytes, unless it is zero, bounds the disk space of the commit archive.
+	CommitArchiveBytes uint64
 	// These are as in control.Config.
 	RereplicationDelay   time.Duration
 	RefillBytesPerSecond uint64
@@ -110,6 +112,7 @@ func New(config Config, host Host) (*Node, error) {
 	n.Feeds = feed.NewHub(host.GetEnv(actor.Gateway), feed.Config{Node: config.Self, MemoryBytes: config.FeedBytes, GetLastFetch: n.Gateway.GetLastFetch})
 	n.collector = reconcile.NewCollector(host.GetEnv(actor.Gateway), config.Self, n.Gateway)
 	n.admission = admissionReporter{stats: n.Gateway.GetStats(), log: host.Log, getTime: host.GetEnv(actor.Agent).Now}
+	n.admission.archive = archiveReporter{stats: n.ShardStats, maxBytes: config.CommitArchiveBytes, getState: func() *wire.SiteState { return n.Agent.GetState() }}
 	constructors := []func() error{func() error { return n.createAgent(config, host) }}
 	for index := range n.Workers {
 		constructors = append(constructors, func() error { return n.createWorker(config, host, index) })

@@ -37,6 +37,8 @@ type leader struct {
 	lagCause     string
 	standbyStall stallTimer
 
+	fullArchiveNode kv.NodeID
+
 	// isStale means that something has happened since lastEvaluation.
 	isStale                               bool
 	lastEvaluation, lastCut, lastBacklogs time.Duration
@@ -74,6 +76,7 @@ func newLeader(node *nodeView, g *group) *leader {
 		l.monitor.renewHistoryChallenge()
 	}
 	l.monitor.aggregateShards()
+	l.fullArchiveNode = l.findFullArchiveNode()
 	l.announceState()
 	l.view.leader, l.view.term, l.view.heardAt = l.config.Self, l.term, l.env.Now()
 	return l
@@ -93,7 +96,7 @@ func (l *leader) tick() {
 	if now-l.lastBacklogs >= backlogInterval {
 		l.monitor.backlogs, l.lastBacklogs = l.monitor.table.listBacklogs(l.state.Mode, l.monitor.frontiers.old), now
 		l.superviseRefills()
-		l.lagCause = l.describeLagCause()
+		l.lagCause, l.fullArchiveNode = l.describeLagCause(), l.findFullArchiveNode()
 	}
 	if !l.isProposingState {
 		l.advanceMembership()
@@ -155,6 +158,7 @@ func (l *leader) updateProgress() {
 	} else {
 		progress.Watermark, progress.LagCause = uint64(l.monitor.shards.ResolvedTimestamp), l.lagCause
 		progress.LeaseEpoch = l.leases.grantedEpoch
+		progress.FullArchiveNode = uint32(l.fullArchiveNode)
 		l.monitor.adoptStandbyProgress(progress)
 	}
 	if l.adoptProgress(progress, l.monitor.hasCommonHistory()) {

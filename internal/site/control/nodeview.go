@@ -80,14 +80,14 @@ func (n *nodeView) adoptProgress(update *wire.SiteProgress, isChecked bool) bool
 	if update.GetTimeline() != current.Timeline || update.Watermark <= current.Watermark && update.Cut <= current.Cut &&
 		update.VisibleCut <= current.VisibleCut && update.RefillsStaged == current.RefillsStaged && update.RefillTimestamp == current.RefillTimestamp &&
 		update.AwaitsHistoryCheck == current.AwaitsHistoryCheck && update.HistoryChallenge == current.HistoryChallenge &&
-		slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) &&
+		slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) && update.FullArchiveNode == current.FullArchiveNode &&
 		proto.Equal(update.RefillPacing, current.RefillPacing) && update.LagCause == current.LagCause &&
 		leaseEpoch == current.LeaseEpoch && current.IsProcessUnchecked == isUnchecked {
 		return false
 	}
 	n.progress = &wire.SiteProgress{
 		Timeline: current.Timeline, Watermark: max(current.Watermark, update.Watermark), Cut: max(current.Cut, update.Cut),
-		VisibleCut: current.VisibleCut, VisibleWallTime: current.VisibleWallTime, Backlogs: update.Backlogs,
+		VisibleCut: current.VisibleCut, VisibleWallTime: current.VisibleWallTime, Backlogs: update.Backlogs, FullArchiveNode: update.FullArchiveNode,
 		RefillsStaged: update.RefillsStaged, RefillTimestamp: update.RefillTimestamp, AwaitsHistoryCheck: update.AwaitsHistoryCheck,
 		RefillPacing: update.RefillPacing, LagCause: update.LagCause, IsProcessUnchecked: isUnchecked, HistoryChallenge: update.HistoryChallenge,
 		LeaseEpoch: leaseEpoch,

@@ -61,7 +61,7 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 		}
 	}
 	standby := status.Standby
-	standby.Cut, standby.VisibleCut = a.progress.Cut, a.progress.VisibleCut
+	standby.Cut, standby.VisibleCut, standby.CommitArchiveDiscarded = a.progress.Cut, a.progress.VisibleCut, state.IsArchiveDiscarded()
 	standby.LagLimitMs, standby.LimitLiftedReason = uint64(a.getLagLimit().Milliseconds()), state.LimitLiftedReason
 	standby.AutoSuspensionEnabled = state.LagLimit.GetAutoSuspensionEnabled()
 	if status.ControlLeader == 0 {

@@ -184,6 +184,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	t.advanceAutoSuspension()
 	t.advanceStaleReads()
 	t.advanceTombstones()
+	t.advanceArchive()
 	if !t.state.HasStartedShards && t.Shards.PendingCount == 0 {
 		t.edit().HasStartedShards = true
 	}
@@ -226,6 +227,8 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 		start = t.startRejoin
 	case pb.ProcedureKind_FINALIZE_UPGRADE:
 		start = t.finalizeUpgrade
+	case pb.ProcedureKind_DISCARD_COMMIT_ARCHIVE:
+		start = t.discardCommitArchive
 	default:
 		return nil, nil, fmt.Errorf("procedure kind %v is not supported", request.Kind)
 	}

@@ -681,6 +681,46 @@ var mutants = []mutant{
 		replacement: `unfinishedMarkerName, 0, 1); errors.Is(err, fs.ErrNotExist) { _ = err`,
 	},
 	{
+		name: "S5 a checkpoint past the confirmed cut archives nothing", test: "TestLostCommitsOfLiftedLimitAreExportedWhole",
+		original:    `return kv.Timestamp(s.getProgress().GetCut())`,
+		replacement: `return kv.MaxTimestamp`,
+	},
+	{
+		name: "S5 a stale replica deletes its archive", test: "TestArchivedCommitsAreExportedWhole",
+		original:    `r.state.IsStale() || !r.store.CanShrinkArchive`,
+		replacement: `!r.store.CanShrinkArchive`,
+	},
+	{
+		name: "S5 a row diff copies no segment", test: "TestArchivedCommitsAreExportedWhole",
+		original:    `case isLastMethod || i.reportReplaced != nil:`,
+		replacement: `case isLastMethod || true:`,
+	},
+	{
+		name: "S5 a full archive refuses the reconciliation log's commits", test: "TestFullArchiveBlocksNeitherRejoinNorReconciliation",
+		original:    `node == 0 || id.IsReserved() ||`,
+		replacement: `node == 0 ||`,
+	},
+	{
+		name: "S5 a full archive refuses no write", test: "TestFullArchiveRefusesWritesUntilStandbyHasCaughtUp",
+		original:    `progress.FullArchiveNode = uint32(l.fullArchiveNode)`,
+		replacement: ``,
+	},
+	{
+		name: "S5 a discarded archive never returns", test: "TestDiscardedArchiveReturnsWithNextSuspension",
+		original:    `t.edit().DiscardedArchiveTimeline = 0`,
+		replacement: ``,
+	},
+	{
+		name: "P8 an export ignores the retained log", test: "TestCommitLostWithStandbyDiskIsExportedWhole",
+		original:    `r.scratch); replay != nil {`,
+		replacement: `r.scratch); replay != nil && false {`,
+	},
+	{
+		name: "P8 a gap before the archive exports no rows", test: "TestArchiveWithLateStartIsExportedWithRows",
+		original:    `if start > r.fork.Timestamp {`,
+		replacement: `if start > kv.MaxTimestamp {`,
+	},
+	{
 		name: "Backup: pruning relies on an unchecked base", test: "TestPruneReliesOnlyOnAnIntactBase",
 		original:    `err := a.checkStored(ctx, a.Bases[index])`,
 		replacement: `var err error`,

@@ -29,7 +29,7 @@ func (s *simulation) observeChanges(from, to *machine, reply *wire.Changes) {
 func (s *simulation) hasWholeHistory() bool {
 	return !slices.ContainsFunc(s.listMachines(east), func(m *machine) bool { return !m.retainsLog }) && s.faults.historyLoss == nil &&
 		s.counts["fault: disk loss"]+s.counts["fault: standby data loss"] == 0 && len(s.faults.hasChangedMembers) == 0 &&
-		!slices.ContainsFunc(s.monitor.timelineOrder, func(t *timeline) bool { return s.faults.hasChangedRoles && t.wasUnprotected }) &&
+		!slices.ContainsFunc(s.monitor.timelineOrder, func(t *timeline) bool { return s.faults.hasChangedRoles && t.mayLoseCheckpointedCommits() }) &&
 		(!s.faults.hasChangedRoles || !slices.ContainsFunc(s.machines, func(m *machine) bool { return !m.retainsLog }))
 }
 
@@ -117,7 +117,7 @@ func (c *feedConsumer) checkAgainstHistory(final finalState, last kv.Timestamp) 
 
 // wasUnprotectedSince reports whether a promotion may have lost commits of line that a feed could deliver.
 func (s *simulation) wasUnprotectedSince(line *timeline) bool {
-	return slices.ContainsFunc(s.monitor.timelineOrder[slices.Index(s.monitor.timelineOrder, line):], func(t *timeline) bool { return t.wasUnprotected })
+	return slices.ContainsFunc(s.monitor.timelineOrder[slices.Index(s.monitor.timelineOrder, line):], (*timeline).mayLoseCheckpointedCommits)
 }
 
 func (c *feedConsumer) checkDelivery(d *delivery, commits []*transaction) {

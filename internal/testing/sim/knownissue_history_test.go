@@ -91,36 +91,46 @@ func (s *simulation) listEntriesOfKeys(final finalState, keys ...[]byte) []*pb.L
 	})
 }
 
-// The standby's disk is restored from a copy that lacks a transaction, and the standby is promoted.
-// In the control, it has never confirmed that transaction, so the primary cannot merge it into its tables.
+// checkExportAfterStandbyRestore restores the standby's disk from a copy that lacks a transaction, and promotes the standby.
+// Unless isConfirmed, it has never confirmed that transaction, so the primary cannot merge it into its tables.
+func checkExportAfterStandbyRestore(isConfirmed, retainsLog bool) error {
+	return checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
+		for _, m := range s.listMachines(east) {
+			m.retainsLog = retainsLog
+		}
+		keys, restoreStandby := [][]byte{formatKey(paddingPrefix, 0), formatKey(paddingPrefix, 1)}, saveDisks(s.listMachines(west)...)
+		isLinkCut := !isConfirmed
+		healLink := s.dropMessages(func(from, to *machine, message wire.Message) bool {
+			return isLinkCut && isBetweenSites(from, to, message)
+		})
+		s.requirePut(p, s.machines[0], keys...)
+		for range 3 {
+			p.sleep(2 * time.Second)
+			s.skipped += 6 * time.Minute
+		}
+		isLinkCut = true
+		p.sleep(2 * time.Second)
+		restoreStandby()
+		p.sleep(3 * time.Second)
+		s.promoteWithoutLink(p)
+		healLink()
+		entries := s.listEntriesOfKeys(s.readConvergedState(p), keys...)
+		if entryCount := len(entries); entryCount != 1 || !entries[0].Complete {
+			s.fail("P8 export", "the transaction has %d entries, of which %d are incomplete", entryCount, len(slices.DeleteFunc(entries, (*pb.LostTransaction).GetComplete)))
+		}
+	})
+}
+
 func TestCommitLostWithStandbyDiskIsExportedWhole(t *testing.T) {
 	t.Parallel()
-	checkExport := func(isConfirmed bool) error {
-		return checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
-			keys, restoreStandby := [][]byte{formatKey(paddingPrefix, 0), formatKey(paddingPrefix, 1)}, saveDisks(s.listMachines(west)...)
-			isLinkCut := !isConfirmed
-			healLink := s.dropMessages(func(from, to *machine, message wire.Message) bool {
-				return isLinkCut && isBetweenSites(from, to, message)
-			})
-			s.requirePut(p, s.machines[0], keys...)
-			for range 3 {
-				p.sleep(2 * time.Second)
-				s.skipped += 6 * time.Minute
-			}
-			isLinkCut = true
-			p.sleep(2 * time.Second)
-			restoreStandby()
-			p.sleep(3 * time.Second)
-			s.promoteWithoutLink(p)
-			healLink()
-			entries := s.listEntriesOfKeys(s.readConvergedState(p), keys...)
-			if entryCount := len(entries); entryCount != 1 || !entries[0].Complete {
-				s.fail("P8 export", "the transaction has %d entries, of which %d are incomplete", entryCount, len(slices.DeleteFunc(entries, (*pb.LostTransaction).GetComplete)))
-			}
-		})
-	}
-	require.NoError(t, checkExport(false))
-	knownissue.RequireFailure(t, `^P8 export at .*: the transaction has 2 entries, of which 2 are incomplete$`, checkExport(true))
+	require.NoError(t, checkExportAfterStandbyRestore(true, true))
+}
+
+// The primary's nodes delete their logs behind each checkpoint, so no copy of the transaction is left.
+func TestCommitLostWithStandbyDiskAndLogIsExportedWhole(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkExportAfterStandbyRestore(false, false))
+	knownissue.RequireFailure(t, `^P8 export at .*: the transaction has 2 entries, of which 2 are incomplete$`, checkExportAfterStandbyRestore(true, false))
 }
 
 // The replicas of one shard are rolled back past a cross-shard commit. The operator keeps the primary's history, or the standby's in the control.

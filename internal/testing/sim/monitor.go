@@ -46,8 +46,9 @@ type timeline struct {
 	isSuperseded bool
 	// isReplaced is set once a write has been acknowledged on a descendant.
 	isReplaced bool
-	// wasUnprotected means that the lag limit was lifted, or that the standby lost confirmed data.
+	// wasUnprotected means that the lag limit was lifted without a commit archive, or that the standby lost confirmed data.
 	wasUnprotected bool
+	wasLimitLifted bool
 }
 
 type requestKey struct {
@@ -149,7 +150,8 @@ func (s *simulation) observeSiteState(m *machine, state *wire.SiteState) {
 		s.observeDivergence(m, state)
 	}
 	if state.LimitLiftedReason != "" {
-		monitor.timelines[state.Mode.Timeline].wasUnprotected = true
+		t := monitor.timelines[state.Mode.Timeline]
+		t.wasLimitLifted, t.wasUnprotected = true, t.wasUnprotected || !hasCommitArchive(state)
 	}
 }
 

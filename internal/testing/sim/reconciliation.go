@@ -9,6 +9,8 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
 )
 
@@ -41,7 +43,7 @@ func (s *simulation) indexExportedMarkers(final finalState) map[string]exportedM
 			s.checkUnknownOutcome(entry)
 		}
 		if !entry.Complete && !s.lacksDestroyedPart(entry, entries) && !s.mayBeCheckpointed(s.monitor.timelines[entry.Timeline], final.timeline) {
-			s.fail("P9 rollback", "the entry {%v} is incomplete, although the lag limit protected it", entry)
+			s.fail("P9 rollback", "the entry {%v} is incomplete, although the lag limit or the commit archive protected it", entry)
 		}
 		for _, mutation := range entry.Mutations {
 			if !isMarker(mutation.Key) {
@@ -75,7 +77,14 @@ func (s *simulation) lacksDestroyedPart(entry *pb.LostTransaction, entries []*pb
 	})
 }
 
-// mayBeCheckpointed reports whether the lost commits of origin could reach a base: origin
+func hasCommitArchive(state *wire.SiteState) bool {
+	return state.Allows(version.V3) && !state.IsArchiveDiscarded()
+}
+
+// mayLoseCheckpointedCommits reports whether a fork of t can be below a checkpoint, or below what a feed has delivered.
+func (t *timeline) mayLoseCheckpointedCommits() bool { return t.wasLimitLifted || t.wasUnprotected }
+
+// mayBeCheckpointed reports whether the lost commits of origin could reach a base without its archive: origin
 // was unprotected, or a descendant that kept them and was abandoned for final.
 func (s *simulation) mayBeCheckpointed(origin, final *timeline) bool {
 	return origin.wasUnprotected || slices.ContainsFunc(s.monitor.timelineOrder, func(t *timeline) bool {

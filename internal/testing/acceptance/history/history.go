@@ -178,7 +178,7 @@ type Fork struct {
 	Parent   Position
 	IsForced bool
 	// IsLimitLifted means that the lag limit may have been lifted. The fork may then
-	// lose any period of commits, and they may be exported as single rows.
+	// lose any period of commits.
 	IsLimitLifted bool
 	// LossWindow is nil if the command reported that nothing is lost.
 	LossWindow *Interval

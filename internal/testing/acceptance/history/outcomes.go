@@ -53,26 +53,18 @@ func (c *checker) indexEntriesByMarker() map[string]*LostEntry {
 	for index := range c.LostEntries {
 		entry := &c.LostEntries[index]
 		markers := listMarkers(entry.Mutations)
-		if len(markers) == 0 && !c.mayBeSingleRow(entry) {
+		if len(markers) == 0 {
 			c.addViolation(Reconciliation, "entry %s has no marker, so no client sent it", entry.TransactionID)
 		}
 		for _, marker := range markers {
-			switch other := entries[marker]; {
-			case other == nil || c.mayBeSingleRow(other):
-				entries[marker] = entry
-			case !c.mayBeSingleRow(entry):
+			if other := entries[marker]; other != nil {
 				c.addViolation(Reconciliation, "entries %s and %s both export %q", other.TransactionID, entry.TransactionID, marker)
+			} else {
+				entries[marker] = entry
 			}
 		}
 	}
 	return entries
-}
-
-// mayBeSingleRow reports whether entry is incomplete for the documented reason.
-func (c *checker) mayBeSingleRow(entry *LostEntry) bool {
-	return !entry.IsComplete && slices.ContainsFunc(c.Forks, func(fork Fork) bool {
-		return fork.IsLimitLifted && fork.Parent.Timeline == entry.Commit.Timeline
-	})
 }
 
 func listMarkers(mutations []Mutation) []string {
@@ -130,7 +122,6 @@ func (c *checker) checkLostEntry(committed commit, found evidence) {
 	switch position := c.locateCommit(entry.Commit.Timeline, entry.Commit.Timestamp); {
 	case c.includes(c.FinalTimeline, position):
 		c.addViolation(Reconciliation, "%v has an entry at %v, which no fork has cut off", operation, entry.Commit)
-	case position == committed.Position && c.mayBeSingleRow(entry):
 	case position != committed.Position || entry.TransactionID != operation.TransactionID:
 		c.addViolation(Reconciliation, "%v at %v has the entry %s at %v", operation, committed.Position, entry.TransactionID, entry.Commit)
 	case !entry.IsComplete || !slices.Equal(sortMutations(entry.Mutations), sortMutations(committed.attempt.Mutations)):
