@@ -45,6 +45,7 @@ With --output json, each listed row is one line, and the totals are the last.` +
 	command.Flags().Var(pointFlag{&options.To}, "to", "end of the window, inclusive")
 	addJobFlags(command)
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "write nothing, and also list the rows that would be reverted")
+	command.Flags().BoolVar(&options.IgnoresGaps, "ignore-gaps", false, "restore a deleted row even if a gap of the log hides whether it was written and deleted again")
 	command.Flags().Var(&memory, "memory", "size of the rows that one pass over the backup reverts")
 	for _, name := range []string{"from", "to"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))

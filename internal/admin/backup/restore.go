@@ -17,6 +17,8 @@ import (
 type RestoreOptions struct {
 	// To selects a state of a continuous backup. Zero means the latest, or that of the interrupted restore.
 	To changelog.Point
+	// IncludesLostCommits permits a state with commits that the deployment has lost since.
+	IncludesLostCommits bool
 	// Part, unless zero, loads only some shards and leaves the restore unfinished.
 	Part Part
 	// WriteReconciliationLog is called only if the reconciliation log has entries.
@@ -33,6 +35,11 @@ func Restore(ctx context.Context, target job.Target, store objectstore.Store, op
 	state, err := findRestoredState(ctx, store, options, unfinished)
 	if err != nil {
 		return Result{}, err
+	}
+	if unfinished == nil && !options.IncludesLostCommits {
+		if err := state.checkNotLost(ctx); err != nil {
+			return Result{}, err
+		}
 	}
 	if options.Part != (Part{}) && options.To.IsZero() && state.hasLog() {
 		return Result{}, fmt.Errorf("the parts of a restore must agree on its end: pass --to, at most %s", changelog.Point{Time: state.Position.Time})

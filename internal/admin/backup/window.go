@@ -10,6 +10,8 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
 // Window is a period to any point of which a backup can be restored.
@@ -98,8 +100,8 @@ func (a *Archive) FindState(ctx context.Context, point changelog.Point) (*State,
 		followsGap := window.last.Chain != windows[0].last.Chain
 		for _, base := range slices.Backward(window.bases) {
 			state, err := a.findStateAfter(ctx, base, point)
-			if state != nil && err == nil && point.Time.IsZero() && (followsGap || hasRepeatedTimestamps(windows)) {
-				err = state.checkNamesCommit(ctx, window)
+			if state != nil && err == nil && point.Time.IsZero() {
+				err = state.checkTimestamp(ctx, window, followsGap || hasRepeatedTimestamps(windows))
 			}
 			if state != nil || err != nil {
 				return state, err
@@ -117,6 +119,24 @@ func hasRepeatedTimestamps(windows []Window) bool {
 		}
 	}
 	return false
+}
+
+// checkTimestamp calls checkNamesCommit if the state's timestamp isAmbiguous, or lies where a promotion may have lost commits.
+func (s *State) checkTimestamp(ctx context.Context, window Window, isAmbiguous bool) error {
+	if !isAmbiguous && s.Span.Last > 1 {
+		// The state does not need that segment if its base follows it.
+		previous, err := s.log.FindFirstReadable(ctx, []changelog.Run{{First: s.Span.Last - 1, Last: s.Span.Last - 1}}, 0)
+		if err != nil {
+			return err
+		}
+		end, timestamp := previous.End, s.Position.Timestamp
+		isAmbiguous = previous.Sequence != 0 && end.Timeline != s.Position.Timeline && timestamp > end.Timestamp &&
+			kv.Timestamp(timestamp) <= failover.GetParentTimestampLimit(kv.Timestamp(end.Timestamp))
+	}
+	if !isAmbiguous {
+		return nil
+	}
+	return s.checkNamesCommit(ctx, window)
 }
 
 // checkNamesCommit returns an error unless the state's timestamp is a bound of window, or is at or directly

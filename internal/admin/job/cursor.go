@@ -70,12 +70,35 @@ func (c *Cursor) Commit(ctx context.Context, transaction *client.OneShot, positi
 	c.header.requireUnchanged(transaction)
 	c.requireUnchanged(transaction)
 	transaction.Put(c.key, value)
-	result, err := c.db.Commit(ctx, transaction)
-	for attempt := 1; attempt < maxThrottledAttempts && errors.Is(err, client.ErrThrottled) && ctx.Err() == nil; attempt++ {
-		result, err = c.db.Commit(ctx, transaction)
-	}
+	err := c.commitValue(ctx, value, func() (client.Result, error) { return c.db.Commit(ctx, transaction) })
 	if failure, isFailure := errors.AsType[*client.Error](err); isFailure && (bytes.Equal(failure.Key, c.key) || bytes.Equal(failure.Key, c.header.key)) {
 		return convertConditionFailure(err)
+	}
+	return err
+}
+
+// Update is Commit for a transaction whose writes depend on its reads. It may run build repeatedly, as client.Client.Update does.
+func (c *Cursor) Update(ctx context.Context, build func(*client.Txn) error, position []byte) error {
+	value := append([]byte{formatVersion}, position...)
+	return c.commitValue(ctx, value, func() (client.Result, error) {
+		return c.db.UpdateWithResult(ctx, func(txn *client.Txn) error {
+			rows, err := txn.GetMany([][]byte{c.key, c.header.key})
+			if err != nil {
+				return err
+			} else if rows[0].Version != c.version || rows[1].Version != c.header.version {
+				return ErrProgressLost
+			}
+			txn.Put(c.key, value)
+			return build(txn)
+		})
+	})
+}
+
+// commitValue runs commit, which writes value to the cursor's row.
+func (c *Cursor) commitValue(ctx context.Context, value []byte, commit func() (client.Result, error)) error {
+	result, err := commit()
+	for attempt := 1; attempt < maxThrottledAttempts && errors.Is(err, client.ErrThrottled) && ctx.Err() == nil; attempt++ {
+		result, err = commit()
 	}
 	if err == nil {
 		c.value, c.version = value, result.CommitTimestamp

@@ -79,7 +79,7 @@ func (log Log) checkPredecessor(ctx context.Context, header Header) (absentErr e
 func (log Log) checkStored(ctx context.Context, sequence uint64, digest string) error {
 	stored, err := log.ReadHeader(ctx, sequence)
 	switch {
-	case err != nil && !isDamage(err):
+	case err != nil && !IsDamage(err):
 		return err
 	case stored.ComputeDigest() != digest:
 		return errors.Join(fmt.Errorf("%w: %s is not as this process has stored it", ErrOtherWriter, log.Store.Join(FormatName(sequence))), err)
@@ -87,8 +87,8 @@ func (log Log) checkStored(ctx context.Context, sequence uint64, digest string) 
 	return nil
 }
 
-// isDamage reports whether err shows that a file is present, and will stay unreadable.
-func isDamage(err error) bool {
+// IsDamage reports whether err shows that a file is present, and will stay unreadable.
+func IsDamage(err error) bool {
 	return errors.Is(err, recordfile.ErrDamaged) || errors.Is(err, syscall.EIO)
 }
 

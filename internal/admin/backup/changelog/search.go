@@ -63,7 +63,7 @@ func (log Log) ListRuns(ctx context.Context, first uint64) (runs []Run, err erro
 // FindLastReadable returns the header of the last segment of run that is not damaged, or the zero Header.
 func (log Log) FindLastReadable(ctx context.Context, run Run) (Header, error) {
 	for sequence := run.Last; sequence >= run.First; sequence-- {
-		if header, err := log.ReadHeader(ctx, sequence); !isDamage(err) {
+		if header, err := log.ReadHeader(ctx, sequence); !IsDamage(err) {
 			return header, err
 		}
 	}
@@ -74,7 +74,7 @@ func (log Log) FindLastReadable(ctx context.Context, run Run) (Header, error) {
 func (log Log) FindFirstReadable(ctx context.Context, runs []Run, first uint64) (Header, error) {
 	for _, run := range runs {
 		for sequence := max(run.First, first); sequence <= run.Last; sequence++ {
-			if header, err := log.ReadHeader(ctx, sequence); !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
+			if header, err := log.ReadHeader(ctx, sequence); !IsDamage(err) && !errors.Is(err, fs.ErrNotExist) {
 				return header, err
 			}
 		}
@@ -90,7 +90,7 @@ func (log Log) Search(ctx context.Context, first, end uint64, isReached func(Hea
 		probe, hasReached := middle, true
 		for ; probe < end; probe++ {
 			header, err := log.ReadHeader(ctx, probe)
-			if isDamage(err) {
+			if IsDamage(err) {
 				continue
 			} else if err == nil {
 				hasReached, err = isReached(header)

@@ -24,6 +24,8 @@ type Header struct {
 	Token []byte `json:"token"`
 	// PreviousDigest is the digest of the preceding segment. It is empty if that is absent or damaged, or if 148423d wrote this one.
 	PreviousDigest string `json:"previous_digest,omitempty"`
+	// PreviousKeptUpTo is set in the first segment of a chain if the deployment has lost commits of the preceding chain. It has kept those up to this timestamp.
+	PreviousKeptUpTo *client.Timestamp `json:"previous_kept_up_to,omitempty"`
 	// FromStandby means that the standby site has served the feed at End. It is not stored.
 	FromStandby bool `json:"-"`
 	// TimeIndex has the first commit with each wall time.

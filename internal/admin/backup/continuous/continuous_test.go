@@ -296,7 +296,27 @@ func TestLostHistoryStartsANewChainWithABase(t *testing.T) {
 	_, err := target.restore(backup.RestoreOptions{To: gapPoint})
 	require.ErrorContains(t, err, "does not cover")
 	target.requireRestore(changelog.Point{}, source.readRows())
-	startFixture(t, location, withoutStandby).requireRestore(lostPoint, lostRows)
+
+	target = startFixture(t, location, withoutStandby)
+	_, err = target.restore(backup.RestoreOptions{To: lostPoint})
+	require.ErrorContains(t, err, "--include-lost-commits")
+	_, err = target.restore(backup.RestoreOptions{To: lostPoint, IncludesLostCommits: true})
+	require.NoError(t, err)
+	target.requireRows(lostRows)
+}
+
+// expireLogEnd writes until the change feed no longer reaches the end of the log.
+func (f *fixture) expireLogEnd() {
+	token := f.openArchive().Last.Token
+	poll.Poller{Timeout: poller.Timeout, Interval: 500 * time.Millisecond}.WaitUntil(f.t, "the feed has expired", func() bool {
+		require.NoError(f.t, f.DB.Put(f.t.Context(), []byte("large"), generateRandomBytes(client.MaxValueBytes)))
+		for _, err := range f.DB.Watch(f.t.Context(), client.WatchOptions{Resume: token, Prefix: []byte("absent"), EndTime: time.Now()}) {
+			if err != nil {
+				return errors.Is(err, client.ErrHistoryExpired)
+			}
+		}
+		return false
+	})
 }
 
 func TestExpiredHistoryStartsANewChainWithABase(t *testing.T) {
@@ -304,16 +324,7 @@ func TestExpiredHistoryStartsANewChainWithABase(t *testing.T) {
 	location := t.TempDir()
 	source := startFixture(t, location, localcluster.Options{OmitStandby: true, Budgets: config.Budgets{LogRetention: config.MiB}})
 	source.startBackup()()
-	token := source.openArchive().Last.Token
-	poll.Poller{Timeout: poller.Timeout, Interval: 500 * time.Millisecond}.WaitUntil(t, "the feed has expired", func() bool {
-		require.NoError(t, source.DB.Put(t.Context(), []byte("large"), generateRandomBytes(client.MaxValueBytes)))
-		for _, err := range source.DB.Watch(t.Context(), client.WatchOptions{Resume: token, Prefix: []byte("absent"), EndTime: time.Now()}) {
-			if err != nil {
-				return errors.Is(err, client.ErrHistoryExpired)
-			}
-		}
-		return false
-	})
+	source.expireLogEnd()
 	source.startBackup()
 	if windows, err := source.openArchive().ListWindows(t.Context()); len(windows) != 2 {
 		t.Errorf("the backup covers %v (error %v), expected two periods", windows, err)

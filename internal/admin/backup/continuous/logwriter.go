@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
@@ -139,10 +140,34 @@ func (w *logWriter) startChain(ctx context.Context, builder *changelog.Builder) 
 	for batch, err := range w.db.Watch(ctx, client.WatchOptions{}) {
 		if err == nil {
 			builder.Add(batch)
+			err = w.recordLostCommits(ctx, builder)
 		}
 		return err
 	}
 	return ctx.Err()
+}
+
+// recordLostCommits tells a restore which part of the preceding chain the deployment has lost. builder has started a chain.
+func (w *logWriter) recordLostCommits(ctx context.Context, builder *changelog.Builder) error {
+	if w.previous.Token == nil {
+		return nil
+	}
+	runs, err := w.log.ListRuns(ctx, w.previous.Chain)
+	if err != nil {
+		return err
+	}
+	if len(runs) == 0 || runs[len(runs)-1].Last < w.previous.Sequence {
+		return fmt.Errorf("segment %d is not stored yet", w.previous.Sequence)
+	}
+	divergence, err := backup.FindDivergence(ctx, w.db, w.log, runs[len(runs)-1].First, w.previous, builder.GetEnd().Timeline)
+	if changelog.IsDamage(err) {
+		// The whole chain counts as lost, because damage must not stop the backup.
+		err = nil
+	}
+	if err == nil && divergence.KeptUpTo < w.previous.End.Timestamp {
+		builder.SetPreviousKeptUpTo(divergence.KeptUpTo)
+	}
+	return err
 }
 
 // readStream queues segments until the feed fails, and returns its error.

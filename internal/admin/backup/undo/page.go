@@ -41,6 +41,8 @@ func (r *row) chooseAction(current client.Value) Action {
 	return Delete
 }
 
+func (r *row) needsWrite() bool { return r.action == Restore || r.action == Delete }
+
 // page is consecutive rows in key order, within a memory budget.
 type page struct {
 	rows []*row
@@ -69,9 +71,11 @@ func (p *page) applyOldRecord(record recordfile.Record) {
 	}
 }
 
-// markChanged notes a mutation from after the window. For a row that the window has left present, the version decides.
-func (p *page) markChanged(record recordfile.Record) {
-	if index, found := p.keys.Find(record.Key); found && p.rows[index].version == 0 {
+func (p *page) markChanged(record recordfile.Record) { p.markKeyChanged(record.Key) }
+
+// markKeyChanged notes a mutation from after the window. For a row that the window has left present, the version decides.
+func (p *page) markKeyChanged(key []byte) {
+	if index, found := p.keys.Find(key); found && p.rows[index].version == 0 {
 		p.rows[index].isChangedLater = true
 	}
 }

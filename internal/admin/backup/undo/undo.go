@@ -5,7 +5,8 @@
 // indexes. The keys are processed in ascending pages, so memory does not depend on their number.
 //
 // Invariants:
-//   - A row is written only on the condition that it is exactly as the window left it.
+//   - A row is written only on the condition that it is exactly as the window left it. An absent row has no
+//     version, so the log and the change feed must show no write up to the read that the transaction validates.
 //   - Logged commits that the deployment has lost count neither as part of the window nor as later changes.
 //   - A row that already has its old value is not written, so a repeated run continues an interrupted one.
 package undo
@@ -55,6 +56,8 @@ type Options struct {
 	From, To changelog.Point
 	// DryRun determines the actions and writes nothing.
 	DryRun bool
+	// IgnoresGaps restores a deleted row even if it may have been written and deleted again in a gap of the log.
+	IgnoresGaps bool
 	// PageBytes bounds the keys and the old values in memory.
 	PageBytes int
 	// Report gets each key that the window has changed, in ascending order, once its action has committed.
@@ -89,6 +92,8 @@ type window struct {
 	span    changelog.Span
 	// laterSpans has the logged commits after the window that the deployment has. The last one grows with the log.
 	laterSpans []changelog.Span
+	// gapStart starts a feed at the first gap of the log after the window. It is nil without one.
+	gapStart *client.WatchOptions
 }
 
 func openWindow(ctx context.Context, db *client.Client, store objectstore.Store, options Options) (*window, error) {
@@ -126,8 +131,7 @@ func openWindow(ctx context.Context, db *client.Client, store objectstore.Store,
 	return w, w.findLaterSpans(ctx, db, last)
 }
 
-// waitUntilCurrent returns once the log has every commit so far. Only the log
-// shows that an absent row was written and deleted again after the window.
+// waitUntilCurrent returns once the log has every commit so far.
 func waitUntilCurrent(ctx context.Context, db *client.Client, archive *backup.Archive) error {
 	snapshot, err := db.OpenSnapshot(ctx, client.SnapshotOptions{Label: "undo"})
 	if err != nil {
@@ -140,7 +144,7 @@ func waitUntilCurrent(ctx context.Context, db *client.Client, archive *backup.Ar
 			if end.Timeline == point.Timeline {
 				return nil
 			}
-			if isLost, err := isPositionLost(ctx, db, client.WatchOptions{Resume: archive.Last.Token}); err != nil || !isLost {
+			if isLost, err := backup.IsPositionLost(ctx, db, client.WatchOptions{Resume: archive.Last.Token}); err != nil || !isLost {
 				return err
 			}
 		}
@@ -166,7 +170,9 @@ func (w *window) revertPages(ctx context.Context, writer *writer, options Option
 	for {
 		page, err := w.loadPage(ctx, keys, options.PageBytes)
 		if err == nil {
+			writer.follower = w.newFollower(ctx, writer.db, page, options)
 			err = writer.revertRows(ctx, page.rows)
+			writer.follower.stop()
 		}
 		if err != nil {
 			return err
@@ -200,8 +206,11 @@ func (w *window) loadPage(ctx context.Context, keys kv.Range, pageBytes int) (*p
 		w.before = fallback
 		return w.loadPage(ctx, keys, pageBytes)
 	}
+	chain := w.archive.Last.Chain
 	if err := w.archive.Refresh(ctx); err != nil {
 		return nil, err
+	} else if w.archive.Last.Chain != chain {
+		return nil, errors.New("the log has got a gap since the undo started")
 	}
 	w.laterSpans[len(w.laterSpans)-1].Last = w.archive.Last.Sequence
 	for _, span := range w.laterSpans {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,12 +19,16 @@ const (
 	concurrentShardCount = 16
 )
 
+var errRowChanged = errors.New("a row has changed since its action was chosen")
+
 // writer reverts rows in one-shard transactions.
 type writer struct {
 	db *client.Client
 	// job is nil in a dry run. Its cursors count transactions, which shows if a failover has lost any.
 	job      *job.Job
 	progress *bulk.Progress
+	// follower belongs to the current page.
+	follower *follower
 }
 
 // revertRows sets and performs the action of each row.
@@ -42,11 +47,7 @@ func (w *writer) revertRows(ctx context.Context, rows []*row) error {
 				for byteCount := 0; count < len(rows) && byteCount < batchBytes; count++ {
 					byteCount += rows[count].getByteCount()
 				}
-				// After a concurrent write to one of the rows, the batch is read again.
-				if err = w.revertBatch(ctx, shard, rows[:count]); errors.Is(err, client.ErrConditionFailed) {
-					count, err = 0, nil
-				}
-				rows = rows[count:]
+				err, rows = w.revertBatch(ctx, shard, rows[:count]), rows[count:]
 			}
 			return err
 		})
@@ -55,35 +56,56 @@ func (w *writer) revertRows(ctx context.Context, rows []*row) error {
 }
 
 func (w *writer) revertBatch(ctx context.Context, shard int, rows []*row) error {
+	if err := w.db.View(ctx, func(txn *client.Txn) error { return w.chooseActions(txn, rows) }); err != nil {
+		return err
+	}
+	// The transaction reads only the rows that it writes, so that it does not conflict on one that applications keep changing.
+	for rows = listWrittenRows(rows); w.job != nil && len(rows) > 0; rows = listWrittenRows(rows) {
+		cursor := w.job.OpenCursor(shard, 0)
+		transactionCount, _ := binary.Uvarint(cursor.Position())
+		err := cursor.Update(ctx, func(txn *client.Txn) error { return w.writeRows(txn, rows) }, binary.AppendUvarint(nil, transactionCount+1))
+		if err == nil {
+			break
+		} else if !errors.Is(err, errRowChanged) {
+			return err
+		}
+	}
+	for _, row := range rows {
+		w.progress.Add(bulk.CountRow(row.key, row.oldValue))
+	}
+	return nil
+}
+
+func listWrittenRows(rows []*row) []*row {
+	return slices.DeleteFunc(slices.Clone(rows), func(row *row) bool { return !row.needsWrite() })
+}
+
+func (w *writer) chooseActions(txn *client.Txn, rows []*row) error {
 	keys := make([][]byte, len(rows))
 	for index, row := range rows {
 		keys[index] = row.key
 	}
-	values, err := w.db.GetMany(ctx, keys)
+	values, err := txn.GetMany(keys)
 	if err != nil {
 		return err
 	}
-	var transaction client.OneShot
-	var counts bulk.Counts
-	for index, row := range rows {
-		switch row.action = row.chooseAction(values[index]); row.action {
+	return w.follower.chooseActions(rows, values, txn.ReadPoint().Timestamp)
+}
+
+// writeRows returns errRowChanged unless all rows still need a write.
+func (w *writer) writeRows(txn *client.Txn, rows []*row) error {
+	if err := w.chooseActions(txn, rows); err != nil {
+		return err
+	}
+	for _, row := range rows {
+		switch row.action {
 		case Restore:
-			transaction.Put(row.key, row.oldValue)
+			txn.Put(row.key, row.oldValue)
 		case Delete:
-			transaction.Delete(row.key)
+			txn.Delete(row.key)
 		default:
-			continue
-		}
-		transaction.RequireVersion(row.key, row.version)
-		counts = counts.Add(bulk.CountRow(row.key, row.oldValue))
-	}
-	if w.job != nil && counts.RowCount > 0 {
-		cursor := w.job.OpenCursor(shard, 0)
-		transactionCount, _ := binary.Uvarint(cursor.Position())
-		if err := cursor.Commit(ctx, &transaction, binary.AppendUvarint(nil, transactionCount+1)); err != nil {
-			return err
+			return errRowChanged
 		}
 	}
-	w.progress.Add(counts)
 	return nil
 }

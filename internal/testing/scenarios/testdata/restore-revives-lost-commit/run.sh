@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A continuous backup stores a commit that a promotion then loses. `restore --to` names a time after that commit.
 # CONTROL=1 names a time before it.
-# expected-failure: ^FAIL: restore loaded a commit that a promotion had lost, and did not say so
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/lost_backup_commit.sh" || exit 2
 

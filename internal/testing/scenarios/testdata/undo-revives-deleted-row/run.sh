@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # After the window of an undo, an application writes a row and deletes it again, in a gap of the continuous backup's log.
 # CONTROL=1 does so after the gap.
-# expected-failure: ^FAIL: undo restored a row that was written and deleted after its window
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/lost_backup_commit.sh" || exit 2
 
