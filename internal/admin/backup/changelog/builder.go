@@ -36,7 +36,9 @@ func (b *Builder) StartChain() {
 }
 
 // SetPreviousKeptUpTo sets that field of the open segment.
-func (b *Builder) SetPreviousKeptUpTo(timestamp client.Timestamp) { b.segment.PreviousKeptUpTo = &timestamp }
+func (b *Builder) SetPreviousKeptUpTo(timestamp client.Timestamp) {
+	b.segment.PreviousKeptUpTo = &timestamp
+}
 
 // GetToken returns the token that resumes the feed after the open segment. It is nil before a chain's first batch.
 func (b *Builder) GetToken() client.ResumeToken { return b.segment.Token }
