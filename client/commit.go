@@ -95,6 +95,10 @@ func (c *committer) finishCommit(e *exchange) *Error {
 	}
 	if failure != nil {
 		c.target.exclude(conn, failure)
+		if failure.is(ErrThrottled) && c.byteCount >= largeBatchBytes {
+			// Each node has its own memory for large requests.
+			c.target.excluded = conn
+		}
 		c.omitsID = c.point.Timestamp == 0 && (c.omitsID || failure.is(ErrSnapshotExpired) && conn.hasSlowUpload())
 	}
 	return failure

@@ -153,12 +153,18 @@ func (c *caller) abortCall(cause error) {
 	if c.call.writeStatus == nil || c.isStarted && !c.call.isStreaming {
 		return
 	}
-	failure := status.Convert(cause)
 	if c.call.isStreaming {
-		// An Error detail would deny the effects of the stream's requests.
-		failure = status.New(failure.Code(), failure.Message())
+		cause = stripDetails(cause)
 	}
-	_ = c.call.writeStatus(failure) // A failure means that the connection has ended.
+	_ = c.call.writeStatus(status.Convert(cause)) // A failure means that the connection has ended.
+}
+
+// stripDetails returns the status with which err may end a stream. An Error detail would deny the effects of its unanswered requests.
+func stripDetails(err error) error {
+	if failure, isStatus := status.FromError(err); isStatus && err != nil {
+		return status.Error(failure.Code(), failure.Message())
+	}
+	return err
 }
 
 // getIdentity returns an administrator without a name for a nil caller.

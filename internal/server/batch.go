@@ -92,7 +92,7 @@ func (f *frontend) serveBatch(stream *limitedStream) error {
 	f.streamCount.Add(1)
 	defer f.streamCount.Add(-1)
 	defer b.close()
-	return b.run()
+	return stripDetails(b.run())
 }
 
 // run returns when the stream must end. That cancels the stream's context, which

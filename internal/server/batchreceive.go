@@ -1,8 +1,6 @@
 package server
 
 import (
-	"time"
-
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -25,6 +23,8 @@ const (
 type callGroup struct {
 	calls     []*gateway.Call
 	byteCount int
+	// reservations belong to the sinks of calls.
+	reservations []*requestReservation
 	// reads bypass the gateway.
 	reads []*wire.Read
 	// answered holds the responses that need no gateway.
@@ -35,16 +35,30 @@ func (g *callGroup) countRequests() int { return len(g.calls) + len(g.reads) + l
 
 func (b *batchStream) receiveRequests() error {
 	for {
-		// Flow control lets the client send streamWindowBytes whether or not they are read.
-		encoded, reservation, err := b.stream.readMessage(streamWindowBytes)
-		if err != nil {
-			return err
-		}
-		err = b.submitMessage(encoded, &reservation)
-		if b.frontend.requests.release(&reservation); err != nil {
+		if err := b.receiveMessage(); err != nil {
 			return err
 		}
 	}
+}
+
+func (b *batchStream) receiveMessage() error {
+	length, err := b.stream.readLength()
+	if err != nil {
+		return err
+	}
+	var reservation requestReservation
+	// Flow control lets the client send streamWindowBytes whether or not they are read.
+	if length > streamWindowBytes {
+		if reservation, err = b.reserveMessage(length); err != nil {
+			return b.refuseLargeRequests(length)
+		}
+	}
+	defer b.frontend.requests.release(&reservation)
+	encoded, err := b.stream.readBody(length, reservation)
+	if err != nil {
+		return err
+	}
+	return b.submitMessage(encoded, &reservation)
 }
 
 // submitMessage decodes a BatchRequest one request at a time, so that a refusal affects only that request.
@@ -66,6 +80,7 @@ func (b *batchStream) submitMessage(encoded []byte, reservation *requestReservat
 		for len(encoded) > 0 && group.countRequests() < maxCallsPerPost && group.byteCount < maxBytesPerPost {
 			field, rest, err := grpccodec.CutField(encoded)
 			if err != nil {
+				b.dropGroup(group)
 				return errMalformedBatch
 			}
 			if encoded = rest; field.Number == batchRequestsField {
@@ -104,7 +119,8 @@ func (b *batchStream) addRequest(group *callGroup, encoded []byte, messageReserv
 	}
 	var sink gateway.Sink = b
 	if reservation != (requestReservation{}) {
-		sink = &releasingSink{b, reservation}
+		releasing := &releasingSink{b, reservation}
+		sink, group.reservations = releasing, append(group.reservations, &releasing.reservation)
 	} else if read := b.frontend.gateway.Bypass.PlanRead(request, (*bypassSink)(b), options.ArrivalTime); read != nil {
 		group.reads = append(group.reads, read)
 		return
@@ -136,7 +152,18 @@ func (b *batchStream) submitGroup(group callGroup) error {
 	if len(group.calls) == 0 {
 		return nil
 	}
-	return b.frontend.submitCalls(b.stream.ctx, group.byteCount, group.calls...)
+	err := b.frontend.submitCalls(b.stream.ctx, group.byteCount, group.calls...)
+	if err != nil {
+		b.dropGroup(group)
+	}
+	return err
+}
+
+// dropGroup frees the memory of calls that will get no response.
+func (b *batchStream) dropGroup(group callGroup) {
+	for _, reservation := range group.reservations {
+		b.frontend.requests.release(reservation)
+	}
 }
 
 // findRequestID returns the id of a Request that could not be decoded, or zero.
@@ -165,13 +192,11 @@ type releasingSink struct {
 
 // Reply implements gateway.Sink.
 func (s *releasingSink) Reply(response *pb.Response) {
-	delay := time.Duration(min(s.reservation.encodedBytes, kv.MaxTransactionBytes)) * time.Second / refusedBytesPerSecond
+	byteCount := int(min(s.reservation.encodedBytes, kv.MaxTransactionBytes))
 	s.stream.frontend.requests.release(&s.reservation)
-	if response.Error.GetCode() != pb.Error_THROTTLED {
+	if response.Error.GetCode() == pb.Error_THROTTLED {
+		s.stream.publishRefusal(response, byteCount)
+	} else {
 		s.stream.Reply(response)
-		return
 	}
-	// The copy does not retain the request.
-	refusal := measureResponse(&pb.Response{Id: response.Id, Error: response.Error.CloneVT()})
-	time.AfterFunc(delay, func() { s.stream.publish([]sizedResponse{refusal}) })
 }

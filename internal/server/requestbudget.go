@@ -40,7 +40,11 @@ type requestBudget struct {
 }
 
 // requestSemaphores bounds the large requests of one identity, or of all. A request waits for encoded, but never for decoded.
-type requestSemaphores struct{ encoded, decoded *semaphore.Weighted }
+type requestSemaphores struct {
+	encoded, decoded *semaphore.Weighted
+	// releaseCount shows whether an identity's encoded bytes are draining.
+	releaseCount atomic.Uint64
+}
 
 func newRequestSemaphores(limitBytes, headroomBytes int64) *requestSemaphores {
 	return &requestSemaphores{
@@ -172,6 +176,9 @@ func (b *requestBudget) release(reservation *requestReservation) {
 		b.shared.decoded.Release(reservation.decodedBytes)
 		reservation.identityShare.encoded.Release(reservation.encodedBytes + reservation.pendingBytes)
 		reservation.identityShare.decoded.Release(reservation.decodedBytes)
+		if reservation.encodedBytes > 0 {
+			reservation.identityShare.releaseCount.Add(1)
+		}
 		*reservation = requestReservation{}
 	}
 }

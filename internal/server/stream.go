@@ -23,9 +23,6 @@ import (
 // A connection is closed if it moves less than transferChunkBytes of a message in timing.TransferChunkTimeout.
 const transferChunkBytes = 1 << 20
 
-// progressChunkBytes take 156 ms at the lowest bandwidth that transferChunkBytes permits, a third of the Go client's probe timeout.
-const progressChunkBytes = 16 << 10
-
 // gRPC reports when it has freed a buffer only if that is large enough to pool.
 const minTrackedBufferBytes = 4 << 10
 
@@ -60,7 +57,7 @@ func (s *limitedStream) Context() context.Context { return s.ctx }
 func (s *limitedStream) RecvMsg(message any) (err error) {
 	s.requests.release(&s.reservation)
 	var encoded []byte
-	if encoded, s.reservation, err = s.readMessage(maxSmallMessageBytes); err != nil {
+	if encoded, s.reservation, err = s.readMessage(); err != nil {
 		return err
 	}
 	if s.hasOneRequest {
@@ -96,51 +93,31 @@ func (s *limitedStream) readLength() (int, error) {
 	return length, nil
 }
 
-// readMessage returns the next message, with a reservation if it is longer than maxUnreservedBytes.
-func (s *limitedStream) readMessage(maxUnreservedBytes int) (encoded []byte, reservation requestReservation, err error) {
+// readMessage returns the next message, with a reservation unless it is small.
+func (s *limitedStream) readMessage() (encoded []byte, reservation requestReservation, err error) {
 	length, err := s.readLength()
+	if err == nil && length > maxSmallMessageBytes {
+		reservation, err = s.requests.reserve(s.ctx, int64(length))
+	}
+	if err == nil {
+		encoded, err = s.readBody(length, reservation)
+	}
 	if err != nil {
-		return nil, reservation, err
-	}
-	if length <= maxUnreservedBytes {
-		// The copy is allocated only once the bytes have arrived.
-		var buffers mem.BufferSlice
-		err := s.readChunks(length, func(chunk mem.BufferSlice) { buffers = append(buffers, chunk...) })
-		defer buffers.Free()
-		return buffers.Materialize(), reservation, err
-	}
-	if reservation, err = s.requests.reserve(s.ctx, int64(length)); err != nil {
-		return nil, reservation, err
-	}
-	encoded, offset := make([]byte, length), 0
-	if err = s.readChunks(length, func(chunk mem.BufferSlice) {
-		offset += chunk.CopyTo(encoded[offset:])
-		chunk.Free()
-	}); err != nil {
 		s.requests.release(&reservation)
 	}
 	return encoded, reservation, err
 }
 
-// readChunks passes the next length bytes to consume, which must free them.
-func (s *limitedStream) readChunks(length int, consume func(mem.BufferSlice)) error {
-	timer := time.AfterFunc(timing.TransferChunkTimeout, s.closeConnection)
-	defer timer.Stop()
-	for offset, reportTime := 0, time.Now(); offset < length; {
-		chunk, err := s.reader.Read(min(length-offset, progressChunkBytes))
-		if err != nil {
-			return err
-		}
-		offset += chunk.Len()
-		if consume(chunk); offset%transferChunkBytes == 0 {
-			timer.Reset(timing.TransferChunkTimeout)
-		}
-		if offset < length && s.onProgress != nil && time.Since(reportTime) >= timing.UploadProgressInterval {
-			reportTime = time.Now()
-			s.onProgress()
-		}
+// readBody returns a message of length bytes, for which reservation may be empty.
+func (s *limitedStream) readBody(length int, reservation requestReservation) ([]byte, error) {
+	body := s.openBody(length)
+	defer body.close()
+	if reservation == (requestReservation{}) {
+		return body.readBuffered()
 	}
-	return nil
+	encoded := make([]byte, length)
+	_, err := io.ReadFull(&body, encoded)
+	return encoded, err
 }
 
 func (s *limitedStream) closeConnection() { s.conn.Close() }

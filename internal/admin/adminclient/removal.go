@@ -18,7 +18,7 @@ import (
 // FindSurvivors returns the other nodes of the site of lostNodes that reply.
 // Without lostNodes, they are those outside the standby, which recovers its groups by itself.
 func FindSurvivors(ctx context.Context, config client.Config, lostNodes []uint32) ([]Reply, error) {
-	survivors := selectSurvivors(FetchAllStatuses(ctx, config), lostNodes)
+	survivors := selectSurvivors(FetchAllStatuses(ctx, AddMissingNodes(ctx, config)), lostNodes)
 	if len(survivors) == 0 && len(lostNodes) == 0 {
 		return nil, errors.New("no node of a primary site replied")
 	}
@@ -79,6 +79,8 @@ func RecoverQuorums(ctx context.Context, config client.Config, lostNodes []uint3
 // control group without the others. report gets each step. It changes nothing if site would refuse the request.
 // It sets request.RunningNodes.
 func PrepareRemoval(ctx context.Context, config client.Config, site string, request *plimsollv1.ProcedureRequest, report func(step string)) error {
+	// A node that is not asked would count as silent.
+	config = AddMissingNodes(ctx, config)
 	replies := FetchAllStatuses(ctx, config)
 	suspension := &plimsollv1.ProcedureRequest{Kind: plimsollv1.ProcedureKind_SUSPEND_STANDBY, DryRun: request.DryRun, AllowUnreportedLoss: request.AllowUnreportedLoss}
 	silentNodes := listSilentNodes(replies, request.Nodes)

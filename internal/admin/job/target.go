@@ -94,7 +94,8 @@ func findUnprotectedPrimary(replies []adminclient.Reply, timeline client.Timelin
 		case status.GetRole() != pb.SiteRole_PRIMARY || status.GetStandby().GetLimitLiftedReason() == "":
 		case client.TimelineID(status.Timeline) != timeline && slices.Contains(status.Timelines, uint64(timeline)):
 			return nil, fmt.Errorf("a failover to site %s may have lost its last commits", status.Site)
-		case client.TimelineID(status.Timeline) == timeline && !adminclient.IsSuperseded(status, replies):
+		// A node without a control leader may have missed the end of a suspension.
+		case client.TimelineID(status.Timeline) == timeline && status.ControlLeader != 0 && !adminclient.IsSuperseded(status, replies):
 			primary = status
 		}
 	}

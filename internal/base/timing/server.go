@@ -14,6 +14,8 @@ const (
 	HTTPIdleTimeout      = 2 * time.Minute
 	// RequestBudgetTimeout bounds a large request's wait for memory.
 	RequestBudgetTimeout = 10 * time.Second
+	// StalledBudgetTimeout ends that wait on a Batch stream, whose other requests wait too, if no large request finishes.
+	StalledBudgetTimeout = 250 * time.Millisecond
 	// TokenRevalidationInterval bounds how long revoked or expired credentials keep working on an open call or connection.
 	TokenRevalidationInterval = 500 * time.Millisecond
 	// RevokedConnectionDelay lets a client read why its calls have ended before its connection is closed.
