@@ -36,6 +36,8 @@ The primary receives the same messages in both, so it answers in B whatever it a
 Only a third site could tell A from B. With `auto_suspend_delay` the lease still holds until the limit is lifted, and a primary that hears of the promotion fences itself.
 `TestIsolatedPrimaryWithLiftedLimitServesNoStaleRead` and the scenario `auto-suspension-leaves-two-primaries` are expected failures.
 
+The lease binds only the attached standby. A site that `standby attach` has replaced, and that an operator promotes anyway, is a third site to the primary.
+
 ## Tests
 
 The scenario `unfenced-primary-serves-stale-reads`, `lease_test.go` in `gateway`, `sim` and `acceptance`, and the mutants P4. The simulator and the acceptance checker check every run for an answer of a replaced primary.

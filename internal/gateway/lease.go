@@ -112,6 +112,10 @@ func (g *Gateway) resumeLeaseWaiters() {
 // While the state was outdated, as after a pause of this process, calls may have started without a lease. They cannot
 // have finished, because no fetch is served whose sequencer requires a lease before this gateway does.
 func (g *Gateway) updateLeaseRequirement() {
+	if !g.site.UsesReadLease() {
+		// A standby that has learned this waits for no earlier grant.
+		g.lease.reset()
+	}
 	wasRequired := g.lease.isRequired
 	g.lease.isRequired, g.lease.grants.limit = g.site.RequiresReadLease(), g.admission.lag.limit
 	if wasRequired || !g.lease.isRequired {

@@ -123,3 +123,16 @@ func TestCallUnderOutdatedExemptionIsRefused(t *testing.T) {
 	h.deliver(1, h.site)
 	h.requireError(result, pb.Error_UNAVAILABLE, "has no read lease")
 }
+
+// A standby that knows of allow_stale_reads waits for no lease, so none may outlast that setting.
+func TestAllowStaleReadsDiscardsLease(t *testing.T) {
+	h := newLeaseHarness(t)
+	h.grantLease()
+	for _, isAllowed := range []bool{true, false} {
+		h.changeSite(func(site *wire.SiteState) {
+			site.LagLimit = &wire.LagLimit{EnforcedMs: 10_000, AllowsStaleReads: isAllowed}
+		})
+		h.advance(timing.IdleFetchInterval)
+	}
+	h.requirePending(h.submit(newBegin(nil)))
+}

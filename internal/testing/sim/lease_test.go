@@ -315,3 +315,52 @@ func TestIsolatedPrimaryWithLiftedLimitServesNoStaleRead(t *testing.T) {
 	require.NoError(t, checkRead(false))
 	knownissue.RequireFailure(t, `^P4 stale read at .*: the old primary answered`, checkRead(true))
 }
+
+// The old primary hears of no takeover, so it stays fenced and does not become the standby.
+func TestNewPrimaryOfSwitchoverGetsLeaseFromFencedSite(t *testing.T) {
+	runOnDeployments(t, 2, siteShape{3, 3}, func(s *simulation, p *process) {
+		s.faults.hasChangedRoles = true
+		s.startProcedure(east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SWITCHOVER, Force: true})
+		s.waitForCondition(p, "the handover", func() bool { return s.monitor.siteStates[west].Mode.Role == wire.Role_ROLE_FENCED_STANDBY })
+		defer s.dropMessages(func(from, to *machine, message wire.Message) bool {
+			_, isHeartbeat := message.(*wire.CrossSiteHeartbeat)
+			return isHeartbeat && to.settings.Site == east
+		})()
+		m := s.listMachines(west)[0]
+		s.waitForCondition(p, "the takeover", func() bool { return m.instance.gatewayState.Mode.Role == wire.Role_ROLE_PRIMARY })
+		for startTime := s.now; s.callOnce(p, m, newFreshRead()).GetGet() == nil; p.sleep(10 * time.Millisecond) {
+			if s.now-startTime > time.Second {
+				s.fail("availability", "the new primary has served no read for %v", s.now-startTime)
+			}
+		}
+		if role := s.monitor.siteStates[east].Mode.Role; role != wire.Role_ROLE_FENCED_PRIMARY {
+			s.fail("setup", "the old primary has the role %v", role)
+		}
+	})
+}
+
+// The link fails after the new primary of a switchover has its lease, and the operator promotes the old one.
+func TestPromotionAfterHandoverWaitsForLease(t *testing.T) {
+	runOnDeployments(t, 2, siteShape{3, 3}, func(s *simulation, p *process) {
+		s.faults.hasChangedRoles, s.faults.mayExceedLagLimit = true, true
+		s.startProcedure(east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SWITCHOVER, Force: true})
+		s.waitForCondition(p, "the handover", func() bool { return s.monitor.siteStates[west].Mode.Role == wire.Role_ROLE_FENCED_STANDBY })
+		defer s.dropMessages(func(from, to *machine, message wire.Message) bool {
+			_, isGrant := message.(*wire.LeaseGrant)
+			_, isRequest := message.(*wire.LeaseRequest)
+			return isBetweenSites(from, to, message) && !isGrant && !isRequest
+		})()
+		p.sleep(s.scenario.deployment.LagLimit.Duration + 2*time.Second)
+		m := s.listMachines(west)[0]
+		if response := s.callOnce(p, m, newFreshRead()); response.GetGet() == nil {
+			s.fail("setup", "the new primary has answered {%v}", response)
+		}
+		request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowUnreportedLoss: true}
+		if procedure := s.runRequest(p, s.listMachines(east)[0], request); procedure.GetState() != pb.Procedure_SUCCEEDED {
+			s.fail("procedure", "the promotion ended as {%v}", procedure)
+		}
+		if response := s.callOnce(p, m, newFreshRead()); response.GetGet() != nil {
+			s.fail("P4 stale read", "the other site answered {%v} after the promotion had finished", response)
+		}
+	})
+}
