@@ -10,4 +10,4 @@
 
 **Cost.** Nine bytes per timeline, in a field that earlier binaries ignore.
 
-**Tests.** `failover`: `TestFencedPrimarysLossWindowStartsAtTheOtherSitesPromotion`.
+**Tests.** `failover`: `TestFencedPrimarysLossWindowStartsAtTheOtherSitesPromotion`. The scenario `fenced-promotion-window`.

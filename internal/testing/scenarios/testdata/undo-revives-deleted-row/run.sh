@@ -25,7 +25,7 @@ is_control_run || wait_for_new_base
 wait_for_backup
 
 # A refusal because of the gap is correct.
-run_cli undo "$location" --prefix shipment/ --from "$window_start" --to "$window_end" >"$directory/undo.log" 2>&1 ||
+run_cli undo --without-standby "$location" --prefix shipment/ --from "$window_start" --to "$window_end" >"$directory/undo.log" 2>&1 ||
 	grep --quiet gap "$directory/undo.log" || report_setup_error "undo failed: $(tail -n 1 "$directory/undo.log")"
 run_step run_cli scan shipment/
 ! grep --quiet booked "$directory/step.log" || report_failure "undo restored a row that was written and deleted after its window: $(tail -n 1 "$directory/undo.log")"
