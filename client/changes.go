@@ -29,7 +29,7 @@ type Mutation struct {
 	Amount int64
 }
 
-// Transaction is a committed transaction. The commit order is (Timestamp, ID).
+// Transaction is a committed transaction. The commit order is (Timestamp, ID). Two requests that reuse an ID can share both.
 type Transaction struct {
 	Timestamp Timestamp
 	ID        TransactionID
@@ -52,6 +52,9 @@ type ChangeBatch struct {
 	Token ResumeToken
 	// FromStandby means that the standby site has served this batch.
 	FromStandby bool
+
+	// nextFingerprints has kv.FeedPosition.NextFingerprint by the index of a transaction, unless it is zero.
+	nextFingerprints map[int]kv.Fingerprint
 }
 
 // TokenAfter returns the token that resumes the feed after Transactions[index].
@@ -59,6 +62,7 @@ func (batch *ChangeBatch) TokenAfter(index int) ResumeToken {
 	position, _ := kv.DecodeResumeToken(batch.Token) // A node has written it.
 	position.Timestamp = kv.Timestamp(batch.Transactions[index].Timestamp)
 	position.ID, _ = kv.DecodeTxnID(batch.Transactions[index].ID[:])
+	position.NextFingerprint = batch.nextFingerprints[index]
 	return position.EncodeToken()
 }
 
@@ -115,6 +119,12 @@ func convertWatchResponse(response *pb.WatchResponse, minWallTime int64) *Change
 		converted.Timestamp, converted.Time = Timestamp(transaction.Timestamp), time.Unix(0, max(transaction.WallTime, minWallTime))
 		converted.Mutations = mutations[first:len(mutations):len(mutations)]
 		copy(converted.ID[:], transaction.Id)
+		if transaction.NextFingerprint != 0 {
+			if batch.nextFingerprints == nil {
+				batch.nextFingerprints = map[int]kv.Fingerprint{}
+			}
+			batch.nextFingerprints[index] = kv.Fingerprint(transaction.NextFingerprint)
+		}
 	}
 	return batch
 }

@@ -19,6 +19,8 @@ const renewalsPerTTL = 4
 type SnapshotOptions struct {
 	// Standby pins the snapshot on the standby site.
 	Standby bool
+	// Unconfirmed does not wait until the standby has a snapshot of the primary. A forced promotion can then lose its rows.
+	Unconfirmed bool
 	// TTL is how long the nodes keep the snapshot after this process has stopped
 	// renewing it. Zero means one minute.
 	TTL time.Duration
@@ -30,21 +32,23 @@ type SnapshotOptions struct {
 // move. While it is open, the nodes keep its tables on disk. It is safe for concurrent use.
 type Snapshot struct {
 	// reader is never modified, because its read point is fixed.
-	reader       reader
-	label        string
-	stopRenewing context.CancelFunc
-	renewer      sync.WaitGroup
-	closed       atomic.Bool
+	reader        reader
+	label         string
+	isUnconfirmed bool
+	stopRenewing  context.CancelFunc
+	renewer       sync.WaitGroup
+	closed        atomic.Bool
 }
 
 // OpenSnapshot pins the latest state of all shards and renews the pin in the
-// background. The context only bounds this call.
+// background. The context only bounds this call. While the lag limit is in
+// force, it waits until the standby has that state, so no promotion loses it.
 func (c *Client) OpenSnapshot(ctx context.Context, options SnapshotOptions) (*Snapshot, error) {
 	ttl := cmp.Or(options.TTL, timing.DefaultSnapshotTTL)
 	if ttl < timing.MinSnapshotTTL {
 		return nil, newError(ErrInvalidArgument, "SnapshotOptions.TTL is %s, the minimum is %s", ttl, timing.MinSnapshotTTL)
 	}
-	snapshot := &Snapshot{reader: reader{client: c, standby: options.Standby, pinned: true}, label: options.Label}
+	snapshot := &Snapshot{reader: reader{client: c, standby: options.Standby, pinned: true}, label: options.Label, isUnconfirmed: options.Unconfirmed}
 	if failure := snapshot.pin(ctx, ttl); failure != nil {
 		return nil, failure
 	}
@@ -56,7 +60,7 @@ func (c *Client) OpenSnapshot(ctx context.Context, options SnapshotOptions) (*Sn
 
 // pin creates or extends the pin, or releases it if ttl is zero.
 func (s *Snapshot) pin(ctx context.Context, ttl time.Duration) *Error {
-	request := &pb.PinSnapshotRequest{ReadPoint: &pb.ReadPoint{}, TtlMs: uint64(ttl.Milliseconds()), Label: s.label}
+	request := &pb.PinSnapshotRequest{ReadPoint: &pb.ReadPoint{}, TtlMs: uint64(ttl.Milliseconds()), Label: s.label, Unconfirmed: s.isUnconfirmed}
 	response, failure := s.reader.send(ctx, anyShard, &pb.Request{PinSnapshot: request}, request.ReadPoint)
 	if failure == nil {
 		s.reader.adoptReadPoint(response.PinSnapshot.ReadPoint)

@@ -88,7 +88,8 @@ func (m *streamMerger) mergePending() (*pb.WatchResponse, *Error) {
 			partition.pending = nil
 		}
 	}
-	slices.SortFunc(transactions, compareCommitOrder)
+	// Requests that share an ID come from one partition, in their order.
+	slices.SortStableFunc(transactions, compareCommitOrder)
 	for _, transaction := range transactions {
 		transaction.WallTime = m.advanceWallTime(transaction.WallTime)
 	}

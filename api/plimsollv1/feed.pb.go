@@ -173,9 +173,11 @@ type Transaction struct {
 	// It is advisory, and never decreases within a stream.
 	WallTime int64 `protobuf:"varint,3,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// A key occurs at most once. An ADD has its amount, without bounds.
-	Mutations     []*Mutation `protobuf:"bytes,4,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mutations []*Mutation `protobuf:"bytes,4,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	// Not zero if the next transaction of the response is another request with this timestamp and id. It orders those.
+	NextFingerprint uint64 `protobuf:"fixed64,5,opt,name=next_fingerprint,json=nextFingerprint,proto3" json:"next_fingerprint,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -234,6 +236,13 @@ func (x *Transaction) GetMutations() []*Mutation {
 		return x.Mutations
 	}
 	return nil
+}
+
+func (x *Transaction) GetNextFingerprint() uint64 {
+	if x != nil {
+		return x.NextFingerprint
+	}
+	return 0
 }
 
 // WatchResponse has at most 2 MiB, unless a single transaction is larger. A node
@@ -355,12 +364,13 @@ const file_api_plimsollv1_feed_proto_rawDesc = "" +
 	"\x13include_system_keys\x18\n" +
 	" \x01(\bR\x11includeSystemKeys\x12 \n" +
 	"\vunconfirmed\x18\v \x01(\bR\vunconfirmed\x12/\n" +
-	"\x13accepts_compression\x18\f \x01(\bR\x12acceptsCompression\"\x8d\x01\n" +
+	"\x13accepts_compression\x18\f \x01(\bR\x12acceptsCompression\"\xb8\x01\n" +
 	"\vTransaction\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1b\n" +
 	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x123\n" +
-	"\tmutations\x18\x04 \x03(\v2\x15.plimsoll.v1.MutationR\tmutations\"\xa3\x02\n" +
+	"\tmutations\x18\x04 \x03(\v2\x15.plimsoll.v1.MutationR\tmutations\x12)\n" +
+	"\x10next_fingerprint\x18\x05 \x01(\x06R\x0fnextFingerprint\"\xa3\x02\n" +
 	"\rWatchResponse\x12<\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x18.plimsoll.v1.TransactionR\ftransactions\x12-\n" +
 	"\x12resolved_timestamp\x18\x02 \x01(\x04R\x11resolvedTimestamp\x12,\n" +

@@ -1726,6 +1726,9 @@ type PinSnapshotRequest struct {
 	// The node sets these two from the caller's credentials, and ignores a client's values.
 	Holder        string `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
 	HolderIsAdmin bool   `protobuf:"varint,5,opt,name=holder_is_admin,json=holderIsAdmin,proto3" json:"holder_is_admin,omitempty"`
+	// While the lag limit is in force, a new snapshot of the primary waits until the standby has it.
+	// This skips the wait. A forced promotion can then lose rows of the snapshot.
+	Unconfirmed   bool `protobuf:"varint,6,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1791,6 +1794,13 @@ func (x *PinSnapshotRequest) GetHolder() string {
 func (x *PinSnapshotRequest) GetHolderIsAdmin() bool {
 	if x != nil {
 		return x.HolderIsAdmin
+	}
+	return false
+}
+
+func (x *PinSnapshotRequest) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
 	}
 	return false
 }
@@ -2751,14 +2761,15 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2\x1a.plimsoll.v1.CommitRequestR\arequest\"Z\n" +
 	"\x0fResolveResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"\xb8\x01\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"\xda\x01\n" +
 	"\x12PinSnapshotRequest\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\x14\n" +
 	"\x05label\x18\x03 \x01(\tR\x05label\x12\x16\n" +
 	"\x06holder\x18\x04 \x01(\tR\x06holder\x12&\n" +
-	"\x0fholder_is_admin\x18\x05 \x01(\bR\rholderIsAdmin\"L\n" +
+	"\x0fholder_is_admin\x18\x05 \x01(\bR\rholderIsAdmin\x12 \n" +
+	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\"L\n" +
 	"\x13PinSnapshotResponse\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\"\x14\n" +

@@ -61,7 +61,7 @@ continue meanwhile. With --continuous, keep running and store every commit too, 
 			}
 			return a.withAuditedClient(command.Context(), func(ctx context.Context, db *client.Client) error {
 				return a.runBackupTransfer("backed up", func(progress *bulk.Progress) (result backup.Result, err error) {
-					result.Summary, err = backup.Create(ctx, db, store, client.SnapshotOptions{Standby: options.Standby}, progress)
+					result.Summary, err = backup.Create(ctx, db, store, client.SnapshotOptions{Standby: options.Standby, Unconfirmed: true}, progress)
 					return result, err
 				})
 			})

@@ -52,7 +52,8 @@ func (a *app) trackProgress(verb string, transfer func(*bulk.Progress) error) (b
 
 func newExportCommand(a *app) *cobra.Command {
 	var prefix string
-	var options client.SnapshotOptions
+	// An export must also work while the standby is stalled.
+	options := client.SnapshotOptions{Unconfirmed: true}
 	command := &cobra.Command{
 		Use:   "export [FILE]",
 		Short: "Write one snapshot as JSON Lines",

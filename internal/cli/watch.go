@@ -117,7 +117,7 @@ func (w watchFlags) printBatches(batches <-chan *client.ChangeBatch, output *jso
 }
 
 func (w watchFlags) printSnapshot(ctx context.Context, db *client.Client, output *jsonl.FeedWriter) (client.ReadPoint, error) {
-	snapshot, err := db.OpenSnapshot(ctx, client.SnapshotOptions{Standby: w.options.Standby, Label: "watch"})
+	snapshot, err := db.OpenSnapshot(ctx, client.SnapshotOptions{Standby: w.options.Standby, Unconfirmed: true, Label: "watch"})
 	if err != nil {
 		return client.ReadPoint{}, err
 	}

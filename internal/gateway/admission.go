@@ -70,6 +70,11 @@ func (a *admissionControl) mayAcknowledge(commitTimestamp kv.Timestamp) bool {
 	return a.lag.isWithin(a.lag.limit, a.env.Now()) || uint64(commitTimestamp) <= a.progress.GetCut()
 }
 
+// isConfirmed reports whether the standby has timestamp, or the lag limit is lifted.
+func (a *admissionControl) isConfirmed(timestamp kv.Timestamp) bool {
+	return !a.lag.isEnforced || uint64(timestamp) <= a.progress.GetCut()
+}
+
 // admitCommit returns an error if missing replicas, the standby's lag, or a participant's capacity or backlog forbid the commit.
 func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) *pb.Error {
 	if a.site.GetAwaitsRedundancy() {

@@ -26,7 +26,7 @@ type services struct {
 	upgradeFetch fetchNumber
 	// boundReadShards has the shards of the bound reads that wait for the next fetch.
 	boundReadShards shardSet
-	// lagWaiters has the commits that wait for the lag to fall.
+	// lagWaiters has the commits that wait for the lag to fall, and the snapshots that wait for the standby.
 	lagWaiters list[Call]
 }
 

@@ -22,6 +22,8 @@ const (
 type pinOperation struct {
 	pinID, ttlMilliseconds uint64
 	holder                 *wire.PinHolder
+	// awaitsStandby is set until the standby has a new snapshot. The replicas hold a longer pin meanwhile, and then get the real one.
+	awaitsStandby, hasLongPin bool
 }
 
 func (p planner) planPin(call *Call, request *pb.PinSnapshotRequest) *pb.Error {
@@ -38,7 +40,7 @@ func (p planner) planPin(call *Call, request *pb.PinSnapshotRequest) *pb.Error {
 	call.readPoint, call.priority = request.ReadPoint, getReadPriority(request.ReadPoint)
 	call.operation = &pinOperation{pinID: request.ReadPoint.GetPinId(), ttlMilliseconds: request.TtlMs, holder: &wire.PinHolder{
 		Name: request.Holder, Label: request.Label, IsAdministrator: request.HolderIsAdmin,
-	}}
+	}, awaitsStandby: !request.Unconfirmed && !request.ReadPoint.GetPinned() && !request.ReadPoint.GetStandby() && request.TtlMs > 0}
 	return nil
 }
 
@@ -56,6 +58,11 @@ func (pin *pinOperation) start(s *services, call *Call) {
 }
 
 func (pin *pinOperation) resume(s *services, call *Call) {
+	pin.awaitsStandby = pin.awaitsStandby && s.site.Allows(version.V3) && !s.admission.isConfirmed(call.timestamp)
+	if pin.awaitsStandby && pin.hasLongPin {
+		s.lagWaiters.pushBack(&call.waitLink, call)
+		return
+	}
 	s.calls.pins.schedule(&call.timeoutLink, call, s.env.Now())
 	for index := range call.requests {
 		request := &call.requests[index]
@@ -74,9 +81,13 @@ func (pin *pinOperation) resume(s *services, call *Call) {
 }
 
 func (pin *pinOperation) send(s *services, request *shardRequest) {
+	ttlMilliseconds := pin.ttlMilliseconds
+	if pin.awaitsStandby {
+		ttlMilliseconds = max(ttlMilliseconds, uint64(s.calls.pins.timeout.Milliseconds()))
+	}
 	s.router.startExchange(&request.exchange, &wire.Pin{
 		Shard: uint32(request.shard), RequestId: s.requests.registerRequest(request),
-		Timestamp: uint64(request.call.timestamp), Timeline: s.getTimeline(), TtlMs: pin.ttlMilliseconds, PinId: pin.pinID,
+		Timestamp: uint64(request.call.timestamp), Timeline: s.getTimeline(), TtlMs: ttlMilliseconds, PinId: pin.pinID,
 		IsRenewal: request.call.readPoint.GetPinned(), Holder: pin.holder,
 	})
 }
@@ -89,6 +100,9 @@ func (pin *pinOperation) handleResult(s *services, request *shardRequest, result
 		s.calls.finishCall(request.call, failure)
 	case result.Failure != wire.Failure_FAILURE_NONE:
 		s.calls.finishCall(request.call, convertFailure(result.Failure, nil))
+	case request.call.pendingCount == 0 && pin.awaitsStandby:
+		pin.hasLongPin = true
+		pin.resume(s, request.call)
 	case request.call.pendingCount == 0:
 		pin.finish(s, request.call)
 	}

@@ -7,6 +7,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -27,6 +28,8 @@ type Window struct {
 	Start, End kv.FeedPosition
 	// Replies has, together with those of earlier Windows, every commit up to End.
 	Replies []*wire.Changes
+	// SeparatesReusedIDs means that every node can resume between two requests that share a timestamp and an ID.
+	SeparatesReusedIDs bool
 }
 
 // Feed fetches the commits for one Watch call. Its methods must be called on the Hub's loop.
@@ -281,7 +284,7 @@ func (f *Feed) buildWindow() (*Window, *pb.Error) {
 		return nil, nil
 	}
 	end.Timeline = f.view.findTimeline(end.Timestamp)
-	window := &Window{Start: f.position, End: end}
+	window := &Window{Start: f.position, End: end, SeparatesReusedIDs: f.view.site.Allows(version.V3)}
 	if isFirst {
 		if window.Start = f.describeStart(end); f.start.hasProof && window.Start.Proof != f.start.Proof {
 			return nil, f.newOtherHistoryError()
@@ -299,7 +302,7 @@ func (f *Feed) buildWindow() (*Window, *pb.Error) {
 
 // describeStart returns the start as this site's history has it. end is that of the first Window.
 func (f *Feed) describeStart(end kv.FeedPosition) kv.FeedPosition {
-	position := kv.FeedPosition{Timeline: f.view.findTimeline(f.start.Timestamp), Timestamp: f.start.Timestamp, ID: f.start.ID}
+	position := kv.FeedPosition{Timeline: f.view.findTimeline(f.start.Timestamp), Timestamp: f.start.Timestamp, ID: f.start.ID, NextFingerprint: f.start.NextFingerprint}
 	if f.start.isPartial() {
 		position.Proof = end.Proof
 		return position

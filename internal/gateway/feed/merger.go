@@ -30,15 +30,17 @@ type encodedCommits struct {
 type part struct {
 	timestamp kv.Timestamp
 	id        kv.TxnID
-	shard     uint32
-	mutations kv.Mutations
+	// fingerprint is zero unless Window.SeparatesReusedIDs is set.
+	fingerprint kv.Fingerprint
+	shard       uint32
+	mutations   kv.Mutations
 }
 
 func compareParts(a, b part) int {
 	if a.timestamp != b.timestamp {
 		return cmp.Compare(a.timestamp, b.timestamp)
 	}
-	return cmp.Or(a.id.Compare(b.id), cmp.Compare(a.shard, b.shard))
+	return cmp.Or(a.id.Compare(b.id), cmp.Compare(a.fingerprint, b.fingerprint), cmp.Compare(a.shard, b.shard))
 }
 
 // NewMerger returns the Merger for the Feed of request.
@@ -54,7 +56,7 @@ func (m *Merger) Merge(window *Window, send func(*pb.WatchResponse) error) (isDo
 	defer m.wallTimes.discard(window.End.Timestamp)
 	end, isDone := m.findEnd(window)
 	defer func() { clear(m.parts) }()
-	if err := m.decodeParts(end.Timestamp); err != nil {
+	if err := m.decodeParts(end.Timestamp, window.SeparatesReusedIDs || window.Start.NextFingerprint != 0); err != nil {
 		return false, err
 	}
 	start := window.Start
@@ -100,7 +102,7 @@ func (m *Merger) findEnd(window *Window) (end kv.FeedPosition, isDone bool) {
 }
 
 // decodeParts moves the unread commits up to end into parts, in commit order.
-func (m *Merger) decodeParts(end kv.Timestamp) error {
+func (m *Merger) decodeParts(end kv.Timestamp, keepsFingerprints bool) error {
 	m.parts = m.parts[:0]
 	for index := range m.unread {
 		for commits := &m.unread[index]; len(commits.data) > 0; {
@@ -111,7 +113,10 @@ func (m *Merger) decodeParts(end kv.Timestamp) error {
 			if commit.Timestamp > end {
 				break
 			}
-			m.parts, commits.data = append(m.parts, part{commit.Timestamp, commit.ID, commits.shard, commit.Mutations}), rest
+			if !keepsFingerprints {
+				commit.Fingerprint = 0
+			}
+			m.parts, commits.data = append(m.parts, part{commit.Timestamp, commit.ID, commit.Fingerprint, commits.shard, commit.Mutations}), rest
 		}
 	}
 	m.unread = slices.DeleteFunc(m.unread, func(commits encodedCommits) bool { return len(commits.data) == 0 })
@@ -128,7 +133,12 @@ func (m *Merger) addTransactions(start, end kv.FeedPosition, send func(*pb.Watch
 			count++
 		}
 		parts := rest[:count]
-		if rest = rest[count:]; cmp.Or(cmp.Compare(first.timestamp, start.Timestamp), first.id.Compare(start.ID)) <= 0 {
+		rest = rest[count:]
+		order := cmp.Or(cmp.Compare(first.timestamp, start.Timestamp), first.id.Compare(start.ID))
+		for len(parts) > 0 && (order < 0 || order == 0 && (start.NextFingerprint == 0 || parts[0].fingerprint < start.NextFingerprint)) {
+			parts = parts[1:]
+		}
+		if len(parts) == 0 {
 			continue
 		}
 		if !m.builder.hasRoom(parts) {
@@ -136,8 +146,8 @@ func (m *Merger) addTransactions(start, end kv.FeedPosition, send func(*pb.Watch
 				return err
 			}
 		}
-		m.builder.addTransaction(parts, m.wallTimes.getWallTime(first.timestamp))
-		previous.Timestamp, previous.ID = first.timestamp, first.id
+		m.builder.addTransactions(parts, m.wallTimes.getWallTime(first.timestamp))
+		previous.Timestamp, previous.ID, previous.NextFingerprint = first.timestamp, first.id, 0
 	}
 	return nil
 }

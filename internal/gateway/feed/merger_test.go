@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -82,6 +83,39 @@ func TestTokenWithinTimestampResumesAtNextTransaction(t *testing.T) {
 		window.Start = position
 		if ids, _, _ := mergeWindow(t, &pb.WatchRequest{}, window); !slices.Equal(ids, all[index:]) {
 			t.Errorf("after %+v the feed has %v, expected %v", position, ids, all[index:])
+		}
+	}
+}
+
+func TestRequestsWithOneIDAndTimestampAreSeparateAndResumable(t *testing.T) {
+	window, id := newWindow(1), kv.TxnID{Low: 1}
+	window.Replies, window.SeparatesReusedIDs = nil, true
+	for shard, fingerprint := range []kv.Fingerprint{9, 7, 8, 7} {
+		mutations := kv.Mutations{}.Append(kv.Mutation{Kind: kv.Put, Key: fmt.Append(nil, shard)})
+		commit := kv.Commit{Timestamp: 10, ID: id, Fingerprint: fingerprint, Mutations: mutations}
+		window.Replies = append(window.Replies, &wire.Changes{Shard: uint32(shard), Commits: kv.AppendCommit(nil, commit)})
+	}
+	// Each element has a transaction's keys and its next fingerprint.
+	for expected := []string{"13 8", "2 9", "0 0"}; ; expected = expected[1:] {
+		var actual []string
+		var next kv.Fingerprint
+		if _, err := NewMerger(&pb.WatchRequest{}).Merge(window, func(response *pb.WatchResponse) error {
+			for _, transaction := range response.Transactions {
+				var keys []byte
+				for _, mutation := range transaction.Mutations {
+					keys = append(keys, mutation.Key...)
+				}
+				actual, next = append(actual, fmt.Sprintf("%s %d", keys, transaction.NextFingerprint)), cmp.Or(next, kv.Fingerprint(transaction.NextFingerprint))
+			}
+			return nil
+		}); err != nil || !slices.Equal(actual, expected) {
+			t.Fatalf("after %+v, the feed has %q and the error %v, expected %q", window.Start, actual, err, expected)
+		} else if len(expected) == 0 {
+			return
+		}
+		var err error
+		if window.Start, err = kv.DecodeResumeToken(kv.FeedPosition{Timeline: 1, Timestamp: 10, ID: id, NextFingerprint: next}.EncodeToken()); err != nil {
+			t.Fatal(err)
 		}
 	}
 }

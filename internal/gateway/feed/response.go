@@ -46,7 +46,19 @@ func (b *responseBuilder) hasRoom(parts []part) bool {
 	return b.byteCount == 0 || b.byteCount+measureTransaction(parts) <= maxResponseBytes
 }
 
-func (b *responseBuilder) addTransaction(parts []part, wallTime int64) {
+// addTransactions adds one transaction for each fingerprint among parts, which share a timestamp and an ID.
+func (b *responseBuilder) addTransactions(parts []part, wallTime int64) {
+	first := 0
+	for index, part := range parts {
+		if part.fingerprint != parts[first].fingerprint {
+			b.addTransaction(parts[first:index], wallTime, part.fingerprint)
+			first = index
+		}
+	}
+	b.addTransaction(parts[first:], wallTime, 0)
+}
+
+func (b *responseBuilder) addTransaction(parts []part, wallTime int64, nextFingerprint kv.Fingerprint) {
 	firstMutation := b.mutations.usedCount
 	for _, part := range parts {
 		for mutation := range part.mutations.All() {
@@ -59,7 +71,7 @@ func (b *responseBuilder) addTransaction(parts []part, wallTime int64) {
 	}
 	transaction := b.transactions.allocate()
 	transaction.Timestamp, transaction.Id, transaction.WallTime = uint64(parts[0].timestamp), parts[0].id.Append(transaction.Id[:0]), wallTime
-	transaction.Mutations = b.mutations.messages[firstMutation:b.mutations.usedCount]
+	transaction.Mutations, transaction.NextFingerprint = b.mutations.messages[firstMutation:b.mutations.usedCount], uint64(nextFingerprint)
 	b.byteCount += measureTransaction(parts)
 }
 

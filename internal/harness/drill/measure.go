@@ -62,7 +62,7 @@ func requestCloseRecords(ctx context.Context, database *client.Client) {
 			return
 		case <-time.After(closeRequestInterval):
 		}
-		if snapshot, err := database.OpenSnapshot(ctx, client.SnapshotOptions{TTL: closeRequestInterval}); err == nil {
+		if snapshot, err := database.OpenSnapshot(ctx, client.SnapshotOptions{Unconfirmed: true, TTL: closeRequestInterval}); err == nil {
 			_ = snapshot.Close() // A snapshot that is not released expires.
 			return
 		}

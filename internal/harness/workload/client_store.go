@@ -212,7 +212,7 @@ func (s *ClientStore) Scan(ctx context.Context, request ScanRequest) ([]client.R
 
 // ScanPinned implements Store.
 func (s *ClientStore) ScanPinned(ctx context.Context, request ScanRequest, visit func(client.Row)) error {
-	snapshot, err := s.scanner.OpenSnapshot(ctx, client.SnapshotOptions{Standby: request.Site == Standby, Label: "audit"})
+	snapshot, err := s.scanner.OpenSnapshot(ctx, client.SnapshotOptions{Standby: request.Site == Standby, Unconfirmed: true, Label: "audit"})
 	if err != nil {
 		return err
 	}

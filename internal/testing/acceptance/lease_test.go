@@ -15,7 +15,7 @@ import (
 func (r *run) observeStandbySilence() {
 	// A grant that was already on the link renews the lease from its request, which precedes the fault.
 	start := r.getTime()
-	snapshot, err := r.database.OpenSnapshot(r.t.Context(), client.SnapshotOptions{})
+	snapshot, err := r.database.OpenSnapshot(r.t.Context(), client.SnapshotOptions{Unconfirmed: true})
 	r.requireNoError(err)
 	defer snapshot.Close()
 	r.probe("silencing the standby")

@@ -58,7 +58,7 @@ func (r *run) fetchWatermark() history.Timestamp {
 // probeSnapshot records how long it takes to open a snapshot of the primary.
 func (r *run) probeSnapshot(cause string) {
 	start := r.getTime()
-	snapshot, err := r.database.OpenSnapshot(r.t.Context(), client.SnapshotOptions{})
+	snapshot, err := r.database.OpenSnapshot(r.t.Context(), client.SnapshotOptions{Unconfirmed: true})
 	r.requireNoError(err)
 	snapshot.Close()
 	r.history.Probes = append(r.history.Probes, history.Probe{Interval: history.Interval{Start: start, End: r.getTime()}, Cause: cause})

@@ -7,9 +7,11 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"strings"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -121,24 +123,44 @@ func (s *simulation) wasUnprotectedSince(line *timeline) bool {
 }
 
 func (c *feedConsumer) checkDelivery(d *delivery, commits []*transaction) {
-	var expected, actual []string
-	var mutations []*pb.Mutation
-	for index, t := range commits {
-		mutations = append(mutations, t.request.Mutations...)
-		// Requests that reuse an ID and get the same timestamp have one position in the commit order.
-		if next := commits[min(index+1, len(commits)-1)]; next != t && next.id == t.id && next.commitTimestamp == t.commitTimestamp {
-			continue
-		}
-		if description := describeMutations(mutations, c.prefix); description != "" {
-			expected = append(expected, fmt.Sprintf("%v %v %s", t.commitTimestamp, t.id, description))
-		}
-		mutations = nil
-	}
+	var actual []string
 	for _, t := range d.transactions {
 		actual = append(actual, fmt.Sprintf("%v %x %s", kv.Timestamp(t.Timestamp), t.Id, describeMutations(t.Mutations, nil)))
 	}
-	if c.sim.counts[checkedFeedCountName] += len(actual); !slices.Equal(actual, expected) {
+	c.sim.counts[checkedFeedCountName] += len(actual)
+	sortReusedIDs(actual)
+	expected := c.describeCommits(commits, false)
+	startsBeforeV3 := cmp.Or(c.sim.options.initialBinaryVersion, version.Latest) < version.V3
+	if !slices.Equal(actual, expected) && (!startsBeforeV3 || !slices.Equal(actual, c.describeCommits(commits, true))) {
 		c.sim.fail("F1 feed", "from %+v to %+v, a feed delivered %.400q, expected %.400q", d.previous.position, d.position, actual, expected)
+	}
+}
+
+// describeCommits returns what the feed must deliver. Below version.V3, it mergesReusedIDs that have one timestamp.
+func (c *feedConsumer) describeCommits(commits []*transaction, mergesReusedIDs bool) (descriptions []string) {
+	var mutations []*pb.Mutation
+	for index, t := range commits {
+		mutations = append(mutations, t.request.Mutations...)
+		if next := commits[min(index+1, len(commits)-1)]; mergesReusedIDs && next != t && next.id == t.id && next.commitTimestamp == t.commitTimestamp {
+			continue
+		}
+		if description := describeMutations(mutations, c.prefix); description != "" {
+			descriptions = append(descriptions, fmt.Sprintf("%v %v %s", t.commitTimestamp, t.id, description))
+		}
+		mutations = nil
+	}
+	sortReusedIDs(descriptions)
+	return descriptions
+}
+
+// sortReusedIDs sorts each run of descriptions with one timestamp and ID, whose order is not promised.
+func sortReusedIDs(descriptions []string) {
+	getPosition := func(description string) []string { return strings.SplitN(description, " ", 3)[:2] }
+	for first, end := 0, 0; first < len(descriptions); first = end {
+		for end < len(descriptions) && slices.Equal(getPosition(descriptions[end]), getPosition(descriptions[first])) {
+			end++
+		}
+		slices.Sort(descriptions[first:end])
 	}
 }
 

@@ -133,7 +133,7 @@ func openWindow(ctx context.Context, db *client.Client, store objectstore.Store,
 
 // waitUntilCurrent returns once the log has every commit so far.
 func waitUntilCurrent(ctx context.Context, db *client.Client, archive *backup.Archive) error {
-	snapshot, err := db.OpenSnapshot(ctx, client.SnapshotOptions{Label: "undo"})
+	snapshot, err := db.OpenSnapshot(ctx, client.SnapshotOptions{Unconfirmed: true, Label: "undo"})
 	if err != nil {
 		return err
 	}

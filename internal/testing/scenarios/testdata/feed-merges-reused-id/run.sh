@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Two different requests with one transaction ID commit on different shards at the same timestamp. CONTROL=1 gives each its own ID.
-# expected-failure: ^FAIL: the feed delivered 2 commits as transactions with \[2\] mutations$
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 build_probe
