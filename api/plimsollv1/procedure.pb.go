@@ -322,6 +322,7 @@ type ProcedureRequest struct {
 	// Run the checks and describe the effect, but change nothing.
 	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// PROMOTE requires it. For SWITCHOVER it accepts a standby with fewer replicas.
+	// For REMOVE_NODES it gives up the lost commits that dead nodes have not exported.
 	Force bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	// For ATTACH_STANDBY and ADD_NODES. REMOVE_NODES uses only the IDs, and so does
 	// REJOIN, for the nodes whose disks are lost, and SUSPEND_STANDBY, for those that will restart.

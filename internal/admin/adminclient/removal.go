@@ -16,11 +16,11 @@ import (
 )
 
 // FindSurvivors returns the other nodes of the site of lostNodes that reply.
-// Without lostNodes, they are those outside the standby, which recovers its groups by itself.
+// Without lostNodes, they are those outside the standby, which recovers its groups by itself, or the standby's if only it replies.
 func FindSurvivors(ctx context.Context, config client.Config, lostNodes []uint32) ([]Reply, error) {
 	survivors := selectSurvivors(FetchAllStatuses(ctx, AddMissingNodes(ctx, config)), lostNodes)
 	if len(survivors) == 0 && len(lostNodes) == 0 {
-		return nil, errors.New("no node of a primary site replied")
+		return nil, errors.New("no member of either site replied")
 	}
 	if len(survivors) == 0 {
 		return nil, fmt.Errorf("no other node of the site of node %d replied", lostNodes[0])
@@ -29,12 +29,15 @@ func FindSurvivors(ctx context.Context, config client.Config, lostNodes []uint32
 }
 
 func selectSurvivors(replies []Reply, lostNodes []uint32) []Reply {
+	hasPrimaryReplied := slices.ContainsFunc(replies, func(reply Reply) bool {
+		return reply.Status.GetRole() == plimsollv1.SiteRole_PRIMARY || reply.Status.GetRole() == plimsollv1.SiteRole_FENCED
+	})
 	return slices.DeleteFunc(slices.Clone(replies), func(reply Reply) bool {
 		isMember := func(id uint32) bool {
 			return slices.ContainsFunc(reply.Status.GetNodes(), func(node *plimsollv1.NodeStatus) bool { return node.Id == id })
 		}
 		if len(lostNodes) == 0 {
-			return !isMember(reply.Status.GetNodeId()) || reply.Status.Role == plimsollv1.SiteRole_STANDBY
+			return !isMember(reply.Status.GetNodeId()) || reply.Status.Role == plimsollv1.SiteRole_STANDBY && hasPrimaryReplied
 		}
 		return !isMember(lostNodes[0]) || !isMember(reply.Status.NodeId) || slices.Contains(lostNodes, reply.Status.NodeId)
 	})
@@ -105,6 +108,9 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 	if index < 0 {
 		return fmt.Errorf("nodes %v may hold the only copy of some shards, and no primary that could refill them has replied", silentNodes)
 	}
+	if err := checkUnexportedCommits(ctx, config, replies, replies[index].Status, request); err != nil {
+		return err
+	}
 	procedure, err := RunProcedure(ctx, config, replies[index].Status.Site, suspension, nil)
 	if err != nil {
 		return err
@@ -136,6 +142,27 @@ func checkRemovalRequest(replies []Reply, site string, request *plimsollv1.Proce
 	best, _ := selectBestReply(replies, SiteSelector{Name: site}.matches)
 	if err := CheckRemoval(best.Status, nodes); err != nil {
 		return fmt.Errorf("%w, or start a replacement with the same ID and an empty disk", err)
+	}
+	return nil
+}
+
+// checkUnexportedCommits returns the refusal that request would get from the standby of primary for giving up lost commits.
+func checkUnexportedCommits(ctx context.Context, config client.Config, replies []Reply, primary *plimsollv1.SiteStatus, request *plimsollv1.ProcedureRequest) error {
+	if request.Force {
+		return nil
+	}
+	hasControlLeader := func(reply Reply) bool {
+		return reply.Status.GetSite() == primary.OtherSite && reply.Status.ControlLeader != 0
+	}
+	if slices.ContainsFunc(replies, hasControlLeader) {
+		plan := request.CloneVT()
+		plan.DryRun = true
+		_, err := RunProcedure(ctx, config, primary.OtherSite, plan, nil)
+		return err
+	}
+	if primary.LostBatchCount > 0 || primary.UnreportedShardCount > 0 {
+		return fmt.Errorf("the silent nodes of site %q may hold lost commits that are not in the reconciliation log yet: "+
+			"start them and repeat the command, or pass --force to give those commits up", primary.OtherSite)
 	}
 	return nil
 }

@@ -66,7 +66,7 @@ func getMajorityStep(site *pb.SiteStatus) string {
 		return nextStep
 	}
 	if site.GetRole() == pb.SiteRole_STANDBY {
-		return catchUpStep
+		return catchUpStep + "; if the primary is lost, `plimsoll node recover --force` continues from the surviving replicas"
 	}
 	// Nodes that run on empty disks are not dead.
 	return majorityStep

@@ -60,6 +60,8 @@ type peer struct {
 	aliveUntil time.Duration
 	// workingAt is when the peer was last alive and not draining.
 	workingAt time.Duration
+	// aliveAt is when the peer was last alive.
+	aliveAt time.Duration
 	// restartCount is the number of the peer's restarts while the site has awaited redundancy.
 	restartCount int
 	// last is nil before the first heartbeat.
@@ -85,7 +87,7 @@ func (d *detector) setPeers(nodes []kv.NodeID) {
 		if known := d.findPeer(node); known != nil {
 			peers = append(peers, known)
 		} else if node != d.self {
-			peers = append(peers, &peer{node: node, workingAt: d.clock, heardUntil: d.clock + timing.FirstContactTimeout, aliveUntil: d.clock + timing.FirstContactTimeout})
+			peers = append(peers, &peer{node: node, workingAt: d.clock, aliveAt: d.clock, heardUntil: d.clock + timing.FirstContactTimeout, aliveUntil: d.clock + timing.FirstContactTimeout})
 		}
 	}
 	d.peers = peers
@@ -146,6 +148,8 @@ func (d *detector) tick() bool {
 		}
 		if d.isDead(p.node) {
 			p.exclusion.deadAt = d.clock
+		} else {
+			p.aliveAt = d.clock
 		}
 	}
 	d.assignPartitionRoles()
@@ -231,6 +235,14 @@ func (d *detector) canLead(node kv.NodeID) bool {
 func (d *detector) hasFailed(node kv.NodeID) bool {
 	p := d.findPeer(node)
 	return p != nil && d.clock-p.workingAt >= timing.NodeFailureTimeout
+}
+
+// getDowntime returns for how long node, a peer, has been dead.
+func (d *detector) getDowntime(node kv.NodeID) time.Duration {
+	if p := d.findPeer(node); p != nil {
+		return d.clock - p.aliveAt
+	}
+	return 0
 }
 
 // isInRestartLoop reports whether node has restarted restartLoopCount times during the site's wait for redundancy.

@@ -55,6 +55,8 @@ type leader struct {
 
 	rereplicator rereplicator
 	growthPlan   growthPlan
+	// abandonedCut follows the field of the node's lifecycle.
+	abandonedCut *wire.SiteProgress
 
 	refillMeter   refillMeter
 	streamMonitor streamMonitor
@@ -177,7 +179,8 @@ func (l *leader) observe() failover.Observation {
 	}
 	remote, remoteMembers := l.link.getCurrentSummary(l.state, now)
 	return failover.Observation{
-		Shards: l.monitor.shards, Redundancy: l.monitor.redundancy, GrowthObstacle: l.growthPlan.obstacle, Cut: kv.Timestamp(l.progress.Cut),
+		Shards: l.monitor.shards, Redundancy: l.monitor.redundancy, GrowthObstacle: l.growthPlan.obstacle, IsCutAbandoned: l.isCutAbandoned(),
+		Cut:       kv.Timestamp(l.progress.Cut),
 		RemoteCut: kv.Timestamp(l.link.getStandbyProgress(l.state.Mode.Timeline).GetCut()), DivergedShards: l.monitor.listDivergedShards(),
 		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.monitor.shards.StagedCount > 0,
 		Remote:              remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),

@@ -174,7 +174,7 @@ func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wi
 		}
 	}
 	if isMembershipChange(request.Kind) {
-		return startMembershipChange(l.state, request, l.detector.liveness.Dead)
+		return l.startCheckedMembershipChange(request, mayWait)
 	}
 	l.monitor.aggregateShards()
 	l.updateProgress()

@@ -63,6 +63,12 @@ func (a *Agent) planRecovery(lostNodes []uint32) *pb.ReformGroupsResponse {
 // the state, so an empty replica will do. A standby needs no order: it has
 // issued no epochs, and its cut follows from its shards.
 func (a *Agent) maybeRecoverQuorum() {
+	if isStandby(a.state) && a.env.Now() < a.lifecycle.orderExpiry {
+		a.lifecycle.abandonedCut = a.progress
+	}
+	if a.leader != nil {
+		a.leader.abandonedCut = a.lifecycle.abandonedCut
+	}
 	isAllowed := isStandby(a.state) || a.env.Now() < a.lifecycle.orderExpiry
 	if a.lifecycle.group == nil || !a.lifecycle.group.replica.ShouldRecoverQuorum(isAllowed) {
 		return
@@ -77,6 +83,11 @@ func (a *Agent) maybeRecoverQuorum() {
 	}
 	a.lifecycle.closeGroup()
 	a.host.WaitForWrites(func() { a.host.RecoverQuorum(replica, wire.Marshal(record), a.lifecycle.reopenGroup) })
+}
+
+// isCutAbandoned reports whether a promotion may fork below the cut. The replicas that survive a quorum recovery can be behind it.
+func (l *leader) isCutAbandoned() bool {
+	return l.abandonedCut.GetTimeline() == l.progress.Timeline && l.abandonedCut.GetCut() >= l.progress.Cut
 }
 
 // isStandby includes a fenced standby, which has issued no epochs either.

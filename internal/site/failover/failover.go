@@ -11,7 +11,7 @@
 //   - The timeline changes only while every shard has applied a fenced Mode and
 //     has no transaction in doubt. A rejoin excepts the shards that an operator has
 //     declared destroyed, and the transactions that only they could resolve.
-//   - A standby's fork timestamp is at or above every cut that it has confirmed.
+//   - A standby's fork timestamp is at or above every cut that it has confirmed, unless an operator has abandoned that cut.
 //   - A primary that has offered a handover accepts writes on its timeline again
 //     only after the standby has replicated that it declines.
 //   - A new primary accepts no write before each group has had the redundancy that P1 requires, unless an operator waives that.
@@ -39,6 +39,9 @@ import (
 
 // TransientError is a refusal whose cause can end without an operator.
 type TransientError struct{ error }
+
+// NewTransientError marks cause as transient.
+func NewTransientError(cause error) TransientError { return TransientError{cause} }
 
 // Shards aggregates the reports of a site's shard leaders.
 type Shards struct {
@@ -98,6 +101,8 @@ type Observation struct {
 	GrowthObstacle string
 	// Cut is the replicated cut on a standby, and the confirmed cut on a primary.
 	Cut kv.Timestamp
+	// IsCutAbandoned means that an operator has ordered a quorum recovery of this standby, and that Cut has not advanced since.
+	IsCutAbandoned bool
 	// RemoteCut is the cut that a standby of this timeline reports, even if its history is another.
 	RemoteCut kv.Timestamp
 	// DivergedShards are the primary's HistoryChecks.DivergedShards, on either site.

@@ -80,9 +80,15 @@ func (t *transition) requirePromotable() error {
 }
 
 func (t *transition) requireCompleteCut() error {
-	if t.getRole().IsStandby() && !t.Shards.HasCut(t.Cut) {
-		return fmt.Errorf("site %q has no complete cut: shard %d is at timestamp %v and must reach %v, which needs the primary",
-			t.state.Site, t.Shards.SlowestShard, t.Shards.ResolvedTimestamp, max(t.Cut, t.Shards.Floor))
+	// Each shard has a prefix of the primary's commits, so any timestamp that all have reached and can return to keeps transactions whole.
+	hasLowerCut := t.Shards.HasCut(t.Shards.ResolvedTimestamp)
+	if t.getRole().IsStandby() && !t.Shards.HasCut(t.Cut) && (!hasLowerCut || !t.IsCutAbandoned) {
+		remedy := ""
+		if hasLowerCut {
+			remedy = "; if that is lost, `plimsoll node recover --force` gives up the commits between them"
+		}
+		return fmt.Errorf("site %q has no complete cut: shard %d is at timestamp %v and must reach %v, which needs the primary%s",
+			t.state.Site, t.Shards.SlowestShard, t.Shards.ResolvedTimestamp, max(t.Cut, t.Shards.Floor), remedy)
 	}
 	// A former primary's shard claims every commit up to the fork, even if its disk has lost some. A later batch confirms the claim.
 	if t.getRole().IsStandby() && t.Shards.RestoredCount > 0 && uint64(t.Shards.ResolvedTimestamp) <= t.state.Mode.ForkTimestamp {
@@ -194,6 +200,8 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 	case fence != nil:
 		window.Bound, window.LastCommitTimestamp = pb.LossWindow_FENCE, fence.LastCommitTimestamp
 		window.EndUnixMs = time.Unix(0, fence.WallTime).UnixMilli() + 1
+	case t.Shards.ResolvedTimestamp < t.Cut:
+		// The primary has measured its lag from a cut that the site no longer has.
 	case relation == same && t.state.Remote.LimitState == wire.LimitState_LIMIT_ENFORCED && t.Shards.ResolvedWallTime != 0 && !t.mayRemoteSuspendAutomatically():
 		// The primary measures lag from the visible cut that it last heard of. That can be above Applied after a restart.
 		// If the site's disks have been rolled back, it can be above ResolvedTimestamp too, but it precedes this leader.

@@ -115,7 +115,7 @@ func (t *transition) describeRedundancyWait() string {
 	case isWaiting && len(t.Redundancy.AwaitedNodes) > 0:
 		condition = fmt.Sprintf("the replicas of %d groups on nodes %v have caught up (if nodes are gone, run `plimsoll node remove`)",
 			t.Redundancy.DeficientGroupCount, t.Redundancy.AwaitedNodes)
-	case requiredCount == 0:
+	case requiredCount <= t.state.GetEffectiveReplicaCount():
 		condition = "its replicas have caught up"
 	}
 	return fmt.Sprintf("%s until %s; to accept writes at once with fewer copies, run `%s`", subject, condition, wire.FormatFewerReplicasCommand(t.state.Site))

@@ -38,6 +38,11 @@ var mutants = []mutant{
 		replacement: ``,
 	},
 	{
+		name: "P8 a removal gives up unexported commits", test: "TestRemovalGivesUpUnexportedCommitsOnlyWithForce",
+		original:    `len(named) > 0 && len(shards) > 0 && !request.Force`,
+		replacement: `len(named) > 0 && len(shards) < 0`,
+	},
+	{
 		name: "P1 a promoted site needs only its own replica count", test: "TestPromotedSiteGrowsAndSurvivesDiskLoss",
 		original:    `t.beginRedundancyWait(requiredCount)`,
 		replacement: `t.beginRedundancyWait(0 * requiredCount)`,

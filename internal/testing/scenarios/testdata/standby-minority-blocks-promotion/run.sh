@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # The primary is gone, and two of the three replicas in the standby lose their disks. CONTROL=1 loses only one.
-# expected-failure: ^FAIL: the standby has a complete replica, and cannot be promoted: .*(have no leader|control group has no reachable leader)
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 cli_timeout_seconds=45
 

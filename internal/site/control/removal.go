@@ -1,0 +1,66 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
+)
+
+// startCheckedMembershipChange is startMembershipChange, with the checks that protect the disks of a removal's silent nodes.
+func (l *leader) startCheckedMembershipChange(request *pb.ProcedureRequest, mayWait bool) (*wire.SiteState, *pb.Procedure, error) {
+	next, procedure, err := startMembershipChange(l.state, request, l.detector.liveness.Dead)
+	if err != nil || request.Kind != pb.ProcedureKind_REMOVE_NODES || !isStandby(l.state) {
+		return next, procedure, err
+	}
+	target := next.MembershipTarget
+	named := placement.Subtract(target.Lost, l.state.MembershipTarget.GetLost())
+	// The failure detector's verdict alone takes 400 ms, which a restart or a pause exceeds.
+	restarting := slices.DeleteFunc(slices.Clone(named), func(node uint32) bool { return l.detector.getDowntime(kv.NodeID(node)) >= timing.NodeRestartTimeout })
+	if len(restarting) > 0 && !request.DryRun && hasGroupWithoutMajority(l.state, target.Lost) {
+		if mayWait {
+			return nil, nil, failover.NewTransientError(fmt.Errorf("nodes %v have been silent for less than %v", restarting, timing.NodeRestartTimeout))
+		}
+		target.Lost, named = placement.Subtract(target.Lost, restarting), placement.Subtract(named, restarting)
+	}
+	if shards := l.listShardsWithUnexportedCommits(target.Lost); len(named) > 0 && len(shards) > 0 && !request.Force {
+		return nil, nil, fmt.Errorf("nodes %v are down, and shards %v on them may hold lost commits that are not in the reconciliation log yet: "+
+			"start the nodes and repeat the command, or pass --force to give those commits up", target.Lost, shards)
+	}
+	return next, procedure, nil
+}
+
+func hasGroupWithoutMajority(state *wire.SiteState, lostNodes []uint32) bool {
+	return slices.ContainsFunc(state.Shards, func(group *wire.Placement) bool {
+		return slices.ContainsFunc(group.ListPossibleVoters(), func(voters []uint32) bool { return len(placement.Subtract(voters, lostNodes)) <= len(voters)/2 })
+	})
+}
+
+// listShardsWithUnexportedCommits returns the shards of a standby whose only voters are on lostNodes, and that may hold lost commits.
+func (l *leader) listShardsWithUnexportedCommits(lostNodes []uint32) (shards []uint32) {
+	mode := l.state.Mode
+	// The primary records tombstones at least until it has every lost commit.
+	mayBeExporting := mode.ForkTimestamp != 0 && slices.ContainsFunc(l.state.Remote.GetTimelines(), func(timeline *wire.Timeline) bool {
+		return timeline.Tombstones == wire.Timeline_RECORDING
+	})
+	// The shards that `rejoin --lost` has given up never report.
+	awaitsDestroyedShards := mode.ExportsPrepares && isRunning(l.state.SiteProcedure)
+	isLost := func(voters []uint32) bool { return len(placement.Subtract(voters, lostNodes)) == 0 }
+	for shard, group := range l.state.Shards {
+		entry := &l.monitor.table[shard]
+		mayHoldCommits := mayBeExporting && !awaitsDestroyedShards
+		if entry.hasApplied(mode) {
+			// A stale base exports its rows during its refill.
+			mayHoldCommits = entry.LostBatchCount > 0 || entry.BaseStale && mayHoldCommits
+		}
+		if mayHoldCommits && slices.ContainsFunc(group.ListPossibleVoters(), isLost) {
+			shards = append(shards, uint32(shard))
+		}
+	}
+	return shards
+}

@@ -1,0 +1,68 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+)
+
+// newSingleReplicaStandby returns a site whose third node has the only replica of every shard.
+func newSingleReplicaStandby(t *testing.T) (s *testSite, host *testNode) {
+	s = newSite(t, config.Standby, 4)
+	host, leader := s.nodes[2], s.getLeader().agent.leader
+	next := leader.state.CloneSuccessor()
+	next.ReplicaCount = 1
+	for _, group := range next.Shards {
+		group.Nodes = []uint32{uint32(host.id)}
+	}
+	leader.proposeState(next)
+	s.advance(time.Second)
+	return s, host
+}
+
+// sendRemovalRequest returns a procedure that is filled in when the leader replies.
+func (s *testSite) sendRemovalRequest(n *testNode, isForced bool) *pb.Procedure {
+	request, result := newRemovalRequest(uint32(n.id)), &pb.Procedure{}
+	request.Force = isForced
+	s.nodes[0].agent.StartProcedure(request, func(procedure *pb.Procedure, err error) {
+		require.NoError(s.t, err)
+		result.State, result.Message = procedure.State, procedure.Message
+	})
+	return result
+}
+
+func (s *testSite) listLostNodes() []uint32 {
+	return s.nodes[0].agent.GetState().MembershipTarget.GetLost()
+}
+
+func TestRemovalWithoutRunningNodesKeepsDiskDuringShortSilence(t *testing.T) {
+	s, host := newSingleReplicaStandby(t)
+	host.isPaused = true
+	s.advance(time.Second)
+	result := s.sendRemovalRequest(host, false)
+	s.advance(timing.NodeRestartTimeout - 2*time.Second)
+	require.Empty(t, s.listLostNodes())
+	s.advance(3 * time.Second)
+	require.Equal(t, pb.Procedure_RUNNING, result.State, result.Message)
+	require.Equal(t, []uint32{uint32(host.id)}, s.listLostNodes())
+}
+
+func TestRemovalGivesUpUnexportedCommitsOnlyWithForce(t *testing.T) {
+	s, host := newSingleReplicaStandby(t)
+	s.report(10, 10, func(shards []*wire.ShardReport) { shards[0].LostBatchCount = 1 })
+	host.isPaused = true
+	s.advance(timing.NodeRestartTimeout + time.Second)
+	result := s.sendRemovalRequest(host, false)
+	s.advance(time.Second)
+	require.Contains(t, result.Message, "shards [0] on them may hold lost commits")
+	require.Empty(t, s.listLostNodes())
+	s.sendRemovalRequest(host, true)
+	s.advance(time.Second)
+	require.Equal(t, []uint32{uint32(host.id)}, s.listLostNodes())
+}

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// loseStandbyMajority cuts the primary off, and empties two of the standby's three disks. Just before that, the survivor
+// gets no entry of one shard, and so falls behind the cut. After delay, an operator runs `node recover`.
+func (s *simulation) loseStandbyMajority(p *process, delay time.Duration) (survivor *machine, healLink func()) {
+	machines := s.listMachines(west)
+	survivor = machines[0]
+	shard := slices.IndexFunc(survivor.getStatus().Shards, func(shard *pb.ShardStatus) bool { return shard.Leader != uint32(survivor.settings.ID) })
+	resumeEntries := s.dropMessages(func(_, to *machine, message wire.Message) bool {
+		raft, isRaft := message.(*wire.Raft)
+		return isRaft && to == survivor && int(raft.Shard) == shard
+	})
+	// The watermark follows the shard's resolved timestamp with a delay.
+	p.sleep(pollInterval)
+	resolved := s.machines[0].getStatus().Watermark
+	for survivor.getStatus().Standby.Cut <= resolved {
+		p.sleep(10 * time.Millisecond)
+	}
+	healLink = s.dropMessages(isBetweenSites)
+	s.faults.mayExceedLagLimit, s.faults.hasLostStandbyData = true, true
+	s.wipeDisks(machines[1:]...)
+	p.sleep(time.Second)
+	resumeEntries()
+	p.sleep(delay)
+	for range 3 {
+		s.orderRecovery(machines, &pb.ReformGroupsRequest{})
+		p.sleep(time.Second)
+	}
+	return survivor, healLink
+}
+
+func TestStandbyMinorityBehindTheCutIsPromotedAfterRecovery(t *testing.T) {
+	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
+		survivor, healLink := s.loseStandbyMajority(p, 0)
+		defer healLink()
+		cut := survivor.getStatus().Standby.Cut
+		procedure := s.runProcedure(p, survivor, pb.ProcedureKind_PROMOTE)
+		if procedure.GetState() != pb.Procedure_SUCCEEDED || procedure.ForkTimestamp >= cut || procedure.LossWindow.Bound != pb.LossWindow_OPEN_ENDED {
+			s.fail("promotion", "got {%v}, expected a fork below the cut %d with an open window", procedure, cut)
+		}
+	})
+}
+
+// The other shards' tables have passed the end of the survivor's log, so no timestamp is common to all shards.
+func TestStandbyMinorityBehindCheckpointIsNotPromoted(t *testing.T) {
+	runOnDeployments(t, 1, siteShape{3, 3}, func(s *simulation, p *process) {
+		survivor, healLink := s.loseStandbyMajority(p, 70*time.Second)
+		defer healLink()
+		if procedure := s.runProcedure(p, survivor, pb.ProcedureKind_PROMOTE); !strings.Contains(procedure.GetMessage(), "has no complete cut") {
+			s.fail("promotion", "got {%v}, expected a refusal", procedure)
+		}
+	})
+}
