@@ -191,8 +191,11 @@ type Read struct {
 	// The result ends before the value or row that would exceed byte_limit, so it may be empty.
 	// The first release ignores this field.
 	StrictByteLimit bool `protobuf:"varint,14,opt,name=strict_byte_limit,json=strictByteLimit,proto3" json:"strict_byte_limit,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In place of keys or a range, from version 3: the leader validates the reads of this prepare, and evaluates
+	// its conditions and Adds, in the state at timestamp (C9). Its mutations are only the Adds, and it has no ID.
+	Check         *Prepare `protobuf:"bytes,210,opt,name=check,proto3" json:"check,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -328,6 +331,13 @@ func (x *Read) GetStrictByteLimit() bool {
 		return x.StrictByteLimit
 	}
 	return false
+}
+
+func (x *Read) GetCheck() *Prepare {
+	if x != nil {
+		return x.Check
+	}
+	return nil
 }
 
 // ReadNotice announces the bound reads that will follow an epoch fetch, so that
@@ -471,7 +481,9 @@ type ReadResult struct {
 	// With a failure of a request for a pinned snapshot: the pin exists, so another node may have the shard's rows.
 	HasPin bool `protobuf:"varint,40,opt,name=has_pin,json=hasPin,proto3" json:"has_pin,omitempty"`
 	// With such a failure: the node has seen the pin expire or be released.
-	HasPinEnded   bool `protobuf:"varint,180,opt,name=has_pin_ended,json=hasPinEnded,proto3" json:"has_pin_ended,omitempty"`
+	HasPinEnded bool `protobuf:"varint,180,opt,name=has_pin_ended,json=hasPinEnded,proto3" json:"has_pin_ended,omitempty"`
+	// The result of Read.check. Only failure, key and key_occurrence are set, and none if everything holds.
+	Check         *Vote `protobuf:"bytes,210,opt,name=check,proto3" json:"check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +637,13 @@ func (x *ReadResult) GetHasPinEnded() bool {
 	return false
 }
 
+func (x *ReadResult) GetCheck() *Vote {
+	if x != nil {
+		return x.Check
+	}
+	return nil
+}
+
 // Lock queues for the advisory locks on keys, or releases them. The leader
 // answers on the grant, with its highest timestamp, or after a bounded wait. With
 // has_pending_writes, a previous owner may still commit above that timestamp.
@@ -651,7 +670,9 @@ type Lock struct {
 	// If set, read may be a relayed one (C8).
 	Relay *plimsollv1.RelayAddress `protobuf:"bytes,11,opt,name=relay,proto3" json:"relay,omitempty"`
 	// A leader of another timeline reports no timestamp.
-	Timeline      uint64 `protobuf:"fixed64,12,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Timeline uint64 `protobuf:"fixed64,12,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// Only extends the locks that owner holds. It has no keys and no reply, and is sent once.
+	IsRenewal     bool `protobuf:"varint,210,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +789,13 @@ func (x *Lock) GetTimeline() uint64 {
 		return x.Timeline
 	}
 	return 0
+}
+
+func (x *Lock) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
 }
 
 // Wound tells the gateway that last requested owner's lock on key that an older owner
@@ -1949,7 +1977,7 @@ var File_internal_base_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/base/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\x1a\x1cinternal/base/wire/pin.proto\"\xef\x03\n" +
+	"\x1cinternal/base/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\x1a\x1cinternal/base/wire/pin.proto\"\x9e\x04\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1968,7 +1996,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x13read_pending_writes\x18\f \x01(\bR\x11readPendingWrites\x12!\n" +
 	"\fleader_token\x18\r \x01(\x06R\vleaderToken\x12#\n" +
 	"\rpending_fetch\x18\x1e \x01(\x04R\fpendingFetch\x12*\n" +
-	"\x11strict_byte_limit\x18\x0e \x01(\bR\x0fstrictByteLimit\"I\n" +
+	"\x11strict_byte_limit\x18\x0e \x01(\bR\x0fstrictByteLimit\x12-\n" +
+	"\x05check\x18\xd2\x01 \x01(\v2\x16.plimsoll.wire.PrepareR\x05check\"I\n" +
 	"\n" +
 	"ReadNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
@@ -1976,7 +2005,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\vFetchResult\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\btimeline\x18\x03 \x01(\x06R\btimeline\"\xb4\x04\n" +
+	"\btimeline\x18\x03 \x01(\x06R\btimeline\"\xe0\x04\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -1999,7 +2028,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\n" +
 	"next_bytes\x18\v \x01(\rR\tnextBytes\x12\x17\n" +
 	"\ahas_pin\x18( \x01(\bR\x06hasPin\x12#\n" +
-	"\rhas_pin_ended\x18\xb4\x01 \x01(\bR\vhasPinEnded\"\xe8\x02\n" +
+	"\rhas_pin_ended\x18\xb4\x01 \x01(\bR\vhasPinEnded\x12*\n" +
+	"\x05check\x18\xd2\x01 \x01(\v2\x13.plimsoll.wire.VoteR\x05check\"\x88\x03\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -2016,7 +2046,9 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\ahold_ms\x18\n" +
 	" \x01(\rR\x06holdMs\x12/\n" +
 	"\x05relay\x18\v \x01(\v2\x19.plimsoll.v1.RelayAddressR\x05relay\x12\x1a\n" +
-	"\btimeline\x18\f \x01(\x06R\btimeline\"E\n" +
+	"\btimeline\x18\f \x01(\x06R\btimeline\x12\x1e\n" +
+	"\n" +
+	"is_renewal\x18\xd2\x01 \x01(\bR\tisRenewal\"E\n" +
 	"\x05Wound\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x10\n" +
@@ -2192,24 +2224,26 @@ var file_internal_base_wire_txn_proto_goTypes = []any{
 }
 var file_internal_base_wire_txn_proto_depIdxs = []int32{
 	19, // 0: plimsoll.wire.Read.range:type_name -> plimsoll.v1.KeyRange
-	0,  // 1: plimsoll.wire.ReadResult.failure:type_name -> plimsoll.wire.Failure
-	20, // 2: plimsoll.wire.ReadResult.values:type_name -> plimsoll.v1.Value
-	21, // 3: plimsoll.wire.ReadResult.rows:type_name -> plimsoll.v1.Row
-	2,  // 4: plimsoll.wire.Lock.read:type_name -> plimsoll.wire.Read
-	22, // 5: plimsoll.wire.Lock.relay:type_name -> plimsoll.v1.RelayAddress
-	23, // 6: plimsoll.wire.Pin.holder:type_name -> plimsoll.wire.PinHolder
-	0,  // 7: plimsoll.wire.DigestResult.failure:type_name -> plimsoll.wire.Failure
-	19, // 8: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
-	24, // 9: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
-	1,  // 10: plimsoll.wire.Vote.state:type_name -> plimsoll.wire.TxnState
-	0,  // 11: plimsoll.wire.Vote.failure:type_name -> plimsoll.wire.Failure
-	0,  // 12: plimsoll.wire.Leaders.write_failure:type_name -> plimsoll.wire.Failure
-	0,  // 13: plimsoll.wire.Leaders.validation_failure:type_name -> plimsoll.wire.Failure
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 1: plimsoll.wire.Read.check:type_name -> plimsoll.wire.Prepare
+	0,  // 2: plimsoll.wire.ReadResult.failure:type_name -> plimsoll.wire.Failure
+	20, // 3: plimsoll.wire.ReadResult.values:type_name -> plimsoll.v1.Value
+	21, // 4: plimsoll.wire.ReadResult.rows:type_name -> plimsoll.v1.Row
+	13, // 5: plimsoll.wire.ReadResult.check:type_name -> plimsoll.wire.Vote
+	2,  // 6: plimsoll.wire.Lock.read:type_name -> plimsoll.wire.Read
+	22, // 7: plimsoll.wire.Lock.relay:type_name -> plimsoll.v1.RelayAddress
+	23, // 8: plimsoll.wire.Pin.holder:type_name -> plimsoll.wire.PinHolder
+	0,  // 9: plimsoll.wire.DigestResult.failure:type_name -> plimsoll.wire.Failure
+	19, // 10: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
+	24, // 11: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
+	1,  // 12: plimsoll.wire.Vote.state:type_name -> plimsoll.wire.TxnState
+	0,  // 13: plimsoll.wire.Vote.failure:type_name -> plimsoll.wire.Failure
+	0,  // 14: plimsoll.wire.Leaders.write_failure:type_name -> plimsoll.wire.Failure
+	0,  // 15: plimsoll.wire.Leaders.validation_failure:type_name -> plimsoll.wire.Failure
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_txn_proto_init() }
