@@ -689,6 +689,8 @@ type SiteState struct {
 	LagLimit *LagLimit `protobuf:"bytes,41,opt,name=lag_limit,json=lagLimit,proto3" json:"lag_limit,omitempty"`
 	// The former members of this site, ascending. A node that is in members too is a member.
 	RemovedNodes []uint32 `protobuf:"varint,110,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	// The NodeSettings.process_id of the nodes whose restored disks an operator has last accepted without the standby's check.
+	WaivedProcessIds []uint64 `protobuf:"fixed64,221,rep,packed,name=waived_process_ids,json=waivedProcessIds,proto3" json:"waived_process_ids,omitempty"`
 	// The timeline on which an operator has discarded the commit archive. Zero again once the lag limit is in force.
 	DiscardedArchiveTimeline uint64 `protobuf:"fixed64,220,opt,name=discarded_archive_timeline,json=discardedArchiveTimeline,proto3" json:"discarded_archive_timeline,omitempty"`
 	// Set exactly while the role is ROLE_FENCED_PRIMARY.
@@ -877,6 +879,13 @@ func (x *SiteState) GetLagLimit() *LagLimit {
 func (x *SiteState) GetRemovedNodes() []uint32 {
 	if x != nil {
 		return x.RemovedNodes
+	}
+	return nil
+}
+
+func (x *SiteState) GetWaivedProcessIds() []uint64 {
+	if x != nil {
+		return x.WaivedProcessIds
 	}
 	return nil
 }
@@ -3030,7 +3039,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xfd\r\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xac\x0e\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -3052,7 +3061,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"epochFloor\x12-\n" +
 	"\x12deployment_version\x18( \x01(\rR\x11deploymentVersion\x124\n" +
 	"\tlag_limit\x18) \x01(\v2\x17.plimsoll.wire.LagLimitR\blagLimit\x12#\n" +
-	"\rremoved_nodes\x18n \x03(\rR\fremovedNodes\x12=\n" +
+	"\rremoved_nodes\x18n \x03(\rR\fremovedNodes\x12-\n" +
+	"\x12waived_process_ids\x18\xdd\x01 \x03(\x06R\x10waivedProcessIds\x12=\n" +
 	"\x1adiscarded_archive_timeline\x18\xdc\x01 \x01(\x06R\x18discardedArchiveTimeline\x12*\n" +
 	"\x05fence\x18\f \x01(\v2\x14.plimsoll.wire.FenceR\x05fence\x122\n" +
 	"\x06remote\x18\r \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\x06remote\x12'\n" +

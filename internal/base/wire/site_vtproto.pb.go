@@ -178,6 +178,11 @@ func (m *SiteState) CloneVT() *SiteState {
 		copy(tmpContainer, rhs)
 		r.RemovedNodes = tmpContainer
 	}
+	if rhs := m.WaivedProcessIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.WaivedProcessIds = tmpContainer
+	}
 	if rhs := m.AbandonedTimelines; rhs != nil {
 		tmpContainer := make([]*Timeline, len(rhs))
 		for k, v := range rhs {
@@ -1137,6 +1142,17 @@ func (m *SiteState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.WaivedProcessIds) > 0 {
+		for iNdEx := len(m.WaivedProcessIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WaivedProcessIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WaivedProcessIds)*8))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.DiscardedArchiveTimeline != 0 {
 		i -= 8
@@ -3753,6 +3769,9 @@ func (m *SiteState) SizeVT() (n int) {
 	}
 	if m.DiscardedArchiveTimeline != 0 {
 		n += 10
+	}
+	if len(m.WaivedProcessIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.WaivedProcessIds)*8)) + len(m.WaivedProcessIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6414,6 +6433,58 @@ func (m *SiteState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DiscardedArchiveTimeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 221:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.WaivedProcessIds = append(m.WaivedProcessIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.WaivedProcessIds) == 0 {
+					m.WaivedProcessIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.WaivedProcessIds = append(m.WaivedProcessIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaivedProcessIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13083,6 +13154,58 @@ func (m *SiteState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DiscardedArchiveTimeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 221:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.WaivedProcessIds = append(m.WaivedProcessIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.WaivedProcessIds) == 0 {
+					m.WaivedProcessIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.WaivedProcessIds = append(m.WaivedProcessIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaivedProcessIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
@@ -74,11 +76,14 @@ func (a *Agent) isCheckedByOtherSite() bool {
 		// At a fork, a former primary's shard claims every commit up to it. Only a batch above the fork confirms that.
 		return a.progress.Watermark > a.state.Mode.ForkTimestamp
 	}
-	return a.isCheckWaived() || a.progress.Watermark != 0 && a.isCheckedByLeader()
+	return a.isCheckWaived([]uint64{a.settings.ProcessId}) || a.progress.Watermark != 0 && a.isCheckedByLeader()
 }
 
-func (a *Agent) isCheckWaived() bool {
-	return a.state.Mode.Role == wire.Role_ROLE_PRIMARY && a.state.LimitLiftedReason != ""
+// isCheckWaived takes a lifted lag limit for a waiver only without a standby, or while a control leader may be unable to record one.
+func (a *Agent) isCheckWaived(processIDs []uint64) bool {
+	needsWaiver := a.state.Allows(version.V3) && a.state.LimitState != wire.LimitState_LIMIT_NO_STANDBY
+	return a.state.Mode.Role == wire.Role_ROLE_PRIMARY && a.state.LimitLiftedReason != "" &&
+		(!needsWaiver || failover.IsRestoreWaived(a.state.WaivedProcessIds, processIDs))
 }
 
 // maybeClearRestoreMark lets a restored node serve clients once it has caught up with trusted peers, or the other site has checked it.
@@ -94,7 +99,7 @@ func (a *Agent) maybeClearRestoreMark() {
 			a.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: uncheckedRestoreKey}}}, nil)
 		}
 	}
-	check.isSiteHeld = !isStandby(a.state) && !a.isCheckWaived() && a.detector.countRestoredShards(a.state) > 0
+	check.isSiteHeld = !isStandby(a.state) && a.detector.countRestoredShards(a.state) > 0 && !a.isCheckWaived(a.listRestoredProcessIDs())
 	if a.detector.hasUncheckedRestore = check.isMarked || check.isSiteHeld; *check != previous {
 		a.publishLiveness()
 		a.sendHeartbeats(true)
@@ -111,4 +116,17 @@ func (d *detector) countRestoredShards(state *wire.SiteState) (count int) {
 		}
 	}
 	return count
+}
+
+// listRestoredProcessIDs returns the site's processes whose last known state has the mark of a restored disk.
+func (n *nodeView) listRestoredProcessIDs() (ids []uint64) {
+	if n.detector.restore.isMarked {
+		ids = append(ids, n.settings.ProcessId)
+	}
+	for _, p := range n.detector.peers {
+		if p.last.GetHasUncheckedRestore() {
+			ids = append(ids, p.last.GetSettings().GetProcessId())
+		}
+	}
+	return ids
 }

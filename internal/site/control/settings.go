@@ -74,6 +74,7 @@ func (n *nodeView) surveyNodes() failover.Nodes {
 		HaveCurrentState: !slices.ContainsFunc(n.detector.peers, func(p *peer) bool { return p.last.GetStateVersion() < n.state.Version }),
 	}
 	all := n.listSettings()
+	nodes.RestoredProcessIDs = n.listRestoredProcessIDs()
 	nodes.Live, nodes.AutoSuspendDelay = all, findSafestDelay(all, (*wire.NodeSettings).GetAutoSuspendDelayMs)
 	nodes.AllowStaleReads = !slices.ContainsFunc(all, func(settings *wire.NodeSettings) bool { return !settings.AllowStaleReads })
 	for _, settings := range all {

@@ -70,17 +70,19 @@ func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure
 	if err := t.requirePrimary(); err != nil {
 		return nil, err
 	}
-	if limit := t.state.LimitState; limit == wire.LimitState_LIMIT_NO_STANDBY || limit == wire.LimitState_LIMIT_FIRST_COPY {
-		return newSuccess("the lag limit is already lifted: %s", t.state.LimitLiftedReason), nil
-	}
+	limit := t.state.LimitState
+	isAlreadyLifted := limit == wire.LimitState_LIMIT_NO_STANDBY || limit == wire.LimitState_LIMIT_FIRST_COPY
 	maintenance, err := t.addMaintenanceNodes(request.Nodes)
-	if err != nil {
+	if err != nil && !isAlreadyLifted {
 		return nil, err
 	}
-	if t.state.LimitLiftedReason == "" {
+	if !t.isLimitKnownLifted() {
 		if err := t.announceSuspension(request); err != nil {
 			return nil, err
 		}
+	}
+	if t.waiveRestoreChecks(); isAlreadyLifted {
+		return newSuccess("the lag limit is already lifted: %s", t.state.LimitLiftedReason), nil
 	}
 	if len(request.Nodes) > 0 && t.state.Allows(version.V2) {
 		return t.beginMaintenance(maintenance), nil
@@ -127,6 +129,7 @@ func (t *transition) attachStandby(request *pb.ProcedureRequest) (*pb.Procedure,
 		return nil, errors.New("a standby is attached and the lag limit is in force: to replace it, run `plimsoll standby suspend` first")
 	}
 	t.replaceRemoteSite(members)
+	t.waiveRestoreChecks()
 	t.setLimit(wire.LimitState_LIMIT_FIRST_COPY, "the standby is taking its first copy")
 	return newSuccess("site %q is the standby; the lag limit applies once it has taken its first copy", site), nil
 }

@@ -19,6 +19,8 @@ type Nodes struct {
 	// AllowStaleReads means that all have allow_stale_reads.
 	AllowStaleReads bool
 	Live            []*wire.NodeSettings
+	// RestoredProcessIDs are the processes of this site whose restored disks nothing has checked.
+	RestoredProcessIDs []uint64
 	// Silent are the other members, in the order of wire.SiteState.Members.
 	Silent []kv.NodeID
 	// HaveCurrentState means that every node of this site has the current wire.SiteState.

@@ -99,7 +99,7 @@ func (t *transition) advanceSuspension() {
 	if t.getRole().IsStandby() && t.lacksLeadershipNotice() {
 		t.renewNotice()
 	}
-	isLifted := t.getRole() == wire.Role_ROLE_PRIMARY && t.state.LimitLiftedReason != ""
+	isLifted := t.getRole() == wire.Role_ROLE_PRIMARY && t.isLimitKnownLifted()
 	isAbandoned := t.AnnouncementTime >= timing.AnnouncementTimeout && !t.isRunning(pb.ProcedureKind_PROMOTE)
 	if current.GetAnnouncementId() != 0 && (isLifted || isAbandoned || t.getRole().IsStandby()) {
 		t.editSuspension().AnnouncementId = 0

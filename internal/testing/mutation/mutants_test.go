@@ -691,6 +691,11 @@ var mutants = []mutant{
 		replacement: `return kv.MaxTimestamp`,
 	},
 	{
+		name: "P10 a lifted limit waives the check of restored disks", test: "TestRestoredDisksWithLiftedLimitServeOnlyAfterNewSuspension",
+		original:    `(!needsWaiver || failover.IsRestoreWaived(`,
+		replacement: `(needsWaiver || failover.IsRestoreWaived(`,
+	},
+	{
 		name: "S5 a stale replica deletes its archive", test: "TestArchivedCommitsAreExportedWhole",
 		original:    `r.state.IsStale() || !r.store.CanShrinkArchive`,
 		replacement: `!r.store.CanShrinkArchive`,
