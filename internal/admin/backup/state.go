@@ -51,6 +51,11 @@ func findState(ctx context.Context, store objectstore.Store, point changelog.Poi
 	var baseSequence uint64
 	// Any other description leaves baseSequence zero, which matches no base.
 	_, _ = fmt.Sscanf(description, archiveDescription, new(string), &resumed.Timestamp, &baseSequence)
+	for _, base := range archive.UnreadableBases {
+		if base.Sequence == baseSequence {
+			return nil, fmt.Errorf("read the base of the unfinished restore: %w", base.Err)
+		}
+	}
 	for _, base := range archive.Bases {
 		if base.LogStart.Sequence == baseSequence {
 			if state, err := archive.findStateAfter(ctx, base, cmp.Or(point, resumed)); state != nil || err != nil {

@@ -107,9 +107,12 @@ func (log Log) open(ctx context.Context, sequence uint64) (*recordfile.Reader, H
 	return reader, header, err
 }
 
-// ReadHeader returns the header of a segment.
+// ReadHeader returns the header of a segment. It confirms damage by a second read, because its callers take that for lasting.
 func (log Log) ReadHeader(ctx context.Context, sequence uint64) (Header, error) {
 	_, header, err := log.open(ctx, sequence)
+	if IsDamage(err) {
+		_, header, err = log.open(ctx, sequence)
+	}
 	return header, err
 }
 

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -82,15 +83,19 @@ func (log Log) FindFirstReadable(ctx context.Context, runs []Run, first uint64) 
 	return Header{}, nil
 }
 
-// Search returns the first sequence number in [first, end) whose header satisfies isReached, or else end.
-// A damaged segment counts as its next readable successor, so it affects only the results that need it.
+// Search returns the first sequence number in [first, end) whose header satisfies isReached, or else end. A damaged
+// segment counts as its next readable successor, so it affects only the results that need it. If it is the
+// result, its error is returned with it: a later read may succeed, and would not show that the result is wrong.
 func (log Log) Search(ctx context.Context, first, end uint64, isReached func(Header) (bool, error)) (uint64, error) {
+	var endDamage error
 	for first < end {
 		middle := first + (end-first)/2
 		probe, hasReached := middle, true
+		var middleDamage error
 		for ; probe < end; probe++ {
 			header, err := log.ReadHeader(ctx, probe)
 			if IsDamage(err) {
+				middleDamage = cmp.Or(middleDamage, err)
 				continue
 			} else if err == nil {
 				hasReached, err = isReached(header)
@@ -101,12 +106,12 @@ func (log Log) Search(ctx context.Context, first, end uint64, isReached func(Hea
 			break
 		}
 		if hasReached {
-			end = middle
+			end, endDamage = middle, middleDamage
 		} else {
 			first = probe + 1
 		}
 	}
-	return first, nil
+	return first, endDamage
 }
 
 // FindChainEnd returns the last readable segment of chain in run, which starts within chain, or the zero Header. last is the log's last segment.
@@ -115,8 +120,10 @@ func (log Log) FindChainEnd(ctx context.Context, chain uint64, run Run, last Hea
 		return last, nil
 	}
 	next, err := log.Search(ctx, run.First, run.Last+1, func(header Header) (bool, error) { return header.Chain != chain, nil })
-	if err != nil || next == run.First {
+	if err != nil && !IsDamage(err) {
 		return Header{}, err
+	} else if next == run.First {
+		return Header{}, nil
 	}
 	return log.ReadHeader(ctx, next-1)
 }
