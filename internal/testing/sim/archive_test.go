@@ -181,3 +181,24 @@ func TestFullArchiveBlocksNeitherRejoinNorReconciliation(t *testing.T) {
 		s.requireArchive(east, false)
 	}))
 }
+
+// A forced promotion lifts the limit. The old primary is then promoted too, and the first site rejoins it.
+func TestSecondPromotionExportsWholeTransactions(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkSeeds(func(seed uint64) error {
+		return checkScriptAlone(Options{Seed: seed, standbyShapes: []siteShape{{1, 1}, {3, 3}}}, func(s *simulation, p *process) {
+			m, keys := s.listMachines(west)[0], s.listKeysOfDifferentShards(paddingPrefix)
+			s.requireProcedure(p, m, pb.ProcedureKind_PROMOTE)
+			healLink := s.dropMessages(isBetweenSites)
+			s.requirePut(p, m, keys...)
+			s.passLiftedRetention(p)
+			s.requireArchive(west, true)
+			s.requireSuccess(p, s.machines[0], &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowUnreportedLoss: true})
+			healLink()
+			s.repeatProcedure(p, west, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REJOIN}, func(state *wire.SiteState) bool { return state.Mode.Role.IsStandby() })
+			if entries := s.listEntriesOfKeys(s.readConvergedState(p), keys...); len(entries) != 1 || !entries[0].Complete {
+				s.fail("P8 export", "the lost transaction has the entries %v, expected one that is complete", entries)
+			}
+		})
+	}))
+}
