@@ -206,7 +206,7 @@ var mutants = []mutant{
 		replacement: `true`,
 	},
 	{
-		name: "P7 the loss window ignores an announced automatic suspension", test: "TestLossWindowCoversAutoSuspension",
+		name: "P7 the loss window ignores an announced automatic suspension", test: "TestAnnouncedAutoSuspensionOpensLossWindow",
 		original:    `t.state.Remote.GetLagLimit().GetAutoSuspensionAnnounced()`,
 		replacement: `false`,
 	},
