@@ -17,9 +17,9 @@
 //
 // The package maintains these invariants:
 //
-//   - A commit request is sent at most once. Every attempt has a new transaction
-//     ID, and a new attempt starts only after a definite answer that the previous
-//     one did not commit. A lost reply is resolved on another node.
+//   - Every attempt has a new transaction ID, and is applied at most once. A new
+//     attempt starts only after a definite answer that the previous one did not
+//     commit. A lost reply is resolved on another node, and not sent again.
 //   - Every error except ErrOutcomeUnknown means that nothing was written.
 //   - No request goes to a timeline that the Client knows to have a descendant.
 //   - Within a timeline, the standby reads of one Client never go back in time.

@@ -81,7 +81,6 @@ groups:
       # This rule also fires for a week after the process has disappeared.
       - alert: PlimsollBackupBehind
         expr: time() - max(max_over_time(plimsoll_backup_restorable_timestamp_seconds[7d])) > 60
-        for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The continuous backup cannot restore the last {{ $value | humanizeDuration }}."

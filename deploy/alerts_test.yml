@@ -70,6 +70,11 @@ tests:
       - {series: plimsoll_backup_restorable_timestamp_seconds, values: 0+60x5}
     alert_rule_test:
       - {eval_time: 5m, alertname: PlimsollBackupBehind}
+      - eval_time: 7m
+        alertname: PlimsollBackupBehind
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The continuous backup cannot restore the last 2m 0s."}
       - eval_time: 20m
         alertname: PlimsollBackupBehind
         exp_alerts:

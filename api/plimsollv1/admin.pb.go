@@ -815,7 +815,7 @@ func (x *ExpiringCertificate) GetHasExpired() bool {
 // AdmissionStatus says which requests a node refuses.
 type AdmissionStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Free space is below min_free_disk, so the shards that the node leads refuse writes.
+	// Free space is below min_free_disk, so the shards that the node leads refuse writes other than deletes.
 	LowDiskSpace bool `protobuf:"varint,1,opt,name=low_disk_space,json=lowDiskSpace,proto3" json:"low_disk_space,omitempty"`
 	// The node refuses every write because of standby lag.
 	AtLagLimit bool `protobuf:"varint,2,opt,name=at_lag_limit,json=atLagLimit,proto3" json:"at_lag_limit,omitempty"`

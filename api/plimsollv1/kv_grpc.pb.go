@@ -37,7 +37,7 @@ const (
 //
 // A failed unary call carries an Error in its status details. A failure of
 // Commit without that detail (a broken connection, a deadline) leaves the
-// outcome unknown: call Resolve.
+// outcome unknown: send the same request again, or call Resolve.
 type KeyValueClient interface {
 	// Begin returns a read point and an unused transaction ID.
 	Begin(ctx context.Context, in *BeginRequest, opts ...grpc.CallOption) (*BeginResponse, error)
@@ -156,7 +156,7 @@ type KeyValue_BatchClient = grpc.BidiStreamingClient[BatchRequest, BatchResponse
 //
 // A failed unary call carries an Error in its status details. A failure of
 // Commit without that detail (a broken connection, a deadline) leaves the
-// outcome unknown: call Resolve.
+// outcome unknown: send the same request again, or call Resolve.
 type KeyValueServer interface {
 	// Begin returns a read point and an unused transaction ID.
 	Begin(context.Context, *BeginRequest) (*BeginResponse, error)

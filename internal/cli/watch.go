@@ -82,7 +82,7 @@ func (w watchFlags) run(ctx context.Context, db *client.Client, output *jsonl.Fe
 	return cmp.Or(group.Wait(), err)
 }
 
-// receiveBatches returns nil if ctx is canceled.
+// receiveBatches returns nil if ctx is canceled, unless the feed has an end that it has not reached.
 func (w watchFlags) receiveBatches(ctx context.Context, db *client.Client, batches chan<- *client.ChangeBatch) error {
 	for batch, err := range db.Watch(ctx, w.options) {
 		if err == nil {
@@ -93,8 +93,10 @@ func (w watchFlags) receiveBatches(ctx context.Context, db *client.Client, batch
 				err = ctx.Err()
 			}
 		}
-		if errors.Is(err, context.Canceled) {
+		if errors.Is(err, context.Canceled) && w.options.EndTime.IsZero() {
 			break
+		} else if errors.Is(err, context.Canceled) {
+			return errors.New("interrupted before --until: continue with --resume and the last token")
 		}
 		return err
 	}
