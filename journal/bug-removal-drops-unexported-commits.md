@@ -9,6 +9,9 @@
 **Fix.** The control leader refuses to give up all replicas of a shard whose last report had lost batches. Without a report, it refuses while the primary still records tombstones for a fork, which it does at least until
 it has every lost commit. `--force` gives the commits up. The command checks this before it lifts the lag limit.
 
-**Cost.** A control leader without a report also refuses when the export has ended and entries are still pending. Shards that `rejoin --lost` has given up are exempt during that rejoin.
+**Failed attempt.** The command first asked the standby whenever a status named a control leader. A leader that has just lost its majority still does, so the removal of one of two nodes failed.
+It now asks only if the primary counts unexported commits, and with a timeout.
+
+**Cost.** A control leader without a report also refuses when the export has ended and entries are still pending, unless the command has learned from the primary that nothing is left. Shards that `rejoin --lost` has given up are exempt during that rejoin.
 
 **Tests.** Scenario `removal-drops-unexported-commits`, and `TestRemovalGivesUpUnexportedCommitsOnlyWithForce`.

@@ -80,7 +80,7 @@ func RecoverQuorums(ctx context.Context, config client.Config, lostNodes []uint3
 // PrepareRemoval precedes a REMOVE_NODES request to site. If that names dead nodes without which the standby cannot follow,
 // it lifts the lag limit until they are gone, waits for those that are only restarting, and recovers the standby's
 // control group without the others. report gets each step. It changes nothing if site would refuse the request.
-// It sets request.RunningNodes.
+// It sets request.RunningNodes, and may set request.Force.
 func PrepareRemoval(ctx context.Context, config client.Config, site string, request *plimsollv1.ProcedureRequest, report func(step string)) error {
 	// A node that is not asked would count as silent.
 	config = AddMissingNodes(ctx, config)
@@ -108,7 +108,7 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 	if index < 0 {
 		return fmt.Errorf("nodes %v may hold the only copy of some shards, and no primary that could refill them has replied", silentNodes)
 	}
-	if err := checkUnexportedCommits(ctx, config, replies, replies[index].Status, request); err != nil {
+	if err := checkUnexportedCommits(ctx, config, replies[index].Status, request); err != nil {
 		return err
 	}
 	procedure, err := RunProcedure(ctx, config, replies[index].Status.Site, suspension, nil)
@@ -147,24 +147,22 @@ func checkRemovalRequest(replies []Reply, site string, request *plimsollv1.Proce
 }
 
 // checkUnexportedCommits returns the refusal that request would get from the standby of primary for giving up lost commits.
-func checkUnexportedCommits(ctx context.Context, config client.Config, replies []Reply, primary *plimsollv1.SiteStatus, request *plimsollv1.ProcedureRequest) error {
-	if request.Force {
+// It sets request.Force if primary knows that there are none, because a new control leader of the standby would not.
+func checkUnexportedCommits(ctx context.Context, config client.Config, primary *plimsollv1.SiteStatus, request *plimsollv1.ProcedureRequest) error {
+	if request.Force || primary.LostBatchCount == 0 && primary.UnreportedShardCount == 0 {
+		request.Force = request.Force || primary.Available && primary.GetStandby().GetLimitLiftedReason() == ""
 		return nil
 	}
-	hasControlLeader := func(reply Reply) bool {
-		return reply.Status.GetSite() == primary.OtherSite && reply.Status.ControlLeader != 0
-	}
-	if slices.ContainsFunc(replies, hasControlLeader) {
-		plan := request.CloneVT()
-		plan.DryRun = true
-		_, err := RunProcedure(ctx, config, primary.OtherSite, plan, nil)
+	// The standby knows which shards hold them, unless it has lost its control leader with the nodes.
+	ctx, cancel := context.WithTimeout(ctx, timing.ProcedureReadinessTimeout)
+	defer cancel()
+	plan := request.CloneVT()
+	plan.DryRun = true
+	if procedure, err := RunProcedure(ctx, config, primary.OtherSite, plan, nil); procedure != nil {
 		return err
 	}
-	if primary.LostBatchCount > 0 || primary.UnreportedShardCount > 0 {
-		return fmt.Errorf("the silent nodes of site %q may hold lost commits that are not in the reconciliation log yet: "+
-			"start them and repeat the command, or pass --force to give those commits up", primary.OtherSite)
-	}
-	return nil
+	return fmt.Errorf("the silent nodes of site %q may hold lost commits that are not in the reconciliation log yet: "+
+		"start them and repeat the command, or pass --force to give those commits up", primary.OtherSite)
 }
 
 func listSilentNodes(replies []Reply, nodes []*plimsollv1.NodeDescription) (silentNodes []uint32) {
