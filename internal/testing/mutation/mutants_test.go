@@ -742,7 +742,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "Backup: lost commits count as later changes", test: "TestUndoIgnoresCommitsThatAPromotionHasLost",
-		original:    `last.Sequence, end.lostAbove`,
+		original:    `last.Sequence, end.LostAbove`,
 		replacement: `last.Sequence, math.MaxUint64`,
 	},
 	{
