@@ -94,7 +94,9 @@ type FetchChanges struct {
 	// Permits a first commit that is larger than max_bytes.
 	AcceptsLargeCommit bool `protobuf:"varint,8,opt,name=accepts_large_commit,json=acceptsLargeCommit,proto3" json:"accepts_large_commit,omitempty"`
 	// As in plimsoll.v1.WatchRequest.
-	Filter        *ChangeFilter `protobuf:"bytes,9,opt,name=filter,proto3" json:"filter,omitempty"`
+	Filter *ChangeFilter `protobuf:"bytes,9,opt,name=filter,proto3" json:"filter,omitempty"`
+	// The consumer accepts commits above the confirmed cut, so a replica whose history is unchecked may answer.
+	IsUnconfirmed bool `protobuf:"varint,10,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +192,13 @@ func (x *FetchChanges) GetFilter() *ChangeFilter {
 		return x.Filter
 	}
 	return nil
+}
+
+func (x *FetchChanges) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 // EndFetch frees what a replica keeps for a feed. If it is lost, that happens after a timeout.
@@ -662,7 +671,7 @@ var File_internal_base_wire_feed_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/base/wire/feed.proto\x12\rplimsoll.wire\x1a\x1dinternal/base/wire/site.proto\"\xa5\x02\n" +
+	"\x1dinternal/base/wire/feed.proto\x12\rplimsoll.wire\x1a\x1dinternal/base/wire/site.proto\"\xcc\x02\n" +
 	"\fFetchChanges\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afeed_id\x18\x02 \x01(\x06R\x06feedId\x12\x1a\n" +
@@ -672,7 +681,9 @@ const file_internal_base_wire_feed_proto_rawDesc = "" +
 	"\twall_time\x18\x06 \x01(\x03R\bwallTime\x12\x1b\n" +
 	"\tmax_bytes\x18\a \x01(\rR\bmaxBytes\x120\n" +
 	"\x14accepts_large_commit\x18\b \x01(\bR\x12acceptsLargeCommit\x123\n" +
-	"\x06filter\x18\t \x01(\v2\x1b.plimsoll.wire.ChangeFilterR\x06filter\"9\n" +
+	"\x06filter\x18\t \x01(\v2\x1b.plimsoll.wire.ChangeFilterR\x06filter\x12%\n" +
+	"\x0eis_unconfirmed\x18\n" +
+	" \x01(\bR\risUnconfirmed\"9\n" +
 	"\bEndFetch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afeed_id\x18\x02 \x01(\x06R\x06feedId\"\x9f\x01\n" +

@@ -3,6 +3,8 @@ package wire
 func init() {
 	register[HistoryMismatch](ToReplica, DataLane)
 	register[RollbackFloors](ToAgent, ControlLane)
+	register[DivergedExport](ToReplica, BulkLane)
+	register[DivergedExportResult](ToReplica, DataLane)
 }
 
 // Kind implements Message.
@@ -10,3 +12,9 @@ func (*HistoryMismatch) Kind() Kind { return 100 }
 
 // Kind implements Message.
 func (*RollbackFloors) Kind() Kind { return 101 }
+
+// Kind implements Message.
+func (*DivergedExport) Kind() Kind { return 102 }
+
+// Kind implements Message.
+func (*DivergedExportResult) Kind() Kind { return 103 }

@@ -537,8 +537,10 @@ type LogQuery struct {
 	// The sender's last committed entry.
 	CommittedTerm  uint64 `protobuf:"varint,4,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
 	CommittedIndex uint64 `protobuf:"varint,5,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, the sender's applied position. A replica whose term ends differ from it lacks the entry, even if it has that term and index.
+	Applied       *LogPosition `protobuf:"bytes,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogQuery) Reset() {
@@ -604,6 +606,13 @@ func (x *LogQuery) GetCommittedIndex() uint64 {
 		return x.CommittedIndex
 	}
 	return 0
+}
+
+func (x *LogQuery) GetApplied() *LogPosition {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
 }
 
 // LogReport answers a LogQuery. A node without a replica sets only shard and nonce.
@@ -1249,13 +1258,14 @@ const file_internal_base_wire_raft_proto_rawDesc = "" +
 	"\tterm_ends\x18\x05 \x03(\v2\x16.plimsoll.wire.TermEndR\btermEnds\"3\n" +
 	"\aTermEnd\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9a\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd0\x01\n" +
 	"\bLogQuery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12%\n" +
 	"\x0ecommitted_term\x18\x04 \x01(\x04R\rcommittedTerm\x12'\n" +
-	"\x0fcommitted_index\x18\x05 \x01(\x04R\x0ecommittedIndex\"\xcf\x03\n" +
+	"\x0fcommitted_index\x18\x05 \x01(\x04R\x0ecommittedIndex\x124\n" +
+	"\aapplied\x18\x06 \x01(\v2\x1a.plimsoll.wire.LogPositionR\aapplied\"\xcf\x03\n" +
 	"\tLogReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
@@ -1342,14 +1352,15 @@ var file_internal_base_wire_raft_proto_goTypes = []any{
 var file_internal_base_wire_raft_proto_depIdxs = []int32{
 	1, // 0: plimsoll.wire.Raft.entries:type_name -> plimsoll.wire.RaftEntry
 	5, // 1: plimsoll.wire.LogPosition.term_ends:type_name -> plimsoll.wire.TermEnd
-	4, // 2: plimsoll.wire.LogReport.applied:type_name -> plimsoll.wire.LogPosition
-	4, // 3: plimsoll.wire.Removal.applied:type_name -> plimsoll.wire.LogPosition
-	4, // 4: plimsoll.wire.LogTruncated.applied:type_name -> plimsoll.wire.LogPosition
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 2: plimsoll.wire.LogQuery.applied:type_name -> plimsoll.wire.LogPosition
+	4, // 3: plimsoll.wire.LogReport.applied:type_name -> plimsoll.wire.LogPosition
+	4, // 4: plimsoll.wire.Removal.applied:type_name -> plimsoll.wire.LogPosition
+	4, // 5: plimsoll.wire.LogTruncated.applied:type_name -> plimsoll.wire.LogPosition
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_raft_proto_init() }

@@ -1894,8 +1894,10 @@ type SiteProgress struct {
 	LeaseEpoch uint64 `protobuf:"varint,200,opt,name=lease_epoch,json=leaseEpoch,proto3" json:"lease_epoch,omitempty"`
 	// On a primary: a live node whose commit archive has reached its limit, or zero. Gateways refuse clients' writes meanwhile.
 	FullArchiveNode uint32 `protobuf:"varint,220,opt,name=full_archive_node,json=fullArchiveNode,proto3" json:"full_archive_node,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// On a primary: the ShardReport.challenge_request values since which every shard has accepted its standby's history.
+	AnsweredRequests []uint64 `protobuf:"fixed64,104,rep,packed,name=answered_requests,json=answeredRequests,proto3" json:"answered_requests,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SiteProgress) Reset() {
@@ -2038,6 +2040,13 @@ func (x *SiteProgress) GetFullArchiveNode() uint32 {
 		return x.FullArchiveNode
 	}
 	return 0
+}
+
+func (x *SiteProgress) GetAnsweredRequests() []uint64 {
+	if x != nil {
+		return x.AnsweredRequests
+	}
+	return nil
 }
 
 // RefillPacing divides the link among a standby's row diffs.
@@ -2665,8 +2674,10 @@ type ShardReport struct {
 	RecoveredWallTime int64 `protobuf:"varint,103,opt,name=recovered_wall_time,json=recoveredWallTime,proto3" json:"recovered_wall_time,omitempty"`
 	// Set once the standby has sent StreamAck.full_history.
 	CommonHistory *CommonHistory `protobuf:"bytes,104,opt,name=common_history,json=commonHistory,proto3" json:"common_history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// On a primary: a nonce if the shard has an unchecked decision, and ships nothing until a later challenge has been answered (H8).
+	ChallengeRequest uint64 `protobuf:"fixed64,105,opt,name=challenge_request,json=challengeRequest,proto3" json:"challenge_request,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -2900,6 +2911,13 @@ func (x *ShardReport) GetCommonHistory() *CommonHistory {
 		return x.CommonHistory
 	}
 	return nil
+}
+
+func (x *ShardReport) GetChallengeRequest() uint64 {
+	if x != nil {
+		return x.ChallengeRequest
+	}
+	return 0
 }
 
 // ShardReports goes from a worker to the local agent, with the shards that it
@@ -3184,7 +3202,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\rR\aleaving\x126\n" +
 	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\x12\x13\n" +
-	"\x04lost\x18\x82\x01 \x03(\rR\x04lost\"\x9a\x05\n" +
+	"\x04lost\x18\x82\x01 \x03(\rR\x04lost\"\xc7\x05\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +
@@ -3203,7 +3221,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\tlag_cause\x18= \x01(\tR\blagCause\x12 \n" +
 	"\vlease_epoch\x18\xc8\x01 \x01(\x04R\n" +
 	"leaseEpoch\x12+\n" +
-	"\x11full_archive_node\x18\xdc\x01 \x01(\rR\x0ffullArchiveNode\"\x82\x01\n" +
+	"\x11full_archive_node\x18\xdc\x01 \x01(\rR\x0ffullArchiveNode\x12+\n" +
+	"\x11answered_requests\x18h \x03(\x06R\x10answeredRequests\"\x82\x01\n" +
 	"\fRefillPacing\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x04R\x0ebytesPerSecond\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -3246,7 +3265,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\x12/\n" +
-	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\"\xd5\t\n" +
+	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\"\x82\n" +
+	"\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -3278,7 +3298,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x10refill_timestamp\x18\x82\x01 \x01(\x04R\x0frefillTimestamp\x12+\n" +
 	"\x0frecovered_up_to\x18f \x01(\x04H\x00R\rrecoveredUpTo\x88\x01\x01\x12.\n" +
 	"\x13recovered_wall_time\x18g \x01(\x03R\x11recoveredWallTime\x12C\n" +
-	"\x0ecommon_history\x18h \x01(\v2\x1c.plimsoll.wire.CommonHistoryR\rcommonHistoryB\x12\n" +
+	"\x0ecommon_history\x18h \x01(\v2\x1c.plimsoll.wire.CommonHistoryR\rcommonHistory\x12+\n" +
+	"\x11challenge_request\x18i \x01(\x06R\x10challengeRequestB\x12\n" +
 	"\x10_recovered_up_to\"D\n" +
 	"\fShardReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports*r\n" +

@@ -521,6 +521,11 @@ func (m *SiteProgress) CloneVT() *SiteProgress {
 		copy(tmpContainer, rhs)
 		r.DivergedShards = tmpContainer
 	}
+	if rhs := m.AnsweredRequests; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AnsweredRequests = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -738,6 +743,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.RefillTimestamp = m.RefillTimestamp
 	r.RecoveredWallTime = m.RecoveredWallTime
 	r.CommonHistory = m.CommonHistory.CloneVT()
+	r.ChallengeRequest = m.ChallengeRequest
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2489,6 +2495,17 @@ func (m *SiteProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.AnsweredRequests) > 0 {
+		for iNdEx := len(m.AnsweredRequests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AnsweredRequests[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AnsweredRequests)*8))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.HistoryChallenge != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryChallenge))
@@ -3197,6 +3214,14 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.ChallengeRequest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ChallengeRequest))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc9
 	}
 	if m.CommonHistory != nil {
 		size, err := m.CommonHistory.MarshalToSizedBufferVT(dAtA[:i])
@@ -4158,6 +4183,9 @@ func (m *SiteProgress) SizeVT() (n int) {
 	if m.HistoryChallenge != 0 {
 		n += 10
 	}
+	if len(m.AnsweredRequests) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.AnsweredRequests)*8)) + len(m.AnsweredRequests)*8
+	}
 	if m.LeaseEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseEpoch))
 	}
@@ -4458,6 +4486,9 @@ func (m *ShardReport) SizeVT() (n int) {
 	if m.CommonHistory != nil {
 		l = m.CommonHistory.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChallengeRequest != 0 {
+		n += 10
 	}
 	if m.RefillTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefillTimestamp))
@@ -9068,6 +9099,58 @@ func (m *SiteProgress) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistoryChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 104:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.AnsweredRequests = append(m.AnsweredRequests, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.AnsweredRequests) == 0 {
+					m.AnsweredRequests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.AnsweredRequests = append(m.AnsweredRequests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredRequests", wireType)
+			}
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaseEpoch", wireType)
@@ -11049,6 +11132,16 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 105:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChallengeRequest", wireType)
+			}
+			m.ChallengeRequest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChallengeRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefillTimestamp", wireType)
@@ -15793,6 +15886,58 @@ func (m *SiteProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 104:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.AnsweredRequests = append(m.AnsweredRequests, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.AnsweredRequests) == 0 {
+					m.AnsweredRequests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.AnsweredRequests = append(m.AnsweredRequests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredRequests", wireType)
+			}
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaseEpoch", wireType)
@@ -17774,6 +17919,16 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 105:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChallengeRequest", wireType)
+			}
+			m.ChallengeRequest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChallengeRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefillTimestamp", wireType)

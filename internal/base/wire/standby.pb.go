@@ -334,7 +334,9 @@ type LostBatch struct {
 	// The batch holds undecided prepares, with their votes as timestamps.
 	OutcomeUnknown bool `protobuf:"varint,4,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
 	// The commits are from another history of their timeline, so no later timeline has them.
-	Diverged      bool `protobuf:"varint,100,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	Diverged bool `protobuf:"varint,100,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// If set, the batch is from a diverged replica with this history. The leader that serves it omits the commits of its own history (H9).
+	Origin        *History `protobuf:"bytes,101,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +404,13 @@ func (x *LostBatch) GetDiverged() bool {
 		return x.Diverged
 	}
 	return false
+}
+
+func (x *LostBatch) GetOrigin() *History {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 // FetchLost asks a shard leader for its first lost batches above a sequence
@@ -571,6 +580,130 @@ func (x *FetchLostResult) GetLost() []*LostBatch {
 	return nil
 }
 
+// DivergedExport goes from a replica with another history to the leader of its shard in the same site (H9). It needs deployment version 3.
+type DivergedExport struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	RequestId uint64                 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The leader logs them before it answers. Without any, the request asks for its history.
+	Batches       []*LostBatch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DivergedExport) Reset() {
+	*x = DivergedExport{}
+	mi := &file_internal_base_wire_standby_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DivergedExport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DivergedExport) ProtoMessage() {}
+
+func (x *DivergedExport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_standby_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DivergedExport.ProtoReflect.Descriptor instead.
+func (*DivergedExport) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_standby_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DivergedExport) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *DivergedExport) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DivergedExport) GetBatches() []*LostBatch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+// DivergedExportResult answers a DivergedExport.
+type DivergedExportResult struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	RequestId uint64                 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The leader's, if the request has no batches.
+	History       *History `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DivergedExportResult) Reset() {
+	*x = DivergedExportResult{}
+	mi := &file_internal_base_wire_standby_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DivergedExportResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DivergedExportResult) ProtoMessage() {}
+
+func (x *DivergedExportResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_standby_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DivergedExportResult.ProtoReflect.Descriptor instead.
+func (*DivergedExportResult) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_standby_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DivergedExportResult) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *DivergedExportResult) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DivergedExportResult) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 var File_internal_base_wire_standby_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_standby_proto_rawDesc = "" +
@@ -606,13 +739,14 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\x10refill_timestamp\x18\x14 \x01(\x04R\x0frefillTimestamp\x120\n" +
 	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12#\n" +
 	"\rfencing_token\x18e \x01(\x06R\ffencingToken\x129\n" +
-	"\ffull_history\x18f \x01(\v2\x16.plimsoll.wire.HistoryR\vfullHistory\"\xc5\x01\n" +
+	"\ffull_history\x18f \x01(\v2\x16.plimsoll.wire.HistoryR\vfullHistory\"\xf5\x01\n" +
 	"\tLostBatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x120\n" +
 	"\x05batch\x18\x03 \x01(\v2\x1a.plimsoll.wire.ChangeBatchR\x05batch\x12'\n" +
 	"\x0foutcome_unknown\x18\x04 \x01(\bR\x0eoutcomeUnknown\x12\x1a\n" +
-	"\bdiverged\x18d \x01(\bR\bdiverged\"\x87\x02\n" +
+	"\bdiverged\x18d \x01(\bR\bdiverged\x12.\n" +
+	"\x06origin\x18e \x01(\v2\x16.plimsoll.wire.HistoryR\x06origin\"\x87\x02\n" +
 	"\tFetchLost\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -628,7 +762,17 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12,\n" +
-	"\x04lost\x18\x03 \x03(\v2\x18.plimsoll.wire.LostBatchR\x04lostB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
+	"\x04lost\x18\x03 \x03(\v2\x18.plimsoll.wire.LostBatchR\x04lost\"y\n" +
+	"\x0eDivergedExport\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x06R\trequestId\x122\n" +
+	"\abatches\x18\x03 \x03(\v2\x18.plimsoll.wire.LostBatchR\abatches\"}\n" +
+	"\x14DivergedExportResult\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x06R\trequestId\x120\n" +
+	"\ahistory\x18\x03 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistoryB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_standby_proto_rawDescOnce sync.Once
@@ -642,26 +786,31 @@ func file_internal_base_wire_standby_proto_rawDescGZIP() []byte {
 	return file_internal_base_wire_standby_proto_rawDescData
 }
 
-var file_internal_base_wire_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_base_wire_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_base_wire_standby_proto_goTypes = []any{
-	(*ChangeBatch)(nil),     // 0: plimsoll.wire.ChangeBatch
-	(*StreamAck)(nil),       // 1: plimsoll.wire.StreamAck
-	(*LostBatch)(nil),       // 2: plimsoll.wire.LostBatch
-	(*FetchLost)(nil),       // 3: plimsoll.wire.FetchLost
-	(*FetchLostResult)(nil), // 4: plimsoll.wire.FetchLostResult
-	(*History)(nil),         // 5: plimsoll.wire.History
+	(*ChangeBatch)(nil),          // 0: plimsoll.wire.ChangeBatch
+	(*StreamAck)(nil),            // 1: plimsoll.wire.StreamAck
+	(*LostBatch)(nil),            // 2: plimsoll.wire.LostBatch
+	(*FetchLost)(nil),            // 3: plimsoll.wire.FetchLost
+	(*FetchLostResult)(nil),      // 4: plimsoll.wire.FetchLostResult
+	(*DivergedExport)(nil),       // 5: plimsoll.wire.DivergedExport
+	(*DivergedExportResult)(nil), // 6: plimsoll.wire.DivergedExportResult
+	(*History)(nil),              // 7: plimsoll.wire.History
 }
 var file_internal_base_wire_standby_proto_depIdxs = []int32{
-	5, // 0: plimsoll.wire.ChangeBatch.history:type_name -> plimsoll.wire.History
-	5, // 1: plimsoll.wire.StreamAck.history:type_name -> plimsoll.wire.History
-	5, // 2: plimsoll.wire.StreamAck.full_history:type_name -> plimsoll.wire.History
+	7, // 0: plimsoll.wire.ChangeBatch.history:type_name -> plimsoll.wire.History
+	7, // 1: plimsoll.wire.StreamAck.history:type_name -> plimsoll.wire.History
+	7, // 2: plimsoll.wire.StreamAck.full_history:type_name -> plimsoll.wire.History
 	0, // 3: plimsoll.wire.LostBatch.batch:type_name -> plimsoll.wire.ChangeBatch
-	2, // 4: plimsoll.wire.FetchLostResult.lost:type_name -> plimsoll.wire.LostBatch
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 4: plimsoll.wire.LostBatch.origin:type_name -> plimsoll.wire.History
+	2, // 5: plimsoll.wire.FetchLostResult.lost:type_name -> plimsoll.wire.LostBatch
+	2, // 6: plimsoll.wire.DivergedExport.batches:type_name -> plimsoll.wire.LostBatch
+	7, // 7: plimsoll.wire.DivergedExportResult.history:type_name -> plimsoll.wire.History
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_standby_proto_init() }
@@ -676,7 +825,7 @@ func file_internal_base_wire_standby_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_standby_proto_rawDesc), len(file_internal_base_wire_standby_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1421,6 +1421,8 @@ type Vote struct {
 	IsUrgent bool `protobuf:"varint,10,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// With a failed condition, the number of conditions on key that precede it. With a failed Add, that of mutations.
 	KeyOccurrence uint32 `protobuf:"varint,50,opt,name=key_occurrence,json=keyOccurrence,proto3" json:"key_occurrence,omitempty"`
+	// The shard may have been rolled back, and its standby has not shown otherwise yet (H8). Earlier releases do not send it.
+	IsUnchecked   bool `protobuf:"varint,60,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1532,6 +1534,13 @@ func (x *Vote) GetKeyOccurrence() uint32 {
 	return 0
 }
 
+func (x *Vote) GetIsUnchecked() bool {
+	if x != nil {
+		return x.IsUnchecked
+	}
+	return false
+}
+
 // Decide delivers a decision. It has no reply: a participant that misses it
 // reports the transaction as InDoubt.
 type Decide struct {
@@ -1547,8 +1556,10 @@ type Decide struct {
 	Timeline     uint64 `protobuf:"fixed64,7,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// With an abort, the highest timestamp of the no votes. Later writes to the keys that the transaction has read vote above it (C9).
 	RefusalTimestamp uint64 `protobuf:"varint,50,opt,name=refusal_timestamp,json=refusalTimestamp,proto3" json:"refusal_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The decision follows from a Vote with is_unchecked. Earlier releases do not send it.
+	IsUnchecked   bool `protobuf:"varint,60,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decide) Reset() {
@@ -1635,6 +1646,13 @@ func (x *Decide) GetRefusalTimestamp() uint64 {
 		return x.RefusalTimestamp
 	}
 	return 0
+}
+
+func (x *Decide) GetIsUnchecked() bool {
+	if x != nil {
+		return x.IsUnchecked
+	}
+	return false
 }
 
 // InDoubt asks the local gateway to resolve a prepared transaction. It is
@@ -2108,7 +2126,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x03 \x01(\x06R\x05idLow\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12 \n" +
-	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\"\xdf\x02\n" +
+	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\"\x82\x03\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -2121,7 +2139,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\btimeline\x18\t \x01(\x06R\btimeline\x12\x1b\n" +
 	"\tis_urgent\x18\n" +
 	" \x01(\bR\bisUrgent\x12%\n" +
-	"\x0ekey_occurrence\x182 \x01(\rR\rkeyOccurrence\"\x88\x02\n" +
+	"\x0ekey_occurrence\x182 \x01(\rR\rkeyOccurrence\x12!\n" +
+	"\fis_unchecked\x18< \x01(\bR\visUnchecked\"\xab\x02\n" +
 	"\x06Decide\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -2130,7 +2149,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\funresolvable\x18\x05 \x01(\bR\funresolvable\x12 \n" +
 	"\vfingerprint\x18\x06 \x01(\x06R\vfingerprint\x12\x1a\n" +
 	"\btimeline\x18\a \x01(\x06R\btimeline\x12+\n" +
-	"\x11refusal_timestamp\x182 \x01(\x04R\x10refusalTimestamp\"\xd6\x01\n" +
+	"\x11refusal_timestamp\x182 \x01(\x04R\x10refusalTimestamp\x12!\n" +
+	"\fis_unchecked\x18< \x01(\bR\visUnchecked\"\xd6\x01\n" +
 	"\aInDoubt\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\"\n" +
