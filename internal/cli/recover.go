@@ -22,7 +22,9 @@ type recoverCommand struct {
 	*app
 	lostNodes       []uint32
 	isForced, isDry bool
-	clientConfig    client.Config
+	// allowsPartial is --allow-partial-transactions.
+	allowsPartial bool
+	clientConfig  client.Config
 	// skippedShards are destroyed shards of a former primary, which only its rejoin can recover.
 	skippedShards []uint32
 }
@@ -35,11 +37,11 @@ func newRecoverCommand(a *app) *cobra.Command {
 		Short: "Restart groups that have lost their majority for good, although commits may be lost",
 		Long: `Restart groups that have lost their majority for good, although commits may be lost.
 
-Each such group continues from its most current surviving replica. Commits that
-only the lost nodes had are gone, and a cross-shard transaction among them can be
-left partial. Those that the standby has go to the reconciliation log.
-If the standby works, "plimsoll promote --force" is safer: it keeps
-whole transactions and names the loss.
+Each such group continues from its most current surviving replica. On a primary,
+all shards then go back to the last cut that those replicas have whole, on a new
+timeline. The later commits go to the reconciliation log, as far as either site
+has them. The command refuses if a shard has merged such commits into its tables.
+The standby then has a later cut: run "plimsoll promote --force" instead.
 
 A lost node must never start with its old disk again. Wipe it, or remove it with
 "plimsoll node remove". Omit --lost if all nodes are running, some of them with
@@ -58,6 +60,7 @@ empty or rolled-back disks.`,
 	}
 	command.Flags().StringSliceVar(&lost, "lost", nil, "`IDs` of the nodes whose disks are gone")
 	command.Flags().BoolVar(&r.isForced, "force", false, "accept the loss of acknowledged commits")
+	addPartialTransactionsFlag(command, &r.allowsPartial)
 	command.Flags().BoolVar(&r.isDry, "dry-run", false, "list the affected groups, but change nothing")
 	return command
 }
@@ -80,15 +83,25 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 		outcome = fmt.Sprintf("site %q is available. Run `plimsoll verify`", site.Site)
 	}
 	nextStep := "Use `plimsoll node remove` to replace the lost replicas"
+	// A superseded site can only rejoin, which takes its shards back to the other site's fork.
+	isSuperseded := site.Role != pb.SiteRole_STANDBY && r.isSuperseded(ctx, site)
 	if len(plan.DestroyedShards) > 0 && site.Role != pb.SiteRole_STANDBY {
-		if !r.isSuperseded(ctx, site) {
+		if !isSuperseded {
 			return fmt.Errorf("no replica of %s survives: promote the standby or restore a backup", health.FormatShardList(plan.DestroyedShards))
 		}
 		r.skippedShards = plan.DestroyedShards
 		nextStep = fmt.Sprintf("No replica of %s survives: run `plimsoll rejoin --lost` with the same nodes", health.FormatShardList(plan.DestroyedShards))
 		outcome = "the other groups have leaders. " + nextStep
 	}
-	switch description := r.describeRecovery(plan); {
+	description, continuesAsPrimary := r.describeRecovery(plan, site), site.Role != pb.SiteRole_STANDBY && !isSuperseded
+	if description != "" && continuesAsPrimary {
+		consequence, err := r.planCut(ctx, survivors, plan)
+		if err != nil {
+			return err
+		}
+		description += consequence
+	}
+	switch {
 	case description == "":
 		return r.printLine(plan, "Every group with a surviving replica has a majority. %s.", nextStep)
 	case r.isDry:
@@ -98,8 +111,14 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 	default:
 		r.reportProgress("%s", description)
 	}
-	if err := adminclient.RecoverQuorums(ctx, r.clientConfig, r.lostNodes, r.isRecovered); err != nil {
+	order := &pb.ReformGroupsRequest{LostNodes: r.lostNodes, AllowPartialTransactions: r.allowsPartial || isSuperseded}
+	if err := adminclient.RecoverQuorums(ctx, r.clientConfig, order, r.isRecovered); err != nil {
 		return err
+	}
+	if continuesAsPrimary {
+		if outcome, err = r.waitForRecoveryCut(ctx, site, outcome); err != nil {
+			return err
+		}
 	}
 	if site.Role == pb.SiteRole_STANDBY {
 		if err := r.waitForCut(ctx, site.Site); err != nil && !r.hasPrimaryReplied(ctx) {
@@ -143,7 +162,7 @@ func (r *recoverCommand) isRecovered(reply adminclient.Reply) bool {
 }
 
 // describeRecovery returns "" if no group has to be recovered.
-func (r *recoverCommand) describeRecovery(plan *pb.ReformGroupsResponse) string {
+func (r *recoverCommand) describeRecovery(plan *pb.ReformGroupsResponse, site *pb.SiteStatus) string {
 	var groups []string
 	if shards := slices.Concat(plan.MinorityShards, placement.Subtract(plan.DestroyedShards, r.skippedShards)); len(shards) > 0 {
 		groups = append(groups, health.FormatShardList(shards))
@@ -154,8 +173,11 @@ func (r *recoverCommand) describeRecovery(plan *pb.ReformGroupsResponse) string 
 	if len(r.lostNodes) == 0 {
 		groups = append(groups, "each group that has no majority although all of its nodes answer")
 	}
+	if len(groups) == 0 && site.AwaitsRecoveryCut {
+		return "the groups have been re-formed without the commits that only the lost nodes had"
+	}
 	if len(groups) == 0 {
 		return ""
 	}
-	return "re-forming " + strings.Join(groups, " and ") + " loses the commits that only the lost nodes had, and can leave such a transaction partial"
+	return "re-forming " + strings.Join(groups, " and ") + " loses the commits that only the lost nodes had"
 }

@@ -53,7 +53,7 @@ func (l *primaryLeader) receiveQuery(from kv.NodeID, request *wire.Query) {
 		l.repeatVote(from, id, fingerprint, status)
 		return
 	}
-	if !l.transactions.isLogSaturated() {
+	if !l.transactions.isLogSaturated() && !l.mayHaveLostVotes() {
 		l.forceVote(id, fingerprint).addInquirer(from, fingerprint)
 	}
 }

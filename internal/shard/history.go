@@ -9,7 +9,10 @@ import (
 
 func (s *localShard) newIncarnation() *wire.Incarnation {
 	checkpoint := uint64(s.state.GetUnloggedCheckpoint())
-	return &wire.Incarnation{Id: s.env.Random() | 1, Site: s.site.Site, IsAlwaysRecorded: s.site.Allows(version.V2), CheckpointTimestamp: checkpoint}
+	return &wire.Incarnation{
+		Id: s.env.Random() | 1, Site: s.site.Site, IsAlwaysRecorded: s.site.Allows(version.V2), CheckpointTimestamp: checkpoint,
+		LeaderNode: uint32(s.site.self), LastVote: uint64(s.state.GetLastVote()),
+	}
 }
 
 // maybeBeginIncarnation appends a primary leader's first record, and another when the deployment version rises (H1).
@@ -27,7 +30,7 @@ func (s *localShard) describeHistoryEnd() *wire.History {
 // isShippingHeld is true until every shard has checked its standby since this node started, and after a loss of history.
 // Otherwise the standby's cut could combine shards of two histories (H3).
 func (s *localShard) isShippingHeld() bool {
-	return s.isSiteUnchecked() || s.getProgress().IsProcessUnchecked || s.site.Fence.GetCause() == wire.Fence_LOST_HISTORY
+	return s.isSiteUnchecked() || s.getProgress().IsProcessUnchecked || s.site.Fence.GetCause() == wire.Fence_LOST_HISTORY || s.state.IsRecovered()
 }
 
 func (s *localShard) isSiteUnchecked() bool {

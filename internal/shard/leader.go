@@ -67,7 +67,7 @@ func (l *leader) maybeProposeMode() {
 		return
 	}
 	isFork := mode.Timeline != l.mode.Timeline
-	hasStalePrepares := isFork && !mode.ExportsPrepares && l.state.InDoubtCount() > 0
+	hasStalePrepares := isFork && !mode.ExportsPrepares && l.state.InDoubtCount() > 0 && !l.state.IsRecovered()
 	if hasStalePrepares && !mode.Role.IsStandby() {
 		return
 	}
@@ -80,6 +80,8 @@ func (l *leader) maybeProposeMode() {
 	l.mode = l.site.GetModeAfter(l.mode.Timeline)
 	if hasStalePrepares {
 		l.dropStalePrepares()
+	} else if isFork {
+		l.adjustForkToLoss(l.mode)
 	}
 	l.appendRecords().AddMode(l.mode)
 }

@@ -249,9 +249,7 @@ func (s *replicaSet) recoverLostQuorums() {
 			}
 			entry.AddMode(s.site.GetModeAfter(r.state.Mode().Timeline))
 		} else {
-			recovered := r.newIncarnation()
-			recovered.FollowsRecovery = true
-			entry.AddIncarnation(recovered, nil)
+			r.addRecoveryRecords(&entry)
 		}
 		firstEntry := entry.Finish(&s.scratch)
 		s.env.Logger().Warn("re-forming a shard that has lost its majority", "shard", r.shard)

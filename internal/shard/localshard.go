@@ -24,6 +24,8 @@ type localShard struct {
 	jobs      jobTracker
 	flushTask flushTask
 	isClosed  bool
+	// divergedTimeline is the last on which this replica has led and found that the standby has commits that it lacks.
+	divergedTimeline uint64
 }
 
 // isOnTimeline reports whether the replica's data belongs to timeline.

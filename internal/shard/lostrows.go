@@ -134,9 +134,10 @@ func (rows *lostRows) startPageJob(sequence uint64) {
 	var commits []byte
 	var hasMore bool
 	scratch := rows.scratch.Clone()
+	includesEntries := rows.staleness.IsDiverged || wire.HasRollbackAfter(rows.site.Timelines, rows.staleness.LostTimeline)
 	rows.jobs.run(func() error {
 		changes, more, err := rows.reader.ReadPage(lostRowPageBytes)
-		commits, hasMore = scratch.Compress(nil, encodeLostChanges(changes, rows.staleness.IsDiverged)), more
+		commits, hasMore = scratch.Compress(nil, encodeLostChanges(changes, includesEntries)), more
 		return err
 	}, func() { rows.setPage([]*wire.LostBatch{rows.newBatch(sequence, commits)}, hasMore) })
 }

@@ -203,6 +203,9 @@ func (r *replica) findDueCheckpoint() (kv.Timestamp, bool) {
 }
 
 func (r *replica) getCheckpointLimit() kv.Timestamp {
+	if r.site.GetFence().MayNeedRollback() {
+		return 0
+	}
 	if r.primary != nil {
 		if shipped, isSubscribed := r.primary.shipper.sender.GetPosition(); isSubscribed {
 			return r.checkpoints.getLimit(shipped)

@@ -103,6 +103,12 @@ func (r *replica) buildReport() *wire.ShardReport {
 	if r.standby != nil {
 		r.standby.describeRefill(report, r.imports.catchUp)
 	}
+	if recovered, isRecovered := state.GetRecoveredTimestamp(); isRecovered {
+		report.RecoveredUpTo, report.RecoveredWallTime = new(uint64(recovered)), state.GetEarliestWallTime(recovered)
+	}
+	if r.primary != nil {
+		report.CommonHistory = r.primary.shipper.commonHistory
+	}
 	members := r.raft.ListMembers()
 	report.Voters, report.Learners, report.Synchronized = members.Voters, members.Learners, members.CurrentVoters
 	l.lastReport, l.nextReport = report, l.env.Now()+timing.ReportRepeatInterval

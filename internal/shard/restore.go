@@ -7,9 +7,10 @@ import (
 // A shard on restored disks may lack commits that the other shards have, and closes their timestamps
 // all the same. A gateway on another node may not know that yet, so the replica itself refuses.
 
-// isUncheckedPrimary reports whether r has a primary's role on a node that waits for the check of restored disks.
+// isUncheckedPrimary reports whether r has a primary's role on a node that waits for the
+// check of restored disks, or in a shard that waits for the fork that follows `node recover`.
 func (s *replicaSet) isUncheckedPrimary(r *replica) bool {
-	return s.host.HasUncheckedRestore() && r.state.Mode().Role.IsPrimary()
+	return (s.host.HasUncheckedRestore() || r.state.IsRecovered()) && r.state.Mode().Role.IsPrimary()
 }
 
 // isClientRequest leaves out the resolution of transactions, which a fence needs.

@@ -5,6 +5,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
+	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 )
 
 // shipper sends a primary leader's commits to a standby that has proven a common history.
@@ -13,6 +14,8 @@ type shipper struct {
 	sender         *changestream.Sender
 	historyChecker *changestream.HistoryChecker
 	fencingTokens  *changestream.TokenHolder
+	// commonHistory is nil until the standby has sent its full history.
+	commonHistory *wire.CommonHistory
 }
 
 func newShipper(local *localShard, log changestream.BarrierLog) shipper {
@@ -52,10 +55,15 @@ func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 		History: s.state.GetHistory(), ForkTimestamp: kv.Timestamp(s.state.Mode().ForkTimestamp),
 		RequiresProof: s.site.requiresHistoryProof(), IsShippingHeld: s.isSiteUnchecked(),
 	}
+	if ack.FullHistory != nil && s.state.Mode().Role == wire.Role_ROLE_FENCED_PRIMARY {
+		s.commonHistory = incarnation.DescribeCommonHistory(ack.FullHistory, primary.History, s.state.GetLastVote())
+	}
 	switch verdict := s.historyChecker.CheckAck(ack, primary); {
 	case verdict == wire.HistoryCheck_HISTORY_PROVEN, verdict == wire.HistoryCheck_HISTORY_ASSUMED:
 		s.fencingTokens.ReceiveToken(ack.FencingToken)
 		s.sender.ReceiveAck(subscriber, ack)
+	case verdict == wire.HistoryCheck_HISTORY_LOST:
+		s.divergedTimeline = ack.Timeline
 	case verdict == wire.HistoryCheck_HISTORY_DIVERGED && s.site.Allows(version.V2):
 		s.env.Send(subscriber, &wire.HistoryMismatch{Shard: ack.Shard, Timeline: ack.Timeline, History: primary.History})
 	}

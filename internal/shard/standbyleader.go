@@ -68,6 +68,7 @@ func (l *standbyLeader) tick(c *catchUp) {
 	l.receiver.SetRefillTimestamp(l.getRefillTimestamp())
 	l.receiver.SetRefillHistory(c.getRefillHistory())
 	l.receiver.SetVersion(l.scratch.Version)
+	l.receiver.SetSendsFullHistory(l.site.Remote.GetFence().GetDiffersFromStandby())
 	l.receiver.Tick(l.state, freeBytes, l.site.remoteNodes)
 }
 

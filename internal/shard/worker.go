@@ -84,6 +84,8 @@ type Worker struct {
 	fullness    fullnessTimer
 	loadHistory loadmeter.History
 	maintenance time.Duration // when it is next due
+	// nextRollbackFloors is when reportRollbackFloors is next due.
+	nextRollbackFloors time.Duration
 }
 
 // Bootstrap returns the log batch that creates self's shard replicas in a new site.
@@ -233,6 +235,7 @@ func (w *Worker) runMaintenance() {
 	for _, r := range w.replicas.running {
 		r.maybeShrinkArchive()
 	}
+	w.reportRollbackFloors()
 	w.replicas.deleteRemovedReplicas()
 	w.replicas.recoverLostQuorums()
 }

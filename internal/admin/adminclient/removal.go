@@ -36,6 +36,10 @@ func selectSurvivors(replies []Reply, lostNodes []uint32) []Reply {
 		isMember := func(id uint32) bool {
 			return slices.ContainsFunc(reply.Status.GetNodes(), func(node *plimsollv1.NodeStatus) bool { return node.Id == id })
 		}
+		if reply.Status.GetRole() == plimsollv1.SiteRole_SITE_ROLE_UNSPECIFIED {
+			// The node has an empty disk, and has not heard from its site yet.
+			return true
+		}
 		if len(lostNodes) == 0 {
 			return !isMember(reply.Status.GetNodeId()) || reply.Status.Role == plimsollv1.SiteRole_STANDBY && hasPrimaryReplied
 		}
@@ -57,15 +61,16 @@ func SendQuorumRecoveryOrder(ctx context.Context, config client.Config, endpoint
 	return response, nil
 }
 
-// RecoverQuorums repeats the order to recover quorums without lostNodes, which expires, until isRecovered holds for a survivor.
-func RecoverQuorums(ctx context.Context, config client.Config, lostNodes []uint32, isRecovered func(Reply) bool) error {
+// RecoverQuorums repeats order, which expires, until isRecovered holds for a survivor.
+func RecoverQuorums(ctx context.Context, config client.Config, order *plimsollv1.ReformGroupsRequest, isRecovered func(Reply) bool) error {
+	lostNodes := order.LostNodes
 	for deadline := time.Now().Add(timing.NodeRecoveryTimeout); time.Now().Before(deadline); time.Sleep(timing.NodeRecoveryPollInterval) {
 		survivors, err := FindSurvivors(ctx, config, lostNodes)
 		if err != nil {
 			return err
 		}
 		for _, survivor := range survivors {
-			if _, err := SendQuorumRecoveryOrder(ctx, config, survivor.Endpoint, &plimsollv1.ReformGroupsRequest{LostNodes: lostNodes}); err != nil {
+			if _, err := SendQuorumRecoveryOrder(ctx, config, survivor.Endpoint, order); err != nil {
 				return err
 			}
 		}
@@ -126,7 +131,7 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 			return nil
 		}
 	}
-	return RecoverQuorums(ctx, config, silentNodes, func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
+	return RecoverQuorums(ctx, config, &plimsollv1.ReformGroupsRequest{LostNodes: silentNodes}, func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
 }
 
 // checkRemovalRequest runs the checks of request on the statuses, because site may have no control leader that could.

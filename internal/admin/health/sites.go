@@ -17,6 +17,9 @@ func checkFence(site *pb.SiteStatus) (predicate, nextStep string) {
 	if isRunning(site.GetSiteProcedure()) {
 		return predicate, procedureStep
 	}
+	if site.GetAwaitsRecoveryCut() {
+		return predicate, "repeat `plimsoll node recover --force`, which takes them there or names the alternatives"
+	}
 	return predicate, fmt.Sprintf("make it the standby with `plimsoll rejoin --site %s`", site.GetSite())
 }
 

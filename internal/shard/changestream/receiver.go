@@ -40,7 +40,9 @@ type Receiver struct {
 	refillHistory   *wire.History
 	version         version.Deployment
 
-	lastBatch, lastRestart, nextAck time.Duration
+	sendsFullHistory bool
+
+	lastBatch, lastRestart, nextAck, nextFullHistory time.Duration
 }
 
 // NewReceiver returns a receiver that continues history after received.
@@ -136,6 +138,9 @@ func (r *Receiver) SetVersion(deployment version.Deployment) {
 	r.version = deployment
 }
 
+// SetSendsFullHistory sets whether acknowledgments include wire.StreamAck.FullHistory from time to time.
+func (r *Receiver) SetSendsFullHistory(sendsFullHistory bool) { r.sendsFullHistory = sendsFullHistory }
+
 // GetSource returns the primary node that sent last, or zero.
 func (r *Receiver) GetSource() kv.NodeID { return r.source }
 
@@ -165,6 +170,9 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 	}
 	if staged := r.refillHistory; staged != nil {
 		ack.History = incarnation.Chain(staged.Incarnations).Describe(kv.MaxTimestamp, kv.Timestamp(staged.End))
+	}
+	if r.sendsFullHistory && now >= r.nextFullHistory {
+		ack.FullHistory, r.nextFullHistory = log.DescribeHistory(0, kv.MaxTimestamp), now+timing.FullHistoryInterval
 	}
 	searchTime := time.Duration(len(primaryNodes)) * timing.SourceSearchTimePerNode
 	if r.source != 0 && now-r.lastBatch < max(timing.SourceSearchTimeout, searchTime) {

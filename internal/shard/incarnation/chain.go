@@ -148,6 +148,7 @@ func replaceInherited(element *wire.Incarnation, hashes []uint64) *wire.Incarnat
 	return &wire.Incarnation{
 		Id: element.Id, Start: element.Start, Site: element.Site, InheritedUpTo: element.InheritedUpTo, CheckpointTimestamp: element.CheckpointTimestamp,
 		IsAlwaysRecorded: element.IsAlwaysRecorded, FollowsRecovery: element.FollowsRecovery, InheritedCommits: hashes,
+		LeaderNode: element.LeaderNode, LastVote: element.LastVote,
 	}
 }
 

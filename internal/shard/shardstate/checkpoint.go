@@ -125,7 +125,7 @@ func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error)
 func (s *State) AddMark(position *wire.LogPosition) {
 	// While the cut is stuck, more marks would add nothing but memory.
 	const maxMarkCount = 64
-	if s.mode.Version == 0 || s.staleness != nil || len(s.marks) >= maxMarkCount {
+	if s.mode.Version == 0 || s.staleness != nil || s.recovery != nil || len(s.marks) >= maxMarkCount {
 		return
 	}
 	s.marks = append(s.marks, &mark{timestamp: max(s.closed, s.resolved, s.lastCommit), lost: s.lost, state: s.describe(position)})
@@ -177,8 +177,9 @@ func (s *State) dropMarksAbove(forkTimestamp kv.Timestamp) {
 // returns the timestamp of the newest mark that has been allowed for at least
 // timing.SnapshotLifetime (S1), and false if there is none.
 func (s *State) AdvanceCheckpointLimit(limit kv.Timestamp, now time.Duration) (newest kv.Timestamp, found bool) {
+	recovered, _ := s.GetRecoveredTimestamp()
 	for _, m := range s.marks {
-		if !m.isSealed || m.timestamp > min(limit, s.applied) {
+		if !m.isSealed || m.timestamp > min(limit, s.applied, recovered) {
 			break
 		}
 		if m.eligibleAt == 0 {

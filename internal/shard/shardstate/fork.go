@@ -52,9 +52,10 @@ func (s *State) applyMode(mode *wire.Mode) error {
 		if mode.ExportsPrepares {
 			s.savePrepares(forkTimestamp)
 		}
-		if err := s.fork(passed, mode.Role); err != nil {
+		if err := s.fork(passed, mode); err != nil {
 			return err
 		}
+		s.maybeEndRecovery(mode)
 		if mode.Role.IsPrimary() && s.resolved < forkTimestamp {
 			// The shard lost its disk during the promotion.
 			s.markStale(s.resolved)
@@ -66,7 +67,7 @@ func (s *State) applyMode(mode *wire.Mode) error {
 
 // fork moves the commits above passed.Timestamp into lost batches, and resets the
 // timestamps and outcomes to it. Its cost depends only on that tail.
-func (s *State) fork(passed *PassedFork, nextRole wire.Role) error {
+func (s *State) fork(passed *PassedFork, next *wire.Mode) error {
 	forkTimestamp := passed.Timestamp
 	if s.InDoubtCount() > 0 {
 		return fmt.Errorf("fork at %v with %d transactions in doubt", forkTimestamp, s.InDoubtCount())
@@ -74,7 +75,7 @@ func (s *State) fork(passed *PassedFork, nextRole wire.Role) error {
 	if err := s.ApplyUpTo(forkTimestamp, math.MaxInt); err != nil {
 		return err
 	}
-	cause := loss{timeline: s.mode.Timeline, forkTimestamp: forkTimestamp}
+	cause := loss{timeline: s.mode.Timeline, forkTimestamp: forkTimestamp, isDiverged: next.IsDiverged}
 	s.saveCommits(s.removeCommitsAbove(forkTimestamp), cause)
 	for _, batch := range s.backlog.batches {
 		if len(batch.Commits) > 0 {
@@ -84,7 +85,7 @@ func (s *State) fork(passed *PassedFork, nextRole wire.Role) error {
 
 	// A fenced primary goes on closing timestamps, so its checkpoint can pass the fork
 	// of its own promotion. It has no commit there, and nobody could refill it.
-	keepsEveryCommit := s.mode.Role.IsPrimary() && nextRole.IsPrimary() && s.lastCommit <= forkTimestamp
+	keepsEveryCommit := s.mode.Role.IsPrimary() && next.Role.IsPrimary() && s.lastCommit <= forkTimestamp
 	if isPastFork := s.CheckpointTimestamp() > forkTimestamp && !keepsEveryCommit; isPastFork || s.staleness != nil {
 		if s.markStale(forkTimestamp); isPastFork {
 			s.staleness.LostTimeline = cmp.Or(s.staleness.LostTimeline, s.mode.Timeline)

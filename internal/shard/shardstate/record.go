@@ -31,6 +31,7 @@ const (
 	recordDiscardLost byte = 8   // sequence
 	recordRefill      byte = 9   // timestamp
 	recordRollback    byte = 100 // length, wire.Rollback
+	recordRecovery    byte = 101 // length, wire.Recovery
 )
 
 var errTruncatedRecord = errors.New("record is truncated")
@@ -115,6 +116,11 @@ func (b *EntryBuilder) AddIncarnation(next *wire.Incarnation, predecessors []*wi
 // AddRollback adds a record that removes a standby's commits that its primary lacks. It needs deployment version 2.
 func (b *EntryBuilder) AddRollback(rollback *wire.Rollback) {
 	b.records = kv.AppendField(append(b.records, recordRollback), wire.Marshal(rollback))
+}
+
+// AddRecovery adds the record of a primary shard that `node recover` continues. It needs deployment version 3.
+func (b *EntryBuilder) AddRecovery(recovery *wire.Recovery) {
+	b.records = kv.AppendField(append(b.records, recordRecovery), wire.Marshal(recovery))
 }
 
 func (b *EntryBuilder) addInteger(kind byte, value uint64) {

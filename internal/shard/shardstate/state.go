@@ -60,6 +60,8 @@ type State struct {
 	// incarnations identify the history up to getHistoryEnd.
 	incarnations  incarnation.Chain
 	rollbackCount int
+	// recovery is nil unless the shard awaits the fork that follows `node recover`.
+	recovery *recoveryState
 
 	// staleness is nil while the store is valid.
 	staleness *Staleness
@@ -160,6 +162,12 @@ func (s *State) applyRecord(reader *recordReader, observe Observer) error {
 			return fmt.Errorf("decode a rollback record: %w", err)
 		}
 		return s.applyRollback(rollback)
+	case recordRecovery:
+		recovery := &wire.Recovery{}
+		if err := recovery.UnmarshalVT(reader.readField()); err != nil {
+			return fmt.Errorf("decode a recovery record: %w", err)
+		}
+		s.applyRecovery(recovery)
 	case recordDiscardLost:
 		s.discardLost(reader.readUint64())
 	case recordRefill:

@@ -163,6 +163,8 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 		if a.leader != nil {
 			a.leader.receiveLeaseGrant(from, message)
 		}
+	case *wire.RollbackFloors:
+		a.recordRollbackFloors(from, message)
 	case *wire.SiteUpdate:
 		a.receiveUpdate(from, message)
 	case *wire.CrossSiteHeartbeat:

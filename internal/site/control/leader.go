@@ -158,7 +158,7 @@ func (l *leader) updateProgress() {
 		}
 		l.planRefills(progress)
 	} else {
-		progress.Watermark, progress.LagCause = uint64(l.monitor.shards.ResolvedTimestamp), l.lagCause
+		progress.Watermark, progress.LagCause = uint64(l.monitor.shards.GetCompleteTimestamp()), l.lagCause
 		progress.LeaseEpoch = l.leases.grantedEpoch
 		progress.FullArchiveNode = uint32(l.fullArchiveNode)
 		l.monitor.adoptStandbyProgress(progress)
@@ -180,7 +180,7 @@ func (l *leader) observe() failover.Observation {
 	remote, remoteMembers := l.link.getCurrentSummary(l.state, now)
 	return failover.Observation{
 		Shards: l.monitor.shards, Redundancy: l.monitor.redundancy, GrowthObstacle: l.growthPlan.obstacle, IsCutAbandoned: l.isCutAbandoned(),
-		Cut:       kv.Timestamp(l.progress.Cut),
+		Rollback: l.monitor.assessRollback(), Cut: kv.Timestamp(l.progress.Cut),
 		RemoteCut: kv.Timestamp(l.link.getStandbyProgress(l.state.Mode.Timeline).GetCut()), DivergedShards: l.monitor.listDivergedShards(),
 		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.monitor.shards.StagedCount > 0,
 		Remote:              remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),

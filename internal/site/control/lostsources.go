@@ -87,9 +87,10 @@ func (s *mergeSupervisor) sendLostSources() {
 }
 
 // isReconciliationLogComplete reports whether the other site has caught up on this
-// timeline, and neither site holds lost commits.
+// timeline or does not exist, and neither site holds lost commits.
 func (m *shardMonitor) isReconciliationLogComplete() bool {
-	return m.state.LimitState == wire.LimitState_LIMIT_ENFORCED && m.link.getStandbyProgress(m.state.Mode.Timeline) != nil &&
+	hasCaughtUp := m.state.LimitState == wire.LimitState_LIMIT_ENFORCED && m.link.getStandbyProgress(m.state.Mode.Timeline) != nil
+	return (hasCaughtUp || m.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY) &&
 		m.countAllUnreportedShards() == 0 && len(m.listLostSources()) == 0
 }
 

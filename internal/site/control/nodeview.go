@@ -42,6 +42,7 @@ type nodeView struct {
 	view       leaderView
 	link       link
 	outages    outageNotices
+	floors     floorTable
 	leaseTimes leaseTimes
 }
 

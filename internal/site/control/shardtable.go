@@ -100,6 +100,9 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.D
 			continue
 		}
 		shards.Histories.AddVerdict(entry.Shard, entry.getHistoryVerdict())
+		if entry.RecoveredUpTo != nil {
+			shards.Recovered.AddShard(kv.Timestamp(*entry.RecoveredUpTo), entry.RecoveredWallTime)
+		}
 		shards.HasStaleBase = shards.HasStaleBase || entry.BaseStale
 		shards.InDoubtCount += int(entry.InDoubtCount)
 		shards.LastCommit = max(shards.LastCommit, kv.Timestamp(entry.LastCommitTimestamp))

@@ -157,6 +157,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 	status.RereplicationObstacle, status.DifferingSettings = l.rereplicator.obstacle, l.listDifferingSettings()
 	status.PromotionObstacle = failover.DescribePromotionObstacle(l.state, l.observe())
 	status.RedundancyWait = failover.DescribeRedundancyWait(l.state, l.observe())
+	status.AwaitsRecoveryCut = failover.AwaitsRecoveryCut(l.state, l.monitor.shards)
 	status.DivergedShards = l.monitor.listDivergedShards()
 	status.LaggingControlNodes = placement.Subtract(l.state.Control.Nodes, l.group.replica.ListMembers().CurrentVoters)
 	for shard := range l.monitor.table {

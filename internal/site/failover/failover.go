@@ -10,7 +10,9 @@
 // Invariants:
 //   - The timeline changes only while every shard has applied a fenced Mode and
 //     has no transaction in doubt. A rejoin excepts the shards that an operator has
-//     declared destroyed, and the transactions that only they could resolve.
+//     declared destroyed, and the transactions that only they could resolve. After a loss
+//     of commits, the fork is below every transaction in doubt, and exports them.
+//   - A primary that has lost commits keeps only whole transactions, unless an operator has waived that.
 //   - A standby's fork timestamp is at or above every cut that it has confirmed, unless an operator has abandoned that cut.
 //   - A primary that has offered a handover accepts writes on its timeline again
 //     only after the standby has replicated that it declines.
@@ -57,8 +59,9 @@ type Shards struct {
 	HasStaleBase bool
 	// RestoredCount shards have most of their replicas on restored disks that nothing has checked.
 	RestoredCount int
-	// Histories is set on a primary.
+	// Histories and Recovered are set on a primary.
 	Histories HistoryChecks
+	Recovered Recovered
 	// FetchingCount standby shards need or are fetching a row diff, and StagedCount have one.
 	FetchingCount, StagedCount int
 	// Floor is the lowest timestamp at which all of a standby's shards can be read or promoted.
@@ -95,6 +98,8 @@ type Redundancy struct {
 // Observation is what the control leader knows beyond the replicated state.
 type Observation struct {
 	Shards Shards
+	// Rollback is set on a fenced primary.
+	Rollback Rollback
 	// Redundancy omits the shards that are pending.
 	Redundancy Redundancy
 	// GrowthObstacle says why the replica count of FindRequiredReplicaCount does not fit the site. It is empty otherwise.
@@ -170,6 +175,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	t.recordDrainedFence()
 	t.recordRedundancy()
 	t.advanceLeaseWait()
+	t.fenceForRecovery()
 	t.fenceForLostHistory()
 	if t.state.Remote != nil {
 		t.reactToRemote()
@@ -305,12 +311,14 @@ func (t *transition) setRole(role wire.Role) {
 
 // enterTimeline replaces the history. The shards fork at forkTimestamp.
 func (t *transition) enterTimeline(role wire.Role, timelines []*wire.Timeline, forkTimestamp kv.Timestamp) {
+	fence := t.state.Fence
 	t.setRole(role)
 	state := t.edit()
 	state.Timelines = timelines
 	t.endRedundancyWait()
 	state.Mode.Timeline, state.Mode.ForkTimestamp = timelines[len(timelines)-1].Id, uint64(forkTimestamp)
-	state.Mode.ExportsPrepares = len(state.DestroyedShards) > 0
+	state.Mode.ExportsPrepares = len(state.DestroyedShards) > 0 || fence.GetHasRecoveredShards()
+	state.Mode.KeepsPartialTransactions = role.IsPrimary() && fence.GetKeepsPartialTransactions()
 	state.LostNodes, state.DestroyedShards = nil, nil
 	state.SiteProcedure.Timeline, state.SiteProcedure.ForkTimestamp = state.Mode.Timeline, state.Mode.ForkTimestamp
 }

@@ -113,6 +113,8 @@ func DescribeFence(state *wire.SiteState) string {
 		return "the site has lost commits that the standby holds; run `plimsoll promote --force` there, then `plimsoll rejoin` here"
 	}
 	switch state.Fence.GetCause() {
+	case wire.Fence_LOST_HISTORY:
+		return "`node recover` has continued some shards, and all must go back to one cut"
 	case wire.Fence_SWITCHOVER:
 		return "a switchover is draining the last commits"
 	case wire.Fence_HANDOVER:

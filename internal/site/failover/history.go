@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -63,13 +64,19 @@ func (t *transition) countUnprovenShards() int {
 	return t.Shards.Histories.AssumedCount + t.Shards.Histories.PendingCount
 }
 
-// hasLostHistory reports whether the standby holds a part of this primary's timeline that the primary lacks.
+// hasLostHistory reports whether the standby or a second majority holds a part of this primary's timeline that the primary lacks.
 func (t *transition) hasLostHistory() bool {
+	return t.Shards.Histories.LostCount > 0 || t.differsFromStandby()
+}
+
+// differsFromStandby is hasLostHistory for the standby, without the losses of `node recover`.
+func (t *transition) differsFromStandby() bool {
 	if t.HasLostAttachment {
 		return true
 	}
 	hasUnissuedEpoch := t.NextEpoch != 0 && t.RemoteCut.Epoch() >= t.NextEpoch
-	return t.Shards.Histories.LostCount > 0 || hasUnissuedEpoch || t.state.IsAwaitingStandby() && t.RemoteCut != 0
+	checks := &t.Shards.Histories
+	return checks.LostCount > checks.RecoveredCount+len(checks.SplitShards) || hasUnissuedEpoch || t.state.IsAwaitingStandby() && t.RemoteCut != 0
 }
 
 // fenceForLostHistory stops a primary that has lost history. It serves again only on a new
@@ -82,6 +89,9 @@ func (t *transition) fenceForLostHistory() {
 	checks := &t.Shards.Histories
 	isAccepted := t.state.Fence == nil && t.state.Remote.GetPromotionId() == 0 && checks.LostCount > 0 && checks.LostCount == checks.RecoveredCount
 	t.supersede(wire.Fence_LOST_HISTORY)
+	if t.state.Allows(version.V3) && !t.state.Fence.DiffersFromStandby && t.differsFromStandby() {
+		t.edit().Fence.DiffersFromStandby = true
+	}
 	for _, shard := range checks.SplitShards {
 		if !slices.Contains(t.state.Fence.SplitShards, shard) {
 			fence := t.edit().Fence
@@ -100,5 +110,7 @@ func HasPrimaryLostHistory(state *wire.SiteState) bool {
 	if state.Mode.Role.IsStandby() {
 		fence, otherRole = state.Remote.GetFence(), state.Mode.Role
 	}
-	return fence.GetCause() == wire.Fence_LOST_HISTORY && len(fence.SplitShards) == 0 || fence.GetCause() == wire.Fence_SUPERSEDED && otherRole.IsStandby()
+	isOnlyRecovered := fence.GetIsRecovery() && !fence.DiffersFromStandby
+	return fence.GetCause() == wire.Fence_LOST_HISTORY && len(fence.SplitShards) == 0 && !isOnlyRecovered ||
+		fence.GetCause() == wire.Fence_SUPERSEDED && otherRole.IsStandby()
 }

@@ -31,6 +31,10 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 	if err := t.requirePromotable(); err != nil {
 		return nil, err
 	}
+	rollbackPlan, err := t.planRollback(request)
+	if err != nil {
+		return nil, err
+	}
 	if err := t.announcePromotion(request); err != nil {
 		return nil, err
 	}
@@ -38,6 +42,7 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 	procedure.ForkTimestamp, procedure.LossWindow = uint64(t.Shards.ResolvedTimestamp), t.computeLossWindow()
 	procedure.Message = fmt.Sprintf("site %q becomes the primary at timestamp %v or later; %s",
 		t.state.Site, t.Shards.ResolvedTimestamp, describeLoss(procedure.LossWindow))
+	procedure.Message += rollbackPlan
 	procedure.AllowsFewerReplicas = request.AllowFewerReplicas
 	if wait := t.describeRedundancyWait(); wait != "" && !request.AllowFewerReplicas {
 		procedure.Message += "; " + wait
@@ -112,9 +117,12 @@ func (t *transition) advancePromotion() {
 	case wire.Role_ROLE_PRIMARY:
 		if t.Shards.PendingCount == 0 && !t.state.AwaitsRedundancy && t.state.LeaseWaitMs == 0 {
 			t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q is the primary from timestamp %v; %s%s",
-				t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp), describeLoss(t.state.SiteProcedure.LossWindow), t.describeRedundancy())
+				t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp), t.describePromotionLoss(), t.describeRedundancy())
 		}
 	default:
+		if t.advanceRollback() {
+			return
+		}
 		// A fenced primary keeps all of its commits, so it waits until they are resolved.
 		if t.isDrained() && (t.getRole().IsStandby() || t.Shards.ResolvedTimestamp >= t.Shards.LastCommit) {
 			t.completePromotion()
@@ -159,9 +167,16 @@ func (t *transition) completePromotion() {
 	t.edit().SiteProcedure.LossWindow = t.computeLossWindow()
 	requiredCount := FindRequiredReplicaCount(t.state)
 	leaseWait := t.computeLeaseWait()
+	isRecovery, awaitedRedundancy := isRecoveryFence(t.state), t.state.AwaitsRedundancy
 	t.startTimeline(false)
 	t.beginLeaseWait(leaseWait)
-	t.beginRedundancyWait(requiredCount)
+	if !isRecovery || awaitedRedundancy {
+		t.beginRedundancyWait(requiredCount)
+	}
+	if isRecovery || t.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY {
+		// The site has been the primary throughout, so any standby follows by itself.
+		return
+	}
 	t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, "the other site has not rejoined and caught up since the forced promotion")
 }
 

@@ -52,8 +52,9 @@ func (t *transition) announceSuspension(request *pb.ProcedureRequest) error {
 }
 
 // announcePromotion is announceSuspension for the promotion of a fenced primary, which ends its fence and its limit.
+// The one that follows `node recover` keeps the limit.
 func (t *transition) announcePromotion(request *pb.ProcedureRequest) error {
-	if !t.getRole().IsPrimary() {
+	if !t.getRole().IsPrimary() || isRecoveryFence(t.state) {
 		return nil
 	}
 	return t.announceSuspension(request)

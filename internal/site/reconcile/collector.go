@@ -210,7 +210,7 @@ func (c *Collector) fetchBatch(s *source) {
 	if s.barrierSequence == s.mergedSequence {
 		request.Barrier = uint64(s.barrier)
 	}
-	if c.visibleCut >= s.barrier {
+	if c.visibleCut >= s.barrier || c.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY {
 		request.DiscardUpTo = s.barrierSequence
 	}
 	c.env.Send(kv.NodeID(s.Leader), request)

@@ -2,9 +2,12 @@ package acceptance
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/server/faults"
+	"github.com/jinhai-freight/plimsoll/internal/testing/acceptance/history"
 )
 
 // restorePrimary puts earlier copies of all of the primary's disks back, under load, and fails over. The primary
@@ -33,4 +36,38 @@ func (r *run) restorePrimary() {
 	r.promoteStandby(false)
 	r.setReplicaCount(r.primary, 3)
 	r.rejoinStandby(r.random.IntN(2) == 0)
+}
+
+// recoverPrimary wipes two of the primary's three nodes under load, and runs `node recover` once. One of them has
+// stopped syncing before, so the survivor's log has every acknowledged commit, and each must stay live or be exported whole.
+func (r *run) recoverPrimary() {
+	nodes := r.shuffleNodes(r.primary)
+	if len(nodes) != 3 {
+		return
+	}
+	lost := nodes[:2]
+	r.logStep("recovering the primary without nodes %v", lost)
+	r.requireNoError(r.cluster.Kill(lost[0]))
+	r.waitForStandby()
+	r.waitForCommits()
+	start := r.getTime()
+	r.requireNoError(r.cluster.Wipe(lost...))
+	r.requireNoError(r.runCommand(nil, "node", "recover", "--lost", fmt.Sprintf("%d,%d", lost[0], lost[1]), "--force"))
+	status, err := r.fetchSiteStatus(r.primary)
+	r.requireNoError(err)
+	result := status.Procedure
+	r.logStep("%+v", result)
+	r.history.Forks = append(r.history.Forks, history.Fork{
+		Interval: history.Interval{Start: start, End: r.getTime()}, IsForced: true,
+		Timeline: result.Timeline, Parent: history.Position{Timeline: r.timeline, Timestamp: result.ForkTimestamp},
+		LossWindow: &history.Interval{Start: time.UnixMilli(result.LossWindow.StartUnixMs).Sub(r.startTime), End: history.OpenEnd},
+	})
+	r.recoveredTimelines, r.timeline = append(r.recoveredTimelines, r.timeline), result.Timeline
+	r.startNodes(lost...)
+}
+
+// isUndecidedAfterRecovery reports whether entry has only some prepares of a transaction that `node recover` has interrupted.
+// Such an entry cannot be applied. Without it, the checker still requires one for each acknowledged commit.
+func (r *run) isUndecidedAfterRecovery(entry exportedEntry, timeline history.TimelineID) bool {
+	return entry.OutcomeUnknown && !entry.Complete && slices.Contains(r.recoveredTimelines, timeline)
 }

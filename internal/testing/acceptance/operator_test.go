@@ -74,6 +74,7 @@ type exportedEntry struct {
 	Timeline, State string
 	CommitTimestamp history.Timestamp `json:"commit_timestamp,string"`
 	Complete        bool
+	OutcomeUnknown  bool  `json:"outcome_unknown,omitempty"`
 	Conditional     *bool `json:",omitempty"`
 	Mutations       []exportedMutation
 }

@@ -56,6 +56,18 @@ func TestPromises(t *testing.T) {
 	}
 }
 
+// TestPromisesAcrossNodeRecovery loses a majority of the primary twice.
+func TestPromisesAcrossNodeRecovery(t *testing.T) {
+	t.Parallel()
+	cluster := localcluster.Options{ShardCount: 4, LagLimit: 10 * time.Second}
+	r := startRun(t, runOptions{cluster: cluster, seed: 2, rate: 300, resolutionLimit: promisedResolutionLimit, maxHold: time.Second})
+	for range 2 {
+		r.recoverPrimary()
+		r.waitForRecovery()
+	}
+	r.finish()
+}
+
 var randomFaults = []struct {
 	name   string
 	weight int
@@ -86,6 +98,7 @@ var randomFaults = []struct {
 	{"failover-damaged-standby", 1, (*run).promoteDamagedStandby},
 	{"failover-then-disk", 1, (*run).loseDiskAfterPromotion},
 	{"restore-primary", 1, (*run).restorePrimary},
+	{"recover-primary", 1, (*run).recoverPrimary},
 	{"long-outage", 1, (*run).outlastCloseRecords},
 	{"replace-standby-disk", 1, (*run).replaceStandbyDisk},
 	{"failover-auto-suspended", 1, (*run).failOverAfterAutoSuspension},

@@ -49,6 +49,8 @@ type run struct {
 	stopWorkload     func()
 	feeds            *feedConsumers
 	backup           continuousBackup
+	// recoveredTimelines have ended with `node recover`.
+	recoveredTimelines []history.TimelineID
 }
 
 func startRun(t *testing.T, options runOptions) *run {
@@ -213,7 +215,9 @@ func (r *run) finish() history.Counts {
 	for _, exported := range finalEntries {
 		entry, err := exported.convertToHistory()
 		r.requireNoError(err)
-		r.history.LostEntries = append(r.history.LostEntries, entry)
+		if !r.isUndecidedAfterRecovery(exported, entry.Commit.Timeline) {
+			r.history.LostEntries = append(r.history.LostEntries, entry)
+		}
 	}
 	if err := errors.Join(r.runCommand(nil, "verify"), r.cluster.CheckCrashes()); err != nil {
 		r.history.NodeProblems = append(r.history.NodeProblems, err.Error())

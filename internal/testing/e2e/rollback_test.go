@@ -100,8 +100,9 @@ func TestSiteWithTwoMajoritiesIsFencedAndKeepsEither(t *testing.T) {
 			s.expectFailure("two majorities", "status", "--check")
 			require.NoError(t, cluster.Wipe(wiped...))
 			require.NoError(t, cluster.StartNodes(t.Context(), wiped...))
-			s.waitForOutput("Done", "node", "recover", "--force")
-			s.waitForOutput("is the primary", "promote", "--force", "--site", "east")
+			require.NoError(t, cluster.WaitUntilListening(t.Context(), wiped...))
+			s.expectOutput("Done", "node", "recover", "--force")
+			s.expectOutput("is the primary", "promote", "--force", "--site", "east")
 			s.waitForOutput("are equal", "verify")
 			if rows := s.run("scan"); rows != keptKey+"\t1\n" {
 				t.Errorf("the rows are %q, expected only the key %q", rows, keptKey)

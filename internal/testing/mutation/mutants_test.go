@@ -262,8 +262,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "H1 incarnations are not random", test: "TestLostHistory",
-		original:    `wire.Incarnation{Id: s.env.Random() | 1,`,
-		replacement: `wire.Incarnation{Id: 1,`,
+		original:    `Id: s.env.Random() | 1, Site:`,
+		replacement: `Id: 1, Site:`,
 	},
 	{
 		name: "H2 a deposed leader reports lost history", test: "TestDeposedLeaderReportsNoLoss",
@@ -359,6 +359,41 @@ var mutants = []mutant{
 		name: "H6 replicas keep different unlogged commits", test: "TestFollowerDropsTheUnloggedCommitsThatItsLeaderLacks",
 		original:    `if s.differsFromLeader(next) {`,
 		replacement: `if false {`,
+	},
+	{
+		name: "H7 a recovered shard serves", test: "TestRecoveredShardAnswersNothingUntilAForkBelowItsLoss",
+		original:    `(s.host.HasUncheckedRestore() || r.state.IsRecovered())`,
+		replacement: `s.host.HasUncheckedRestore()`,
+	},
+	{
+		name: "H7 a recovered shard aborts a vote that it has lost", test: "TestRecoveredShardAnswersNothingUntilAForkBelowItsLoss",
+		original:    `&& !l.mayHaveLostVotes()`,
+		replacement: ``,
+	},
+	{
+		name: "H7 any fork ends a recovery", test: "TestRecoveredShardAnswersNothingUntilAForkBelowItsLoss",
+		original:    `(isWhole || mode.KeepsPartialTransactions)`,
+		replacement: `(isWhole || true)`,
+	},
+	{
+		name: "H7 a survivor trusts its own close record", test: "TestRecoveryDistrustsUncommittedCloseOfDeposedLeader",
+		original:    `&& leader != record.BlockingVoter`,
+		replacement: ``,
+	},
+	{
+		name: "H7 the shards fork above a recovered one", test: "TestRecoveryExportsTransactionThatTheSurvivorLacks",
+		original:    `return min(s.ResolvedTimestamp, s.Recovered.CompleteUpTo)`,
+		replacement: `return s.ResolvedTimestamp`,
+	},
+	{
+		name: "H7 the kept history forks above the common one", test: "TestKeptHistoryOfPrimaryHasWholeTransactions",
+		original:    `cut = min(cut, rollback.CommonEnd)`,
+		replacement: ``,
+	},
+	{
+		name: "H7 the shards fork below their tables", test: "TestRecoveryRefusesToKeepPartialTransaction",
+		original:    `case rollback.Floor > cut:`,
+		replacement: `case false:`,
 	},
 	{
 		name: "H6 a leader votes below its checkpoint", test: "TestLeaderVotesAboveItsUnloggedCheckpoint",

@@ -31,8 +31,12 @@ type historyLoss struct {
 	// survivor is the site whose history the operator keeps.
 	survivor string
 	isFenced bool
+	// allowsPartialTransactions means that the operator has passed that flag, after a refusal.
+	allowsPartialTransactions bool
 	// isSplit means that the first timeline may have two control groups.
 	isSplit bool
+	// isRecovery means that `node recover` follows a loss of disks, and no timestamp is issued again. The history is then replayed.
+	isRecovery bool
 	// thirdNode keeps its disk while a majority is rolled back. endAbsence is nil unless it is absent.
 	thirdNode  *machine
 	endAbsence func()
@@ -154,9 +158,9 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	machines := s.listMachines(east)
 	backups := s.copyDisks(p, machines, isStoppedCopy)
 	hasThirdNode := strings.HasPrefix(kind.name, majorityKindName)
-	wipesNode := hasThirdNode && s.drawChance(0.4)
-	if wipesNode {
-		s.replaceReplicaIDs(p)
+	var wiped *machine
+	if hasThirdNode && s.drawChance(0.4) {
+		wiped = s.replaceReplicaIDs(p)
 	}
 	s.runWithCheckpoints(p)
 	healLink := s.network.addRule(&networkRule{lossChance: 1, matches: isBetweenSites})
@@ -166,8 +170,8 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	resumeStream()
 	s.logger.Info("losing history", "kind", kind.name, "survivor", loss.survivor)
 	kind.inject(s, p, machines, backups)
-	if wipesNode {
-		s.startProcess(s.recoverLostMajorities)
+	if groups := s.listGroupsWithLostMajority(wiped); len(groups) > 0 {
+		s.startProcess(func(p *process) { s.recoverLostMajorities(p, groups) })
 	}
 	hasSecondHistory := s.drawChance(0.6)
 	if hasSecondHistory {
@@ -275,9 +279,35 @@ func (s *simulation) requireFence(p *process) {
 	}
 }
 
+// promoteSurvivor promotes the site whose history the operator keeps. If the primary refuses because it
+// would keep partial transactions, the operator allows that or keeps the standby's history instead.
 func (s *simulation) promoteSurvivor(p *process) {
-	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true}
-	s.repeatProcedure(p, s.faults.historyLoss.survivor, request, func(state *wire.SiteState) bool { return len(state.Timelines) > 1 })
+	loss, request := s.faults.historyLoss, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true}
+	isRefused := false
+	hasNewTimeline := func(state *wire.SiteState) bool { return len(state.Timelines) > 1 }
+	s.repeatProcedure(p, loss.survivor, request, func(state *wire.SiteState) bool {
+		// repeatProcedure does not wait for the reply, so a dry run asks for the cause of a refusal.
+		if i := s.drawMachine(loss.survivor).instance; i != nil && loss.survivor == east {
+			dryRun := &pb.ProcedureRequest{Kind: request.Kind, DryRun: true, AllowUnreportedLoss: true}
+			i.loops[actor.Agent].Post(func() {
+				i.node.Agent.StartProcedure(dryRun, func(procedure *pb.Procedure, _ error) { isRefused = isRefused || isSplitRefusal(procedure) })
+			})
+		}
+		return hasNewTimeline(state) || isRefused
+	})
+	if hasNewTimeline(s.monitor.siteStates[loss.survivor]) {
+		return
+	}
+	if s.counts["refusal of partial transactions"]++; s.hasStandby() && s.drawChance(0.3) {
+		loss.survivor = west
+	} else {
+		loss.allowsPartialTransactions, request.AllowPartialTransactions = true, true
+	}
+	s.repeatProcedure(p, loss.survivor, request, hasNewTimeline)
+}
+
+func isSplitRefusal(procedure *pb.Procedure) bool {
+	return procedure.GetState() == pb.Procedure_FAILED && strings.Contains(procedure.Message, "--allow-partial-transactions")
 }
 
 // observeDivergence is called for a fence or a rollback because of different histories.
@@ -290,6 +320,10 @@ func (s *simulation) observeDivergence(m *machine, evidence wire.Message) {
 
 // checkHistoryLoss requires that each commit that either site had after the loss is live or exported, and never both.
 func (s *simulation) checkHistoryLoss(final finalState) {
+	if s.faults.historyLoss.isRecovery {
+		s.checkHistory(final)
+		return
+	}
 	loss, isLive := s.faults.historyLoss, map[string]bool{}
 	for _, row := range final.rows {
 		isLive[string(row.Key)] = true
@@ -308,8 +342,7 @@ func (s *simulation) checkHistoryLoss(final finalState) {
 				s.fail("P8 export", "transaction %v committed at %v, and its marker %q is neither live nor exported", t.id, t.commitTimestamp, mutation.Key)
 			}
 		}
-		// The primary's shards may have lost different amounts. The standby's history is whole.
-		if liveCount != 0 && liveCount != markerCount && (loss.survivor == west || !loss.earlier[t]) {
+		if liveCount != 0 && liveCount != markerCount && (!loss.allowsPartialTransactions || !loss.earlier[t]) {
 			s.fail("P2 atomicity", "%d of the %d markers of transaction %v are live", liveCount, markerCount, t.id)
 		}
 	}

@@ -67,7 +67,9 @@ func (s *simulation) giveUpMajority(p *process, majority []*machine) {
 	s.recordHistoryLoss(s.faults.historyLoss)
 	p.sleep(3 * time.Second)
 	s.orderRecovery(s.listMembers(east), &pb.ReformGroupsRequest{})
-	s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true}, func(state *wire.SiteState) bool { return state.Fence == nil })
+	s.promoteSurvivor(p)
+	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowPartialTransactions: s.faults.historyLoss.allowsPartialTransactions}
+	s.repeatProcedure(p, east, request, func(state *wire.SiteState) bool { return state.Fence == nil })
 }
 
 func (s *simulation) waitForEast(p *process, event string, hasHappened func(*wire.SiteState) bool) {

@@ -8,6 +8,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 // isThirdNodeTerm reports whether the third node has sent response in its term from before the loss.
@@ -23,12 +24,13 @@ func (s *simulation) isolateMachine(m *machine) (reconnect func()) {
 }
 
 // replaceReplicaIDs wipes a node of the primary, and waits until it has new replicas.
-func (s *simulation) replaceReplicaIDs(p *process) {
+func (s *simulation) replaceReplicaIDs(p *process) *machine {
 	m := drawElement(s, s.listMembers(east)...)
 	m.crash(true)
 	startFromBackups([]*machine{m}, diskWiped, []*disk{nil})
 	p.sleep(time.Second)
 	s.waitUntil(p, "progress of replicas", func() error { return s.checkReplicas(east) })
+	return m
 }
 
 // startAbsence crashes, pauses or isolates m.
@@ -76,12 +78,38 @@ func (s *simulation) returnThirdNode(p *process) {
 	}
 }
 
+// listGroupsWithLostMajority returns the groups in which rollBackMajority has replaced two of three voters' disks, one of them
+// that of wiped, which may be nil. That node's voter is then gone, and the other one may have acknowledged entries that only it had too.
+func (s *simulation) listGroupsWithLostMajority(wiped *machine) (groups []uint32) {
+	state := s.monitor.siteStates[east]
+	rolledBack := state.Shards[0].Nodes[1:]
+	if wiped == nil || !slices.Contains(rolledBack, uint32(wiped.settings.ID)) {
+		return nil
+	}
+	if len(placement.Subtract(rolledBack, state.Control.Nodes)) == 0 {
+		groups = append(groups, uint32(kv.ControlGroup))
+	}
+	for shard, group := range state.Shards {
+		if len(placement.Subtract(rolledBack, group.Nodes)) == 0 {
+			groups = append(groups, uint32(shard))
+		}
+	}
+	return groups
+}
+
 // recoverLostMajorities is an operator who runs `node recover` when most voters of a group are gone for good: one was
 // created on a disk that the rollback has replaced, and another has noticed its own rollback before it committed anything.
-func (s *simulation) recoverLostMajorities(p *process) {
+// The faults must have made that possible for the group, and no other group may be recovered, so the command ends no stall.
+func (s *simulation) recoverLostMajorities(p *process, groups []uint32) {
 	reports := map[uint32]map[kv.NodeID]*wire.LogReport{}
 	s.network.addRule(&networkRule{matches: func(from, _ *machine, message wire.Message) bool {
-		if report, _ := message.(*wire.LogReport); report.GetFrom() != 0 && from.settings.Site == east {
+		nodeReports, _ := message.(*wire.NodeReports)
+		for _, report := range nodeReports.GetReports() {
+			if report.RecoveredUpTo != nil && !slices.Contains(groups, report.Shard) {
+				s.fail("progress of replicas", "shard %d has been recovered, although only the groups %v have lost a majority", report.Shard, groups)
+			}
+		}
+		if report, _ := message.(*wire.LogReport); report.GetFrom() != 0 && from.settings.Site == east && slices.Contains(groups, report.Shard) {
 			if reports[report.Shard] == nil {
 				reports[report.Shard] = map[kv.NodeID]*wire.LogReport{}
 			}

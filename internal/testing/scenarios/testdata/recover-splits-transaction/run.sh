@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
-# A replica of shard 0 is down during a cross-shard commit. The other two lose their disks, and `node recover` continues from it.
+# A replica of shard 0 is down during a cross-shard commit. The other two lose their disks, and `node recover` runs once.
+# It takes all shards back and exports the transaction. If a checkpoint was first, it refuses, and the standby is promoted.
 # CONTROL=1 keeps that replica up.
-# expected-failure: ^FAIL: [0-9]+ of the 64 rows of one transaction exist after node recover$
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 cli_timeout_seconds=90
 
 list_voters() { run_cli status --output json | jq --exit-status --raw-output '.sites[] | select(.site == "east") | .shards[0].voters | select(length == 3) | join(" ")'; }
 count_rows() { run_cli scan order/ --timeout 5s >"$directory/rows" && awk '/accepted/ { count++ } END { print count + 0 }' "$directory/rows"; }
+has_exported_rows() { run_cli reconcile export | jq --exit-status --slurp '[.[].mutations[].key] | unique | length == 64'; }
 
 run_step run_cli local up --memory 512MiB --shards 5 --primary-nodes 5 --standby-nodes 1
 wait_until list_voters
@@ -20,8 +21,13 @@ wait_until has_value order/1 accepted --standby
 
 run_step run_cli local wipe "$first_lost" "$second_lost"
 is_control_run || run_step run_cli local restart "$survivor"
-wait_until run_cli node recover --lost "$first_lost,$second_lost" --force
+if ! run_cli node recover --lost "$first_lost,$second_lost" --force >"$directory/step.log" 2>&1; then
+	! is_control_run && grep --quiet 'promote --force. on the standby' "$directory/step.log" || report_failure "node recover failed: $(get_last_line)"
+	run_step run_cli promote --force --allow-fewer-replicas
+fi
 poll_until 60 count_rows || report_setup_error "the site serves no scan after node recover"
 row_count=$(get_last_line)
 [[ $row_count == 0 || $row_count == 64 ]] || report_failure "$row_count of the 64 rows of one transaction exist after node recover"
+[[ $row_count == 64 ]] || ! is_control_run || report_failure "node recover has removed a transaction that every survivor had"
+[[ $row_count == 64 ]] || poll_until 60 has_exported_rows || report_failure "the reconciliation log lacks rows of the transaction"
 report_success "$row_count of the 64 rows exist"

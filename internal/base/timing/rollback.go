@@ -1,0 +1,16 @@
+package timing
+
+import "time"
+
+// A primary that has lost commits goes back to one cut.
+const (
+	// RollbackResolutionTimeout bounds its wait for the transactions in doubt, some of which no shard can decide any more.
+	RollbackResolutionTimeout = 2 * time.Second
+	// RollbackFloorsInterval is how often a worker tells its agent how far its replicas can go back.
+	RollbackFloorsInterval = time.Second
+	RollbackFloorsTimeout  = 3 * RollbackFloorsInterval
+	// FullHistoryInterval is how often its standby's shards send all of their incarnations.
+	FullHistoryInterval = 500 * time.Millisecond
+	// MaxUnappliedLogSpan exceeds the timestamps that a surviving replica has logged, but not applied.
+	MaxUnappliedLogSpan = time.Second
+)

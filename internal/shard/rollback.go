@@ -1,0 +1,93 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
+)
+
+// After a primary has lost commits on some shards, all of them fork at a timestamp up to which none lacks any (H7).
+
+// maxBlockedVoterCount is the largest group in which any two voters block every majority.
+const maxBlockedVoterCount = 4
+
+// addRecoveryRecords adds what a primary's replica logs first when it becomes the only voter of its group.
+func (s *localShard) addRecoveryRecords(entry *shardstate.EntryBuilder) {
+	if s.site.Allows(version.V3) {
+		descendants, _ := wire.ListDescendants(s.site.Timelines, s.state.Mode().Timeline)
+		record := &wire.Recovery{Timeline: s.site.Mode.Timeline, CommittedUpTo: uint64(s.getCompleteTimestamp()), MissedFork: uint64(wire.FindLowestFork(descendants))}
+		if s.state.Mode().Version == 0 {
+			// A replica that has applied nothing has no timeline yet.
+			record.MissedFork = uint64(wire.FindLowestFork(s.site.Timelines[1:]))
+		}
+		if voters := s.raft.AppliedPosition().Voters; len(voters) <= maxBlockedVoterCount && slices.Contains(voters, s.raft.ID()) {
+			record.BlockingVoter = uint32(s.site.self)
+		}
+		entry.AddRecovery(record)
+	}
+	recovered := s.newIncarnation()
+	// The survivor has not applied the end of its log, so it does not know its last vote.
+	recovered.FollowsRecovery, recovered.LeaderNode, recovered.LastVote = true, 0, 0
+	entry.AddIncarnation(recovered, nil)
+}
+
+// getCompleteTimestamp returns how far the applied log or the base has every commit.
+func (s *localShard) getCompleteTimestamp() kv.Timestamp {
+	recovered, _ := s.state.GetRecoveredTimestamp()
+	return min(max(s.state.ResolvedTimestamp(), s.state.GetUnloggedCheckpoint()), recovered)
+}
+
+// mayHaveLostVotes reports whether the shard must not abort an ID that it does not know.
+// The other shards keep their prepares, and export them at the fork.
+func (s *localShard) mayHaveLostVotes() bool {
+	return s.state.IsRecovered() && !s.site.Fence.GetKeepsPartialTransactions()
+}
+
+// adjustForkToLoss completes the record of the fork to mode for a shard that has lost commits.
+func (s *localShard) adjustForkToLoss(mode *wire.Mode) {
+	// The standby may yet be promoted above the fork, and would take these commits for its own.
+	mode.IsDiverged = mode.Role.IsPrimary() && s.divergedTimeline == s.state.Mode().Timeline && wire.HasRollbackAfter(s.site.Timelines, s.divergedTimeline)
+	if recovered, isRecovered := s.state.GetRecoveredTimestamp(); isRecovered {
+		// As a standby, the shard claims only the commits that it has.
+		if mode.ExportsPrepares = true; mode.Role.IsStandby() {
+			mode.ForkTimestamp = min(mode.ForkTimestamp, uint64(recovered))
+		}
+	}
+}
+
+// reportRollbackFloors tells the local agent how far the replicas can go back. While the site may
+// have to, their checkpoints stand still, and the agent of any node may be the one that decides.
+func (w *Worker) reportRollbackFloors() {
+	isAwaited := w.site.GetFence().MayNeedRollback()
+	if !w.site.GetMode().GetRole().IsPrimary() || w.env.Now() < w.nextRollbackFloors && !isAwaited {
+		return
+	}
+	w.nextRollbackFloors = w.env.Now() + timing.RollbackFloorsInterval
+	floors, recipients := &wire.RollbackFloors{}, []kv.NodeID{w.site.self}
+	if isAwaited {
+		floors.FenceId, recipients = w.site.Fence.Id, w.site.ListLocalNodes()
+	}
+	for _, r := range w.replicas.running {
+		if isAwaited && r.checkpoints.isRunning {
+			continue
+		}
+		replica := &wire.RollbackFloors_Replica{Shard: uint32(r.shard)}
+		// A stale base is replaced by that of another replica.
+		if !r.state.IsStale() {
+			floor, complete := r.state.GetRollbackFloor(), r.getCompleteTimestamp()
+			replica.Floor, replica.FloorWallTime = uint64(floor), r.state.GetEarliestWallTime(r.state.CheckpointTimestamp())
+			replica.CompleteUpTo, replica.CompleteWallTime = uint64(complete), r.state.GetWallTime(complete)
+		}
+		floors.Replicas = append(floors.Replicas, replica)
+	}
+	if len(floors.Replicas) == 0 {
+		return
+	}
+	for _, node := range recipients {
+		w.env.Send(node, floors)
+	}
+}

@@ -1,0 +1,88 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+func newClusterAtVersion3(t *testing.T) *testCluster {
+	c := newCluster(t, 1)
+	for _, site := range []*testSite{c.standby, c.primary} {
+		c.updateSite(site, func(state *wire.SiteState) { state.DeploymentVersion = uint32(version.V3) })
+	}
+	return c
+}
+
+// recoverFrom wipes the other replicas of the primary, and returns the timestamp up to which survivor then claims every commit.
+func (c *testCluster) recoverFrom(survivor *testNode) kv.Timestamp {
+	order := &wire.QuorumRecoveryOrder{}
+	for _, n := range c.primary.nodes {
+		if n != survivor {
+			c.wipe(n)
+			order.LostNodes = append(order.LostNodes, uint32(n.id))
+		}
+	}
+	c.setIsolated(survivor, false)
+	c.send(survivor, order)
+	c.waitUntil("the recovery", 10*time.Second, func() bool { return survivor.report != nil && survivor.report.RecoveredUpTo != nil })
+	return kv.Timestamp(*survivor.report.RecoveredUpTo)
+}
+
+func (c *testCluster) forkPrimary(timeline uint64, fork kv.Timestamp) {
+	c.updateSite(c.primary, func(state *wire.SiteState) {
+		state.Timelines = append(state.Timelines, &wire.Timeline{Id: timeline, ForkTimestamp: uint64(fork)})
+		state.Mode = &wire.Mode{Version: state.Mode.Version + 1, Role: wire.Role_ROLE_PRIMARY, Timeline: timeline, ForkTimestamp: uint64(fork)}
+	})
+	c.advance(time.Second)
+}
+
+func TestRecoveredShardAnswersNothingUntilAForkBelowItsLoss(t *testing.T) {
+	c := newClusterAtVersion3(t)
+	c.commit(newPut("key", "1"))
+	c.advance(time.Second)
+	survivor := c.getNode(3)
+	c.setIsolated(survivor, true)
+	lost := c.newCrossShardPrepare(newPut("key", "2"))
+	vote := c.requireVote(c.requestVote(lost), wire.TxnState_TXN_STATE_PREPARED, noFailure)
+	recovered := c.recoverFrom(survivor)
+	require.Less(t, recovered, vote)
+
+	requireNoAnswer := func() {
+		t.Helper()
+		c.inbox = nil
+		c.send(survivor, c.newRead("key", c.issueTimestamp()))
+		require.Empty(t, take[*wire.ReadResult](c).GetValues())
+		require.Zero(t, c.requestVote(c.newPrepare(newPut("other", "1"))).GetTimestamp())
+	}
+	require.Nil(t, c.requestVote(newQuery(lost)), "the shard may have voted yes")
+	requireNoAnswer()
+	c.advance(time.Minute)
+	c.crash(survivor)
+	c.start(survivor)
+	c.advance(5 * time.Second)
+	requireNoAnswer()
+	c.forkPrimary(firstTimeline+1, vote)
+	requireNoAnswer()
+	c.forkPrimary(firstTimeline+2, recovered)
+	c.requireValue("key", "1")
+}
+
+// The leader is paused while its successor commits. It then logs a close record above that commit, and survives alone.
+func TestRecoveryDistrustsUncommittedCloseOfDeposedLeader(t *testing.T) {
+	c := newClusterAtVersion3(t)
+	survivor := c.waitForLeader(c.primary)
+	worker := survivor.worker
+	survivor.worker = nil
+	c.publishLiveness()
+	c.advance(3 * time.Second)
+	lost := c.commit(newPut("key", "1"))
+	c.advance(time.Second)
+	survivor.worker = worker
+	require.Less(t, c.recoverFrom(survivor), lost)
+}

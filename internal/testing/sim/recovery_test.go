@@ -1,0 +1,307 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
+)
+
+// Two nodes lose their disks under load. The whole history is replayed, and each later commit must be exported except for the lost parts.
+func TestRecoveryKeepsTransactionsWhole(t *testing.T) {
+	for name, hasLargePrimary := range map[string]bool{"small": false, "large": true} {
+		t.Run(name, func(t *testing.T) {
+			options := Options{hasLargePrimary: hasLargePrimary, standbyShapes: []siteShape{{}, {1, 1}, {3, 3}}}
+			runSeeds(t, options, (*simulation).loseMajority, 16, "rollback to one cut", "lost commit")
+		})
+	}
+}
+
+// splitReplicasOfFirstShard returns the node that leads shard 0 when all are up, and its followers.
+func (s *simulation) splitReplicasOfFirstShard() (leader *machine, followers []*machine) {
+	for _, id := range s.monitor.siteStates[east].Shards[0].Nodes {
+		followers = append(followers, s.machines[id-1])
+	}
+	return followers[0], followers[1:]
+}
+
+// wipeMachines leaves machines down with empty disks. It returns the order that gives them up, and the other nodes.
+func (s *simulation) wipeMachines(machines []*machine) (order *pb.ReformGroupsRequest, survivors []*machine) {
+	order = &pb.ReformGroupsRequest{}
+	for _, m := range machines {
+		m.crash(true)
+		diskLoss{machine: m, kind: diskWiped}.replaceDisk()
+		order.LostNodes = append(order.LostNodes, uint32(m.settings.ID))
+	}
+	return order, slices.DeleteFunc(s.listMembers(east), func(m *machine) bool { return slices.Contains(machines, m) })
+}
+
+func (s *simulation) startLostNodes(order *pb.ReformGroupsRequest) {
+	for _, id := range order.LostNodes {
+		s.machines[id-1].start()
+	}
+}
+
+// runRecovery does what one `node recover` does, until the site has a new timeline or has refused. It returns the promotion.
+func (s *simulation) runRecovery(p *process, survivors []*machine, order *pb.ReformGroupsRequest) *pb.Procedure {
+	for deadline := s.now + recoveryTimeout; s.now < deadline; p.sleep(5 * pollInterval) {
+		if procedure := s.monitor.siteStates[east].SiteProcedure; procedure.GetKind() == pb.ProcedureKind_PROMOTE && procedure.State != pb.Procedure_RUNNING {
+			return procedure
+		}
+		// A deposed control leader that has survived may have logged a fence of its own. The command then leaves the choice to the operator.
+		if fence := s.monitor.siteStates[east].Fence; fence.GetHasRecoveredShards() && !fence.IsRecovery {
+			if procedure := s.runRequest(p, survivors[0], &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowFewerReplicas: true}); isSplitRefusal(procedure) {
+				return procedure
+			}
+		}
+		s.orderRecovery(survivors, order)
+	}
+	s.logStatuses()
+	s.fail("progress of recovery", "the state is {%v}", s.monitor.siteStates[east])
+	return nil
+}
+
+func (s *simulation) loseMajority(p *process) {
+	p.sleep(s.drawDuration(2*time.Second, 4*time.Second))
+	leader, followers := s.splitReplicasOfFirstShard()
+	replicas := append([]*machine{leader}, followers...)
+	s.random.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	survivor, lost := replicas[0], replicas[1:]
+	endAbsence := func() {}
+	if s.drawChance(0.7) {
+		endAbsence = s.startAbsence(survivor)
+		p.sleep(s.drawDuration(0, 2*time.Second))
+	}
+	if s.drawChance(0.3) {
+		s.blockDecisions()
+		p.sleep(s.drawDuration(0, 300*time.Millisecond))
+	}
+	// These let the other shards merge commits that the survivor lacks into their tables.
+	isLate := s.drawChance(0.3)
+	order, survivors := s.wipeMachines(lost)
+	s.faults.historyLoss, s.faults.hasChangedRoles = &historyLoss{survivor: east, isRecovery: true}, true
+	for shard, group := range s.monitor.siteStates[east].Shards {
+		if slices.Contains(group.Nodes, order.LostNodes[0]) && slices.Contains(group.Nodes, order.LostNodes[1]) {
+			s.faults.destroyedShards = append(s.faults.destroyedShards, uint32(shard))
+		}
+	}
+	endAbsence()
+	if isLate {
+		p.sleep(s.drawDuration(0, 12*time.Second))
+	}
+	if s.drawChance(0.5) {
+		s.startLostNodes(order)
+	}
+	if s.drawChance(0.5) {
+		crashes := s.startProcess(func(p *process) {
+			p.sleep(s.drawDuration(time.Second, 3*time.Second))
+			m := drawElement(s, survivors...)
+			m.crash(s.drawChance(0.5))
+			m.start()
+		})
+		defer crashes.stop()
+	}
+	procedure := s.runRecovery(p, survivors, order)
+	s.startLostNodes(order)
+	if procedure.State == pb.Procedure_SUCCEEDED {
+		s.counts["rollback to one cut"]++
+		// A standby that is above the fork may have merged the later commits into its tables.
+		p.sleep(time.Second)
+		first := s.monitor.timelineOrder[0]
+		first.wasUnprotected = first.wasUnprotected || uint64(first.cut) > procedure.ForkTimestamp
+		return
+	}
+	if !isSplitRefusal(procedure) {
+		s.fail("procedure", "the recovery ended as {%v}", procedure)
+	}
+	s.counts["refused recovery"]++
+	if s.hasStandby() {
+		s.faults.historyLoss.survivor = west
+	} else {
+		s.faults.historyLoss = nil
+		s.recordHistoryLoss(&historyLoss{survivor: east})
+	}
+	s.promoteSurvivor(p)
+}
+
+// commitWithoutReplica commits a cross-shard transaction while a follower of shard 0 is down. The other two replicas then lose their disks.
+func (s *simulation) commitWithoutReplica(p *process, checkpoints bool) (keys [][]byte, order *pb.ReformGroupsRequest, survivors []*machine) {
+	leader, followers := s.splitReplicasOfFirstShard()
+	keys = [][]byte{s.findKeyOfFirstShard(paddingPrefix)}
+	for tag := 0; len(keys) == 1; tag++ {
+		key := formatKey(paddingPrefix, tag)
+		nodes := s.monitor.siteStates[east].Shards[kv.ShardOfKey(key, s.scenario.deployment.ShardCount)].Nodes
+		if !slices.Contains(nodes, uint32(followers[0].settings.ID)) {
+			keys = append(keys, key)
+		}
+	}
+	followers[0].crash(true)
+	s.requirePut(p, leader, keys...)
+	for p.sleep(time.Second); checkpoints && s.skipped < 18*time.Minute; p.sleep(2 * time.Second) {
+		s.skipped += 6 * time.Minute
+	}
+	order, survivors = s.wipeMachines([]*machine{leader, followers[1]})
+	s.recordHistoryLoss(&historyLoss{survivor: east})
+	followers[0].start()
+	return keys, order, survivors
+}
+
+// findOptionsWithDistantKeys returns a large primary in which findDistantKeys succeeds.
+func findOptionsWithDistantKeys(standby siteShape) Options {
+	for options := (Options{hasLargePrimary: true, standbyShapes: []siteShape{standby}}); ; options.Seed++ {
+		s := newSimulation(options)
+		s.createDeployment()
+		if keys, _ := s.findDistantKeys(); keys != nil {
+			return options
+		}
+	}
+}
+
+func (final finalState) countRows(keys [][]byte) int {
+	return len(slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return !final.hasRow(key) }))
+}
+
+// requireWholeExport requires that no row of keys is live, and that one complete entry has all of them.
+func (s *simulation) requireWholeExport(final finalState, keys [][]byte) {
+	if count := final.countRows(keys); count != 0 {
+		s.fail("P2 atomicity", "%d of the rows %q exist", count, keys)
+	}
+	if entries := s.listEntriesOfKeys(final, keys...); len(entries) != 1 || !entries[0].Complete {
+		s.fail("P8 export", "the rows %q have the entries %v, expected a complete one", keys, entries)
+	}
+}
+
+func TestRecoveryExportsTransactionThatTheSurvivorLacks(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkScriptAlone(findOptionsWithDistantKeys(siteShape{1, 1}), func(s *simulation, p *process) {
+		keys, order, survivors := s.commitWithoutReplica(p, false)
+		s.runRecovery(p, survivors, order)
+		s.startLostNodes(order)
+		s.requireWholeExport(s.readConvergedState(p), keys)
+	}))
+}
+
+func TestRecoveryRefusesToKeepPartialTransaction(t *testing.T) {
+	t.Parallel()
+	for name, standby := range map[string]siteShape{"the standby is promoted": {1, 1}, "the operator allows it": {}} {
+		t.Run(name, func(t *testing.T) {
+			require.NoError(t, checkScriptAlone(findOptionsWithDistantKeys(standby), func(s *simulation, p *process) {
+				keys, order, survivors := s.commitWithoutReplica(p, true)
+				if procedure := s.runRecovery(p, survivors, order); !isSplitRefusal(procedure) || s.tryPut(p, survivors[0], keys[1]) {
+					s.fail("P2 atomicity", "the site has continued after the procedure {%v}", procedure)
+				}
+				s.startLostNodes(order)
+				site, expectedCount := west, 2
+				if !s.hasStandby() {
+					site, expectedCount = east, 1
+				}
+				s.repeatProcedure(p, site, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowPartialTransactions: site == east},
+					func(state *wire.SiteState) bool { return len(state.Timelines) > 1 })
+				if count := s.readConvergedState(p).countRows(keys); count != expectedCount {
+					s.fail("P2 atomicity", "%d of the rows %q exist, expected %d", count, keys, expectedCount)
+				}
+			}))
+		})
+	}
+}
+
+// The standby may yet be promoted, and report a window that the lag limit bounds.
+func TestRecoveryKeepsLagLimitInForce(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
+		healLink := s.dropMessages(isBetweenSites)
+		order, survivors := s.wipeMachines(s.machines[:2])
+		s.recordHistoryLoss(&historyLoss{survivor: east})
+		key := s.findKeyOfFirstShard(paddingPrefix)
+		if procedure := s.runRecovery(p, survivors, order); procedure.State != pb.Procedure_SUCCEEDED || s.tryPut(p, survivors[0], key) {
+			s.fail("P6 lag", "the recovery ended as {%v}, expected success and then no commit without the standby", procedure)
+		}
+		healLink()
+		s.requirePut(p, survivors[0], key)
+	}))
+}
+
+// readsAsAbsent reports whether m ever answers within duration that key does not exist.
+func (s *simulation) readsAsAbsent(p *process, m *machine, key []byte, duration time.Duration) bool {
+	for deadline := s.now + duration; s.now < deadline; p.sleep(pollInterval) {
+		response := awaitResult(p, clientTimeout, func(complete func(*pb.Response)) {
+			s.submitUnrecorded(m, &pb.Request{Get: &pb.GetRequest{Keys: [][]byte{key}}}, complete)
+		})
+		if read := response.GetGet(); read != nil && !read.Values[0].Found {
+			return true
+		}
+	}
+	return false
+}
+
+// The replicas of one shard are rolled back past a cross-shard commit, and the operator keeps the primary's history.
+func TestKeptHistoryOfPrimaryHasWholeTransactions(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkScriptAlone(findOptionsWithDistantKeys(siteShape{1, 1}), func(s *simulation, p *process) {
+		flags, shards := s.findDistantKeys()
+		// readFinalState overwrites the flags.
+		keys := [][]byte{append([]byte(paddingPrefix), flags[0]...), append([]byte(paddingPrefix), flags[1]...)}
+		var replicas []*machine
+		for _, id := range s.monitor.siteStates[east].Shards[shards[0]].Nodes {
+			replicas = append(replicas, s.machines[id-1])
+		}
+		backups := s.copyDisks(p, replicas, false)
+		s.requirePut(p, replicas[0], keys...)
+		p.sleep(time.Second)
+		for _, m := range s.listMachines(east) {
+			m.crash(true)
+		}
+		first := s.monitor.timelineOrder[0]
+		s.recordHistoryLoss(&historyLoss{survivor: east, cut: first.cut, sequencerTerm: first.sequencerTerm})
+		startFromBackups(replicas, diskRolledBack, backups)
+		for _, m := range s.listMachines(east) {
+			m.start()
+		}
+		s.requireFence(p)
+		s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true}, func(state *wire.SiteState) bool { return len(state.Timelines) > 1 })
+		s.requireWholeExport(s.readConvergedState(p), keys)
+	}))
+}
+
+// checkReturnOfLostNodes starts two nodes that `node recover` has given up with their old disks, and reads from them.
+// They reach the survivors for contactTime after their start, and never afterwards.
+func checkReturnOfLostNodes(standby siteShape, contactTime time.Duration) error {
+	return checkScriptAlone(Options{standbyShapes: []siteShape{standby}}, func(s *simulation, p *process) {
+		lost, key := s.machines[:2], s.findKeyOfFirstShard(paddingPrefix)
+		for _, m := range lost {
+			m.crash(true)
+		}
+		backups := s.copyDisks(p, lost, false)
+		order, survivors := s.wipeMachines(lost)
+		s.recordHistoryLoss(&historyLoss{survivor: east, isSplit: true})
+		s.runRecovery(p, survivors, order)
+		s.requirePut(p, survivors[0], key)
+		partitionTime := s.now + contactTime
+		s.dropMessages(func(from, to *machine, message wire.Message) bool {
+			return s.now >= partitionTime && !isBetweenSites(from, to, message) && slices.Contains(lost, from) != slices.Contains(lost, to)
+		})
+		startFromBackups(lost, diskRolledBack, backups)
+		if s.readsAsAbsent(p, lost[0], key, 15*time.Second) {
+			s.fail("P4 stale read", "a lost node reports the acknowledged row %q as absent", key)
+		}
+	})
+}
+
+func TestLostNodesWithOldDisksServeNoStaleRead(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkReturnOfLostNodes(siteShape{}, time.Hour), "beside the survivors")
+	require.NoError(t, checkReturnOfLostNodes(siteShape{}, time.Second), "after a second with the survivors")
+	require.NoError(t, checkReturnOfLostNodes(siteShape{1, 1}, 0), "beside the standby alone")
+}
+
+// The two nodes get the same inputs as in a restart after the death of the others, in which P3 requires them to serve.
+func TestLostNodesWithoutAnyWitnessServeNoStaleRead(t *testing.T) {
+	t.Parallel()
+	knownissue.RequireFailure(t, `^P4 stale read at .*: a lost node reports the acknowledged row`, checkReturnOfLostNodes(siteShape{}, 0))
+}
