@@ -209,6 +209,7 @@ func (a *Agent) Tick() {
 		a.lifecycle.group.maybeSaveSnapshot()
 	}
 	if a.leader != nil {
+		a.leader.maybeRaiseFencedState()
 		a.leader.tick()
 	}
 }
