@@ -84,5 +84,11 @@ func TestRecoveryDistrustsUncommittedCloseOfDeposedLeader(t *testing.T) {
 	lost := c.commit(newPut("key", "1"))
 	c.advance(time.Second)
 	survivor.worker = worker
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		_, isEpochRequest := message.(*wire.FreshEpochRequest)
+		return !isEpochRequest
+	}
+	c.advance(300 * time.Millisecond)
+	c.drops = nil
 	require.Less(t, c.recoverFrom(survivor), lost)
 }

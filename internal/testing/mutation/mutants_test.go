@@ -647,8 +647,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P8 lost batches are discarded before the standby has their rows", test: "TestLostBatchesAreKeptUntilTheStandbyHasTheirRows",
-		original:    `c.visibleCut >= s.barrier { request.DiscardUpTo`,
-		replacement: `true { request.DiscardUpTo`,
+		original:    `c.visibleCut >= s.barrier || c.state.LimitState`,
+		replacement: `true || c.state.LimitState`,
 	},
 	{
 		name: "P10 a vote in a known term is not persisted", test: "TestVoteInAKnownTermIsDurableBeforeItIsSent",
