@@ -17,7 +17,9 @@ const lostStateVersionGap = 1 << 20
 // The promotion of a split site must also pass the Modes of its second control group.
 func getMinStateVersion(current, next *wire.SiteState) uint64 {
 	endsSplit := isSplit(next) && next.SiteProcedure.GetId() != current.SiteProcedure.GetId()
-	if cause := next.Fence.GetCause(); cause == wire.Fence_LOST_HISTORY && cause != current.Fence.GetCause() || endsSplit {
+	// A site that is superseded fences itself before any shard could find that it has been rolled back.
+	cause := next.Fence.GetCause()
+	if (cause == wire.Fence_LOST_HISTORY || cause == wire.Fence_SUPERSEDED) && cause != current.Fence.GetCause() || endsSplit {
 		return next.Version + lostStateVersionGap
 	}
 	return getPromotionTerm(next)
