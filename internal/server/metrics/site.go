@@ -69,6 +69,7 @@ func (s scrape) collectStandby(standby *pb.StandbyStatus) {
 	s.addGauge("standby_lag_limit_seconds", "The configured lag limit.", convertMilliseconds(standby.LagLimitMs))
 	s.addFlag("standby_limit_lifted", "1 while the lag limit is not enforced.", standby.LimitLiftedReason != "")
 	s.addFlag("writes_refused", "1 while the lag limit refuses every write.", standby.WritesRefused)
+	s.addFlag("reads_refused", "1 while the lack of a read lease refuses every new read.", standby.ReadsRefused)
 }
 
 func convertMilliseconds(milliseconds uint64) (seconds float64) {
