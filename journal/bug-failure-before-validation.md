@@ -8,7 +8,6 @@
 - **Waiting is not enough.** After the abort, a write to a key that was read could get a lower timestamp than the commit that made the bound fail, and a snapshot between the two would contradict the failure.
   The abort therefore carries the refusal's timestamp, and later votes lie above it.
 - **Rejected:** treating a failure on a row that has changed since the read point as a conflict. That needs no coordinator, but a busy account would never report its bound.
-- **Limits:** if several shards find a failure, they do so at different timestamps. The transaction fails in a serial order, but a concurrent commit can decide which of the keys is named.
-  The refusal's timestamp is not replicated, so a resolver that asks a new leader before it has an epoch gets a lower one.
+- **Limits:** the shards vote at different timestamps, so the votes could still name the wrong key. From deployment version 3, a [check at one timestamp](bug-failure-shows-half-transaction.md) replaces the wait.
 - **Cost:** such a failure takes as long as the slowest vote, and holds the other shards' locks until then. A commit with conditions or `Add`s keeps 16 bytes per element in its gateway. Two protobuf fields, which older binaries ignore.
 - **Tests:** `refusal_test.go` in `internal/gateway` and `internal/shard`, and `TestOneShotMatchesSequentialEvaluation` in `client`.

@@ -36,6 +36,8 @@ type commitOperation struct {
 	// prepares is parallel to transaction.participants.
 	prepares   []wire.Prepare
 	voteShards []uint32
+	// firstFailure is the earliest in request order that the failure check has found so far.
+	firstFailure *valueFailure
 	// result.CommitTimestamp is set once the transaction has committed.
 	result pb.CommitResponse
 }
@@ -124,21 +126,28 @@ func (commit *commitOperation) prepare(s *services, call *Call) {
 }
 
 func (commit *commitOperation) handleOutcome(s *services, call *Call, result outcome) {
-	if err := result.err; result.commitTimestamp == 0 {
-		if err.Aborted && !s.isIDOfCurrentTimeline(commit.transaction.id) && s.mayHaveLostCommits(call.readPoint.GetTimeline()) {
-			// Another call may commit the request on a replaced primary. The calls that fail together share their error.
-			err = err.CloneVT()
-			err.Aborted = false
-		}
-		if err.Permanent && commit.isExpired {
-			err = err.CloneVT()
-			err.NotPrepared = true
-		}
-		s.calls.finishCall(call, err)
-		return
+	switch {
+	case result.commitTimestamp != 0:
+		commit.result.CommitTimestamp = uint64(result.commitTimestamp)
+		commit.acknowledge(s, call)
+	case result.uncheckedFailure != nil && !call.isAnswered:
+		commit.startFailureCheck(s, call, result.uncheckedFailure)
+	default:
+		commit.reportError(s, call, result.err)
 	}
-	commit.result.CommitTimestamp = uint64(result.commitTimestamp)
-	commit.acknowledge(s, call)
+}
+
+func (commit *commitOperation) reportError(s *services, call *Call, err *pb.Error) {
+	if err.Aborted && !s.isIDOfCurrentTimeline(commit.transaction.id) && s.mayHaveLostCommits(call.readPoint.GetTimeline()) {
+		// Another call may commit the request on a replaced primary. The calls that fail together share their error.
+		err = err.CloneVT()
+		err.Aborted = false
+	}
+	if err.Permanent && commit.isExpired {
+		err = err.CloneVT()
+		err.NotPrepared = true
+	}
+	s.calls.finishCall(call, err)
 }
 
 func (commit *commitOperation) acknowledge(s *services, call *Call) {

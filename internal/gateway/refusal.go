@@ -8,13 +8,15 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // A shard evaluates conditions and Adds on its latest rows, and validates only its own reads. Its
 // failure is the transaction's result only if the other shards' reads were valid, and no earlier
-// condition or Add fails there. The coordinator therefore sends no decision until it knows, because
-// that would release the read locks, and replace the missing votes by aborts without a reason (C9).
+// condition or Add fails there. See startFailureCheck (C9). Before version.V3, a leader may be unable
+// to answer that check. The coordinator then relies on the votes, and sends no decision until it has all, because
+// that would release the read locks, and replace the missing votes by aborts without a reason.
 
 // requestElement is a condition or a mutation.
 type requestElement struct {
@@ -49,6 +51,8 @@ type valueFailure struct {
 	// index is the position in transaction.elements, or their count if that is unknown.
 	index int
 	err   *pb.Error
+	// timestamp names a state in which this is the shard's first failure, and the shard's reads are valid.
+	timestamp kv.Timestamp
 }
 
 func isValueFailure(failure wire.Failure) bool {
@@ -58,6 +62,13 @@ func isValueFailure(failure wire.Failure) bool {
 
 // recordValueFailure keeps the failure that comes first in the request.
 func (t *transaction) recordValueFailure(vote *wire.Vote) {
+	if next := t.newValueFailure(kv.ShardID(vote.Shard), vote); t.failure == nil || next.index < t.failure.index {
+		t.failure = next
+	}
+}
+
+// newValueFailure finds the element of the request that vote names.
+func (t *transaction) newValueFailure(shard kv.ShardID, vote *wire.Vote) *valueFailure {
 	index, keyHash, earlierCount := 0, xxhash.Sum64(vote.Key), vote.KeyOccurrence
 	for ; index < len(t.elements); index++ {
 		if element := t.elements[index]; element.keyHash == keyHash && element.isCondition == (vote.Failure == wire.Failure_FAILURE_CONDITION) {
@@ -67,9 +78,7 @@ func (t *transaction) recordValueFailure(vote *wire.Vote) {
 			earlierCount--
 		}
 	}
-	if t.failure == nil || index < t.failure.index {
-		t.failure = &valueFailure{kv.ShardID(vote.Shard), index, convertFailure(vote.Failure, vote.Key)}
-	}
+	return &valueFailure{shard, index, markAborted(convertFailure(vote.Failure, vote.Key)), kv.Timestamp(vote.Timestamp)}
 }
 
 // isFailureSelfContained reports whether t.failure is the result whatever the other shards vote.
@@ -100,14 +109,17 @@ func (c *coordinator) receiveRefusal(t *transaction, p *participant, vote *wire.
 	}
 }
 
-// maybeReportFailure finishes t, which has a value failure, once the other votes allow it. It awaits even the
-// shards without reads and checks: after a no vote of one, another gateway may have released the read locks too early.
+// maybeReportFailure finishes t, which has a value failure, once the other votes allow it. Before version.V3 it awaits
+// even the shards without reads and checks: after a no vote of one, another gateway may have released the read locks too early.
 func (c *coordinator) maybeReportFailure(t *transaction) {
 	switch _, counts := t.summarizeVotes(); {
 	case counts[wire.TxnState_TXN_STATE_FORGOTTEN] > 0:
 		c.abort(t, t.defaultFailure, nil)
-	case counts[wire.TxnState_TXN_STATE_UNKNOWN] == 0 || t.isFailureSelfContained():
-		t.failure.err.Aborted = true
+	case t.isFailureSelfContained():
+		c.decide(t, outcome{err: t.failure.err})
+	case c.site.Allows(version.V3):
+		c.decide(t, outcome{err: markAborted(convertFailure(wire.Failure_FAILURE_NONE, nil)), uncheckedFailure: t.failure})
+	case counts[wire.TxnState_TXN_STATE_UNKNOWN] == 0:
 		c.decide(t, outcome{err: t.failure.err})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -18,6 +19,8 @@ func (h *harness) submitPayment() (transactionKey, *reply) {
 	key.fingerprint = computeFingerprint(commit)
 	return key, h.submit(request)
 }
+
+func withVersion2(_ *Config, site *wire.SiteState) { site.DeploymentVersion = uint32(version.V2) }
 
 func TestValueFailureIsFinalOnlyAfterValidReads(t *testing.T) {
 	for failure, code := range map[wire.Failure]pb.Error_Code{
@@ -48,7 +51,7 @@ func TestValueFailureIsFinalOnlyAfterValidReads(t *testing.T) {
 			"silent shard": {func(h *harness, _ transactionKey) { h.advance(timing.PrepareTimeout) }, pb.Error_CONFLICT},
 		} {
 			t.Run(failure.String()+"/"+name, func(t *testing.T) {
-				h := newHarness(t)
+				h := newHarness(t, withVersion2)
 				key, result := h.submitPayment()
 				h.deliverRefusal(key, 1, failure, findKey(1))
 				h.deliverVote(key, 1, aborted, 0) // The answer to a repeated prepare has no reason.
@@ -99,7 +102,7 @@ func TestFirstFailureInRequestOrderIsReported(t *testing.T) {
 		{refusal{0, overflow, 0}, refusal{1, overflow, 0}},
 		{refusal{1, overflow, 1}, refusal{0, overflow, 0}},
 	} {
-		h := newHarness(t)
+		h := newHarness(t, withVersion2)
 		key, request := h.newCommit()
 		for _, shard := range []kv.ShardID{1, 0, 1} {
 			request.Commit.Conditions = append(request.Commit.Conditions, &pb.Condition{Kind: pb.Condition_PRESENT, Key: findKey(shard)})

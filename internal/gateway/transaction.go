@@ -74,6 +74,8 @@ type outcome struct {
 	err             *pb.Error
 	// isIDInUse means that a participant has given its vote for the ID to a different request.
 	isIDInUse bool
+	// uncheckedFailure has caused the abort. Whether it is the commit's result depends on the other shards (C9).
+	uncheckedFailure *valueFailure
 }
 
 func (t *transaction) setParticipants(shards []kv.ShardID) {

@@ -23,7 +23,7 @@ func (rd *read) chooseTimestamp(keys [][]byte, voteLimit kv.Timestamp) {
 			continue
 		}
 		if writer, found := l.locks.FindWriter(key, voteLimit); found {
-			l.waiters.waitForRelease(writer, func() { rd.chooseTimestamp(keys[index:], rd.extendVoteLimit(key, voteLimit)) })
+			rd.waitForWriter(writer, func() { rd.chooseTimestamp(keys[index:], rd.extendVoteLimit(key, voteLimit)) })
 			return
 		}
 	}

@@ -105,7 +105,7 @@ func checkCommitBesideWaitingReads(t *testing.T, readCount int) error {
 
 func TestReadsOfInDoubtKeyDoNotBlockOtherKeys(t *testing.T) {
 	require.NoError(t, checkCommitBesideWaitingReads(t, 1000))
-	knownissue.RequireFailure(t, `got FAILURE_OVERLOADED$`, checkCommitBesideWaitingReads(t, 60_000))
+	require.NoError(t, checkCommitBesideWaitingReads(t, 60_000))
 }
 
 // checkDiffWithPauses lets node 3 fetch a row diff whose source is silent for pauseDuration after each part.

@@ -68,7 +68,7 @@ func newPrimaryLeader(local *localShard, shared *resources, reads *readServer) *
 	}
 	l.advisory = newLockService(local.env, &l.waiters, l.answerLock)
 	l.transactions = transactionTable{localShard: local, timeline: l.timeline, locks: l.locks, waiters: &l.waiters}
-	l.validator = validator{store: local.store, locks: l.locks}
+	l.validator = validator{store: local.store, locks: l.locks, at: kv.MaxTimestamp}
 	l.shipper = newShipper(local, &l.leader)
 	l.confirmations = confirmationQueue{localShard: local}
 	return l

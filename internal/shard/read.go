@@ -104,12 +104,23 @@ func (rd *read) markSlow() {
 	rd.server.slowReads.add(rd, rd.server.env.Now()+timing.SlowReadLifetime)
 }
 
+// waitForWriter calls resume after writer has published its writes or released its locks, or refuses the read.
+func (rd *read) waitForWriter(writer *transaction, resume func()) {
+	if waiters := &rd.leader.waiters; waiters.hasCapacityFor(writer) {
+		waiters.waitForRelease(writer, resume)
+	} else {
+		rd.fail(wire.Failure_FAILURE_OVERLOADED)
+	}
+}
+
 func (rd *read) resume(loaded *storage.Load) {
 	switch {
 	case rd.isAbandoned():
 		rd.server.slowReads.remove(rd)
 	case !rd.server.isOnTimeline(rd.request.Timeline):
 		rd.fail(wire.Failure_FAILURE_WRONG_MODE)
+	case rd.request.Check != nil:
+		rd.check(loaded)
 	case rd.request.Range != nil:
 		rd.scan()
 	default:
@@ -146,7 +157,7 @@ func (rd *read) get(loaded *storage.Load) {
 					continue
 				}
 				rd.markSlow()
-				rd.leader.waiters.waitForRelease(writer, rd.run)
+				rd.waitForWriter(writer, rd.run)
 				return
 			}
 		}

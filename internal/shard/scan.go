@@ -82,7 +82,7 @@ func (rd *read) scan() {
 	rd.markSlow()
 	if rd.leader != nil {
 		if writer, found := rd.leader.locks.FindRangeWriter(kv.RangeSet{keyRange}, at); found {
-			rd.leader.waiters.waitForRelease(writer, rd.run)
+			rd.waitForWriter(writer, rd.run)
 			return
 		}
 	}

@@ -15,16 +15,18 @@ import (
 type validator struct {
 	store *storage.Store
 	locks *locks.Table[*transaction]
+	// at is the timestamp of the rows that conditions and Adds see. A vote uses kv.MaxTimestamp.
+	at kv.Timestamp
 }
 
-// validateReads checks that nothing t read has a version above its start timestamp.
+// validateReads checks that nothing t read has a version above its start timestamp. For a key, it ignores those above v.at.
 func (v *validator) validateReads(t *transaction) (failure wire.Failure, key []byte) {
 	store, start := v.store, kv.Timestamp(t.request.StartTimestamp)
 	if len(t.request.ReadKeys)+len(t.claim.ReadRanges) > 0 && start < store.CheckpointTimestamp() {
 		return wire.Failure_FAILURE_EXPIRED, nil
 	}
 	for _, key := range t.request.ReadKeys {
-		if store.HasChangedSince(key, start) {
+		if store.HasChangedBetween(key, start, v.at) {
 			return wire.Failure_FAILURE_CONFLICT, key
 		}
 	}
@@ -48,11 +50,11 @@ type evaluation struct {
 	rows stepRows
 }
 
-// evaluate checks t against the latest committed rows. No other transaction may hold a conflicting lock on them.
+// evaluate checks t against the committed rows at v.at. No other transaction may hold a conflicting lock on them.
 func (v *validator) evaluate(t *transaction, loaded *storage.Load) evaluation {
 	var missingKeys [][]byte
 	for index, condition := range t.request.Conditions {
-		value, version, result := v.store.Get(condition.Key, kv.MaxTimestamp, loaded)
+		value, version, result := v.store.Get(condition.Key, v.at, loaded)
 		holds := isSatisfied(condition, result == storage.Found, value, version)
 		if result == storage.NeedsLoad {
 			row, isSkipped := v.store.FindSkippedRow(condition.Key, loaded)
@@ -100,7 +102,7 @@ func (v *validator) evaluateAdds(t *transaction, loaded *storage.Load, missingKe
 }
 
 func (v *validator) readInteger(key []byte, loaded *storage.Load) stepRow {
-	value, result := v.store.GetInteger(key, loaded)
+	value, result := v.store.GetInteger(key, v.at, loaded)
 	if result == storage.NeedsLoad {
 		if _, isSkipped := v.store.FindSkippedRow(key, loaded); isSkipped {
 			result = storage.NotInteger

@@ -180,7 +180,7 @@ func (l *primaryLeader) voteNo(t *transaction, failure wire.Failure, key []byte)
 // the older may wait.
 func (l *primaryLeader) waitOrDie(t, holder *transaction, key []byte) {
 	canDeadlock := t.isCrossShard() && holder.isCrossShard() && holder.request != nil && holder.phase != phaseDeciding
-	if canDeadlock && !isOlder(t, holder) {
+	if canDeadlock && !isOlder(t, holder) || !l.waiters.hasCapacityFor(holder) {
 		l.voteNo(t, wire.Failure_FAILURE_CONFLICT, key)
 		return
 	}

@@ -5,6 +5,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
 )
 
+// maxLockWaiterCount is the part of maxWaiterCount that the waits for transactions' locks may fill.
+const maxLockWaiterCount = maxWaiterCount / 4 * 3
+
 // waitList holds the continuations that wait for one event.
 type waitList []func()
 
@@ -36,6 +39,12 @@ func (q *waiterQueue) wake(list *waitList) {
 func (q *waiterQueue) resumeLater(resume func()) {
 	q.wait(&q.ready, resume)
 	q.scheduleResume()
+}
+
+// hasCapacityFor reports whether another request may wait for holder. One holder gets at most as many waiters as
+// there are free slots, so that a transaction in doubt leaves some to other holders, and all leave some to other waits.
+func (q *waiterQueue) hasCapacityFor(holder *transaction) bool {
+	return len(holder.waiters) < maxLockWaiterCount-q.count
 }
 
 // waitForRelease calls resume after holder has published its writes or released its locks.

@@ -52,9 +52,9 @@ func TestJobsRunConcurrentlyWithWrites(t *testing.T) {
 
 			index := random.IntN(transferAccountCount)
 			key := []byte(formatAccountKey(index))
-			balance, result := store.GetInteger(key, nil)
+			balance, result := store.GetInteger(key, kv.MaxTimestamp, nil)
 			if result == storage.NeedsLoad {
-				balance, _ = store.GetInteger(key, runLoad(t, store, key))
+				balance, _ = store.GetInteger(key, kv.MaxTimestamp, runLoad(t, store, key))
 			}
 			requireEqual(t, "balance", balance, balances[index])
 		}

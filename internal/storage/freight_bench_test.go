@@ -103,8 +103,8 @@ func (shard *freightShard) read(key []byte, expected storage.Result) []byte {
 
 func (shard *freightShard) addToAccount() {
 	leader, key := shard.stores[0], shard.formatKey("account", shard.drawZipf(freightAccountCount, 0.99), false)
-	if _, result := leader.GetInteger(key, nil); result == storage.NeedsLoad {
-		leader.GetInteger(key, runLoad(shard.b, leader, key))
+	if _, result := leader.GetInteger(key, kv.MaxTimestamp, nil); result == storage.NeedsLoad {
+		leader.GetInteger(key, kv.MaxTimestamp, runLoad(shard.b, leader, key))
 	}
 	var payload [binary.MaxVarintLen64]byte
 	operand := kv.UnboundedOperand(shard.random.Int64N(2_000_000) - 1_000_000)

@@ -173,9 +173,9 @@ func (model *storeModel) checkAllReads(t *rapid.T) {
 	at := drawTimestamp(t, model.store.CheckpointTimestamp(), model.newest)
 	rows := model.history.getRows(kv.MaxTimestamp)
 	for _, key := range modelKeys {
-		integer, result := model.store.GetInteger([]byte(key), model.lastLoad)
+		integer, result := model.store.GetInteger([]byte(key), kv.MaxTimestamp, model.lastLoad)
 		if result == storage.NeedsLoad {
-			integer, result = model.store.GetInteger([]byte(key), runLoad(t, model.store, []byte(key)))
+			integer, result = model.store.GetInteger([]byte(key), kv.MaxTimestamp, runLoad(t, model.store, []byte(key)))
 		}
 		expectedInteger, isInteger := kv.ParseInteger(rows[key].Value)
 		expectedResult := storage.Found

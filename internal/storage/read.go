@@ -70,10 +70,10 @@ func (s *Store) Get(key []byte, at kv.Timestamp, loaded *Load) (value []byte, ve
 	}
 }
 
-// GetInteger reads the latest value of key as an integer, in amortized constant
-// time. An absent key reads as zero. loaded may be nil.
-func (s *Store) GetInteger(key []byte, loaded *Load) (int64, Result) {
-	state, ok := s.read(key, kv.MaxTimestamp, loaded)
+// GetInteger reads key as an integer at the timestamp at, which must not be below the checkpoint. The latest
+// value takes amortized constant time. An absent key reads as zero. loaded may be nil.
+func (s *Store) GetInteger(key []byte, at kv.Timestamp, loaded *Load) (int64, Result) {
+	state, ok := s.read(key, at, loaded)
 	switch {
 	case !ok:
 		return 0, NeedsLoad

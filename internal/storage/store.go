@@ -198,6 +198,17 @@ func (s *Store) HasChangedSince(key []byte, since kv.Timestamp) bool {
 	return newest != nil && newest.maxTimestamp > since
 }
 
+// HasChangedBetween is HasChangedSince without the versions above upTo.
+func (s *Store) HasChangedBetween(key []byte, since, upTo kv.Timestamp) bool {
+	versions := s.getVersions()
+	for v := versions.findNewest(key); v != nil && v.maxTimestamp > since; v = versions.getVersion(v.previous) {
+		if v.maxTimestamp <= upTo || v.timestamp > since && v.timestamp <= upTo {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Store) getVersions() *versionIndex {
 	if s.updateIndex(); s.versions == nil {
 		s.versions = newVersionIndex(&s.delta, s.view.timestamp)

@@ -68,7 +68,7 @@ func TestPartialSumsMayOverflow(t *testing.T) {
 		store.Apply(newCommit(2, newAdd("counter", math.MaxInt64)))
 		store.Apply(newCommit(3, newAdd("counter", math.MaxInt64)))
 		runCheckpoint(t, store, 3)
-		integer, _ := store.GetInteger([]byte("counter"), runLoad(t, store, []byte("counter")))
+		integer, _ := store.GetInteger([]byte("counter"), kv.MaxTimestamp, runLoad(t, store, []byte("counter")))
 		requireEqual(t, "counter", integer, math.MaxInt64-1)
 	})
 }

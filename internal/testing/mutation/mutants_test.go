@@ -63,6 +63,21 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
+		name: "C9 a value failure is reported without a check of the other shards", test: "TestEarlierConditionIsCheckedAtTimestampOfFailure",
+		original:    `case t.isFailureSelfContained():`,
+		replacement: `case true:`,
+	},
+	{
+		name: "C9 a check ignores undecided writes", test: "TestCheckWaitsForEarlierVoteAndPrecedesLaterOnes",
+		original:    `rd.findCheckedWriter(t); found`,
+		replacement: `rd.findCheckedWriter(t); found && false`,
+	},
+	{
+		name: "C9 a check sees the latest rows", test: "TestCheckSeesOnlyCommitsUpToItsTimestamp",
+		original:    `locks.NewTable[*transaction](), at: rd.at}`,
+		replacement: `locks.NewTable[*transaction](), at: rd.at + 1<<32}`,
+	},
+	{
 		name: "C9 a write votes below the refusal that has released its key", test: "TestWriteAfterAbortVotesAboveRefusalOfOtherShard",
 		original:    `l.maxTimestamp = max(l.maxTimestamp, kv.Timestamp(request.RefusalTimestamp))`,
 		replacement: ``,

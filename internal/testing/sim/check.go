@@ -160,26 +160,13 @@ func (s *simulation) checkCommit(m *model, t *transaction) {
 		}
 		s.checkRead(m, read, request.ReadPoint)
 	}
-	readKeys := slices.Clone(request.ReadKeys)
-	for _, keyRange := range request.ReadRanges {
-		for _, key := range m.listKeys(kv.Range{Start: keyRange.Start, End: keyRange.End}) {
-			readKeys = append(readKeys, []byte(key))
-		}
-	}
-	for _, key := range readKeys {
+	for _, key := range m.listReadKeys(request) {
 		if latest := m.getLatest(key); latest.timestamp > begin {
 			s.fail("P4 validation", "transaction %v read %q at %v and committed at %v, but the key was written at %v",
 				t.id, key, begin, t.commitTimestamp, latest.timestamp)
 		}
 	}
-	var checkedKeys [][]byte
-	for _, condition := range request.Conditions {
-		checkedKeys = append(checkedKeys, condition.Key)
-	}
-	for _, mutation := range request.Mutations {
-		checkedKeys = append(checkedKeys, mutation.Key)
-	}
-	for _, key := range checkedKeys {
+	for _, key := range listCheckedKeys(request) {
 		if latest := m.getLatest(key); !isSatisfied(request, key, latest) {
 			s.fail("P4 condition", "transaction %v committed at %v, but %q was %+v: %v", t.id, t.commitTimestamp, key, latest, request)
 		}
@@ -291,5 +278,33 @@ func (s *simulation) checkFailedCondition(m *model, t *transaction) {
 	}
 	if !slices.ContainsFunc(candidates, func(v rowVersion) bool { return !isSatisfied(t.request, key, v) }) {
 		s.fail("P4 failed condition", "transaction %v got %v, but the key had only the versions %+v: %v", t.id, t.abortReason, candidates, t.request)
+	}
+	if t.wasFailureChecked {
+		s.checkFailedKey(m, t, begin)
+	}
+}
+
+// checkFailedKey requires one state since begin in which t's reads are valid, and its first failure is on the reported key.
+func (s *simulation) checkFailedKey(m *model, t *transaction, begin kv.Timestamp) {
+	request, key := t.request, t.abortReason.Error.Key
+	readTimestamp, readKeys := kv.Timestamp(request.ReadPoint.Timestamp), m.listReadKeys(request)
+	if len(readKeys) > 0 {
+		// Like a commit, the failure may take effect at any time after the reads.
+		begin = max(begin, readTimestamp)
+	}
+	candidates := []kv.Timestamp{begin}
+	for _, checkedKey := range listCheckedKeys(request) {
+		for _, v := range m.versions[string(checkedKey)] {
+			if v.timestamp > begin && v.timestamp < t.abortLimit {
+				candidates = append(candidates, v.timestamp)
+			}
+		}
+	}
+	s.counts["checked failure"]++
+	if !slices.ContainsFunc(candidates, func(at kv.Timestamp) bool {
+		isStale := func(readKey []byte) bool { return m.getVersion(readKey, at).timestamp > readTimestamp }
+		return bytes.Equal(m.findFailedKey(request, at), key) && !slices.ContainsFunc(readKeys, isStale)
+	}) {
+		s.fail("P4 failed key", "transaction %v got %v, which is its result at none of %v: %v", t.id, t.abortReason, candidates, request)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // history records every call at its gateway. That interval lies inside the
@@ -21,6 +22,8 @@ type history struct {
 	reads []*call
 	// boundReads maps a bound read point to the call that chose it.
 	boundReads map[*pb.ReadPoint]*call
+	// firstLockCalls has the first Get of each lock owner.
+	firstLockCalls map[uint64]*call
 	// pinnedPoints are the snapshots that have been pinned, whether or not they were released.
 	pinnedPoints []*pb.ReadPoint
 	// keptPoints are the snapshots that clients read until the end of the run.
@@ -75,6 +78,8 @@ type transaction struct {
 	abortReason *pb.Response
 	// abortLimit is above every timestamp that had been issued at that response.
 	abortLimit kv.Timestamp
+	// wasFailureChecked means that the deployment version of that response's gateway makes it the result of one state (C9).
+	wasFailureChecked bool
 	// isFinal means that a Resolve has excluded a later commit.
 	isFinal bool
 }
@@ -83,6 +88,7 @@ func newHistory() history {
 	return history{
 		transactions: map[*pb.CommitRequest]*transaction{}, originals: map[*pb.CommitRequest]*pb.CommitRequest{},
 		requestCounts: map[kv.TxnID]int{}, boundReads: map[*pb.ReadPoint]*call{}, relayedCalls: map[uint64]*relayedCall{},
+		firstLockCalls: map[uint64]*call{},
 	}
 }
 
@@ -99,6 +105,9 @@ func (s *simulation) recordRequest(m *machine, request *pb.Request) *call {
 	c := &call{machine: m, request: request, neededLease: s.isLeasePromised(m)}
 	for _, t := range s.monitor.timelineOrder {
 		c.before = append(c.before, timelineProgress{t, t.completed, t.isSuperseded, t.isReplaced})
+	}
+	if owner := request.Get.GetLockOwner(); owner != 0 && s.history.firstLockCalls[owner] == nil {
+		s.history.firstLockCalls[owner] = c
 	}
 	commit := cmp.Or(s.history.originals[request.Commit], request.Commit, request.Resolve.GetRequest())
 	if commit == nil {
@@ -158,9 +167,9 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 		s.recordAbort(t, response)
 	case c.request.Commit != nil && code != pb.Error_OUTCOME_UNKNOWN && t.submitCount == 1:
 		// An error for a repeated ID may be a refusal to admit it, which says nothing about the first request.
-		s.recordRejection(t, response)
+		s.recordRejection(c, response)
 	case c.request.Commit != nil && response.Error.GetAborted() && t.abortReason == nil && t.timeline.getID() == c.machine.instance.gatewayState.Mode.Timeline:
-		s.recordRejection(t, response)
+		s.recordRejection(c, response)
 	case c.request.Commit.GetRepeatable() && response.Error.GetAborted():
 		s.recordAbort(t, response)
 	}
@@ -193,6 +202,11 @@ func (s *simulation) recordRead(c *call) {
 		}
 	case used.Timestamp != 0 && used.Timestamp == c.request.Get.GetPreviousReadPoint().GetTimestamp() && used.Binding == nil:
 		s.counts["lock grant at the previous read point"]++
+		// The snapshot belongs to the whole transaction, which began with the owner's first request.
+		if first := s.history.firstLockCalls[c.request.Get.LockOwner].getProgress(t); timestamp < first.completed || first.isSuperseded {
+			s.fail("P4 real-time order", "a lock grant kept the read point %v, but its transaction began after a call at %v had finished (on a later timeline: %t)",
+				timestamp, first.completed, first.isSuperseded)
+		}
 	case used.Standby:
 		s.counts["standby read"]++
 		if used.Timestamp < requested.MinTimestamp {
@@ -255,8 +269,10 @@ func isShardVerdict(response *pb.Response) bool {
 	return response.Error.GetAborted() || code == pb.Error_CONFLICT || code == pb.Error_CONDITION_FAILED || code == pb.Error_INVALID_ARGUMENT
 }
 
-// recordRejection records the error of t's only Commit call.
-func (s *simulation) recordRejection(t *transaction, response *pb.Response) {
+// recordRejection records the error of c, a transaction's only Commit call.
+func (s *simulation) recordRejection(c *call, response *pb.Response) {
+	t := c.transaction
+	t.wasFailureChecked = c.machine.instance.gatewayState.Allows(version.V3)
 	if epochs := t.timeline.epochs; len(epochs) > 0 {
 		t.abortLimit = (epochs[len(epochs)-1].epoch + 1).Timestamp()
 	}

@@ -91,15 +91,56 @@ func (m *model) applyMutations(request *pb.CommitRequest, at kv.Timestamp) {
 // isSatisfied reports whether request's conditions and bounds on key hold for its version v.
 func isSatisfied(request *pb.CommitRequest, key []byte, v rowVersion) bool {
 	for _, condition := range request.Conditions {
-		holds := v.exists == (condition.Kind != pb.Condition_ABSENT)
-		if condition.Kind == pb.Condition_VALUE_EQUALS {
-			holds = holds && bytes.Equal(v.value, condition.Value)
-		}
-		if bytes.Equal(condition.Key, key) && !holds {
+		if bytes.Equal(condition.Key, key) && !v.meetsCondition(condition) {
 			return false
 		}
 	}
 	return !slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool {
-		return bytes.Equal(mutation.Key, key) && mutation.Minimum != nil && v.getInteger()+mutation.Amount < *mutation.Minimum
+		return bytes.Equal(mutation.Key, key) && !v.meetsBound(mutation)
 	})
+}
+
+func (v rowVersion) meetsCondition(condition *pb.Condition) bool {
+	return v.exists == (condition.Kind != pb.Condition_ABSENT) && (condition.Kind != pb.Condition_VALUE_EQUALS || bytes.Equal(v.value, condition.Value))
+}
+
+func (v rowVersion) meetsBound(mutation *pb.Mutation) bool {
+	return mutation.Minimum == nil || v.getInteger()+mutation.Amount >= *mutation.Minimum
+}
+
+// findFailedKey returns the key of the first condition or bound of request that fails at the timestamp at, or nil.
+func (m *model) findFailedKey(request *pb.CommitRequest, at kv.Timestamp) []byte {
+	for _, condition := range request.Conditions {
+		if !m.getVersion(condition.Key, at).meetsCondition(condition) {
+			return condition.Key
+		}
+	}
+	for _, mutation := range request.Mutations {
+		if !m.getVersion(mutation.Key, at).meetsBound(mutation) {
+			return mutation.Key
+		}
+	}
+	return nil
+}
+
+// listCheckedKeys returns the keys of request's conditions and mutations.
+func listCheckedKeys(request *pb.CommitRequest) (keys [][]byte) {
+	for _, condition := range request.Conditions {
+		keys = append(keys, condition.Key)
+	}
+	for _, mutation := range request.Mutations {
+		keys = append(keys, mutation.Key)
+	}
+	return keys
+}
+
+// listReadKeys returns the read keys of request, and the keys that its read ranges have ever had.
+func (m *model) listReadKeys(request *pb.CommitRequest) [][]byte {
+	keys := slices.Clone(request.ReadKeys)
+	for _, keyRange := range request.ReadRanges {
+		for _, key := range m.listKeys(kv.Range{Start: keyRange.Start, End: keyRange.End}) {
+			keys = append(keys, []byte(key))
+		}
+	}
+	return keys
 }
