@@ -305,3 +305,46 @@ func TestLostNodesWithoutAnyWitnessServeNoStaleRead(t *testing.T) {
 	t.Parallel()
 	knownissue.RequireFailure(t, `^P4 stale read at .*: a lost node reports the acknowledged row`, checkReturnOfLostNodes(siteShape{}, 0))
 }
+
+// The leader of a shard logs a commit that reaches no follower, and its successor reports an abort. The control loses that leader's disk instead.
+func TestRecoveryExportsNoAbortedTransactionAsCommitted(t *testing.T) {
+	t.Parallel()
+	checkExport := func(doesLeaderSurvive bool) error {
+		return checkScriptAlone(Options{standbyShapes: []siteShape{{}}}, func(s *simulation, p *process) {
+			leader, lost := s.splitReplicasOfFirstShard()
+			key := s.findKeyOfFirstShard(paddingPrefix)
+			call := func(m *machine, request *pb.Request) *pb.Response {
+				return awaitResult(p, 5*time.Second, func(complete func(*pb.Response)) { s.submitUnrecorded(m, request, complete) })
+			}
+			point := call(leader, &pb.Request{Begin: &pb.BeginRequest{}}).GetBegin().GetReadPoint()
+			commit := &pb.CommitRequest{
+				TransactionId: kv.NewTxnID(kv.Timestamp(point.Timestamp).Epoch(), 0, 1).Append(nil), ReadPoint: point, Mutations: []*pb.Mutation{newPut(key, nil)},
+			}
+			healLog := s.dropMessages(func(from, _ *machine, message wire.Message) bool {
+				raft, isRaft := message.(*wire.Raft)
+				return isRaft && raft.Shard == 0 && from == leader
+			})
+			s.submitUnrecorded(leader, &pb.Request{Commit: commit}, func(*pb.Response) {})
+			p.sleep(100 * time.Millisecond)
+			leader.crash(true)
+			healLog()
+			p.sleep(2 * time.Second)
+			if response := call(lost[0], &pb.Request{Resolve: &pb.ResolveRequest{Request: commit}}); response.GetResolve() == nil || response.Resolve.SizeVT() != 0 {
+				s.fail("setup", "Resolve returned {%v}, expected an abort", response)
+			}
+			if !doesLeaderSurvive {
+				lost[0] = leader
+			}
+			order, survivors := s.wipeMachines(lost)
+			s.recordHistoryLoss(&historyLoss{survivor: east})
+			leader.start()
+			s.runRecovery(p, survivors, order)
+			s.startLostNodes(order)
+			if slices.ContainsFunc(s.listEntriesOfKeys(s.readConvergedState(p), key), (*pb.LostTransaction).GetComplete) {
+				s.fail("P2 outcome", "a transaction that was reported as aborted has a complete entry")
+			}
+		})
+	}
+	require.NoError(t, checkExport(false))
+	knownissue.RequireFailure(t, `^P2 outcome at .*: a transaction that was reported as aborted has a complete entry$`, checkExport(true))
+}
