@@ -52,7 +52,9 @@ func (c *checker) checkFeeds() {
 func (c *checker) checkFeedOrder(feed *Feed) {
 	var previous FeedTransaction
 	for _, t := range feed.Transactions {
-		if cmp.Or(cmp.Compare(t.Timestamp, previous.Timestamp), cmp.Compare(t.ID, previous.ID)) <= 0 || t.Timestamp <= t.Resolved {
+		// Different requests can share an ID and a timestamp.
+		order := cmp.Or(cmp.Compare(t.Timestamp, previous.Timestamp), cmp.Compare(t.ID, previous.ID))
+		if order < 0 || order == 0 && slices.Equal(t.Mutations, previous.Mutations) || t.Timestamp <= t.Resolved {
 			c.addViolation(ChangeFeed, "%s repeats or reorders %s at %v: it follows %s at %v and the resolved timestamp %d", feed.Name, t.ID, t.Position, previous.ID, previous.Position, t.Resolved)
 		}
 		previous = t
@@ -70,7 +72,6 @@ func (c *checker) checkFeedContent(feed *Feed) {
 			byMarker[markerAt{marker, t.Position}] = index
 		}
 	}
-	// Requests that share an ID and a timestamp are delivered as one transaction.
 	expected := make([][]Mutation, len(feed.Transactions))
 	for _, committed := range c.commits {
 		if committed.Timestamp <= feed.Start || !c.includes(feed.Last.Timeline, committed.Position) && feed.End != FeedComplete {
@@ -83,7 +84,7 @@ func (c *checker) checkFeedContent(feed *Feed) {
 			isDelivered = isDelivered && isDue
 		}
 		if isDelivered {
-			expected[index] = append(expected[index], committed.attempt.Mutations...)
+			expected[index] = committed.attempt.Mutations
 		} else if isDue {
 			c.addViolation(ChangeFeed, "%s has a gap: it reached %v without %v at %v", feed.Name, feed.Last, committed.operation, committed.Position)
 		}
