@@ -11,7 +11,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
 // Window is a period to any point of which a backup can be restored.
@@ -131,7 +130,7 @@ func (s *State) checkTimestamp(ctx context.Context, window Window, isAmbiguous b
 		}
 		end, timestamp := previous.End, s.Position.Timestamp
 		isAmbiguous = previous.Sequence != 0 && end.Timeline != s.Position.Timeline && timestamp > end.Timestamp &&
-			kv.Timestamp(timestamp) <= failover.GetParentTimestampLimit(kv.Timestamp(end.Timestamp))
+			kv.Timestamp(timestamp).Epoch() < kv.Timestamp(end.Timestamp).Epoch()+kv.TimelineEpochGap
 	}
 	if !isAmbiguous {
 		return nil

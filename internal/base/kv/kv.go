@@ -36,6 +36,9 @@ const ControlGroup ShardID = math.MaxUint16
 // Epoch is a 48-bit value issued by the sequencer.
 type Epoch uint64
 
+// TimelineEpochGap is the least distance between a timeline's first epoch and its fork.
+const TimelineEpochGap Epoch = 1 << 34
+
 // Timestamp is an Epoch followed by a 16-bit counter.
 type Timestamp uint64
 

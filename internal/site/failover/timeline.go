@@ -11,7 +11,7 @@ import (
 // epochGap separates a new timeline's epochs from the highest known reservation.
 // An old primary that keeps running would need 1,024 elections or 17 billion
 // epochs to close it, and the 48-bit epochs allow about 10,000 timelines.
-const epochGap kv.Epoch = 1 << 34
+const epochGap = kv.TimelineEpochGap
 
 // epochStripeSize divides the epochs into stripes that alternate between the sites. A timeline starts
 // with one of its site's, so sibling timelines issue different epochs, and an ID belongs to one of them.
