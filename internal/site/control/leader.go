@@ -43,6 +43,8 @@ type leader struct {
 	isStale                               bool
 	lastEvaluation, lastCut, lastBacklogs time.Duration
 	isProposingState, isProposingCut      bool
+	// unadoptedState is the newest state that a node has sent and the group may lack, or nil.
+	unadoptedState *wire.SiteState
 	// reply is sent when the state in flight has been applied.
 	reply *deferredReply
 	// procedureID has been the site procedure since procedureSeenAt.
@@ -129,6 +131,7 @@ func (l *leader) flush() {
 		l.maybeProposeCut()
 		l.updateProgress()
 		l.maybeProposeAdoptedState()
+		l.maybeOutrankLostState()
 		if !l.isProposingState {
 			l.proposeState(failover.Advance(l.state, l.observe()))
 		}

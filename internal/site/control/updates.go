@@ -48,6 +48,8 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 		}
 		if a.leader == nil || mayGroupAdopt(a.state, state) || isStandby(a.state) && state.IsRemoved(a.config.Self) {
 			a.adoptState(state)
+		} else if state.Version > max(a.state.Version, a.leader.unadoptedState.GetVersion()) {
+			a.leader.unadoptedState = state
 		}
 	}
 	if a.detector.findPeer(from) == nil {
