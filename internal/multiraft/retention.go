@@ -97,6 +97,11 @@ func (r *Replica) receiveLogTruncated(notice *wire.LogTruncated) {
 		}
 		return
 	}
+	isRebuilt, effects := r.recovery.ReceiveDivergentPosition(new(r.getView()), kv.NodeOfReplica(notice.From), notice.Applied)
+	if r.applyEffects(effects); isRebuilt {
+		r.env.Logger().Warn("the replica has diverged from its group under an equal term, and is rebuilt", "group", r.group, "term", notice.Term)
+		return
+	}
 	// Either a snapshot has been installed, or this shows the leader that the two have diverged.
 	r.outbox.sendRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.id, To: &notice.From, Term: &notice.Term, Index: &r.applied.Index})
 }

@@ -52,7 +52,12 @@ func (m *Machine) MayDiscard(v *View, node kv.NodeID, position *wire.LogPosition
 	}
 	if v.Now >= poll.nextQuery {
 		poll.nextQuery = v.Now + timing.LogQueryInterval
-		effects.addMessage(v.newLogQuery(poll.nonce), v.ListPeerNodes(possibleHolders, false)...)
+		query := v.newLogQuery(poll.nonce)
+		if !excludesEntry(position, entry) && haveDifferentTermEnds(position, v.Applied) {
+			// The other history may have an entry with this term and index too.
+			query.Applied = v.Applied.CloneVT()
+		}
+		effects.addMessage(query, v.ListPeerNodes(possibleHolders, false)...)
 	}
 	return false, effects
 }

@@ -118,7 +118,7 @@ func (m *Machine) BuildLogReport(v *View, query *wire.LogQuery) *wire.LogReport 
 		Shard: uint32(v.Group), From: v.ID, Term: v.Term, LastTerm: v.Last.Term, LastIndex: v.Last.Index,
 		Applied:  &wire.LogPosition{Index: v.Applied.Index, Term: v.Applied.Term, Voters: v.Applied.Voters, Learners: v.Applied.Learners},
 		IsLeader: v.IsRaftLeader, IsSuspect: m.IsSuspect() || m.claim != nil, HasAdvanced: v.HasAdvanced,
-		IsDivergent: excludesEntry(v.Applied, committed), HasEntry: committed.Index != 0 && v.provesEntry(committed),
+		IsDivergent: excludesEntry(v.Applied, committed), HasEntry: committed.Index != 0 && v.provesEntry(committed) && !haveDifferentTermEnds(v.Applied, query.GetApplied()),
 	}
 }
 
