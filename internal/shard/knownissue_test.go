@@ -57,7 +57,7 @@ func checkVoterOfOtherHistory(t *testing.T, extraRowCount int) error {
 
 func TestVoterThatDivergedUnderEqualTermIsRebuilt(t *testing.T) {
 	require.NoError(t, checkVoterOfOtherHistory(t, 0))
-	knownissue.RequireFailure(t, `^node 3 has not caught up after 2m0s`, checkVoterOfOtherHistory(t, 10))
+	require.NoError(t, checkVoterOfOtherHistory(t, 10))
 }
 
 // checkResumedPrimary lets a primary continue from a memory snapshot that lacks a commit of its standby. It runs for isolationTime before they meet.
