@@ -46,7 +46,9 @@ func TestRolledBackControlGroupFencesItselfAndRejoins(t *testing.T) {
 		}
 	}
 	for _, isLate := range []bool{false, true} {
-		require.NoError(t, checkSeeds(func(seed uint64) error { return checkLostControlState(seed, isLate, changeLimit, (*simulation).promoteSurvivor) }))
+		require.NoError(t, checkSeeds(func(seed uint64) error {
+			return checkLostControlState(seed, isLate, changeLimit, (*simulation).promoteSurvivor)
+		}))
 	}
 }
 
@@ -59,6 +61,8 @@ func TestStandbyRestoredFromItsTimeAsPrimaryFollowsAgain(t *testing.T) {
 		p.sleep(3 * time.Second)
 	}
 	for _, isLate := range []bool{false, true} {
-		require.NoError(t, checkSeeds(func(seed uint64) error { return checkLostControlState(seed, isLate, switchOver, func(*simulation, *process) {}) }))
+		require.NoError(t, checkSeeds(func(seed uint64) error {
+			return checkLostControlState(seed, isLate, switchOver, func(*simulation, *process) {})
+		}))
 	}
 }
