@@ -6,7 +6,7 @@
 
 **Cause.** Pebble's syncing file does not close its descriptor if its last sync fails. The merge began because its output is estimated from the share of deleted rows, not of their bytes.
 
-**Fix.** A table's file is closed in any case. The estimate is unchanged, so such a merge still starts and is abandoned; the opposite error is the known issue `deleted-large-rows-free-no-space`.
+**Fix.** A table's file is closed in any case. The estimate is unchanged, so such a merge still starts and is abandoned; the opposite error has [its own entry](bug-deleted-large-rows-free-no-space.md).
 
 **Cost.** None.
 

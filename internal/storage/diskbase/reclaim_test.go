@@ -63,3 +63,32 @@ func TestLowSpaceMergesDeletionsIfTheOutputFits(t *testing.T) {
 	}))
 	require.Equal(t, rowCount, index)
 }
+
+func TestLowSpaceMergesDeletionsOfFewLargeRows(t *testing.T) {
+	const rowCount, largeRowInterval, largeValueBytes = 1000, 50, 50_000
+	var isSpaceLow atomic.Bool
+	fs := &freeSpaceFS{FS: vfs.NewMem()}
+	engine, opened := openTestBase(t, Options{FS: fs, Gate: version.NewGate(version.V2), IsSpaceLow: isSpaceLow.Load})
+	var puts, deletions []storage.Change
+	random := rand.NewChaCha8([32]byte{})
+	for index := range rowCount {
+		put := newRowPut(index, []byte("x"))
+		if index%largeRowInterval == 0 {
+			put.Value = make([]byte, largeValueBytes)
+			_, _ = random.Read(put.Value) // Never fails.
+			deletions = append(deletions, storage.Change{Kind: kv.Delete, Key: put.Key})
+		}
+		puts = append(puts, put)
+	}
+	var tableBytes []int64
+	for index, changes := range [][]storage.Change{puts, deletions, nil} {
+		require.NoError(t, commitChanges(opened, kv.Timestamp(index+1), changes))
+		waitUntilCompacted(t, engine)
+		tableBytes = append(tableBytes, opened.(*base).getTableBytes())
+		// The first limit is below the size of the small rows.
+		fs.freeBytes.Store(uint64(rowCount + index*4*largeValueBytes))
+		isSpaceLow.Store(true)
+	}
+	require.Greater(t, tableBytes[1], tableBytes[0], "without room for the output")
+	require.Less(t, tableBytes[2], tableBytes[0]/10)
+}

@@ -71,7 +71,10 @@ func (tree *Tree) Compact(options CompactionOptions) (bool, error) {
 	defer version.Release()
 	var plan mergePlan
 	if options.IsSpaceLow {
-		plan = version.planReclaimingMerge(options.MaxOutputBytes)
+		var err error
+		if plan, err = version.planReclaimingMerge(options.MaxOutputBytes, options.Poll); err != nil {
+			return true, err
+		}
 	}
 	if len(plan.inputs) == 0 {
 		plan = version.planMerge()

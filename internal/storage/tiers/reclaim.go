@@ -1,12 +1,17 @@
 package tiers
 
+import (
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage/table"
+)
+
 // planReclaimingMerge returns the full merge of the partition whose deletions free the largest share of it, among those
 // whose output is estimated at maxOutputBytes or less. It ignores the budget of the upper runs, which only
 // further batches could exceed. The plan has no inputs if no such partition has deletions.
-func (version *Version) planReclaimingMerge(maxOutputBytes int64) mergePlan {
+func (version *Version) planReclaimingMerge(maxOutputBytes int64, poll func() error) (mergePlan, error) {
 	// While an older Version keeps replaced tables, another merge may only take more space.
 	if version.stats.IsBehind || version.tree.GetDiskBytes() > version.sumFileBytes() {
-		return mergePlan{}
+		return mergePlan{}, nil
 	}
 	var best *partition
 	var bestShare float64
@@ -16,11 +21,57 @@ func (version *Version) planReclaimingMerge(maxOutputBytes int64) mergePlan {
 			best, bestShare = p, share
 		}
 	}
+	if best == nil {
+		var err error
+		if best, err = version.findPartitionByLiveBytes(maxOutputBytes, poll); err != nil {
+			return mergePlan{}, err
+		}
+	}
 	plan := mergePlan{isFull: true, sequence: version.sequence}
 	if best != nil {
 		plan.addInput(best, 0, len(best.runs))
 	}
-	return plan
+	return plan, nil
+}
+
+// findPartitionByLiveBytes returns a partition with deletions whose other rows take at most maxOutputBytes, or nil.
+// It reads the partitions, because the share of deleted rows is far below that of their bytes if they are the large ones.
+func (version *Version) findPartitionByLiveBytes(maxOutputBytes int64, poll func() error) (*partition, error) {
+	for index := range version.partitions {
+		if p := &version.partitions[index]; p.estimateDeletedShare() > 0 {
+			if liveBytes, err := p.measureLiveBytes(poll); err != nil || liveBytes <= maxOutputBytes {
+				return p, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+// measureLiveBytes returns the uncompressed size of the rows that a full merge of p would keep. It reads p once per newest run.
+func (p *partition) measureLiveBytes(poll func() error) (int64, error) {
+	if cached := p.runs[0].liveBytes.Load(); cached > 0 {
+		return cached, nil
+	}
+	if err := p.load(); err != nil {
+		return 0, err
+	}
+	var changes merger
+	changes.open(selectRuns(p.runs, p.Range), p.Range, table.SequentialAccess)
+	defer changes.close()
+	liveBytes := int64(runOverheadBytes)
+	for change, ok := changes.next(); ok; change, ok = changes.next() {
+		if err := poll(); err != nil {
+			return 0, err
+		}
+		if change.Kind != kv.Delete {
+			liveBytes += int64(len(change.Key) + len(change.Value) + entryOverheadBytes)
+		}
+	}
+	if changes.err != nil {
+		return 0, changes.err
+	}
+	p.runs[0].liveBytes.Store(liveBytes)
+	return liveBytes, nil
 }
 
 func (version *Version) sumFileBytes() (total int64) {

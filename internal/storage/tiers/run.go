@@ -21,9 +21,13 @@ type run struct {
 	byteCount int64
 	// seekCount counts the seeks of short scans. Versions share it.
 	seekCount *atomic.Int64
+	// liveBytes is the result of measureLiveBytes with this run as the newest, or zero. Versions share it.
+	liveBytes *atomic.Int64
 }
 
-func newRun(f *file, byteCount int64) run { return run{f, byteCount, new(atomic.Int64)} }
+func newRun(f *file, byteCount int64) run {
+	return run{f, byteCount, new(atomic.Int64), new(atomic.Int64)}
+}
 
 func sumBytes(runs []run) (total int64) {
 	for _, r := range runs {

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Below min_free_disk, the 2,400 large rows of a shard are deleted, which are 99.9% of its bytes. 20,000 small rows stay.
 # The control also deletes the small rows.
-# expected-failure: ^FAIL: .* were deleted, writes are still refused
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 free_mebibytes=80
