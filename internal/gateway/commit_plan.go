@@ -10,8 +10,12 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// maxRangeCopyCount bounds a commit's read ranges, counted once per shard that each covers.
-const maxRangeCopyCount = 1 << 20
+const (
+	// maxRangeCopyCount bounds a request's read ranges, counted once per shard that each covers.
+	maxRangeCopyCount = 1 << 20
+	// rangeCopyOverheadBytes is the memory of a decoded range without its bounds.
+	rangeCopyOverheadBytes = 96
+)
 
 func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 	if err := cmp.Or(p.checkCommit(request), checkRepeatable(request), p.checkJobRows(request)); err != nil {
@@ -39,6 +43,12 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 	if err != nil {
 		return err
 	}
+	copyBytes := measureRangeCopies(ranges)
+	if copyBytes > kv.MaxTransactionBytes {
+		return newError(pb.Error_LIMIT_EXCEEDED, "the copies of read_ranges for all shards that they cover take %d bytes, and the limit is %d; "+
+			"read fewer ranges, or ranges within a hash tag", copyBytes, kv.MaxTransactionBytes)
+	}
+	call.byteCount += copyBytes
 	for index := range writes {
 		shards = shards.addShard(writes[index].shard)
 	}
@@ -175,6 +185,21 @@ func (p planner) planRanges(shards shardSet, requestedRanges []*pb.KeyRange) (sh
 		shards, ranges = shards.addRange(planned.firstShard, planned.endShard), append(ranges, planned)
 	}
 	return shards, ranges, nil
+}
+
+// measureRangeCopies returns the memory that ranges take in prepares, beyond the one copy of each that measureRequest counts.
+func measureRangeCopies(ranges []shardRange) (byteCount int) {
+	for _, planned := range ranges {
+		byteCount += max(int(planned.endShard-planned.firstShard)-1, 0) * (planned.bounds.SizeVT() + rangeCopyOverheadBytes)
+	}
+	return byteCount
+}
+
+func measureRanges(ranges []*pb.KeyRange) (byteCount int) {
+	for _, bounds := range ranges {
+		byteCount += bounds.SizeVT()
+	}
+	return byteCount
 }
 
 // splitReads distributes request's read set and conditions over prepares, which is parallel to shards.

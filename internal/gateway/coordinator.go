@@ -58,7 +58,7 @@ func (c *coordinator) startCommit(t *transaction, prepares []wire.Prepare, lateF
 		prepare.Timeline, prepare.Participants = t.timeline, participants
 		p.hasReads = len(prepare.ReadKeys)+len(prepare.ReadRanges) > 0
 		c.router.routes[p.shard].window.pendingCount++
-		p.message, p.isInWindow, p.isLarge = prepare, true, len(prepare.Mutations) > minLargePrepareBytes
+		p.message, p.isInWindow, p.isLarge = prepare, true, len(prepare.Mutations)+measureRanges(prepare.ReadRanges) > minLargePrepareBytes
 		if t.phase == phasePreparing || !p.isLate {
 			c.router.startExchange(&p.exchange, prepare)
 		}

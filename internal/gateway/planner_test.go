@@ -53,6 +53,10 @@ func TestInvalidRequestsAreRefusedWithoutMessages(t *testing.T) {
 		{&pb.Request{Commit: &pb.CommitRequest{ReadKeys: [][]byte{key}}}, invalid, "read_point.timestamp"},
 		{&pb.Request{Commit: &pb.CommitRequest{Conditions: []*pb.Condition{{Key: key}}}}, invalid, "condition kind"},
 		{&pb.Request{Get: &pb.GetRequest{LockOwner: 1, Keys: [][]byte{kv.EncodeRangeLock(kv.Range{Start: key})}}}, pb.Error_PERMISSION_DENIED, "reserved"},
+		{&pb.Request{Commit: &pb.CommitRequest{
+			ReadPoint:  &pb.ReadPoint{Timestamp: 1, Timeline: 1},
+			ReadRanges: slices.Repeat([]*pb.KeyRange{{Start: make([]byte, kv.MaxKeyBytes)}}, kv.MaxTransactionBytes/kv.MaxKeyBytes/2),
+		}}, limit, "the copies of read_ranges"},
 		{&pb.Request{Resolve: &pb.ResolveRequest{}}, invalid, "expected 16"},
 		{&pb.Request{Scan: &pb.ScanRequest{Range: &pb.KeyRange{Start: []byte("z"), End: key}}}, invalid, "above its end"},
 		{&pb.Request{Scan: &pb.ScanRequest{Range: &pb.KeyRange{Shard: new(uint32(testShardCount))}}}, invalid, "shard count"},

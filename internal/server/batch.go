@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -25,10 +26,12 @@ import (
 const (
 	// Above pauseUnsentBytes of unsent responses, no more requests are read.
 	pauseUnsentBytes = 32 << 20
-	// minUnsentBytes replaces pauseUnsentBytes while the node's budget is exhausted.
+	// minUnsentBytes, or less if there are many streams, replaces pauseUnsentBytes while the node's budget is exhausted.
 	minUnsentBytes = 256 << 10
 	// Above maxUnsentBytes, or half of the node's budget, the results of reads are replaced by THROTTLED errors.
 	maxUnsentBytes = 128 << 20
+	// The gateway has admitted a result above maxSmallMessageBytes, so that is kept up to this percentage of the node's budget.
+	admittedResultLimitPercent = 150
 
 	// A BatchResponse ends with the response that takes it to this size.
 	targetResponseBytes = 1 << 20
@@ -135,21 +138,40 @@ func (b *batchStream) close() {
 	b.ready, b.unsentBytes, b.isClosed = nil, 0, true
 }
 
-// waitForClient blocks while the client is behind with reading responses.
+// exceedsShareLocked reports whether the node's unsent responses have reached limitPercent of their budget, and the stream has more than its share.
+func (b *batchStream) exceedsShareLocked(limitPercent int) bool {
+	f := b.frontend
+	return f.getUnsentPercent() >= limitPercent && int64(b.unsentBytes) > computeUnsentShare(f.sends.limitBytes, f.streamCount.Load())
+}
+
+func (b *batchStream) isClientBehind() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.unsentBytes > pauseUnsentBytes || b.exceedsShareLocked(100)
+}
+
+// waitForClient blocks while the client is behind with reading responses. Meanwhile gRPC buffers up to streamWindowBytes
+// of requests. If the windows of all paused streams exceed half of the budget for responses, the stream must make progress.
 func (b *batchStream) waitForClient(ctx context.Context) error {
-	for {
-		b.mutex.Lock()
-		isBehind := b.unsentBytes > pauseUnsentBytes || b.unsentBytes > minUnsentBytes && b.frontend.getUnsentPercent() >= 100
-		b.mutex.Unlock()
-		if !isBehind {
-			return nil
+	if !b.isClientBehind() {
+		return nil
+	}
+	pausedCount := b.frontend.pausedStreamCount.Add(1)
+	defer b.frontend.pausedStreamCount.Add(-1)
+	for ; b.isClientBehind(); pausedCount = b.frontend.pausedStreamCount.Load() {
+		var timeout <-chan time.Time
+		if pausedCount*streamWindowBytes > b.frontend.responseBudget/2 {
+			timeout = time.After(timing.OverloadedSendTimeout)
 		}
 		select {
 		case <-b.receiverWakeup:
+		case <-timeout:
+			return status.Errorf(codes.ResourceExhausted, "the node is overloaded, and the client has read no response for %s", timing.OverloadedSendTimeout)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+	return nil
 }
 
 // answerDirectly returns the response to a request that does not go to the gateway, or nil.
@@ -182,6 +204,7 @@ func (b *batchStream) Reply(response *pb.Response) {
 // publish copies responses to the sender's queue.
 func (b *batchStream) publish(responses []sizedResponse) {
 	defer b.wakeSender()
+	isConnectionFull := b.stream.sendQueue.isFull()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isClosed {
@@ -194,10 +217,8 @@ func (b *batchStream) publish(responses []sizedResponse) {
 	for _, next := range responses {
 		// Only reads are large, and a client can repeat them safely.
 		isRead := next.response.Get != nil || next.response.Scan != nil
-		if isRead && b.unsentBytes > min(maxUnsentBytes, int(b.frontend.responseBudget/2)) {
-			next = measureResponse(&pb.Response{Id: next.response.Id, Error: &pb.Error{
-				Code: pb.Error_THROTTLED, Message: "too many response bytes are waiting to be read by clients",
-			}})
+		if isRead && (isConnectionFull || !b.hasRoomLocked(next)) {
+			next = measureResponse(&pb.Response{Id: next.response.Id, Error: errTooManyUnreadBytes})
 		}
 		// The delay of a lock grant would be added to every waiter in the lock's queue.
 		if next.response.Get.GetLockPriority() != 0 {
@@ -207,6 +228,15 @@ func (b *batchStream) publish(responses []sizedResponse) {
 		b.unsentBytes += next.byteCount
 	}
 	b.frontend.unsentBytes.Add(int64(b.unsentBytes - previousBytes))
+}
+
+// hasRoomLocked reports whether the result of a read may join the unsent responses.
+func (b *batchStream) hasRoomLocked(result sizedResponse) bool {
+	limitPercent := 100
+	if result.byteCount > maxSmallMessageBytes {
+		limitPercent = admittedResultLimitPercent
+	}
+	return b.unsentBytes <= min(maxUnsentBytes, int(b.frontend.responseBudget/2)) && !b.exceedsShareLocked(limitPercent)
 }
 
 // isBusy reports whether the stream's responses are worth collecting.
@@ -243,7 +273,6 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 			if err != nil {
 				return err
 			}
-			clear(remaining[:sentCount])
 			remaining = remaining[sentCount:]
 		}
 	}
@@ -262,15 +291,8 @@ func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedRe
 		message.Responses = append(message.Responses, responses[count].response)
 		byteCount += responses[count].byteCount
 	}
-	// Both calls encode the message before they return, and no stats handler retains it.
-	var err error
-	if byteCount > count*messageOverheadBytes+socketBufferBytes {
-		err = b.stream.sendAndWait(message)
-	} else {
-		err = b.stream.ServerStream.SendMsg(message)
-	}
-	clear(message.Responses)
-	message.Responses = message.Responses[:0]
+	clear(responses[:count])
+	err := b.sendAndClear(message, byteCount > count*messageOverheadBytes+socketBufferBytes)
 
 	b.unansweredCount.Add(-int64(count))
 	b.mutex.Lock()
@@ -281,4 +303,24 @@ func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedRe
 	b.mutex.Unlock()
 	wakeup.Notify(b.receiverWakeup)
 	return count, err
+}
+
+// sendAndClear removes the responses from message before it can block, so that only their encoding takes memory meanwhile.
+func (b *batchStream) sendAndClear(message *pb.BatchResponse, isLarge bool) (err error) {
+	var encoded []byte
+	var buffer mem.Buffer
+	if isLarge {
+		encoded, err = message.MarshalVT()
+	} else {
+		buffer, err = b.stream.sendQueue.encodeMessage(message, 0)
+	}
+	clear(message.Responses)
+	switch message.Responses = message.Responses[:0]; {
+	case err != nil:
+		return err
+	case isLarge:
+		return b.stream.sendEncodedAndWait(encoded)
+	default:
+		return b.stream.ServerStream.SendMsg(grpccodec.Encoded{buffer})
+	}
 }

@@ -23,6 +23,8 @@ const (
 	maxQueuedRequestBytes = 32 << 20
 	// messageOverheadBytes is the approximate memory of a decoded request or response beyond its encoding.
 	messageOverheadBytes = 512
+	// sendBudgetDivisor derives the limit of the sendBudget from the budget for responses.
+	sendBudgetDivisor = 4
 )
 
 // frontend connects client requests to the gateway's loop.
@@ -38,6 +40,10 @@ type frontend struct {
 	// unsentBytes is the size of the responses that clients have not read.
 	unsentBytes    atomic.Int64
 	responseBudget int64
+	// sends has the small responses that have left unsentBytes, or never were in it.
+	sends *sendBudget
+	// pausedStreamCount counts the streams that read no requests, which gRPC buffers meanwhile.
+	pausedStreamCount atomic.Int64
 	// requestWeight is faults.Set.RequestWeight.
 	requestWeight atomic.Uint32
 	// commitHolder is nil unless debug.fault_controls is set.
@@ -62,6 +68,7 @@ func newFrontend(target *gateway.Gateway, runtime *eventloop.Runtime, limits bud
 	return &frontend{
 		gateway: target, runtime: runtime, loop: runtime.GetLoop(actor.Gateway),
 		requests: newRequestBudget(limits.requestBytes), responseBudget: limits.responseBytes,
+		sends:              &sendBudget{limitBytes: limits.responseBytes / sendBudgetDivisor, getTime: runtime.Now},
 		queuedRequestBytes: semaphore.NewWeighted(maxQueuedRequestBytes),
 		stopping:           make(chan struct{}), streams: map[*batchStream]struct{}{},
 	}

@@ -159,6 +159,7 @@ func (r registrar) limitMethod(name string, method grpc.StreamDesc) grpc.StreamH
 		stream := &limitedStream{
 			ServerStream: inner, ctx: ctx, conn: origin.conn, reader: transportStream.(messageReader), requests: s.frontend.requests,
 			maxMessageBytes: getMaxMessageBytes(role), hasOneRequest: !method.ClientStreams, awaitsAllResponses: role <= security.RoleMonitor,
+			sendQueue: s.frontend.sends.getQueue(origin.conn), hasOneResponse: !method.ServerStreams,
 		}
 		defer stream.requests.release(&stream.reservation)
 		return method.Handler(service, stream)

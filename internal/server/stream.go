@@ -40,10 +40,13 @@ type limitedStream struct {
 	ctx    context.Context
 	conn   *connlimit.Conn
 	reader messageReader
+	// sendQueue belongs to conn.
+	sendQueue *sendQueue
 
 	requests        *requestBudget
 	maxMessageBytes int
 	hasOneRequest   bool
+	hasOneResponse  bool
 	// awaitsAllResponses makes a call count toward its limits until the client has read even a small response.
 	awaitsAllResponses bool
 	// reservation is that of the last message from RecvMsg.
@@ -126,10 +129,12 @@ func (s *limitedStream) closeConnection() { s.conn.Close() }
 type sizedMessage interface {
 	SizeVT() int
 	MarshalVT() ([]byte, error)
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
 }
 
 func (s *limitedStream) SendMsg(message any) error {
-	if sized, ok := message.(sizedMessage); ok && sized.SizeVT() > maxSmallMessageBytes {
+	sized, isSized := message.(sizedMessage)
+	if isSized && sized.SizeVT() > maxSmallMessageBytes {
 		return s.sendAndWait(sized)
 	}
 	if s.awaitsAllResponses {
@@ -139,7 +144,21 @@ func (s *limitedStream) SendMsg(message any) error {
 		}
 		return s.sendEncodedAndWait(encoded)
 	}
-	return s.ServerStream.SendMsg(message)
+	if !isSized || !s.hasOneResponse {
+		// A blocked send keeps such a call open, so its quota bounds the queued responses.
+		return s.ServerStream.SendMsg(message)
+	}
+	switch message.(type) {
+	case *pb.GetResponse, *pb.ScanResponse:
+		if s.sendQueue.isFull() {
+			return convertError(errTooManyUnreadBytes)
+		}
+	}
+	buffer, err := s.sendQueue.encodeMessage(sized, queuedCallBytes)
+	if err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(grpccodec.Encoded{buffer})
 }
 
 // sendAndWait returns once gRPC, which only queues a message, has freed its encoding.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"math"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -11,12 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
 
-const (
-	defaultReadBytes = 4 << 20
-	// These bound the rows that one read loads at a time. The first applies until it has seen a value.
-	minReadAheadKeyCount = 8
-	maxReadAheadKeyCount = 64
-)
+const defaultReadBytes = 4 << 20
 
 // readServer has what the reads of one replica need, whether or not it leads.
 type readServer struct {
@@ -195,24 +189,6 @@ func (rd *read) addValue(row kv.Row, found bool) {
 	}
 	rd.result.Values = append(rd.result.Values, &plimsollv1.Value{Found: found, Value: row.Value, Version: uint64(row.Version)})
 	rd.byteCount += len(row.Value)
-}
-
-// loadAhead loads the next key together with those after it.
-func (rd *read) loadAhead() {
-	if rd.server.loads.isFull() {
-		rd.fail(wire.Failure_FAILURE_OVERLOADED)
-		return
-	}
-	keys := rd.request.Keys[len(rd.result.Values):]
-	remainingBytes, keyCount, maxValueBytes := rd.getByteLimit()-rd.byteCount, minReadAheadKeyCount, math.MaxInt
-	if valueCount := len(rd.result.Values); valueCount > 0 {
-		keyCount = min(remainingBytes/(rd.byteCount/valueCount+1)+1, maxReadAheadKeyCount)
-	}
-	if rd.request.StrictByteLimit {
-		maxValueBytes = max(remainingBytes, maxAlwaysLoadedBytes)
-	}
-	rd.markSlow()
-	rd.server.loads.loadUpTo(maxValueBytes, keys[:min(len(keys), keyCount)], rd.resume)
 }
 
 func (rd *read) fail(failure wire.Failure) {

@@ -47,7 +47,7 @@ func (c *elementCounter) visitMessage(encoded []byte, fields protoreflect.FieldD
 		if descriptor == nil {
 			c.unknownBytes += len(encoded) - len(rest)
 		} else if descriptor.IsList() {
-			c.elementCount++
+			c.elementCount += countListElements(descriptor, field)
 		}
 		switch {
 		case c.unknownBytes > MaxUnknownBytes:
@@ -62,6 +62,27 @@ func (c *elementCounter) visitMessage(encoded []byte, fields protoreflect.FieldD
 		encoded = rest
 	}
 	return nil
+}
+
+// countListElements returns the number of elements in one field of a list, which is above one if the field is packed.
+func countListElements(descriptor protoreflect.FieldDescriptor, field Field) int {
+	switch descriptor.Kind() {
+	case protoreflect.MessageKind, protoreflect.GroupKind, protoreflect.BytesKind, protoreflect.StringKind:
+		return 1
+	case protoreflect.Fixed32Kind, protoreflect.Sfixed32Kind, protoreflect.FloatKind:
+		return max(len(field.Bytes)/protowire.SizeFixed32(), 1)
+	case protoreflect.Fixed64Kind, protoreflect.Sfixed64Kind, protoreflect.DoubleKind:
+		return max(len(field.Bytes)/protowire.SizeFixed64(), 1)
+	default:
+		const continuationBit = 0x80
+		varintCount := 0
+		for _, encodedByte := range field.Bytes {
+			if encodedByte&continuationBit == 0 {
+				varintCount++
+			}
+		}
+		return max(varintCount, 1)
+	}
 }
 
 // Field is one field of an encoded message. Bytes and Varint are set only for their wire types.

@@ -8,6 +8,8 @@ const (
 	ClientHandshakeTimeout = 10 * time.Second
 	// A stream whose client accepts no message for StreamSendTimeout is closed.
 	StreamSendTimeout = 30 * time.Second
+	// OverloadedSendTimeout replaces it, also for a connection, while unread responses exceed the node's budget.
+	OverloadedSendTimeout = 2 * time.Second
 	// TransferChunkTimeout closes a connection that moves a large message too slowly.
 	TransferChunkTimeout = 10 * time.Second
 	HTTPReadTimeout      = 2 * time.Minute

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A gRPC client sends many unary Get calls for a small value, and has stopped reading its connections. CONTROL=1 reads the responses.
-# expected-failure: ^FAIL: the node's peak resident memory is [0-9]+ MiB, and budgets.memory is 256 MiB$
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 build_probe
