@@ -36,6 +36,8 @@ type Host struct {
 	replicas  []*Replica // in the order in which they were opened
 	byGroup   map[kv.ShardID]*Replica
 	tickCount int
+	// leaderWaits has at most one element per group.
+	leaderWaits []leaderWait
 }
 
 // resources has the queues, limits and counters that the replicas of a host share.
@@ -67,6 +69,8 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 	case *wire.Raft:
 		if r := h.findAddressee(message.Shard, message.To); r != nil && kv.NodeOfReplica(message.From) == from {
 			r.receiveRaft(message)
+		} else if len(h.leaderWaits) > 0 {
+			h.recordOtherLeader(from, message)
 		}
 	case *wire.TermQuery:
 		if r := h.findAddressee(message.Shard, message.To); r != nil {
@@ -130,6 +134,7 @@ func (h *Host) findAddressee(group uint32, replicaID uint64) *Replica {
 func (h *Host) Tick() {
 	h.tickPostponed()
 	h.loads.tick()
+	h.expireLeaderWaits()
 	for _, r := range h.replicas {
 		r.applyEffects(r.recovery.Tick(new(r.getView())))
 		if r.isRaftLeader() {

@@ -25,6 +25,8 @@ const (
 	maxDeclinedCount = 50
 	// maxFallbackCount is how often followers may decline before a learner returns to the leader. It outlasts a requested checkpoint.
 	maxFallbackCount = 20
+	// maxStallCount doublings take timing.DiffStallTimeout above timing.DiffOutageTimeout.
+	maxStallCount = 5
 )
 
 // importer replaces a base that is stale or behind the log, with a row diff from a peer or from the primary site.
@@ -50,6 +52,7 @@ type catchUp struct {
 	sourceHistory   *wire.History
 	// receivedBytes and expectedBytes are as in a wire.ShardReport.
 	receivedBytes, expectedBytes uint64
+	responseTime                 time.Duration
 	// isFallback means that the source is a follower in place of the leader.
 	isFallback bool
 	// refill is set if the source is in the primary site.
@@ -67,6 +70,8 @@ type repairState struct {
 	// failedLeader has broken off a diff, and is avoided for fallbackCount more attempts.
 	failedLeader  kv.NodeID
 	fallbackCount int
+	// stallCount is the number of diffs that have stalled after progress, up to maxStallCount.
+	stallCount int
 }
 
 // invalidateBase is called when the entry at index makes the base stale. l is the current leader, or nil.
@@ -137,6 +142,9 @@ func (i *importer) findFallbackSource(leader kv.NodeID) kv.NodeID {
 
 // recordFailure chooses between the leader and a follower for the attempt after c, which has failed with err.
 func (r *repairState) recordFailure(c *catchUp, source kv.NodeID, err error) {
+	if c.receivedBytes > 0 && errors.Is(err, rowdiff.ErrStalled) {
+		r.stallCount = min(r.stallCount+1, maxStallCount)
+	}
 	switch {
 	case !c.isFallback && c.receivedBytes > 0:
 		r.failedLeader, r.fallbackCount = source, maxFallbackCount
@@ -164,7 +172,7 @@ func (i *importer) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) 
 	}
 	c.fetcher = rowdiff.StartFetcher(i.env, i.jobs.runInfallible, rowdiff.Transfer{
 		Source: source, Request: request, Import: c.target, Pacer: pacer, Version: i.scratch.Version,
-		MayWait: func() bool { return c.refill != nil && c.refill.isSource(source) },
+		MayWait: func() bool { return i.mayWaitForSource(c, source) },
 		OnResponse: func(response *wire.DiffResponse) {
 			c.initialPosition, c.wallTimes = response.InitialPosition.CloneVT(), response.WallTimes.CloneVT()
 			if response.Sequence == 1 {
@@ -174,12 +182,24 @@ func (i *importer) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) 
 			if c.refill != nil {
 				c.refill.rowsTimestamp = c.target.Timestamp()
 			}
-			c.receivedBytes += uint64(len(response.Body))
+			c.receivedBytes, c.responseTime = c.receivedBytes+uint64(len(response.Body)), i.env.Now()
 			c.expectedBytes = uint64(max(int64(response.BaseBytes)-c.target.EstimateBaseBytes(), 0))
 			i.stats.CatchUpBytes.Add(uint64(response.SizeVT()))
 		},
 		OnDone: done,
 	})
+}
+
+// mayWaitForSource reports whether c should outlast a silence of source. Within the site, it must have progress to lose, and
+// source must be alive. A voter has no other source than its leader. For the others, each stall doubles the next timeout.
+func (i *importer) mayWaitForSource(c *catchUp, source kv.NodeID) bool {
+	if c.refill != nil {
+		return c.refill.isSource(source)
+	}
+	leader, isBehindLog := i.raft.Snapshot.GetSource()
+	isOnlySource := isBehindLog && source == leader && i.raft.Snapshot.IsNeededAsVoter()
+	isWithinTimeout := i.env.Now()-c.responseTime < timing.DiffStallTimeout<<i.repair.stallCount
+	return c.receivedBytes > 0 && !i.site.isDead(source) && (isOnlySource || isWithinTimeout)
 }
 
 // findCommonTimestamp returns how far the base can be a prefix of the site's

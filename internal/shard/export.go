@@ -41,7 +41,7 @@ func (e *exporter) serveDiff(from kv.NodeID, request *wire.DiffRequest) {
 		}
 		replayIndex, snapshot := e.checkpoints.replayIndex, e.store.Freeze()
 		return rowdiff.Offer{
-			Snapshot: snapshot, InitialPosition: initialPosition,
+			Snapshot: snapshot, InitialPosition: initialPosition, OutlastsOutage: true,
 			// Without this proof of common commits, the target compares all rows (H5).
 			History:    e.state.DescribeHistory(0, snapshot.Timestamp()),
 			OnProgress: func() { e.raft.Supervisor.HoldLog(from, replayIndex) },

@@ -129,7 +129,7 @@ func checkDiffWithPauses(t *testing.T, pauseDuration time.Duration) error {
 
 func TestRowDiffWithinSiteResumesAfterPause(t *testing.T) {
 	require.NoError(t, checkDiffWithPauses(t, timing.DiffStallTimeout/2))
-	knownissue.RequireFailure(t, `^node 3 has not caught up after 3m0s, and has fetched [1-9]`, checkDiffWithPauses(t, timing.DiffStallTimeout+2*time.Second))
+	require.NoError(t, checkDiffWithPauses(t, timing.DiffStallTimeout+2*time.Second))
 }
 
 // checkUnusableLogAfterGrowth restarts node 1 with a base that its log does not continue, in a group of three voters.
@@ -161,5 +161,5 @@ func checkUnusableLogAfterGrowth(t *testing.T, initialNodes ...uint32) (err erro
 
 func TestUnusableLogOfFormerSoleVoterIsRebuilt(t *testing.T) {
 	require.NoError(t, checkUnusableLogAfterGrowth(t, 1, 2, 3))
-	knownissue.RequireFailure(t, `^node 1 stopped: .*which has no other replica`, checkUnusableLogAfterGrowth(t, 1))
+	require.NoError(t, checkUnusableLogAfterGrowth(t, 1))
 }

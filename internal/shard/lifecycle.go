@@ -139,14 +139,29 @@ func (s *replicaSet) restoreReplica(shard kv.ShardID) error {
 // state: the only copy of a primary's shard is kept, but a standby can refill its own.
 func (s *replicaSet) dropUnusableLogs() {
 	for _, log := range s.unusableLogs {
-		isOnlyCopy := log.err.IsSoleVoter || slices.Equal(s.site.Shards[log.shard].Nodes, []uint32{uint32(s.site.self)})
-		if isOnlyCopy && !s.site.Mode.Role.IsStandby() {
-			s.env.Fail(fmt.Errorf("open shard %d, which has no other replica: %w", log.shard, log.err))
+		switch {
+		case s.site.Mode.Role.IsStandby():
+			s.dropUnusableLog(log, true)
+		case slices.Equal(s.site.Shards[log.shard].Nodes, []uint32{uint32(s.site.self)}):
+			s.dropUnusableLog(log, false)
+		case log.err.IsSoleVoter:
+			s.env.Logger().Warn("the shard's log is unusable; it is kept until another node leads the shard", "shard", log.shard, "error", log.err)
+			s.host.WaitForOtherLeader(log.shard, func(isFound bool) { s.dropUnusableLog(log, isFound) })
+		default:
+			s.dropUnusableLog(log, true)
 		}
-		s.env.Logger().Error("the shard's log is unusable; it will be repaired from another copy", "shard", log.shard, "error", log.err)
-		s.host.DeleteReplica(log.shard, func() { s.finishChange(log.shard) })
 	}
 	s.unusableLogs = nil
+}
+
+// dropUnusableLog stops the node unless hasOtherCopy.
+func (s *replicaSet) dropUnusableLog(log unusableLog, hasOtherCopy bool) {
+	if !hasOtherCopy {
+		s.env.Fail(fmt.Errorf("open shard %d, which has no other replica: %w", log.shard, log.err))
+		return
+	}
+	s.env.Logger().Error("the shard's log is unusable; it will be repaired from another copy", "shard", log.shard, "error", log.err)
+	s.host.DeleteReplica(log.shard, func() { s.finishChange(log.shard) })
 }
 
 // followPlacement creates the replicas that the placement puts on this node. An

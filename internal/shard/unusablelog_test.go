@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// restartWithLogGap starts n with a base that its log does not continue, and returns the failure of its worker.
-func (c *testCluster) restartWithLogGap(n *testNode) (failure string) {
+// restartWithLogGap starts n with a base that its log does not continue, and returns the failure of its worker within failureTimeout.
+func (c *testCluster) restartWithLogGap(n *testNode, failureTimeout time.Duration) (failure string) {
 	c.writeRows(0, 1000)
 	c.advance(time.Minute)
 	oldEngine := n.engine.Clone()
@@ -26,13 +27,14 @@ func (c *testCluster) restartWithLogGap(n *testNode) (failure string) {
 		}
 	}()
 	c.start(n)
+	c.advance(failureTimeout)
 	return ""
 }
 
 func TestUnusableLogIsRebuiltFromOtherVoters(t *testing.T) {
 	c := newCluster(t, 1)
 	before, _ := c.getNode(1).log.GetGroup(0)
-	if failure := c.restartWithLogGap(c.getNode(1)); failure != "" {
+	if failure := c.restartWithLogGap(c.getNode(1), 0); failure != "" {
 		t.Fatal(failure)
 	}
 	c.advance(5 * time.Second)
@@ -50,7 +52,7 @@ func TestUnusableLogOfSoleVoterIsKeptWhileItsGroupGrows(t *testing.T) {
 		c.wipe(c.getNode(id))
 	}
 	c.updateSite(c.primary, func(state *wire.SiteState) { state.Shards[0].Nodes = []uint32{1, 2, 3} })
-	if failure := c.restartWithLogGap(c.getNode(1)); !strings.Contains(failure, "no other replica") {
+	if failure := c.restartWithLogGap(c.getNode(1), timing.OtherLeaderTimeout+time.Second); !strings.Contains(failure, "no other replica") {
 		t.Fatalf("the failure is %q, expected a refusal to drop the only copy", failure)
 	}
 }

@@ -22,6 +22,8 @@ const (
 	RebalanceDelay = 2 * time.Second
 	// WithdrawnHandoverDelay is how long a withdrawn follower must have kept up before a withdrawn leader hands over to it.
 	WithdrawnHandoverDelay = time.Second
+	// OtherLeaderTimeout is how long a former sole voter with an unusable log waits for proof that its group has grown.
+	OtherLeaderTimeout = 30 * time.Second
 	// LearnerPromotionDelay is how long a learner must keep up before it becomes a voter.
 	LearnerPromotionDelay = 300 * time.Millisecond
 	JoinRequestInterval   = 250 * time.Millisecond
