@@ -27,7 +27,7 @@ func (h *Host) SetAppender(appender *Appender) {
 func (s *replicaState) mayDelegate() bool {
 	// Applying a membership change writes to the log.
 	isMembershipApplied := s.applied.Index >= max(s.initialLastIndex, s.loggedMembershipIndex)
-	return s.status.RaftState == raft.StateFollower && !s.isClosed && s.hasLiveLeader() && s.last.Term == s.Term() &&
+	return s.status.RaftState == raft.StateFollower && !s.isClosed && s.hasUsableLeader() && s.last.Term == s.Term() &&
 		isMembershipApplied && s.MayAnswer() && !s.recovery.IsSuspect()
 }
 

@@ -11,7 +11,7 @@ import (
 
 // maybeCampaign starts an election if the leader is lost and this voter's delay has passed.
 func (r *Replica) maybeCampaign() {
-	if r.hasLiveLeader() {
+	if r.hasUsableLeader() {
 		return
 	}
 	r.endDelegation()
@@ -56,7 +56,7 @@ func (r *Replica) TakeLeadership() {
 // shows that the leader has stepped down or will have to.
 func (r *Replica) receivePreVote(request *wire.Raft) {
 	isLeaderDeposed := request.From == r.status.Lead || request.Term > r.Term()+1
-	if r.hasLiveLeader() && !isLeaderDeposed {
+	if r.hasUsableLeader() && !isLeaderDeposed {
 		r.election.deferredPreVote = deferredPreVote{request, r.env.Now() + timing.DeferredPreVoteExpiry}
 		return
 	}

@@ -154,7 +154,7 @@ func (r *Replica) receiveRaft(message *wire.Raft) {
 		r.step(message)
 		if r.status.Lead == message.From {
 			r.lastLeaderContact = r.env.Now()
-			r.election.timer.recordLeader(!r.site.IsDead(r.Leader()))
+			r.election.timer.recordLeader(!r.site.IsDead(r.Leader()) && !r.members.mustDepose(r.Leader()))
 		}
 		if raftpb.MessageType(message.Type) == raftpb.MsgHeartbeat {
 			r.offer.isOffered = message.OffersLeadership

@@ -83,6 +83,11 @@ func (s *replicaState) hasLiveLeader() bool {
 		s.env.Now()-s.lastLeaderContact < timing.LeaderSilenceTimeout
 }
 
+// hasUsableLeader is hasLiveLeader, except for a leader that must be deposed.
+func (s *replicaState) hasUsableLeader() bool {
+	return s.hasLiveLeader() && !s.members.mustDepose(s.Leader())
+}
+
 // AppliedPosition returns the position of the last applied entry. During
 // StateMachine.Apply, that is the entry being applied.
 func (s *replicaState) AppliedPosition() *wire.LogPosition {

@@ -38,6 +38,14 @@ func (m *memberSet) getCampaignDelay() time.Duration {
 // mustHandOver reports whether this node is draining or this replica has lost its state.
 func (m *memberSet) mustHandOver() bool { return !m.site.canLead(m.site.Self) || m.lacksState }
 
+// mustDepose reports whether leader is on a node that drains but cannot hand over, and a majority does not need that node.
+func (m *memberSet) mustDepose(leader kv.NodeID) bool {
+	stalled := m.site.Liveness.StalledPeers
+	return slices.Contains(stalled, uint32(leader)) && isMajority(m.applied.Voters, func(voter uint64) bool {
+		return !m.site.IsOnDeadNode(voter) && !slices.Contains(stalled, uint32(kv.NodeOfReplica(voter)))
+	})
+}
+
 // selectSuccessor returns the follower that should get the leadership now, or zero. Unless
 // mustHandOver, that is one which is offered the leadership, has kept up and has not declined.
 func (m *memberSet) selectSuccessor(now time.Duration) (successor uint64) {

@@ -346,8 +346,10 @@ type Heartbeat struct {
 	HasUncheckedRestore     bool                              `protobuf:"varint,130,opt,name=has_unchecked_restore,json=hasUncheckedRestore,proto3" json:"has_unchecked_restore,omitempty"`
 	ExpiringCertificates    []*plimsollv1.ExpiringCertificate `protobuf:"bytes,110,rep,name=expiring_certificates,json=expiringCertificates,proto3" json:"expiring_certificates,omitempty"`
 	InvalidCredentialsFiles []string                          `protobuf:"bytes,210,rep,name=invalid_credentials_files,json=invalidCredentialsFiles,proto3" json:"invalid_credentials_files,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The sender's data for the receiver has recently stayed unacknowledged. Earlier releases do not send it.
+	HasDataStall  bool `protobuf:"varint,310,opt,name=has_data_stall,json=hasDataStall,proto3" json:"has_data_stall,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -595,6 +597,13 @@ func (x *Heartbeat) GetInvalidCredentialsFiles() []string {
 		return x.InvalidCredentialsFiles
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetHasDataStall() bool {
+	if x != nil {
+		return x.HasDataStall
+	}
+	return false
 }
 
 // NodeSettings is what a node's binary and configuration file say about matters that concern all nodes.
@@ -1973,8 +1982,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xf9\n" +
-	"\n" +
+	"\x16ControlSnapshotRequest\"\xa0\v\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -2010,7 +2018,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x14is_process_unchecked\x18e \x01(\bR\x12isProcessUnchecked\x123\n" +
 	"\x15has_unchecked_restore\x18\x82\x01 \x01(\bR\x13hasUncheckedRestore\x12U\n" +
 	"\x15expiring_certificates\x18n \x03(\v2 .plimsoll.v1.ExpiringCertificateR\x14expiringCertificates\x12;\n" +
-	"\x19invalid_credentials_files\x18\xd2\x01 \x03(\tR\x17invalidCredentialsFilesJ\x04\b\x14\x10\x15\"\xd7\x02\n" +
+	"\x19invalid_credentials_files\x18\xd2\x01 \x03(\tR\x17invalidCredentialsFiles\x12%\n" +
+	"\x0ehas_data_stall\x18\xb6\x02 \x01(\bR\fhasDataStallJ\x04\b\x14\x10\x15\"\xd7\x02\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +

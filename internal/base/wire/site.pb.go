@@ -2189,8 +2189,10 @@ type Liveness struct {
 	WithdrawnPeers []uint32 `protobuf:"varint,5,rep,packed,name=withdrawn_peers,json=withdrawnPeers,proto3" json:"withdrawn_peers,omitempty"`
 	// This node's disk was restored, and the standby may have later commits than the whole site. It refuses clients.
 	HasUncheckedRestore bool `protobuf:"varint,100,opt,name=has_unchecked_restore,json=hasUncheckedRestore,proto3" json:"has_unchecked_restore,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The draining peers between which and this node data stalls, so that they cannot hand over to it.
+	StalledPeers  []uint32 `protobuf:"varint,310,rep,packed,name=stalled_peers,json=stalledPeers,proto3" json:"stalled_peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Liveness) Reset() {
@@ -2263,6 +2265,13 @@ func (x *Liveness) GetHasUncheckedRestore() bool {
 		return x.HasUncheckedRestore
 	}
 	return false
+}
+
+func (x *Liveness) GetStalledPeers() []uint32 {
+	if x != nil {
+		return x.StalledPeers
+	}
+	return nil
 }
 
 // Load tells a worker how busy its node is. The event loop sends it periodically.
@@ -3231,14 +3240,15 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fShardBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\rR\x04node\"\xdc\x01\n" +
+	"\x04node\x18\x03 \x01(\rR\x04node\"\x82\x02\n" +
 	"\bLiveness\x12\x12\n" +
 	"\x04dead\x18\x01 \x03(\rR\x04dead\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12%\n" +
 	"\x0edraining_peers\x18\x03 \x03(\rR\rdrainingPeers\x12\x1c\n" +
 	"\twithdrawn\x18\x04 \x01(\bR\twithdrawn\x12'\n" +
 	"\x0fwithdrawn_peers\x18\x05 \x03(\rR\x0ewithdrawnPeers\x122\n" +
-	"\x15has_unchecked_restore\x18d \x01(\bR\x13hasUncheckedRestore\"\xae\x01\n" +
+	"\x15has_unchecked_restore\x18d \x01(\bR\x13hasUncheckedRestore\x12$\n" +
+	"\rstalled_peers\x18\xb6\x02 \x03(\rR\fstalledPeers\"\xae\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\rR\apercent\x12*\n" +
 	"\x11is_busiest_worker\x18\x02 \x01(\bR\x0fisBusiestWorker\x12\x19\n" +

@@ -188,7 +188,7 @@ func (d *detector) recordConnectionLoss(node kv.NodeID) {
 
 // updateLiveness reports whether the verdict has changed.
 func (d *detector) updateLiveness() bool {
-	var dead, draining, controlDraining, withdrawn []uint32
+	var dead, draining, controlDraining, withdrawn, stalled []uint32
 	ownRole := wire.PartitionRole_PARTITION_ROLE_NONE
 	for _, p := range d.peers {
 		if d.clock >= p.aliveUntil {
@@ -198,6 +198,9 @@ func (d *detector) updateLiveness() bool {
 		ownRole = max(ownRole, p.last.GetPartitionRole())
 		if p.last.GetDraining() {
 			draining = append(draining, uint32(p.node))
+			if d.isLinkStalled(p) {
+				stalled = append(stalled, uint32(p.node))
+			}
 		}
 		if p.last.GetWithdrawn() {
 			withdrawn = append(withdrawn, uint32(p.node))
@@ -208,16 +211,17 @@ func (d *detector) updateLiveness() bool {
 	}
 	isWithdrawn := ownRole == wire.PartitionRole_PARTITION_ROLE_WITHDRAW
 	isDraining := d.isStopping || d.isDiskSpaceLow || d.otherSite.isLostAlone || d.disk.isSlow(d.clock) || d.network.isSlow(d.clock) || isWithdrawn ||
-		d.restore.isCatchingUp
+		d.restore.isCatchingUp || d.hasStalledLinks()
 	isControlDraining := isDraining || ownRole != wire.PartitionRole_PARTITION_ROLE_NONE
 	if d.liveness.Withdrawn == isWithdrawn && slices.Equal(d.liveness.WithdrawnPeers, withdrawn) && d.liveness.HasUncheckedRestore == d.hasUncheckedRestore &&
-		hasVerdict(d.liveness, dead, isDraining, draining) && hasVerdict(d.controlLiveness, dead, isControlDraining, controlDraining) {
+		slices.Equal(d.liveness.StalledPeers, stalled) && hasVerdict(d.liveness, dead, isDraining, draining) && hasVerdict(d.controlLiveness, dead, isControlDraining, controlDraining) {
 		return false
 	}
 	d.liveness = &wire.Liveness{
 		Dead: dead, Draining: isDraining, DrainingPeers: draining, Withdrawn: isWithdrawn, WithdrawnPeers: withdrawn, HasUncheckedRestore: d.hasUncheckedRestore,
+		StalledPeers: stalled,
 	}
-	d.controlLiveness = &wire.Liveness{Dead: dead, Draining: isControlDraining, DrainingPeers: controlDraining, Withdrawn: isWithdrawn, WithdrawnPeers: withdrawn}
+	d.controlLiveness = &wire.Liveness{Dead: dead, Draining: isControlDraining, DrainingPeers: controlDraining, Withdrawn: isWithdrawn, WithdrawnPeers: withdrawn, StalledPeers: stalled}
 	return true
 }
 
@@ -312,7 +316,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 		Admission: counters.Admission, UptimeMs: uint64(a.env.Now().Milliseconds()),
 		SendTimeNs: int64(a.env.Now()), EchoTimeNs: int64(p.timer.getEchoTime(a.env.Now())),
 		RoundTripNs: int64(d.network.roundTrip), SlowNetwork: d.network.isSlow(d.clock), CheckedProcessId: a.getCheckedProcessID(p), IsProcessUnchecked: !a.isProcessChecked,
-		HasUncheckedRestore: d.restore.isMarked, HeldSnapshots: a.listHeldSnapshots(), InvalidCredentialsFiles: a.invalidCredentialsFiles,
+		HasDataStall: d.hasDataStall(p), HasUncheckedRestore: d.restore.isMarked, HeldSnapshots: a.listHeldSnapshots(), InvalidCredentialsFiles: a.invalidCredentialsFiles,
 	})
 }
 

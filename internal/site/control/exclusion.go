@@ -12,10 +12,15 @@ import (
 // flappingSilenceCount is the number of silences, each within timing.FlappingInterval of the previous one, that exclude a peer.
 const flappingSilenceCount = 3
 
+// minStalledLinkCount is the number of stalled links that show which of their ends is faulty.
+const minStalledLinkCount = 2
+
 // exclusion makes a peer count as dead although its heartbeats arrive, because no leader could work over the link.
 // Meanwhile this node says that it does not hear the peer, so both ends reach the verdict. Times are on the detector's clock.
 type exclusion struct {
 	endTime time.Duration
+	// stallEndTime is when the last data stall is forgotten, whether or not it has excluded the peer.
+	stallEndTime time.Duration
 	// deadAt is when the peer last counted as dead.
 	deadAt time.Duration
 	// silenceCount consecutive silences have ended, the last at silenceEndTime.
@@ -90,6 +95,23 @@ func (d *detector) recordDataStall(node kv.NodeID) {
 		return
 	}
 	if d.isExcluded(p) || !d.isDead(node) && d.clock-p.exclusion.deadAt >= timing.SameSiteAckTimeout {
+		p.exclusion.stallEndTime = d.clock + timing.DataStallHoldTime
 		d.excludePeer(p, timing.DataStallHoldTime, "a peer sends heartbeats but acknowledges no data, and counts as dead; check the MTU of the path")
 	}
+}
+
+func (d *detector) hasDataStall(p *peer) bool { return d.clock < p.exclusion.stallEndTime }
+
+func (d *detector) isLinkStalled(p *peer) bool { return d.hasDataStall(p) || p.last.GetHasDataStall() }
+
+// hasStalledLinks reports whether data stalls, in either direction, between this node and several peers that count as alive.
+// A majority then needs this node, so nobody excludes it, and it must hand over the groups that do not.
+func (d *detector) hasStalledLinks() bool {
+	linkCount := 0
+	for _, p := range d.peers {
+		if d.clock < p.aliveUntil && d.isLinkStalled(p) {
+			linkCount++
+		}
+	}
+	return linkCount >= minStalledLinkCount
 }

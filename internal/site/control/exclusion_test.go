@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -139,4 +140,24 @@ func TestPausingNodeStaysIfMajorityNeedsIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestNodeWithStalledLinksDrainsIfMajorityNeedsIt(t *testing.T) {
+	s := newSite(t, config.Primary, 5)
+	s.nodes[1].isPaused = true
+	s.advance(timing.SameSiteAckTimeout)
+	requireDraining := func(expected ...uint32) {
+		t.Helper()
+		s.advance(timing.NodeSilenceTimeout)
+		s.requireDead(s.nodes[0], 2)
+		if liveness := getLast[*wire.Liveness](s.nodes[0]); liveness.Draining || !slices.Equal(liveness.DrainingPeers, expected) || !slices.Equal(liveness.StalledPeers, expected) {
+			t.Fatalf("the liveness of node 1 is %v, expected only the draining and stalled peers %v", liveness, expected)
+		}
+	}
+	s.reportDataStall(1, 3)
+	requireDraining()
+	s.reportDataStall(4, 3)
+	requireDraining(3)
+	s.advance(timing.DataStallHoldTime)
+	requireDraining()
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -16,11 +15,13 @@ import (
 // vote of a third node. But a transaction needs the leaders of all its shards,
 // and the watermark needs a report from each. So one end must withdraw, and only
 // a third node can tell this case from the death of the other end. The end that
-// has lost more peers withdraws, and among equals the one with the higher ID.
+// has lost more peers withdraws, and among equals the one with the higher ID,
+// unless other ends leave more groups a node that can lead.
 // The control group, which must reach both ends, leaves both.
 func (d *detector) assignPartitionRoles() {
+	withdrawing := d.selectWithdrawingNodes()
 	for _, p := range d.peers {
-		if p.partitionRole = d.findPartitionRole(p); p.partitionRole == wire.PartitionRole_PARTITION_ROLE_NONE {
+		if p.partitionRole = d.findPartitionRole(p, withdrawing); p.partitionRole == wire.PartitionRole_PARTITION_ROLE_NONE {
 			p.connectedAt = d.clock
 		} else if d.clock-p.connectedAt < timing.PartitionTimeout {
 			p.partitionRole = wire.PartitionRole_PARTITION_ROLE_NONE
@@ -28,17 +29,18 @@ func (d *detector) assignPartitionRoles() {
 	}
 }
 
-func (d *detector) findPartitionRole(p *peer) (role wire.PartitionRole) {
+// findPartitionRole takes the result of selectWithdrawingNodes.
+func (d *detector) findPartitionRole(p *peer, withdrawing []uint32) (role wire.PartitionRole) {
 	if d.isDead(p.node) {
 		return role
 	}
 	for _, node := range p.last.GetDead() {
-		other := d.findPeer(kv.NodeID(node))
-		// A node that has died does not report its peer in turn.
-		if other == nil || d.isDead(other.node) || !slices.Contains(other.last.GetDead(), uint32(p.node)) {
+		other := d.findOtherEnd(p, node)
+		if other == nil {
 			continue
 		}
-		if cmp.Or(cmp.Compare(len(p.last.Dead), len(other.last.Dead)), cmp.Compare(p.node, other.node)) > 0 {
+		isDefaultEnd := cmp.Or(cmp.Compare(len(p.last.Dead), len(other.last.Dead)), cmp.Compare(p.node, other.node)) > 0
+		if withdrawing == nil && isDefaultEnd || slices.Contains(withdrawing, uint32(p.node)) {
 			return wire.PartitionRole_PARTITION_ROLE_WITHDRAW
 		}
 		role = wire.PartitionRole_PARTITION_ROLE_REMAIN
