@@ -10,6 +10,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -194,7 +195,7 @@ func (i *importer) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) 
 // source must be alive. A voter has no other source than its leader. For the others, each stall doubles the next timeout.
 func (i *importer) mayWaitForSource(c *catchUp, source kv.NodeID) bool {
 	if c.refill != nil {
-		return c.refill.isSource(source)
+		return i.scratch.Version >= version.V2 && c.refill.isSource(source)
 	}
 	leader, isBehindLog := i.raft.Snapshot.GetSource()
 	isOnlySource := isBehindLog && source == leader && i.raft.Snapshot.IsNeededAsVoter()

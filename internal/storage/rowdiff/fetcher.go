@@ -223,7 +223,7 @@ func (f *Fetcher) sendProbe() {
 }
 
 func (f *Fetcher) isStalled(now time.Duration) bool {
-	mayWait := f.transfer.Version >= version.V2 && f.transfer.MayWait != nil && f.transfer.MayWait()
+	mayWait := f.transfer.MayWait != nil && f.transfer.MayWait()
 	return now-f.firstSend >= timing.DiffOutageTimeout || now-f.lastHeard >= timing.DiffStallTimeout && !mayWait
 }
 
