@@ -52,6 +52,8 @@ type Error struct {
 	Key []byte
 	// TransactionID is set with ErrOutcomeUnknown.
 	TransactionID TransactionID
+	// Fork is set with ErrHistoryDiverged if the position of a Watch is above a fork. It is the last timestamp that was kept.
+	Fork Timestamp
 	// Cause is the context's error if the context ended the operation.
 	Cause error
 
@@ -149,7 +151,7 @@ func convertServerError(failure *pb.Error) *Error {
 		return &Error{Kind: ErrSnapshotExpired, Message: failure.Message}
 	}
 	return &Error{
-		Kind: kind, Message: failure.Message, Key: bytes.Clone(failure.Key),
+		Kind: kind, Message: failure.Message, Key: bytes.Clone(failure.Key), Fork: Timestamp(failure.ForkTimestamp),
 		permanent: failure.Permanent, isAborted: failure.Aborted, lockPriority: failure.LockPriority,
 	}
 }

@@ -49,13 +49,49 @@ func (c *Client) OpenSnapshot(ctx context.Context, options SnapshotOptions) (*Sn
 		return nil, newError(ErrInvalidArgument, "SnapshotOptions.TTL is %s, the minimum is %s", ttl, timing.MinSnapshotTTL)
 	}
 	snapshot := &Snapshot{reader: reader{client: c, standby: options.Standby, pinned: true}, label: options.Label, isUnconfirmed: options.Unconfirmed}
-	if failure := snapshot.pin(ctx, ttl); failure != nil {
+	if failure := snapshot.open(ctx, ttl); failure != nil {
 		return nil, failure
 	}
 	renewalContext, stop := context.WithCancel(c.pool.ctx)
 	snapshot.stopRenewing = stop
 	snapshot.renewer.Go(func() { snapshot.renew(renewalContext, ttl) })
 	return snapshot, nil
+}
+
+// open creates the pin. If ctx ends first, the call continues in the background, because only its response names the pin to release.
+func (s *Snapshot) open(ctx context.Context, ttl time.Duration) *Error {
+	if ctx.Err() != nil {
+		return newContextError(ctx)
+	}
+	callContext, cancel := extendContext(ctx, timing.ClientCallTimeout)
+	result := make(chan *Error)
+	go func() {
+		defer cancel()
+		failure := s.pin(callContext, ttl)
+		select {
+		case result <- failure:
+		case <-ctx.Done():
+			if failure == nil {
+				_ = s.release() // The pin also expires.
+			}
+		}
+	}()
+	select {
+	case failure := <-result:
+		return failure
+	case <-ctx.Done():
+		return newContextError(ctx)
+	}
+}
+
+// extendContext returns a context that ends delay after ctx. It has a deadline only if ctx has one.
+func extendContext(ctx context.Context, delay time.Duration) (context.Context, context.CancelFunc) {
+	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop, cancelDeadline := context.AfterFunc(ctx, func() { time.AfterFunc(delay, cancel) }), func() {}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		extended, cancelDeadline = context.WithDeadline(extended, deadline.Add(delay))
+	}
+	return extended, func() { stop(); cancelDeadline(); cancel() }
 }
 
 // pin creates or extends the pin, or releases it if ttl is zero.
@@ -84,6 +120,10 @@ func (s *Snapshot) Close() error {
 	}
 	s.stopRenewing()
 	s.renewer.Wait()
+	return s.release()
+}
+
+func (s *Snapshot) release() error {
 	ctx, cancel := context.WithTimeout(context.Background(), timing.SnapshotReleaseTimeout)
 	defer cancel()
 	if failure := s.pin(ctx, 0); failure != nil && !failure.is(ErrSnapshotExpired) {

@@ -6,7 +6,7 @@
 
 **Cause.** The feed delivers only what the standby has, but a snapshot of the primary had everything.
 
-**Fix.** While the lag limit is in force, the gateway answers a new pin once the standby's cut covers it. The replicas hold a longer pin during that wait. `unconfirmed` skips it, and the commands that must work beside a stalled standby set that.
+**Fix.** While the lag limit is in force, the gateway answers a new pin once the standby's cut covers it. `unconfirmed` skips it, and the commands that must work beside a stalled standby set that.
 
 **Cost.** Opening a snapshot takes as long as the standby's lag, and fails while the standby is stalled. It starts at deployment version 3.
 

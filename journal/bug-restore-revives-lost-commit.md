@@ -6,8 +6,8 @@
 
 **Cause.** The log did not record why a chain had ended.
 
-**Fix.** The backup finds the last kept commit when it starts a chain, and stores its timestamp in the first segment. `restore` refuses a later state of the preceding chain, unless `--include-lost-commits` is given.
+**Fix.** The backup finds the last kept commit when it starts a chain, in every chain that the loss reaches, and lists those in all later segments. `restore` refuses a later state of such a chain, unless `--include-lost-commits` is given. The first fix recorded only the preceding chain, and a tester restored lost commits from before an earlier gap.
 
 **Cost.** A new optional field in a segment's header. A backup that has not run since the loss cannot know of it.
 
-**Tests.** `continuous`: `TestLostHistoryStartsANewChainWithABase`. Scenario `restore-revives-lost-commit`.
+**Tests.** `continuous`: `TestLostHistoryStartsANewChainWithABase`. Scenarios `restore-revives-lost-commit` and `restore-revives-lost-commit-before-gap`.

@@ -2073,7 +2073,9 @@ type Error struct {
 	NodeOverloaded bool `protobuf:"varint,50,opt,name=node_overloaded,json=nodeOverloaded,proto3" json:"node_overloaded,omitempty"`
 	// With permanent, for Commit: the transaction_id had expired when this call arrived, so the call has written
 	// nothing. A caller that gets this for every call in which it has sent the request may retry with a new ID.
-	NotPrepared   bool `protobuf:"varint,6,opt,name=not_prepared,json=notPrepared,proto3" json:"not_prepared,omitempty"`
+	NotPrepared bool `protobuf:"varint,6,opt,name=not_prepared,json=notPrepared,proto3" json:"not_prepared,omitempty"`
+	// With HISTORY_DIVERGED, if the position is above a fork: the last timestamp of its history that the site has kept.
+	ForkTimestamp uint64 `protobuf:"varint,7,opt,name=fork_timestamp,json=forkTimestamp,proto3" json:"fork_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2162,6 +2164,13 @@ func (x *Error) GetNotPrepared() bool {
 		return x.NotPrepared
 	}
 	return false
+}
+
+func (x *Error) GetForkTimestamp() uint64 {
+	if x != nil {
+		return x.ForkTimestamp
+	}
+	return 0
 }
 
 // Request sets exactly one of the operation fields.
@@ -2787,7 +2796,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x05nodes\x18\x06 \x03(\v2\x18.plimsoll.v1.NodeAddressR\x05nodes\x12#\n" +
 	"\rshard_leaders\x18\a \x03(\rR\fshardLeaders\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12%\n" +
-	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\"\xa8\x04\n" +
+	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\"\xcf\x04\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.plimsoll.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -2796,7 +2805,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\rlock_priority\x18\x05 \x01(\x04R\flockPriority\x12\x18\n" +
 	"\aaborted\x18\x1e \x01(\bR\aaborted\x12'\n" +
 	"\x0fnode_overloaded\x182 \x01(\bR\x0enodeOverloaded\x12!\n" +
-	"\fnot_prepared\x18\x06 \x01(\bR\vnotPrepared\"\x9c\x02\n" +
+	"\fnot_prepared\x18\x06 \x01(\bR\vnotPrepared\x12%\n" +
+	"\x0efork_timestamp\x18\a \x01(\x04R\rforkTimestamp\"\x9c\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\x14\n" +

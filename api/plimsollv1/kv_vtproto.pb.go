@@ -658,6 +658,7 @@ func (m *Error) CloneVT() *Error {
 	r.Aborted = m.Aborted
 	r.NodeOverloaded = m.NodeOverloaded
 	r.NotPrepared = m.NotPrepared
+	r.ForkTimestamp = m.ForkTimestamp
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2482,6 +2483,11 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.ForkTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForkTimestamp))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.NotPrepared {
 		i--
 		if m.NotPrepared {
@@ -3651,6 +3657,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.NotPrepared {
 		n += 2
+	}
+	if m.ForkTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForkTimestamp))
 	}
 	if m.Aborted {
 		n += 3
@@ -8071,6 +8080,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NotPrepared = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkTimestamp", wireType)
+			}
+			m.ForkTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForkTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Aborted", wireType)
@@ -13646,6 +13674,25 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NotPrepared = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkTimestamp", wireType)
+			}
+			m.ForkTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForkTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Aborted", wireType)

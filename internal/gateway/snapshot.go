@@ -22,8 +22,8 @@ const (
 type pinOperation struct {
 	pinID, ttlMilliseconds uint64
 	holder                 *wire.PinHolder
-	// awaitsStandby is set until the standby has a new snapshot. The replicas hold a longer pin meanwhile, and then get the real one.
-	awaitsStandby, hasLongPin bool
+	// awaitsStandby is set until the standby has a new snapshot. No checkpoint passes it meanwhile, so it needs no pin yet.
+	awaitsStandby bool
 }
 
 func (p planner) planPin(call *Call, request *pb.PinSnapshotRequest) *pb.Error {
@@ -59,7 +59,7 @@ func (pin *pinOperation) start(s *services, call *Call) {
 
 func (pin *pinOperation) resume(s *services, call *Call) {
 	pin.awaitsStandby = pin.awaitsStandby && s.site.Allows(version.V3) && !s.admission.isConfirmed(call.timestamp)
-	if pin.awaitsStandby && pin.hasLongPin {
+	if pin.awaitsStandby {
 		s.lagWaiters.pushBack(&call.waitLink, call)
 		return
 	}
@@ -81,13 +81,9 @@ func (pin *pinOperation) resume(s *services, call *Call) {
 }
 
 func (pin *pinOperation) send(s *services, request *shardRequest) {
-	ttlMilliseconds := pin.ttlMilliseconds
-	if pin.awaitsStandby {
-		ttlMilliseconds = max(ttlMilliseconds, uint64(s.calls.pins.timeout.Milliseconds()))
-	}
 	s.router.startExchange(&request.exchange, &wire.Pin{
 		Shard: uint32(request.shard), RequestId: s.requests.registerRequest(request),
-		Timestamp: uint64(request.call.timestamp), Timeline: s.getTimeline(), TtlMs: ttlMilliseconds, PinId: pin.pinID,
+		Timestamp: uint64(request.call.timestamp), Timeline: s.getTimeline(), TtlMs: pin.ttlMilliseconds, PinId: pin.pinID,
 		IsRenewal: request.call.readPoint.GetPinned(), Holder: pin.holder,
 	})
 }
@@ -100,9 +96,6 @@ func (pin *pinOperation) handleResult(s *services, request *shardRequest, result
 		s.calls.finishCall(request.call, failure)
 	case result.Failure != wire.Failure_FAILURE_NONE:
 		s.calls.finishCall(request.call, convertFailure(result.Failure, nil))
-	case request.call.pendingCount == 0 && pin.awaitsStandby:
-		pin.hasLongPin = true
-		pin.resume(s, request.call)
 	case request.call.pendingCount == 0:
 		pin.finish(s, request.call)
 	}

@@ -49,7 +49,13 @@ func (k keyValueService) Resolve(ctx context.Context, request *pb.ResolveRequest
 }
 
 func (k keyValueService) PinSnapshot(ctx context.Context, request *pb.PinSnapshotRequest) (*pb.PinSnapshotResponse, error) {
-	response, err := k.serveRequest(ctx, &pb.Request{PinSnapshot: request})
+	// Only the response names a new snapshot, which must not outlast a caller that has given up.
+	detached := context.WithoutCancel(ctx)
+	response, err := k.serveRequest(detached, &pb.Request{PinSnapshot: request})
+	if err == nil && ctx.Err() != nil && !request.ReadPoint.GetPinned() {
+		release := &pb.PinSnapshotRequest{ReadPoint: response.PinSnapshot.ReadPoint}
+		_, _ = k.serveRequest(detached, &pb.Request{PinSnapshot: release}) // The pin also expires.
+	}
 	return response.GetPinSnapshot(), err
 }
 

@@ -5,19 +5,30 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sort"
+	"slices"
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
 )
 
+// maxLostChainCount bounds changelog.Header.LostChains, which keeps the newest.
+const maxLostChainCount = 256
+
 // IsPositionLost reports whether the primary knows that its history lacks the start of position.
 func IsPositionLost(ctx context.Context, db *client.Client, position client.WatchOptions) (bool, error) {
+	loss, err := probeLoss(ctx, db, position)
+	return loss != nil, err
+}
+
+// probeLoss returns the client.ErrHistoryDiverged for position, or nil. An expired position can take seconds.
+func probeLoss(ctx context.Context, db *client.Client, position client.WatchOptions) (*client.Error, error) {
 	_, err := ProbeFeed(ctx, db, position)
-	if isLost := errors.Is(err, client.ErrHistoryDiverged); isLost || errors.Is(err, client.ErrHistoryExpired) {
-		return isLost, nil
+	if loss, isError := errors.AsType[*client.Error](err); isError && errors.Is(err, client.ErrHistoryDiverged) {
+		return loss, nil
+	} else if errors.Is(err, client.ErrHistoryExpired) {
+		return nil, nil
 	}
-	return false, err
+	return nil, err
 }
 
 // Divergence is where the deployment's history leaves a chain. It has the commits
@@ -26,67 +37,98 @@ type Divergence struct {
 	KeptUpTo, LostAbove client.Timestamp
 	// KeptEnd starts a feed after the chain's last kept commit. It is zero if KeptUpTo is.
 	KeptEnd client.WatchOptions
+	// IsFirstLost means that even the first segment ends with lost commits, so earlier chains may have some too.
+	IsFirstLost bool
 }
 
-// FindDivergence examines the segments of log from first to last, which ends their chain. timeline is the deployment's.
-func FindDivergence(ctx context.Context, db *client.Client, log changelog.Log, first uint64, last changelog.Header, timeline client.TimelineID) (Divergence, error) {
-	isSegmentLost := func(header changelog.Header) (bool, error) {
-		return IsPositionLost(ctx, db, client.WatchOptions{Resume: header.Token})
+// FindDivergence examines the segments of log from first to last, which ends their chain.
+func FindDivergence(ctx context.Context, db *client.Client, log changelog.Log, first uint64, last changelog.Header) (Divergence, error) {
+	loss, err := probeLoss(ctx, db, client.WatchOptions{Resume: last.Token})
+	if loss == nil {
+		return Divergence{KeptUpTo: math.MaxUint64, LostAbove: math.MaxUint64, KeptEnd: client.WatchOptions{Resume: last.Token}}, err
 	}
-	if isLost, err := isSegmentLost(last); err != nil || !isLost {
-		return Divergence{math.MaxUint64, math.MaxUint64, client.WatchOptions{Resume: last.Token}}, err
+	// The fork spares the probes, unless restored disks have lost commits below it too.
+	isSegmentLost := func(header changelog.Header) (bool, error) { return header.End.Timestamp > loss.Fork, nil }
+	previous, lost, err := findFirstLostSegment(ctx, log, first, last.Sequence, isSegmentLost)
+	isLostBelowFork := loss.Fork == 0
+	if err == nil && !isLostBelowFork && previous.Token != nil {
+		isLostBelowFork, err = IsPositionLost(ctx, db, client.WatchOptions{Resume: previous.Token})
 	}
-	sequence, err := log.Search(ctx, first, last.Sequence, isSegmentLost)
+	if err == nil && isLostBelowFork {
+		previous, lost, err = findFirstLostSegment(ctx, log, first, last.Sequence, func(header changelog.Header) (bool, error) {
+			return IsPositionLost(ctx, db, client.WatchOptions{Resume: header.Token})
+		})
+	}
+	if err == nil && isLostBelowFork {
+		loss, err = probeLoss(ctx, db, client.WatchOptions{Resume: lost.Token})
+	}
 	if err != nil {
 		return Divergence{}, err
 	}
-	header, err := log.ReadHeader(ctx, sequence)
-	if err != nil {
-		return Divergence{}, err
+	// Without a fork, only the ends of segments have the tokens that tell the histories apart.
+	result := Divergence{previous.End.Timestamp, lost.End.Timestamp, client.WatchOptions{Resume: previous.Token}, lost.Sequence == first}
+	if loss != nil && loss.Fork >= max(result.KeptUpTo, 1) {
+		result.KeptUpTo, result.LostAbove = loss.Fork, loss.Fork
+		result.KeptEnd = client.WatchOptions{After: client.ReadPoint{Timeline: lost.End.Timeline, Timestamp: loss.Fork}}
 	}
-	result := Divergence{LostAbove: header.End.Timestamp}
-	if sequence > first {
-		previous, err := log.ReadHeader(ctx, sequence-1)
-		if err != nil {
-			return Divergence{}, err
-		}
-		result.KeptUpTo, result.KeptEnd.Resume = previous.End.Timestamp, previous.Token
-	}
-	if header.End.Timeline == timeline {
-		// Disks were restored. Only the ends of segments have the tokens that tell the histories apart.
-		return result, nil
-	}
-	getPosition := func(offset int) client.WatchOptions {
-		return client.WatchOptions{After: client.ReadPoint{Timeline: header.End.Timeline, Timestamp: result.KeptUpTo + client.Timestamp(offset)}}
-	}
-	keptCount := sort.Search(int(result.LostAbove-result.KeptUpTo), func(offset int) (isLost bool) {
-		if err == nil {
-			isLost, err = IsPositionLost(ctx, db, getPosition(offset+1))
-		}
-		return isLost
-	})
-	if keptCount > 0 {
-		result.KeptEnd = getPosition(keptCount)
-	}
-	result.KeptUpTo += client.Timestamp(keptCount)
-	result.LostAbove = result.KeptUpTo
-	return result, err
+	return result, nil
 }
 
-// checkNotLost returns an error if the next chain of the log records that the deployment has lost a part of s.
-func (s *State) checkNotLost(ctx context.Context) error {
+// findFirstLostSegment returns the first segment up to last that isLost, and its predecessor unless that is below first.
+func findFirstLostSegment(ctx context.Context, log changelog.Log, first, last uint64, isLost func(changelog.Header) (bool, error)) (previous, lost changelog.Header, err error) {
+	sequence, err := log.Search(ctx, first, last, isLost)
+	if err == nil {
+		lost, err = log.ReadHeader(ctx, sequence)
+	}
+	if err == nil && sequence > first {
+		previous, err = log.ReadHeader(ctx, sequence-1)
+	}
+	return previous, lost, err
+}
+
+// ListLostChains returns last.LostChains together with what the deployment has lost since. last is the log's last readable segment.
+func ListLostChains(ctx context.Context, db *client.Client, log changelog.Log, last changelog.Header) ([]changelog.LostChain, error) {
+	lostChains := slices.Clone(last.LostChains)
+	runs, err := log.ListRuns(ctx, 1)
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(runs, func(run changelog.Run) bool { return run.Contains(last.Sequence) })
+	if index < 0 {
+		return nil, fmt.Errorf("segment %d is not stored yet", last.Sequence)
+	}
+	for run := runs[index]; last.Token != nil; {
+		first := max(last.Chain, run.First)
+		divergence, err := FindDivergence(ctx, db, log, first, last)
+		if changelog.IsDamage(err) {
+			// The whole chain counts as lost, because damage must not stop the backup.
+			divergence = Divergence{}
+		} else if err != nil {
+			return nil, err
+		}
+		if divergence.KeptUpTo < last.End.Timestamp {
+			lostChains = append(lostChains, changelog.LostChain{Chain: last.Chain, KeptUpTo: divergence.KeptUpTo})
+		}
+		if run.Last = first - 1; !divergence.IsFirstLost || run.Last < run.First {
+			break
+		}
+		if last, err = log.FindLastReadable(ctx, run); err != nil {
+			return nil, err
+		}
+	}
+	return lostChains[max(len(lostChains)-maxLostChainCount, 0):], nil
+}
+
+// checkNotLost returns an error if the log records that the deployment has lost a part of s.
+func (s *State) checkNotLost() error {
 	if s.archive == nil {
 		return nil
 	}
-	last, err := s.archive.FindLogEnd(ctx, s.Base)
-	if err != nil || last.Chain == s.archive.Last.Chain {
-		return err
+	for _, lost := range s.archive.Last.LostChains {
+		if lost.Chain == s.Base.LogStart.Chain && s.Position.Timestamp > lost.KeptUpTo {
+			return fmt.Errorf("a promotion or restored disks have lost the commits after %s, and the state at %s may include some: pass an earlier --to, or --include-lost-commits",
+				changelog.Point{Timestamp: max(lost.KeptUpTo, 1)}, changelog.Point{Time: s.Position.Time})
+		}
 	}
-	// The state does not need that segment, so damage to it is no error.
-	next, err := s.log.FindFirstReadable(ctx, []changelog.Run{{First: last.Sequence + 1, Last: last.Sequence + 1}}, 0)
-	if err != nil || next.PreviousKeptUpTo == nil || s.Position.Timestamp <= *next.PreviousKeptUpTo {
-		return err
-	}
-	return fmt.Errorf("a promotion or restored disks have lost the commits after %s, and the state at %s may include some: pass an earlier --to, or --include-lost-commits",
-		changelog.Point{Timestamp: max(*next.PreviousKeptUpTo, 1)}, changelog.Point{Time: s.Position.Time})
+	return nil
 }

@@ -37,7 +37,7 @@ func Restore(ctx context.Context, target job.Target, store objectstore.Store, op
 		return Result{}, err
 	}
 	if unfinished == nil && !options.IncludesLostCommits {
-		if err := state.checkNotLost(ctx); err != nil {
+		if err := state.checkNotLost(); err != nil {
 			return Result{}, err
 		}
 	}

@@ -50,14 +50,17 @@ func (s start) getAfter() kv.Timestamp {
 
 // followForks returns the same point in the commit order on the last of descendants (F3).
 func (s start) followForks(descendants []*wire.Timeline) (start, *pb.Error) {
-	for _, timeline := range descendants {
+	for index, timeline := range descendants {
 		fork := kv.Timestamp(timeline.ForkTimestamp)
 		if s.Timestamp <= fork {
 			continue
 		}
 		if !timeline.Lossless || s.isPartial() {
-			return s, newError(pb.Error_HISTORY_DIVERGED, "position %v of timeline %016x is above the fork at %v: a forced promotion has lost the transactions between the two",
+			fork = wire.FindLowestFork(descendants[index:])
+			failure := newError(pb.Error_HISTORY_DIVERGED, "position %v of timeline %016x is above the fork at %v: a forced promotion has lost the transactions between the two",
 				s.Timestamp, s.Timeline, fork)
+			failure.ForkTimestamp = uint64(fork)
+			return s, failure
 		}
 		// The old timeline has no commit above the fork of a switchover, and its incarnations end there.
 		s.Timestamp, s.hasProof = fork, false

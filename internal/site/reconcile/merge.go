@@ -21,11 +21,19 @@ func getMarkKeyOfRow(key []byte) []byte {
 // planMerge returns the commit that writes rows, except those that would replace a mark or
 // undo a purge. Its conditions fail if settled is outdated.
 func planMerge(rows []*pb.Mutation, settled settledEntries) (mutations []*pb.Mutation, conditions []*pb.Condition) {
+	dismissed := map[string]bool{}
 	for _, row := range rows {
 		mark := getMarkKeyOfRow(row.Key)
+		if bytes.Equal(row.Key, mark) {
+			dismissed[string(mark)] = true
+		}
 		switch chunk, isSettled := settled[string(mark)]; {
 		case !isSettled:
 			conditions = append(conditions, &pb.Condition{Kind: pb.Condition_ABSENT, Key: mark})
+			if row.Kind == pb.Mutation_DELETE && !dismissed[string(mark)] {
+				// The purge followed an apply that is lost, so the entry is pending again.
+				continue
+			}
 		case chunk == nil || bytes.Equal(row.Key, mark):
 			continue
 		default:
@@ -104,15 +112,21 @@ func MayLackDismissals(state *wire.SiteState, status *pb.SiteStatus) bool {
 	return status.GetUnmergedLostBatchCount() > 0 || isAwaited && (!hasRejoined || status.GetUnreportedShardCount() > 0)
 }
 
-// appendMergedRows appends the writes to the log by which commit, which is in lost, has dismissed
-// and added entries. It leaves out the marks of applies, whose writes are lost with them.
+// appendMergedRows appends the writes to the log by which commit, which is in lost, has added,
+// dismissed and purged entries. It leaves out the marks of applies, whose writes are lost with them.
 func appendMergedRows(rows []*pb.Mutation, lost *wire.LostBatch, timelines []*wire.Timeline, commit kv.Commit) []*pb.Mutation {
 	for mutation := range commit.Mutations.All() {
-		if mutation.Kind != kv.Put || len(mutation.Key) != keyBytes || !bytes.HasPrefix(mutation.Key, []byte(keyPrefix)) {
+		if len(mutation.Key) != keyBytes || !bytes.HasPrefix(mutation.Key, []byte(keyPrefix)) {
 			continue
 		}
-		value, isMerged := mutation.Payload, true
-		if bytes.HasSuffix(mutation.Key, []byte(markSuffix)) {
+		value, isMerged, isMarkKey := mutation.Payload, true, bytes.HasSuffix(mutation.Key, []byte(markSuffix))
+		if mutation.Kind != kv.Put {
+			if !isMarkKey {
+				rows = append(rows, &pb.Mutation{Kind: pb.Mutation_DELETE, Key: mutation.Key})
+			}
+			continue
+		}
+		if isMarkKey {
 			isMerged = bytes.Equal(value, []byte{byte(pb.LostTransaction_DISMISSED)})
 		} else if !lost.Diverged {
 			value, isMerged = moveChunk(&pb.Row{Key: mutation.Key, Value: value}, lost.ForkTimestamp, timelines)

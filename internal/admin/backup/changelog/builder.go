@@ -22,7 +22,7 @@ type Builder struct {
 func NewBuilder(previous Header) *Builder {
 	header := previous
 	header.Sequence++
-	header.TimeIndex, header.PreviousKeptUpTo, header.PreviousDigest = nil, nil, previous.ComputeDigest()
+	header.TimeIndex, header.PreviousDigest = nil, previous.ComputeDigest()
 	builder := &Builder{segment: &Segment{Header: header}}
 	if header.Token == nil {
 		builder.StartChain()
@@ -35,10 +35,8 @@ func (b *Builder) StartChain() {
 	b.segment.Chain, b.segment.End, b.segment.Token = b.segment.Sequence, Position{}, nil
 }
 
-// SetPreviousKeptUpTo sets that field of the open segment.
-func (b *Builder) SetPreviousKeptUpTo(timestamp client.Timestamp) {
-	b.segment.PreviousKeptUpTo = &timestamp
-}
+// SetLostChains sets that field of the open segment and its successors.
+func (b *Builder) SetLostChains(lostChains []LostChain) { b.segment.LostChains = lostChains }
 
 // GetToken returns the token that resumes the feed after the open segment. It is nil before a chain's first batch.
 func (b *Builder) GetToken() client.ResumeToken { return b.segment.Token }

@@ -24,12 +24,18 @@ type Header struct {
 	Token []byte `json:"token"`
 	// PreviousDigest is the digest of the preceding segment. It is empty if that is absent or damaged, or if 148423d wrote this one.
 	PreviousDigest string `json:"previous_digest,omitempty"`
-	// PreviousKeptUpTo is set in the first segment of a chain if the deployment has lost commits of the preceding chain. It has kept those up to this timestamp.
-	PreviousKeptUpTo *client.Timestamp `json:"previous_kept_up_to,omitempty"`
+	// LostChains has the earlier chains of which the deployment has lost commits.
+	LostChains []LostChain `json:"lost_chains,omitempty"`
 	// FromStandby means that the standby site has served the feed at End. It is not stored.
 	FromStandby bool `json:"-"`
 	// TimeIndex has the first commit with each wall time.
 	TimeIndex []timeIndexEntry `json:"time_index,omitempty"`
+}
+
+// LostChain is a chain of which the deployment has kept only the commits up to KeptUpTo.
+type LostChain struct {
+	Chain    uint64           `json:"chain"`
+	KeptUpTo client.Timestamp `json:"kept_up_to"`
 }
 
 // ComputeDigest identifies the segment together with all its predecessors. It is empty for a Header without a chain.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
@@ -135,38 +134,31 @@ func (w *logWriter) probeClock(ctx context.Context) {
 
 // startChain begins at the primary's present. That of the standby can be older than any history, or belong to an abandoned one.
 func (w *logWriter) startChain(ctx context.Context, builder *changelog.Builder) error {
+	if err := w.recordLostCommits(ctx, builder); err != nil {
+		return err
+	}
 	builder.StartChain()
 	w.clock.reset()
 	for batch, err := range w.db.Watch(ctx, client.WatchOptions{}) {
 		if err == nil {
 			builder.Add(batch)
-			err = w.recordLostCommits(ctx, builder)
 		}
 		return err
 	}
 	return ctx.Err()
 }
 
-// recordLostCommits tells a restore which part of the preceding chain the deployment has lost. builder has started a chain.
+// recordLostCommits tells a restore which parts of the earlier chains the deployment has lost.
 func (w *logWriter) recordLostCommits(ctx context.Context, builder *changelog.Builder) error {
-	if w.previous.Token == nil {
+	last := w.previous
+	if last.Token == nil {
+		last = w.beforeDamage
+	}
+	if last.Token == nil {
 		return nil
 	}
-	runs, err := w.log.ListRuns(ctx, w.previous.Chain)
-	if err != nil {
-		return err
-	}
-	if len(runs) == 0 || runs[len(runs)-1].Last < w.previous.Sequence {
-		return fmt.Errorf("segment %d is not stored yet", w.previous.Sequence)
-	}
-	divergence, err := backup.FindDivergence(ctx, w.db, w.log, runs[len(runs)-1].First, w.previous, builder.GetEnd().Timeline)
-	if changelog.IsDamage(err) {
-		// The whole chain counts as lost, because damage must not stop the backup.
-		err = nil
-	}
-	if err == nil && divergence.KeptUpTo < w.previous.End.Timestamp {
-		builder.SetPreviousKeptUpTo(divergence.KeptUpTo)
-	}
+	lostChains, err := backup.ListLostChains(ctx, w.db, w.log, last)
+	builder.SetLostChains(lostChains)
 	return err
 }
 

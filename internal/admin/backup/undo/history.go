@@ -16,7 +16,7 @@ func (w *window) findLaterSpans(ctx context.Context, db *client.Client, last cha
 	span := w.span
 	span.First, span.After, span.UpTo = w.span.Last, w.span.UpTo, math.MaxUint64
 	for first := w.before.Span.First; last.Chain != w.archive.Last.Chain; first = span.First {
-		end, err := backup.FindDivergence(ctx, db, w.archive.Log, first, last, w.archive.Last.End.Timeline)
+		end, err := backup.FindDivergence(ctx, db, w.archive.Log, first, last)
 		if err != nil {
 			return err
 		}

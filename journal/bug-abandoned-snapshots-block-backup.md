@@ -1,0 +1,13 @@
+# The snapshots of timed-out `OpenSnapshot` calls took all pins after a short link failure
+
+**Found by** an independent tester (a model), on the fixes to backups, snapshots and requests.
+
+**Symptom.** After 5 s without the link, 32 snapshots were open that no caller had received, and `backup` failed. This was a regression from the wait for the standby.
+
+**Cause.** The gateway pinned before that wait, and nobody released a pin whose caller had given up.
+
+**Fix.** The gateway waits first, because no checkpoint passes the standby's cut. The Go client, and the node for a unary call, release a snapshot that arrives after its caller has given up.
+
+**Cost.** A released Go client does not do that, so its abandoned snapshots last for their TTL once the link returns.
+
+**Tests.** Scenario `abandoned-snapshots-block-backup`.
