@@ -59,14 +59,23 @@ func (w *writer) revertBatch(ctx context.Context, shard int, rows []*row) error 
 	if err := w.db.View(ctx, func(txn *client.Txn) error { return w.chooseActions(txn, rows) }); err != nil {
 		return err
 	}
-	// The transaction reads only the rows that it writes, so that it does not conflict on one that applications keep changing.
-	for rows = listWrittenRows(rows); w.job != nil && len(rows) > 0; rows = listWrittenRows(rows) {
+	return w.commitRows(ctx, shard, listWrittenRows(rows))
+}
+
+// commitRows reads only rows that need a write, so that it does not conflict on one that applications keep
+// changing. After a change it continues with halves, because a large transaction might never find all its rows unchanged.
+func (w *writer) commitRows(ctx context.Context, shard int, rows []*row) error {
+	if w.job != nil && len(rows) > 0 {
 		cursor := w.job.OpenCursor(shard, 0)
 		transactionCount, _ := binary.Uvarint(cursor.Position())
 		err := cursor.Update(ctx, func(txn *client.Txn) error { return w.writeRows(txn, rows) }, binary.AppendUvarint(nil, transactionCount+1))
-		if err == nil {
-			break
-		} else if !errors.Is(err, errRowChanged) {
+		if errors.Is(err, errRowChanged) {
+			rows = listWrittenRows(rows)
+			if err := w.commitRows(ctx, shard, rows[:len(rows)/2]); err != nil {
+				return err
+			}
+			return w.commitRows(ctx, shard, rows[len(rows)/2:])
+		} else if err != nil {
 			return err
 		}
 	}
