@@ -35,6 +35,8 @@ func TestAgainstCluster(t *testing.T) {
 			"hot row":         testHotRowLosesNoUpdate,
 			"lock sets":       testLockSetsAreNotStarved,
 			"slow scans":      testSlowScanIsNotStarved,
+			"many keys":       testReaderOfManyKeysIsNotStarved,
+			"many ranges":     testReaderOfManyRangesIsNotStarved,
 			"standby":         testStandbyShowsWholeTransactions,
 			"snapshots":       testSnapshotOutlivesOrdinaryReadPoint,
 			"reserved keys":   testReservedKeysAreRefused,

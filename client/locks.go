@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -20,6 +21,10 @@ const (
 	// A scan that ended early locks only the part that it covered, until wideningConflictCount shows that this moves.
 	wideningConflictCount = 4
 	maxLockRangeCount     = 16
+	// A conflict names one key. Once this many have been named, the Update locks all that it has read, up to maxKeysPerGet.
+	wideningKeyCount = 4
+	// Above maxSearchedKeyCount comparisons per key, a map is faster than a linear search.
+	maxSearchedKeyCount = 64
 )
 
 // advisoryLocks tracks the GetForUpdate locks of an Update.
@@ -111,6 +116,10 @@ func (locks *advisoryLocks) recordConflict(key []byte, failed *attempt, priority
 		return
 	}
 	locks.lockSet = appendMissingKeys(locks.lockSet, locks.contended)
+	if locks.conflictCount >= wideningConflictCount && len(locks.contended) >= wideningKeyCount {
+		locks.addReadKeys(failed.readKeys)
+		locks.priority = min(cmp.Or(locks.priority, priority), priority)
+	}
 	for _, scanned := range failed.readRanges {
 		if len(key) == 0 || (kv.Range{Start: scanned.bounds.Start, End: scanned.bounds.End}).Contains(key) {
 			locks.addRange(scanned)
@@ -122,7 +131,19 @@ func (locks *advisoryLocks) recordConflict(key []byte, failed *attempt, priority
 	}
 }
 
-// addRange replaces a range with the same start or, if there are too many, the oldest.
+// addReadKeys adds keys to the lock set. If they do not fit, they replace all but the contended keys.
+func (locks *advisoryLocks) addReadKeys(keys [][]byte) {
+	keptCount, lockSet := len(locks.lockSet), appendMissingKeys(locks.lockSet, keys)
+	if len(takeKeyChunk(lockSet)) < len(lockSet) && locks.owner == 0 {
+		keptCount, lockSet = len(locks.contended), appendMissingKeys(slices.Clone(locks.contended), keys)
+	}
+	locks.lockSet = lockSet[:max(keptCount, len(takeKeyChunk(lockSet)))]
+	for index := keptCount; index < len(locks.lockSet); index++ {
+		locks.lockSet[index] = bytes.Clone(locks.lockSet[index])
+	}
+}
+
+// addRange replaces a range with the same start. If there are too many, it extends a neighbor instead.
 func (locks *advisoryLocks) addRange(scanned *scannedRange) {
 	added := scanned.bounds.CloneVT()
 	if locks.conflictCount >= wideningConflictCount {
@@ -131,7 +152,23 @@ func (locks *advisoryLocks) addRange(scanned *scannedRange) {
 	kept := slices.DeleteFunc(locks.ranges, func(other *pb.KeyRange) bool {
 		return bytes.Equal(other.Start, added.Start) && other.GetShard() == added.GetShard()
 	})
-	locks.ranges = append(slices.Delete(kept, 0, len(kept)/maxLockRangeCount), added)
+	index, _ := slices.BinarySearchFunc(kept, added, func(a, b *pb.KeyRange) int { return bytes.Compare(a.Start, b.Start) })
+	if locks.ranges = slices.Insert(kept, index, added); len(locks.ranges) > maxLockRangeCount {
+		index = max(index, 1)
+		locks.ranges = slices.Replace(locks.ranges, index-1, index+1, mergeRanges(locks.ranges[index-1], locks.ranges[index]))
+	}
+}
+
+// mergeRanges returns the smallest range that covers first and second, which does not start before first.
+func mergeRanges(first, second *pb.KeyRange) *pb.KeyRange {
+	merged := first.CloneVT()
+	if len(first.End) > 0 && (len(second.End) == 0 || bytes.Compare(second.End, first.End) > 0) {
+		merged.End = second.End
+	}
+	if second.Shard == nil || second.GetShard() != first.GetShard() {
+		merged.Shard = nil
+	}
+	return merged
 }
 
 // recordCommit forgets the locks that a commit with sortedReadKeys has released.
@@ -163,12 +200,41 @@ func findKey(keys [][]byte, key []byte) int {
 
 // appendMissingKeys appends those of additions that keys lacks.
 func appendMissingKeys(keys, additions [][]byte) [][]byte {
+	var indexes keyIndexes
+	if len(additions) > maxSearchedKeyCount {
+		indexes = newKeyIndexes(keys)
+	}
 	for _, key := range additions {
-		if findKey(keys, key) < 0 {
-			keys = append(keys, key)
+		if indexes.findKey(keys, key) >= 0 {
+			continue
+		}
+		if keys = append(keys, key); indexes != nil {
+			indexes[string(key)] = len(keys) - 1
 		}
 	}
 	return keys
+}
+
+// keyIndexes maps the elements of a long list of keys to their indexes. It is nil for a short one.
+type keyIndexes map[string]int
+
+func newKeyIndexes(keys [][]byte) keyIndexes {
+	indexes := make(keyIndexes, len(keys))
+	for index, key := range keys {
+		indexes[string(key)] = index
+	}
+	return indexes
+}
+
+// findKey returns an index of key in keys, the list that indexes describes, or -1.
+func (indexes keyIndexes) findKey(keys [][]byte, key []byte) int {
+	if indexes == nil {
+		return findKey(keys, key)
+	}
+	if index, found := indexes[string(key)]; found {
+		return index
+	}
+	return -1
 }
 
 func sortUniqueKeys(keys [][]byte) [][]byte {

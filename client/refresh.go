@@ -22,14 +22,18 @@ type observations struct {
 
 // prefetchedRows holds the rows of the lock set that a locking read has returned without being asked for them.
 type prefetchedRows struct {
-	keys   [][]byte
-	values []Value
+	keys    [][]byte
+	values  []Value
+	indexes keyIndexes
 }
 
 // findValues returns false unless all of keys are prefetched.
 func (p *prefetchedRows) findValues(keys [][]byte) (values []Value, found bool) {
+	if p.indexes == nil && len(p.keys) > maxSearchedKeyCount {
+		p.indexes = newKeyIndexes(p.keys)
+	}
 	for _, key := range keys {
-		index := findKey(p.keys, key)
+		index := p.indexes.findKey(p.keys, key)
 		if index < 0 {
 			return nil, false
 		}
@@ -94,7 +98,7 @@ func (t *Txn) lockAndRead(keys [][]byte) ([]Value, error) {
 			}
 		}
 	}
-	t.reader, t.prefetched = source, prefetchedRows{requested[len(keys):lock.keyCount], values[len(keys):lock.keyCount]}
+	t.reader, t.prefetched = source, prefetchedRows{keys: requested[len(keys):lock.keyCount], values: values[len(keys):lock.keyCount]}
 	return values[:len(keys):len(keys)], nil
 }
 

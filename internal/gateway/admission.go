@@ -28,6 +28,8 @@ type admissionControl struct {
 	progress *wire.SiteProgress
 	lag      lagMeter
 	backlog  backlogLimiter
+
+	oversized oversizedReservation
 }
 
 func newAdmissionControl(env actor.Env, config Config, stats *Stats) *admissionControl {
@@ -88,9 +90,11 @@ func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) 
 		a.stats.LagRefusalCount.Add(1)
 		return a.newLagError()
 	}
-	transactionBytes := measureMutations(prepares)
+	transactionBytes, isOversized := measureMutations(prepares), false
 	for index := range prepares {
-		if failure := routes[prepares[index].Shard].predictRefusal(&prepares[index], transactionBytes); failure != wire.Failure_FAILURE_NONE {
+		route := &routes[prepares[index].Shard]
+		isOversized = isOversized || route.exceedsMaxWriteBytes(&prepares[index], transactionBytes)
+		if failure := route.predictRefusal(&prepares[index]); failure != wire.Failure_FAILURE_NONE {
 			if failure == wire.Failure_FAILURE_LOW_DISK_SPACE {
 				a.stats.DiskRefusalCount.Add(1)
 			} else {
@@ -103,6 +107,10 @@ func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) 
 			return newError(pb.Error_THROTTLED, "writes to shard %d are slowed, because its standby replica is behind (node %d); %s",
 				shard, a.backlog.trends[shard].node, lagRemedy)
 		}
+	}
+	if isOversized && !a.oversized.tryAdmit(prepares[0].Priority, transactionBytes, a.env.Now()) {
+		a.stats.OverloadRefusalCount.Add(1)
+		return convertFailure(wire.Failure_FAILURE_OVERLOADED, nil)
 	}
 	for index := range prepares {
 		a.backlog.addCommit(kv.ShardID(prepares[index].Shard), len(prepares[index].Mutations))
@@ -121,15 +129,20 @@ func (a *admissionControl) newLagError() *pb.Error {
 
 // predictRefusal returns the failure that the leader has announced for prepare. The
 // leader's own refusal would take memory and log space, which are what it lacks.
-func (r *route) predictRefusal(prepare *wire.Prepare, transactionBytes int) wire.Failure {
-	switch announced := r.announcement; {
-	case len(prepare.Mutations) == 0 || announced.GetAcceptsDeletes() && kv.Mutations(prepare.Mutations).IsDeletion():
-		return announced.GetValidationFailure()
-	case announced.GetMaxWriteBytes() > 0 && transactionBytes > int(announced.MaxWriteBytes):
-		return cmp.Or(announced.WriteFailure, wire.Failure_FAILURE_OVERLOADED)
-	default:
-		return announced.GetWriteFailure()
+func (r *route) predictRefusal(prepare *wire.Prepare) wire.Failure {
+	if r.countsAsWrite(prepare) {
+		return r.announcement.GetWriteFailure()
 	}
+	return r.announcement.GetValidationFailure()
+}
+
+func (r *route) exceedsMaxWriteBytes(prepare *wire.Prepare, transactionBytes int) bool {
+	limit := int(r.announcement.GetMaxWriteBytes())
+	return limit > 0 && transactionBytes > limit && r.countsAsWrite(prepare)
+}
+
+func (r *route) countsAsWrite(prepare *wire.Prepare) bool {
+	return len(prepare.Mutations) > 0 && (!r.announcement.GetAcceptsDeletes() || !kv.Mutations(prepare.Mutations).IsDeletion())
 }
 
 func measureMutations(prepares []wire.Prepare) (byteCount int) {

@@ -20,6 +20,8 @@ type callTable struct {
 	ordinary, pins, digests timeoutQueue[Call]
 	// woundable has the Gets that are requesting several locks, by lock owner.
 	woundable map[uint64]*Call
+	// lockRenewals has the same Gets, in the order of their next renewal.
+	lockRenewals timeoutQueue[Call]
 }
 
 func newCallTable(env actor.Env, config Config, stats *Stats, requests *requestTable) *callTable {
@@ -32,6 +34,8 @@ func newCallTable(env actor.Env, config Config, stats *Stats, requests *requestT
 		pins:        timeoutQueue[Call]{timeout: timing.PinTimeout},
 		digests:     timeoutQueue[Call]{timeout: timing.DigestTimeout},
 		woundable:   make(map[uint64]*Call),
+
+		lockRenewals: timeoutQueue[Call]{timeout: timing.LockRenewalAge},
 	}
 }
 

@@ -139,6 +139,7 @@ func (g *Gateway) Tick() {
 		}
 	}
 	g.expireRenewals()
+	g.renewGrantedLocks()
 	if g.router.tickWindows(g.site) {
 		g.resumeAllRouteWaiters()
 	}

@@ -47,6 +47,8 @@ type lockState struct {
 	// previousPoint is pb.GetRequest.PreviousReadPoint, and readKeyCount counts the values that grants have returned at it.
 	previousPoint *pb.ReadPoint
 	readKeyCount  int
+	// renewalLink is in callTable.lockRenewals while the Get requests several locks.
+	renewalLink link[Call]
 }
 
 func newLockState(request *pb.GetRequest) lockState {
@@ -94,8 +96,25 @@ func (lock *lockState) setPhase(calls *callTable, call *Call, phase lockPhase) {
 	lock.phase, lock.phaseStart = phase, calls.env.Now()
 	if lock.keyCount > 1 && (phase == lockPhaseRequesting || phase == lockPhaseRenewing) {
 		calls.woundable[lock.owner] = call
-	} else if calls.woundable[lock.owner] == call {
+		calls.lockRenewals.schedule(&lock.renewalLink, call, lock.phaseStart)
+		return
+	}
+	if lock.renewalLink.unlink(); calls.woundable[lock.owner] == call {
 		delete(calls.woundable, lock.owner)
+	}
+}
+
+// renewGrantedLocks keeps the locks that a Get has from expiring while it waits for those of another shard.
+func (g *Gateway) renewGrantedLocks() {
+	renewals, now := &g.calls.lockRenewals, g.env.Now()
+	for call := renewals.popExpired(now); call != nil; call = renewals.popExpired(now) {
+		get := call.operation.(*getOperation)
+		for index := range get.parts {
+			if request := &call.requests[index]; !request.isPending() && len(get.parts[index].listLockedKeys()) > 0 {
+				g.router.sendToLeader(request.shard, &wire.Lock{Shard: uint32(request.shard), Owner: get.lock.owner, IsRenewal: true})
+			}
+		}
+		renewals.schedule(&get.lock.renewalLink, call, now)
 	}
 }
 

@@ -24,9 +24,12 @@ func (h *harness) requireLocks(expected string) (locks []*wire.Lock) {
 	var descriptions []string
 	for _, envelope := range actortest.Take[*wire.Lock](h.env) {
 		lock, kind := envelope.Message, "queue"
-		if lock.Unlock {
+		switch {
+		case lock.Unlock:
 			kind = "unlock"
-		} else if lock.HoldsLocks {
+		case lock.IsRenewal:
+			kind = "renewal"
+		case lock.HoldsLocks:
 			kind = "request"
 		}
 		locks, descriptions = append(locks, lock), append(descriptions, fmt.Sprint(kind, " ", lock.Shard))
@@ -146,4 +149,16 @@ func TestCanceledLockWaitEndsGet(t *testing.T) {
 	h.requireError(result, pb.Error_CONFLICT, "")
 	requireEqual(t, "count of woundableCalls", len(h.gateway.calls.woundable), 0)
 	h.requireLocks("")
+}
+
+func TestGetRenewsGrantedLocksOnlyWhileItWaitsForOthers(t *testing.T) {
+	h := newHarness(t)
+	h.submitLockSet()
+	locks := h.requireLocks("request 1, request 3")
+	h.grantLocks(locks[0])
+	h.advance(timing.LockRenewalAge)
+	h.requireLocks("renewal 1")
+	h.refuseLock(locks[1], wire.Failure_FAILURE_CONFLICT)
+	h.advance(timing.LockRenewalAge)
+	h.requireLocks("unlock 1, unlock 3, queue 3")
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -23,7 +24,10 @@ func (l *primaryLeader) answerLock(received lockRequest) {
 	request := received.request
 	if request.Read != nil && (request.Read.FetchSequence != 0 || l.validator.isUnchanged(request.Read)) {
 		rd := l.reads.newRead(received.from, request.Read, l)
-		rd.result.Timestamp = request.Read.Timestamp
+		if rd.result.Timestamp = request.Read.Timestamp; request.Read.FetchSequence != 0 {
+			// The previous owner may have written only other keys, for which this read does not wait.
+			rd.at = max(rd.at, l.lastOwnerCommit)
+		}
 		if mayRelay(request, l.site.SiteState) {
 			rd.relayedLock = request
 		}
@@ -40,7 +44,7 @@ func (l *primaryLeader) answerLock(received lockRequest) {
 // releaseAtVote passes on the advisory locks of a cross-shard transaction before its decision, so that
 // the next owner gets its other locks and its timestamp meanwhile. Its read then waits for that decision.
 func (l *primaryLeader) releaseAtVote(t *transaction) {
-	if owner := t.request.LockOwner; owner != 0 && l.advisory.MayReleaseEarly(owner) {
+	if owner := t.request.LockOwner; owner != 0 && l.advisory.MayReleaseEarly(owner, t.claim.Mutations) {
 		l.advisory.releaseLater(owner)
 	}
 }
@@ -56,38 +60,65 @@ func (l *primaryLeader) expediteGrant(t *transaction) {
 // waitForAdvisoryLocks returns true if t writes a key that another owner has
 // locked, and so waits or is refused. Such writes run between two owners, so that
 // neither starves the other.
-//
-// The owner may be waiting for a cross-shard transaction's locks on another shard.
-// That transaction therefore waits only if it has failed before and the key has a
-// queue, which a retry would meet again.
 func (l *primaryLeader) waitForAdvisoryLocks(t *transaction) bool {
-	// A transaction that has had its lock grant goes ahead.
-	if l.advisory.IsEmpty() || t.hasQueued {
+	if l.advisory.IsEmpty() {
 		return false
 	}
 	for mutation := range t.claim.Mutations.All() {
 		name, isLocked := l.advisory.findBlockingLock(t.request, mutation.Key)
-		if !isLocked {
+		switch {
+		case !isLocked:
+			continue
+		case t.awaitedLock == nil && l.mayAwaitRelease(t, name, mutation.Key):
+			l.awaitRelease(t, name, mutation.Key)
+		case t.awaitedLock == nil || l.isLockOfOlderRetry(t, name):
+			l.voteNo(t, wire.Failure_FAILURE_CONFLICT, mutation.Key)
+		default:
+			// A transaction that has had its lock grant goes ahead.
 			continue
 		}
-		if t.request.LockOwner != 0 {
-			// The older owner may be waiting for one of t's locks.
-			l.voteNo(t, wire.Failure_FAILURE_CONFLICT, mutation.Key)
-			return true
-		}
-		if t.isCrossShard() {
-			if isRetry := kv.Timestamp(t.request.Priority).Epoch() < t.id.Epoch(); !isRetry || !l.advisory.HasWaiters(name) {
-				l.voteNo(t, wire.Failure_FAILURE_CONFLICT, mutation.Key)
-				return true
-			}
-			l.grantWaits = append(l.grantWaits, lockWait{t, l.env.Now() + timing.CrossShardGrantTimeout})
-		}
-		t.hasQueued = true
-		l.startLockWait(t, mutation.Key)
-		var waiting waitList
-		l.waiters.wait(&waiting, func() { l.tryVote(t, nil) })
-		l.advisory.AwaitRelease(name, func() { l.waiters.wake(&waiting) })
 		return true
 	}
 	return false
+}
+
+// mayAwaitRelease reports whether t may wait for the lock with name, which covers key. Its owner may be waiting for t's
+// advisory locks, or for a cross-shard transaction's locks on another shard. Such a t therefore waits only
+// if the lock has a queue, which a retry would meet again, or if t will go ahead of a younger owner.
+func (l *primaryLeader) mayAwaitRelease(t *transaction, name, key []byte) bool {
+	switch {
+	case t.request.LockOwner != 0:
+		return bytes.Equal(name, key) && l.advisory.HasWaiters(name)
+	case t.isCrossShard():
+		isRetry := kv.Timestamp(t.request.Priority).Epoch() < t.id.Epoch()
+		return isRetry && (l.advisory.HasWaiters(name) || !l.advisory.isHeldByOlder(name, t.request))
+	default:
+		return true
+	}
+}
+
+// isLockOfOlderRetry reports whether t has not waited for the lock with name, whose older owner has failed before.
+func (l *primaryLeader) isLockOfOlderRetry(t *transaction, name []byte) bool {
+	return !bytes.Equal(name, t.awaitedLock) && l.advisory.GetOwner(name).HoldTime > 0 && l.advisory.isHeldByOlder(name, t.request)
+}
+
+func (l *primaryLeader) awaitRelease(t *transaction, name, key []byte) {
+	if t.isCrossShard() || t.request.LockOwner != 0 {
+		l.grantWaits = append(l.grantWaits, lockWait{t, l.env.Now() + timing.CrossShardGrantTimeout})
+	}
+	// The empty key has a lock too.
+	t.awaitedLock = append([]byte{}, name...)
+	l.startLockWait(t, key)
+	var waiting waitList
+	l.waiters.wait(&waiting, func() { l.tryVote(t, nil) })
+	l.advisory.AwaitRelease(name, func() { l.waiters.wake(&waiting) })
+}
+
+// endGrantWait lets t go ahead of a younger owner, which fails validation and keeps its age. Otherwise t is refused.
+func (l *primaryLeader) endGrantWait(t *transaction) {
+	if l.advisory.IsHeld(t.awaitedLock) && !l.advisory.isHeldByOlder(t.awaitedLock, t.request) {
+		l.tryVote(t, nil)
+	} else {
+		l.endLockWait(t)
+	}
 }

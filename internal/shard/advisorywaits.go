@@ -7,11 +7,19 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
 )
 
-// advisoryWait is an owner's Lock that waits for key. An owner has at most one: a second
+// advisoryWait is an owner's Lock that waits in one queue, or as the successor of one or more locks. An owner has at most one: a second
 // one would be granted after the owner has finished, and idle the row for timing.AdvisoryLockTTL.
 type advisoryWait struct {
-	locks.Waiter
 	lockRequest
+	Owner     locks.Owner
+	startTime time.Duration
+	awaited   []*awaitedLock
+	// pendingCount is the number of elements of awaited that have not been granted.
+	pendingCount int
+}
+
+type awaitedLock struct {
+	locks.Waiter
 	key []byte
 }
 

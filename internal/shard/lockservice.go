@@ -43,6 +43,10 @@ func (s *lockService) releaseLater(owner uint64) {
 
 // receiveLock takes or releases the advisory locks of GetForUpdate.
 func (s *lockService) receiveLock(from kv.NodeID, request *wire.Lock, round uint64) {
+	if request.IsRenewal {
+		s.Renew(request.Owner, s.env.Now())
+		return
+	}
 	received := lockRequest{from: from, request: request, round: round, deadline: s.env.Now() + time.Duration(request.TimeoutMs)*time.Millisecond}
 	if wait := s.waits.byOwner[request.Owner]; wait != nil {
 		if !request.Unlock && request.HoldsLocks == wait.request.HoldsLocks && slices.EqualFunc(wait.request.Keys, request.Keys, bytes.Equal) {
@@ -70,6 +74,7 @@ func (s *lockService) receiveLock(from kv.NodeID, request *wire.Lock, round uint
 func (s *lockService) acquireLocks(received lockRequest) {
 	request, now := received.request, s.env.Now()
 	owner := locks.Owner{Token: request.Owner, Priority: request.Priority, Gateway: received.from, HoldTime: time.Duration(request.HoldMs) * time.Millisecond}
+	var awaited []*awaitedLock
 	for _, requested := range request.Keys {
 		switch key := s.FindLockName(requested, owner); {
 		case s.TryAcquire(key, requested, owner, now):
@@ -78,47 +83,70 @@ func (s *lockService) acquireLocks(received lockRequest) {
 			}
 			s.refuseLock(received, wire.Failure_FAILURE_CONFLICT, requested)
 		case request.HoldsLocks && s.CanSucceed(key, owner):
-			// Under overload the oldest owner is close to its deadline, and the others have yielded to it.
-			received.deadline = max(received.deadline, now+timing.AdvisoryLockTTL)
-			s.waitAsSuccessor(key, s.startWait(received, owner, key, requested))
+			awaited = append(awaited, &awaitedLock{locks.Waiter{Requested: requested}, key})
+			continue
 		case kv.ComputeLockTimeout(s.EstimateWait(key, owner)) > received.deadline-now:
 			s.refuseLock(received, wire.Failure_FAILURE_LOCK_QUEUE_FULL, requested)
 		case request.HoldsLocks:
 			s.refuseLock(received, wire.Failure_FAILURE_CONFLICT, requested)
 		default:
-			s.Enqueue(key, &s.startWait(received, owner, key, requested).Waiter)
+			lock := &awaitedLock{locks.Waiter{Requested: requested}, key}
+			s.awaitLock(s.startWait(received, owner), lock)
+			s.Enqueue(key, &lock.Waiter)
 		}
 		return
 	}
-	s.onGrant(received)
-}
-
-// waitAsSuccessor wounds the current owner of key, which may be waiting for another lock.
-func (s *lockService) waitAsSuccessor(key []byte, wait *advisoryWait) {
-	if current, replaced := s.SetSuccessor(key, &wait.Waiter); replaced != nil {
-		s.cancelWait(s.waits.byOwner[replaced.Owner.Token], wire.Failure_FAILURE_CONFLICT, replaced.Requested)
-	} else {
-		s.env.Send(current.Gateway, &wire.Wound{Shard: wait.request.Shard, Owner: current.Token, Key: s.GetRequested(key)})
+	if len(awaited) == 0 {
+		s.onGrant(received)
+		return
+	}
+	// Under overload the oldest owner is close to its deadline, and the others have yielded to it.
+	received.deadline = max(received.deadline, now+timing.AdvisoryLockTTL)
+	wait := s.startWait(received, owner)
+	for _, lock := range awaited {
+		// The request may name a lock twice, and is then its successor already.
+		if s.CanSucceed(lock.key, owner) {
+			s.waitAsSuccessor(wait, lock)
+		}
 	}
 }
 
-func (s *lockService) startWait(received lockRequest, owner locks.Owner, key, requested []byte) *advisoryWait {
-	wait := &advisoryWait{lockRequest: received, key: key}
-	wait.Owner, wait.Requested = owner, requested
-	wait.Resume = func() {
+// waitAsSuccessor wounds the current owner of lock, which may be waiting for another one.
+func (s *lockService) waitAsSuccessor(wait *advisoryWait, lock *awaitedLock) {
+	s.awaitLock(wait, lock)
+	if current, replaced := s.SetSuccessor(lock.key, &lock.Waiter); replaced != nil {
+		s.cancelWait(s.waits.byOwner[replaced.Owner.Token], wire.Failure_FAILURE_CONFLICT, replaced.Requested)
+	} else {
+		s.env.Send(current.Gateway, &wire.Wound{Shard: wait.request.Shard, Owner: current.Token, Key: s.GetRequested(lock.key)})
+	}
+}
+
+func (s *lockService) startWait(received lockRequest, owner locks.Owner) *advisoryWait {
+	wait := &advisoryWait{lockRequest: received, Owner: owner, startTime: s.env.Now()}
+	s.waits.put(wait)
+	return wait
+}
+
+// awaitLock adds lock to those after whose grants wait continues.
+func (s *lockService) awaitLock(wait *advisoryWait, lock *awaitedLock) {
+	wait.awaited, wait.pendingCount = append(wait.awaited, lock), wait.pendingCount+1
+	lock.Owner, lock.Resume = wait.Owner, func() {
+		if wait.pendingCount--; wait.pendingCount > 0 {
+			return
+		}
 		s.waiters.resumeLater(func() {
 			if s.waits.remove(wait) {
 				s.acquireLocks(wait.lockRequest)
 			}
 		})
 	}
-	s.waits.put(wait)
-	return wait
 }
 
-// cancelWait removes wait from its queue, and answers its request.
+// cancelWait removes wait from its queues, and answers its request.
 func (s *lockService) cancelWait(wait *advisoryWait, failure wire.Failure, failedKey []byte) {
-	s.Cancel(wait.key, &wait.Waiter)
+	for _, lock := range wait.awaited {
+		s.Cancel(lock.key, &lock.Waiter)
+	}
 	s.waits.remove(wait)
 	s.refuseLock(wait.lockRequest, failure, failedKey)
 }
@@ -130,16 +158,27 @@ func (s *lockService) refuseLock(received lockRequest, failure wire.Failure, fai
 // tick expires locks, and refuses the waiters whose queue was slower than estimated, so
 // that no lock grant goes to a caller that is about to time out.
 func (s *lockService) tick() {
-	s.Expire(s.env.Now())
-	s.waits.expire(s.env.Now(), func(wait *advisoryWait) {
-		s.cancelWait(wait, wire.Failure_FAILURE_LOCK_QUEUE_FULL, wait.Requested)
+	now := s.env.Now()
+	s.Expire(now)
+	s.waits.expire(now, func(wait *advisoryWait) {
+		if !wait.request.HoldsLocks || now-wait.startTime < timing.MaxLockWait {
+			index := max(0, slices.IndexFunc(wait.awaited, func(lock *awaitedLock) bool { return s.GetOwner(lock.key).Token != wait.Owner.Token }))
+			s.cancelWait(wait, wire.Failure_FAILURE_LOCK_QUEUE_FULL, wait.awaited[index].Requested)
+			return
+		}
+		// No request can wait longer, so a retry would again meet a younger owner on one of the keys.
+		for _, lock := range wait.awaited {
+			s.Preempt(lock.key, &lock.Waiter, now)
+		}
 	})
 }
 
 // findBlockingLock returns the name of a lock that holds back request's write of key.
-// A transaction with locks of its own yields only to the range of an older one.
+// A transaction with locks of its own yields only to an older owner.
 func (s *lockService) findBlockingLock(request *wire.Prepare, key []byte) (name []byte, found bool) {
 	switch {
+	case request.LockOwner != 0 && s.isHeldByOlder(key, request):
+		return key, true
 	case request.LockOwner != 0:
 		return s.FindRangeLock(key, request.LockOwner, max(request.Priority, 1)-1)
 	case s.IsHeld(key):
@@ -147,4 +186,10 @@ func (s *lockService) findBlockingLock(request *wire.Prepare, key []byte) (name 
 	default:
 		return s.FindRangeLock(key, 0, math.MaxUint64)
 	}
+}
+
+// isHeldByOlder reports whether the lock with name belongs to a transaction that is older than request.
+func (s *lockService) isHeldByOlder(name []byte, request *wire.Prepare) bool {
+	owner := s.GetOwner(name)
+	return owner.Token != 0 && owner.Token != request.LockOwner && owner.Priority < s.GetCommitPriority(request.LockOwner, request.Priority)
 }

@@ -25,6 +25,7 @@ func (l *primaryLeader) publishPendingWrites(t *transaction, commitTimestamp kv.
 	t.commitTimestamp = commitTimestamp
 	l.waiters.wake(&t.waiters)
 	if owner := t.request.GetLockOwner(); owner != 0 {
+		l.lastOwnerCommit = max(l.lastOwnerCommit, commitTimestamp)
 		l.advisory.releaseLater(owner)
 	}
 }

@@ -43,7 +43,9 @@ type primaryLeader struct {
 	validator  validator
 	intents    intentTable
 	advisory   *lockService
-	// lockWaits and grantWaits, the cross-shard waits for an advisory lock, are in deadline order.
+	// lastOwnerCommit is the highest commit timestamp of a transaction with advisory locks.
+	lastOwnerCommit kv.Timestamp
+	// lockWaits and grantWaits, the waits for an advisory lock that may be deadlocks, are in deadline order.
 	lockWaits, grantWaits []lockWait
 	waiters               waiterQueue
 
@@ -110,7 +112,7 @@ func (l *primaryLeader) receive(from kv.NodeID, message wire.Message) {
 func (l *primaryLeader) tick() {
 	l.transactions.reportInDoubt()
 	l.advisory.tick()
-	l.lockWaits, l.grantWaits = l.expireLockWaits(l.lockWaits), l.expireLockWaits(l.grantWaits)
+	l.lockWaits, l.grantWaits = l.expireLockWaits(l.lockWaits, l.endLockWait), l.expireLockWaits(l.grantWaits, l.endGrantWait)
 	l.shipper.tickStream()
 }
 

@@ -53,8 +53,10 @@ type transaction struct {
 	failedKeyOccurrence uint32
 	failureTimestamp    kv.Timestamp
 
-	// These record a wait for rows, for any lock, and for an advisory lock.
-	hasLoaded, hasWaited, hasQueued bool
+	// These record a wait for rows, and for any lock.
+	hasLoaded, hasWaited bool
+	// awaitedLock, unless it is nil, names the advisory lock that the transaction has waited for.
+	awaitedLock []byte
 	// isRecyclable means that the transaction has voted yes without a wait, so no callback or timeout refers to it.
 	isRecyclable bool
 	// epochSequence, unless zero, numbers the epoch request that a failed Add waits for.

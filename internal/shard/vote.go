@@ -206,13 +206,17 @@ func (l *primaryLeader) startLockWait(t *transaction, key []byte) {
 	}
 }
 
-// expireLockWaits returns the waits that remain.
-func (l *primaryLeader) expireLockWaits(waits []lockWait) []lockWait {
+func (l *primaryLeader) endLockWait(t *transaction) {
+	l.voteNo(t, wire.Failure_FAILURE_CONFLICT, t.failedKey)
+}
+
+// expireLockWaits passes each transaction that is still waiting at its deadline to endWait, and returns the waits that remain.
+func (l *primaryLeader) expireLockWaits(waits []lockWait, endWait func(*transaction)) []lockWait {
 	for ; len(waits) > 0 && waits[0].deadline <= l.env.Now(); waits = waits[1:] {
 		t := waits[0].transaction
 		waits[0] = lockWait{}
 		if t.phase == phaseWaiting {
-			l.voteNo(t, wire.Failure_FAILURE_CONFLICT, t.failedKey)
+			endWait(t)
 		}
 	}
 	return waits

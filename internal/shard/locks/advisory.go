@@ -12,7 +12,7 @@ import (
 // writers of a hot row run one at a time.
 //
 // Only an owner without other locks joins a queue, so no row is idle while its owner
-// is queued. One with other locks may wait for a single lock grant, as the successor of
+// is queued. One with other locks may wait for a single grant of each lock, as the successor of
 // a younger owner (wait-die). Waits therefore form no cycle, and the oldest owner never yields.
 // An owner with a successor yields instead of requesting more locks, so they form no chain either.
 type Advisory struct {
@@ -26,6 +26,9 @@ type Advisory struct {
 	ranges intervalTree[string]
 	// rangeNames has the name of the lock that an owner holds for each range that it has requested.
 	rangeNames map[ownedRange]string
+	// successorCounts has the number of locks of which each Owner.Token is the successor.
+	successorCounts map[uint64]int
+	former          formerOwners
 }
 
 // Owner is a transaction that takes advisory locks.
@@ -36,7 +39,7 @@ type Owner struct {
 	Priority uint64
 	// Gateway sent the transaction's latest request.
 	Gateway kv.NodeID
-	// HoldTime is how long a lock grant lasts at least before it expires, if that is above the table's ttl.
+	// HoldTime is how long a lock lasts at least after a request for it, if that is above the table's ttl.
 	HoldTime time.Duration
 }
 
@@ -45,8 +48,8 @@ func (o Owner) isOlderThan(other Owner) bool {
 }
 
 type advisoryLock struct {
-	owner             Owner
-	grantTime, expiry time.Duration
+	owner                          Owner
+	grantTime, requestTime, expiry time.Duration
 	// ownerIndex is the lock's index in Advisory.owners.
 	ownerIndex int
 	// successor is older than owner, and goes ahead of queue.
@@ -76,7 +79,9 @@ type Waiter struct {
 
 // NewAdvisory returns a table whose locks expire ttl after their last grant.
 func NewAdvisory(ttl time.Duration) *Advisory {
-	return &Advisory{ttl: ttl, keys: map[string]*advisoryLock{}, owners: map[uint64][]string{}, rangeNames: map[ownedRange]string{}}
+	return &Advisory{
+		ttl: ttl, keys: map[string]*advisoryLock{}, owners: map[uint64][]string{}, rangeNames: map[ownedRange]string{}, successorCounts: map[uint64]int{},
+	}
 }
 
 // IsEmpty reports whether no lock is held.
@@ -84,6 +89,14 @@ func (a *Advisory) IsEmpty() bool { return len(a.keys) == 0 }
 
 // IsHeld reports whether key is locked.
 func (a *Advisory) IsHeld(key []byte) bool { return a.keys[string(key)] != nil }
+
+// GetOwner returns the owner of the lock on key, or the zero value.
+func (a *Advisory) GetOwner(key []byte) Owner {
+	if lock := a.keys[string(key)]; lock != nil {
+		return lock.owner
+	}
+	return Owner{}
+}
 
 // TryAcquire grants or renews owner's lock on key, the result of FindLockName for requested, unless another owner holds it.
 func (a *Advisory) TryAcquire(key, requested []byte, owner Owner, now time.Duration) bool {
@@ -106,8 +119,8 @@ func (a *Advisory) grant(key string, requested []byte, owner Owner, now time.Dur
 		a.owners[owner.Token], lock.owner, lock.grantTime = append(a.owners[owner.Token], key), owner, now
 		a.coverRange(key, requested)
 	}
-	lock.owner, lock.expiry = owner, now+a.ttl
-	a.expiries = append(a.expiries, advisoryExpiry{key, lock.expiry})
+	lock.owner, lock.requestTime = owner, now
+	a.extend(key, now)
 }
 
 // Enqueue adds waiter, which holds no other lock, to the queue of key, which must be locked.
@@ -126,8 +139,21 @@ func (a *Advisory) HasSuccessor(key []byte) bool { return a.keys[string(key)].su
 // It returns the current owner, and the successor that it replaces or nil.
 func (a *Advisory) SetSuccessor(key []byte, waiter *Waiter) (current Owner, replaced *Waiter) {
 	lock := a.keys[string(key)]
-	replaced, lock.successor = lock.successor, waiter
+	replaced, lock.successor = a.takeSuccessor(lock), waiter
+	a.successorCounts[waiter.Owner.Token]++
 	return lock.owner, replaced
+}
+
+// takeSuccessor removes and returns the successor of lock, or nil.
+func (a *Advisory) takeSuccessor(lock *advisoryLock) *Waiter {
+	successor := lock.successor
+	if lock.successor = nil; successor != nil {
+		token := successor.Owner.Token
+		if a.successorCounts[token]--; a.successorCounts[token] == 0 {
+			delete(a.successorCounts, token)
+		}
+	}
+	return successor
 }
 
 // Cancel removes waiter if it still waits for key.
@@ -137,7 +163,7 @@ func (a *Advisory) Cancel(key []byte, waiter *Waiter) {
 		return
 	}
 	if lock.successor == waiter {
-		lock.successor = nil
+		a.takeSuccessor(lock)
 	} else {
 		lock.queue.remove(waiter)
 	}
@@ -169,10 +195,16 @@ func (a *Advisory) IsAwaited(token uint64) bool {
 	return slices.ContainsFunc(a.owners[token], func(key string) bool { return a.keys[key].hasWaiters() })
 }
 
-// MayReleaseEarly reports whether the locks of token may pass on while its writes are undecided. A waiting
-// write would be overtaken by them, and a range's next owner would not know that it has to wait.
-func (a *Advisory) MayReleaseEarly(token uint64) bool {
-	return !slices.ContainsFunc(a.owners[token], func(key string) bool { return len(a.keys[key].writers) > 0 || a.keys[key].covered != nil })
+// MayReleaseEarly reports whether the locks of token may pass on while its mutations are undecided. A waiting write would
+// be overtaken by them, and the next owner of a range or of an unwritten key would not know that it has to wait.
+func (a *Advisory) MayReleaseEarly(token uint64, mutations kv.Mutations) bool {
+	writtenCount := 0
+	for mutation := range mutations.All() {
+		if lock := a.keys[string(mutation.Key)]; lock != nil && lock.owner.Token == token && len(lock.writers) == 0 {
+			writtenCount++
+		}
+	}
+	return writtenCount == len(a.owners[token])
 }
 
 // Release frees all locks of token.
@@ -180,24 +212,6 @@ func (a *Advisory) Release(token uint64, now time.Duration) {
 	keys := a.owners[token]
 	delete(a.owners, token)
 	for _, key := range keys {
-		a.passOn(key, now)
-	}
-}
-
-// Expire frees the locks whose time is up.
-func (a *Advisory) Expire(now time.Duration) {
-	for len(a.expiries) > 0 && a.expiries[0].expiry <= now {
-		key := a.expiries[0].key
-		a.expiries = a.expiries[1:]
-		lock := a.keys[key]
-		if lock == nil || lock.expiry > now {
-			continue
-		}
-		if now < lock.grantTime+lock.owner.HoldTime {
-			a.grant(key, nil, lock.owner, now)
-			continue
-		}
-		a.removeFromOwner(lock)
 		a.passOn(key, now)
 	}
 }
@@ -220,8 +234,8 @@ func (a *Advisory) passOn(key string, now time.Duration) {
 		resume()
 	}
 	a.uncoverRange(lock)
-	next := lock.successor
-	lock.owner, lock.successor, lock.writers = Owner{}, nil, nil
+	next := a.takeSuccessor(lock)
+	lock.owner, lock.writers = Owner{}, nil
 	lock.queue.recordGrant(now-lock.grantTime, next != nil)
 	if next == nil && lock.hasWaiters() {
 		next = lock.queue.waiters[0]

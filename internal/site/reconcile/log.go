@@ -31,6 +31,9 @@ type Log struct {
 	Gate *version.Gate
 	// Scheduler, unless it is nil, replaces goroutines and the real clock.
 	Scheduler Scheduler
+
+	// priority, unless it is nil, gives all commits the age of the first one, so that a retry eventually wins its lock conflicts.
+	priority *uint64
 }
 
 // InvalidRequestError reports a request that is malformed or too large.

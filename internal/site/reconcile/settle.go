@@ -20,6 +20,9 @@ import (
 
 const (
 	maxCommitAttempts = 10
+	// maxConflictAttempts takes longer than a request stays in a lock's queue, so the commit becomes older than all owners.
+	maxConflictAttempts = 100
+	maxConflictBackoff  = 128 * time.Millisecond
 	// maxPlanAttempts bounds how often an apply reads its keys again after a condition has failed.
 	maxPlanAttempts = 8
 )
@@ -55,6 +58,7 @@ func (log Log) settleEntry(ctx context.Context, entry *pb.LostTransaction, reque
 		return err
 	}
 	mark := id.getMarkKey()
+	log.priority = new(uint64)
 	for attempt := 1; ; {
 		err := log.retryCommit(ctx, func() error { return log.commitSettlement(ctx, entry, mark, request, attempt > 1) })
 		switch failure := getFailure(err); {
@@ -86,13 +90,21 @@ func (log Log) commitWithRetries(ctx context.Context, request *pb.CommitRequest)
 
 // retryCommit repeats commit after a conflict or throttling, which write nothing.
 func (log Log) retryCommit(ctx context.Context, commit func() error) error {
-	for attempt := 1; ; attempt++ {
+	for conflictCount, throttledCount := 0, 0; ; {
+		var maxDelay time.Duration
 		err := commit()
-		if code := getFailure(err).GetCode(); attempt == maxCommitAttempts || code != pb.Error_CONFLICT && code != pb.Error_THROTTLED {
+		switch code := getFailure(err).GetCode(); {
+		case code == pb.Error_CONFLICT && conflictCount+1 < maxConflictAttempts:
+			conflictCount++
+			maxDelay = min(time.Millisecond<<min(conflictCount, maxCommitAttempts), maxConflictBackoff)
+		case code == pb.Error_THROTTLED && throttledCount+1 < maxCommitAttempts:
+			throttledCount++
+			maxDelay = time.Millisecond << throttledCount
+		default:
 			return err
 		}
 		scheduler := log.getScheduler()
-		scheduler.Sleep(ctx, time.Duration(scheduler.Random()%uint64(time.Millisecond<<attempt)))
+		scheduler.Sleep(ctx, time.Duration(scheduler.Random()%uint64(maxDelay)))
 	}
 }
 
@@ -151,6 +163,10 @@ func (log Log) commit(ctx context.Context, request *pb.CommitRequest) (*pb.ReadP
 	point := begin.Begin.ReadPoint
 	request.TransactionId = newTransactionID(kv.Timestamp(point.Timestamp).Epoch(), log.getScheduler().Random())
 	request.ReadPoint = &pb.ReadPoint{Timeline: point.Timeline}
+	if log.priority != nil {
+		*log.priority = cmp.Or(*log.priority, point.Timestamp)
+		request.Priority = *log.priority
+	}
 	response, err := log.Call(ctx, &pb.Request{Commit: request})
 	if failure := getFailure(err); err != nil && (failure == nil || failure.Code == pb.Error_OUTCOME_UNKNOWN) {
 		return nil, unknownOutcomeError{err}

@@ -180,7 +180,7 @@ func (r *run) applyAllEntries() error {
 	return r.runCommand(nil, "reconcile", "apply", "--all", "--overwrite")
 }
 
-// applyEntriesConcurrently lets two operators apply the same entries at once, while a node fails. It stops the load.
+// applyEntriesConcurrently lets two operators apply the same entries at once, under load and while a node fails. It then stops the load.
 func (r *run) applyEntriesConcurrently() {
 	r.logStep("applying the lost transactions")
 	r.history.ApplyTimestamp = r.probe("the last fault").Timestamp
@@ -194,9 +194,8 @@ func (r *run) applyEntriesConcurrently() {
 	r.requireNoError(r.cluster.Kill(node))
 	r.startNodes(node)
 	r.waitForRecovery()
-	// Entries on hot rows queue behind the workload's locks, which makes thousands of them slow.
-	r.stopWorkload()
 	commands.Wait()
+	r.stopWorkload()
 }
 
 // finish records the final state and checks the history.

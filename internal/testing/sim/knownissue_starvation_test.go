@@ -123,5 +123,5 @@ func TestApplySucceedsOnHotRows(t *testing.T) {
 		})
 	}
 	require.NoError(t, checkApply(0))
-	knownissue.RequireFailure(t, `^starvation at .*: the entry was refused: a concurrent transaction wrote or locked the key$`, checkApply(8))
+	require.NoError(t, checkApply(8))
 }

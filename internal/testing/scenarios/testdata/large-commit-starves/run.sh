@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A commit of 15 MiB competes with a steady load of smaller writes, which keeps the memory for unmerged commits in use. CONTROL=1 leaves out that load.
-# expected-failure: ^FAIL: a commit of 15 MiB was refused for 30s, while [0-9]+ smaller ones succeeded$
-# intermittent: The commit succeeds if it arrives right after the checkpoints of most shards.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 build_probe

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A transaction locks 32 rows. Four writers queue for each of them, and hold its lock for 1 s. With CONTROL=1, the transaction locks only one of the rows.
-# expected-failure: ^FAIL: a transaction that locks 32 rows did not commit within 35s, while [0-9]+ others did$
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 build_probe

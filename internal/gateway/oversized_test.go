@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+func TestOldestOversizedCommitIsAdmittedUnlessMemoryIsFull(t *testing.T) {
+	for _, writeFailure := range []wire.Failure{wire.Failure_FAILURE_NONE, wire.Failure_FAILURE_OVERLOADED} {
+		h := newHarness(t)
+		submit := func(priority uint64) *reply {
+			h.deliver(2, &wire.Leaders{Shards: []uint32{0}, Terms: []uint64{1}, MaxWriteBytes: 128, WriteFailure: writeFailure})
+			_, request := h.newCommit(0)
+			request.Commit.Priority = priority
+			return h.submit(request)
+		}
+		for _, priority := range []uint64{9, 5, 9} {
+			h.requireError(submit(priority), pb.Error_THROTTLED, "overloaded")
+		}
+		h.advance(oversizedWait)
+		h.requireError(submit(9), pb.Error_THROTTLED, "overloaded")
+		requireEqual(t, "admitted", submit(5).Response == nil, writeFailure == wire.Failure_FAILURE_NONE)
+	}
+}
+
+func TestOversizedCommitsAreAdmittedAtBoundedRate(t *testing.T) {
+	const duration, step = time.Minute, 100 * time.Millisecond
+	var reservation oversizedReservation
+	// The oldest commit's client gives up.
+	reservation.tryAdmit(1, kv.MaxTransactionBytes, 0)
+	admittedCount := 0
+	for now := step; now <= duration; now += step {
+		if reservation.tryAdmit(uint64(2+admittedCount), kv.MaxTransactionBytes, now) {
+			admittedCount++
+		}
+	}
+	requireEqual(t, "admitted commits", admittedCount, int(duration/oversizedInterval)-1)
+}
