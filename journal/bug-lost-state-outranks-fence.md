@@ -8,7 +8,7 @@ and the group was at version 9. Every node showed the role of the primary again,
 **Cause.** Nodes adopt the highest version. The leader proposed successors of version 10, which the group ignored.
 
 **Fix.** If the group's own state has a fence that ends only with a new timeline, its leader raises that state's version above the other one.
-A group that has not fenced itself yet is not covered: raising its state could undo a fence of the lost history.
+A group that has not fenced itself yet [continues the other state](bug-rolled-back-control-group.md), because raising its own could undo a fence of the lost history.
 
 **Cost.** None.
 

@@ -136,9 +136,10 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction 
 		return nil
 	}
 	p := t.findParticipant(kv.ShardID(vote.Shard))
-	if p == nil {
+	if p == nil || c.mayBeAbortOfSecondMajority(from, t, vote) {
 		return nil
 	}
+	t.hasUncheckedVote = t.hasUncheckedVote || vote.IsUnchecked
 	switch vote.State {
 	case wire.TxnState_TXN_STATE_COMMITTED:
 		p.state = vote.State
@@ -153,6 +154,18 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction 
 		c.handleMissingVote(from, t, p, vote.Failure)
 	}
 	return t
+}
+
+// mayBeAbortOfSecondMajority reports whether vote denies t, and may be from rolled-back nodes that the shard has left and that
+// lack its votes. The query is then repeated. A split site's placement can be that of either majority, until an operator has chosen.
+func (c *coordinator) mayBeAbortOfSecondMajority(from kv.NodeID, t *transaction, vote *wire.Vote) bool {
+	if t.phase != phaseQuerying || vote.State != wire.TxnState_TXN_STATE_ABORTED && vote.State != wire.TxnState_TXN_STATE_FORGOTTEN {
+		return false
+	}
+	fence, procedure := c.site.Fence, c.site.SiteProcedure
+	isChosen := procedure.GetKind() == pb.ProcedureKind_PROMOTE && procedure.State == pb.Procedure_RUNNING
+	return fence.GetCause() == wire.Fence_LOST_HISTORY && len(fence.SplitShards) > 0 && !isChosen ||
+		!slices.Contains(c.site.Shards[vote.Shard].ListPossibleHosts(), uint32(from))
 }
 
 // countVotes acts once every participant is prepared or has forgotten the ID.
@@ -229,7 +242,7 @@ func (c *coordinator) decide(t *transaction, result outcome) {
 // sendDecision completes decision with the identity of t and sends it.
 func (c *coordinator) sendDecision(t *transaction, shard kv.ShardID, decision *wire.Decide) {
 	decision.Shard, decision.IdHigh, decision.IdLow = uint32(shard), t.id.High, t.id.Low
-	decision.Fingerprint, decision.Timeline = uint64(t.fingerprint), t.timeline
+	decision.Fingerprint, decision.Timeline, decision.IsUnchecked = uint64(t.fingerprint), t.timeline, t.hasUncheckedVote
 	c.router.sendToLeader(shard, decision)
 }
 

@@ -54,6 +54,8 @@ type transaction struct {
 	failure  *valueFailure
 	// refusalTimestamp is the highest timestamp of the no votes.
 	refusalTimestamp kv.Timestamp
+	// hasUncheckedVote is passed on with the decision (H8).
+	hasUncheckedVote bool
 }
 
 type participant struct {

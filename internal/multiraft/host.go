@@ -38,6 +38,8 @@ type Host struct {
 	tickCount int
 	// leaderWaits has at most one element per group.
 	leaderWaits []leaderWait
+	// abandoned is set by AbandonReplica, until the group has an open replica again.
+	abandoned map[kv.ShardID]bool
 }
 
 // resources has the queues, limits and counters that the replicas of a host share.
@@ -60,7 +62,7 @@ type resources struct {
 func NewHost(env actor.Env, log wal.Log, self kv.NodeID) *Host {
 	site := siteView{Site: recovery.Site{Self: self, StartedAt: env.Now(), Liveness: &wire.Liveness{}}}
 	shared := resources{loads: loadQueue{env: env, log: log}, cacheBytes: maxCachedBytes}
-	return &Host{resources: shared, env: env, log: log, site: site, byGroup: map[kv.ShardID]*Replica{}}
+	return &Host{resources: shared, env: env, log: log, site: site, byGroup: map[kv.ShardID]*Replica{}, abandoned: map[kv.ShardID]bool{}}
 }
 
 // Receive handles message and returns true if it belongs to the Raft layer.
@@ -84,7 +86,7 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
 			r.endDelegation()
 			r.answerLogQuery(message)
-		} else if _, exists := h.log.GetGroup(kv.ShardID(message.Shard)); !exists {
+		} else if _, exists := h.log.GetGroup(kv.ShardID(message.Shard)); !exists || h.abandoned[kv.ShardID(message.Shard)] {
 			h.env.Send(from, &wire.LogReport{Shard: message.Shard, Nonce: message.Nonce})
 		}
 	case *wire.QuorumRecoveryOrder:

@@ -101,6 +101,12 @@ func (s *replicaState) ListAwaitedNodes() []kv.NodeID {
 // IsSplit reports whether the group has a second majority, which has committed other entries.
 func (s *replicaState) IsSplit() bool { return s.recovery.IsSplit(s.env.Now()) }
 
+// MayHoldOtherHistory reports whether a leader that has removed the replica may lack entries that it has committed.
+func (s *replicaState) MayHoldOtherHistory() bool { return s.recovery.MayHoldOtherHistory() }
+
+// AbandonReplica makes the host report that group has no replica here, while a closed one awaits its deletion. Elections and quorum recovery would wait for its answer.
+func (h *Host) AbandonReplica(group kv.ShardID) { h.abandoned[group] = true }
+
 func (r *Replica) mayDiscard(leader kv.NodeID, position *wire.LogPosition) bool {
 	isAllowed, effects := r.recovery.MayDiscard(new(r.getView()), leader, position)
 	r.applyEffects(effects)

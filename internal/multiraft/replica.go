@@ -128,6 +128,7 @@ func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine 
 	r.recovery = recovery.NewMachine(new(r.getView()), h.log.GetMetadata(formatSuspectKey(group)) != nil, h.env.Random)
 	h.replicas, h.replicaCount = append(h.replicas, r), h.replicaCount+1
 	h.byGroup[group] = r
+	delete(h.abandoned, group)
 	r.markDirty()
 	return r, nil
 }

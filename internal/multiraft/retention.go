@@ -91,15 +91,17 @@ func (r *Replica) receiveLogTruncated(notice *wire.LogTruncated) {
 	if !r.MayAnswer() || notice.Term != r.Term() || len(r.writes) > 0 {
 		return
 	}
-	if r.applied.Index+1 < notice.FirstIndex && (notice.IsForLearner || !recovery.AreDivergent(r.applied, notice.Applied)) {
+	// A row diff would replace the commits of a primary's diverged learner without an export.
+	mayReplace := notice.IsForLearner && (r.site.IsStandby || r.group == kv.ControlGroup)
+	if r.applied.Index+1 < notice.FirstIndex && (mayReplace || !recovery.AreDivergent(r.applied, notice.Applied)) {
 		if leader := kv.NodeOfReplica(notice.From); r.mayDiscard(leader, notice.Applied) {
 			r.Snapshot.truncation = truncationNotice{leader, r.env.Now() + timing.TruncationNoticeExpiry, notice.IsForLearner || notice.Applied == nil}
 		}
 		return
 	}
-	isRebuilt, effects := r.recovery.ReceiveDivergentPosition(new(r.getView()), kv.NodeOfReplica(notice.From), notice.Applied)
+	isRebuilt, effects := r.recovery.ReceiveDivergentPosition(new(r.getView()), kv.NodeOfReplica(notice.From), notice.Applied, !notice.IsForLearner)
 	if r.applyEffects(effects); isRebuilt {
-		r.env.Logger().Warn("the replica has diverged from its group under an equal term, and is rebuilt", "group", r.group, "term", notice.Term)
+		r.env.Logger().Warn("the replica has diverged from its group before the start of the log, and is rebuilt", "group", r.group, "term", notice.Term)
 		return
 	}
 	// Either a snapshot has been installed, or this shows the leader that the two have diverged.

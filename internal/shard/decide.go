@@ -31,6 +31,9 @@ func (l *primaryLeader) receiveDecide(request *wire.Decide) {
 			// The failure on another shard is a read of t's keys here too (C9).
 			l.maxTimestamp = max(l.maxTimestamp, kv.Timestamp(request.RefusalTimestamp))
 			l.transactions.inDoubt.remove(t)
+			if request.IsUnchecked {
+				l.holdShipping(id)
+			}
 			l.appendRecords().AddDecision(id, commitTimestamp)
 			l.expediteGrant(t)
 			if commitTimestamp != 0 {
@@ -64,6 +67,7 @@ func (l *primaryLeader) repeatVote(node kv.NodeID, id kv.TxnID, fingerprint kv.F
 	if vote.State == wire.TxnState_TXN_STATE_ABORTED {
 		vote.Timestamp = uint64(l.maxTimestamp)
 	}
+	vote.IsUnchecked = vote.IsUnchecked || l.mayHaveUncheckedOutcome(id)
 	l.env.Send(node, vote)
 }
 

@@ -15,6 +15,8 @@ type exporter struct {
 	// requestClose is called with the timestamp that a refill needs.
 	requestClose func(kv.Timestamp)
 	refillPin    refillPin
+	// diverged is nil unless the replica has another history than a leader of its shard.
+	diverged *divergedExport
 }
 
 // serveDiff serves the base to another replica, and keeps the log that follows it.
@@ -77,5 +79,6 @@ func (e *exporter) newRefillOffer(snapshot *storage.PinnedSnapshot, at kv.Timest
 
 func (e *exporter) close() {
 	e.refillPin.release()
+	e.diverged.close()
 	e.source.Close()
 }

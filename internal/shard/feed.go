@@ -31,7 +31,11 @@ func (w *Worker) serveChanges(from kv.NodeID, request *wire.FetchChanges) {
 		w.env.Send(from, request.NewReply(wire.Changes_PENDING))
 		return
 	}
-	r.changes.Serve(from, request, r.raft.GetAppliedLog(), w.reserveLogReader)
+	if limited := r.limitToCheckedChanges(request); limited != nil {
+		r.changes.Serve(from, limited, r.raft.GetAppliedLog(), w.reserveLogReader)
+	} else {
+		w.env.Send(from, request.NewReply(wire.Changes_UNAVAILABLE))
+	}
 }
 
 // reserveLogReader reports whether a further log reader fits into the budget, after evicting those of slow feeds if necessary.

@@ -30,7 +30,8 @@ func (s *localShard) describeHistoryEnd() *wire.History {
 // isShippingHeld is true until every shard has checked its standby since this node started, and after a loss of history.
 // Otherwise the standby's cut could combine shards of two histories (H3).
 func (s *localShard) isShippingHeld() bool {
-	return s.isSiteUnchecked() || s.getProgress().IsProcessUnchecked || s.site.Fence.GetCause() == wire.Fence_LOST_HISTORY || s.state.IsRecovered()
+	return s.isSiteUnchecked() || s.getProgress().IsProcessUnchecked || s.site.Fence.GetCause() == wire.Fence_LOST_HISTORY ||
+		s.state.IsRecovered() || s.state.GetUncheckedEpoch() != 0
 }
 
 func (s *localShard) isSiteUnchecked() bool {

@@ -40,14 +40,15 @@ type leader struct {
 	lostRowsBarrier kv.Timestamp
 	mergedLost      mergedPosition
 	// lostRows is set while those rows are exported.
-	lostRows *lostRows
+	lostRows      *lostRows
+	divergedPages map[kv.NodeID]divergedPage
 
 	lastReport *wire.ShardReport
 	nextReport time.Duration
 }
 
 func newLeader(local *localShard, shared *resources) leader {
-	return leader{localShard: local, budgets: &shared.budgets, responder: &shared.responder, mode: local.state.Mode()}
+	return leader{localShard: local, budgets: &shared.budgets, responder: &shared.responder, mode: local.state.Mode(), divergedPages: map[kv.NodeID]divergedPage{}}
 }
 
 // isCurrent reports whether l still leads. Callbacks must check it first.

@@ -39,7 +39,9 @@ func (r *replica) SetLeading(leading bool) {
 
 func (r *replica) receiveAsLeader(from kv.NodeID, message wire.Message) {
 	r.leader.requestCount++
-	if r.primary != nil {
+	if request, isExport := message.(*wire.DivergedExport); isExport {
+		r.leader.receiveDivergedExport(from, request)
+	} else if r.primary != nil {
 		r.primary.receive(from, message)
 	} else {
 		r.standby.receive(from, message, r.imports.catchUp)
@@ -48,6 +50,7 @@ func (r *replica) receiveAsLeader(from kv.NodeID, message wire.Message) {
 
 func (r *replica) tickAsLeader() {
 	if r.primary != nil {
+		r.primary.maybeEndShippingHold()
 		r.primary.tick()
 	} else {
 		r.standby.tick(r.imports.catchUp)

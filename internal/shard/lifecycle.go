@@ -29,6 +29,8 @@ type replicaSet struct {
 	closing  []*replica
 	// retired has the replicas that have moved away, and remain for their pinned snapshots.
 	retired []*replica
+	// diverged has the stopped replicas whose commits are being exported.
+	diverged []*replica
 	// unusableLogs is empty once the site's state is known.
 	unusableLogs []unusableLog
 }
@@ -53,7 +55,9 @@ func (s *replicaSet) receive(from kv.NodeID, message wire.Message) {
 }
 
 func (s *replicaSet) receiveWithoutReplica(from kv.NodeID, message wire.Message) {
-	isChanging := s.changing[wire.GetShard(message)]
+	// The leader may need a refill before it can take a diverged replica's export, and must not wait for that replica.
+	shard := wire.GetShard(message)
+	isChanging := s.changing[shard] && !slices.ContainsFunc(s.diverged, func(r *replica) bool { return r.shard == shard })
 	switch request := message.(type) {
 	case *wire.FetchChanges:
 		if isChanging {
@@ -227,16 +231,21 @@ func (s *replicaSet) deleteRemovedReplicas() {
 		if !r.raft.IsRemoved() || r.imports.catchUp != nil {
 			continue
 		}
+		deleteFiles := func() {
+			s.host.DeleteReplica(r.shard, func() {
+				r.jobs.run(func() error { return s.engine.DestroyBase(r.shard) }, func() { s.finishChange(r.shard) })
+			})
+		}
+		if r.raft.MayHoldOtherHistory() && r.mayExportDiverged() {
+			s.exportBeforeDeletion(r, deleteFiles)
+			continue
+		}
 		if len(r.snapshots.held) > 0 && !s.site.isPlacedHere(r.shard) {
 			s.retireReplica(r)
 			continue
 		}
 		s.env.Logger().Info("deleting a replica that has moved to another node", "shard", r.shard)
-		s.closeReplica(r, func() error { return nil }, func() {
-			s.host.DeleteReplica(r.shard, func() {
-				r.jobs.run(func() error { return s.engine.DestroyBase(r.shard) }, func() { s.finishChange(r.shard) })
-			})
-		})
+		s.closeReplica(r, func() error { return nil }, deleteFiles)
 	}
 }
 
@@ -281,7 +290,7 @@ func (s *replicaSet) isResponsibleFor(shard kv.ShardID) bool {
 // closeStores closes the stores. The loop and all jobs must have stopped.
 func (s *replicaSet) closeStores() error {
 	var errs []error
-	for _, r := range slices.Concat(s.running, s.closing, s.listStoppedRetired()) {
+	for _, r := range slices.Concat(s.running, s.closing, s.listStoppedRetired(), s.listStoppedDiverged()) {
 		r.exports.close()
 		errs = append(errs, r.store.Close())
 	}

@@ -35,6 +35,8 @@ type replica struct {
 	changes        *changehistory.Source
 	// historyStart is the wall time of the oldest commits that changes can serve, or zero.
 	historyStart int64
+	// checkedTimestamp is what the replica had applied when its process started, or was last known to be checked.
+	checkedTimestamp kv.Timestamp
 	// nextThrottledAppend is when a replica that is over its budget takes further entries.
 	nextThrottledAppend time.Duration
 	// publishedCounters is the part of the store's counters that Stats includes.
@@ -203,7 +205,7 @@ func (r *replica) findDueCheckpoint() (kv.Timestamp, bool) {
 }
 
 func (r *replica) getCheckpointLimit() kv.Timestamp {
-	if r.site.GetFence().MayNeedRollback() {
+	if r.site.GetFence().MayNeedRollback() || r.exports.diverged != nil {
 		return 0
 	}
 	if r.primary != nil {

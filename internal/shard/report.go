@@ -86,7 +86,8 @@ func (r *replica) isReportDue() bool {
 	return last == nil || l.env.Now() >= l.nextReport ||
 		last.ResolvedTimestamp != uint64(state.ResolvedTimestamp()) || last.AppliedTimestamp != uint64(state.Applied()) ||
 		last.BaseStale != state.IsStale() || last.Refill != role.refill || last.HistoryCheck != role.historyCheck ||
-		last.ModeVersion != state.Mode().Version || last.InDoubtCount != role.inDoubtCount || last.HistoryChallenge != role.historyChallenge
+		last.ModeVersion != state.Mode().Version || last.InDoubtCount != role.inDoubtCount || last.HistoryChallenge != role.historyChallenge ||
+		r.primary != nil && last.ChallengeRequest != r.votes.challengeRequest
 }
 
 func (r *replica) buildReport() *wire.ShardReport {
@@ -107,7 +108,7 @@ func (r *replica) buildReport() *wire.ShardReport {
 		report.RecoveredUpTo, report.RecoveredWallTime = new(uint64(recovered)), state.GetEarliestWallTime(recovered)
 	}
 	if r.primary != nil {
-		report.CommonHistory = r.primary.shipper.commonHistory
+		report.CommonHistory, report.ChallengeRequest = r.primary.shipper.commonHistory, r.votes.challengeRequest
 	}
 	members := r.raft.ListMembers()
 	report.Voters, report.Learners, report.Synchronized = members.Voters, members.Learners, members.CurrentVoters

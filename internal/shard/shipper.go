@@ -16,10 +16,14 @@ type shipper struct {
 	fencingTokens  *changestream.TokenHolder
 	// commonHistory is nil until the standby has sent its full history.
 	commonHistory *wire.CommonHistory
+	// predecessorID is the last incarnation before this leader's.
+	predecessorID uint64
 }
 
 func newShipper(local *localShard, log changestream.BarrierLog) shipper {
+	local.startVoteCheck()
 	return shipper{
+		predecessorID:  incarnation.GetLastID(local.state.GetHistory()),
 		localShard:     local,
 		sender:         changestream.NewSender(local.env, local.shard, local.state.Mode().Timeline, local.state, local.scratch),
 		historyChecker: changestream.NewHistoryChecker(local.raft, local.state.ResolvedTimestamp()),
@@ -61,6 +65,7 @@ func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 	switch verdict := s.historyChecker.CheckAck(ack, primary); {
 	case verdict == wire.HistoryCheck_HISTORY_PROVEN, verdict == wire.HistoryCheck_HISTORY_ASSUMED:
 		s.fencingTokens.ReceiveToken(ack.FencingToken)
+		s.recordAcceptedAck(ack, primary.History)
 		s.sender.ReceiveAck(subscriber, ack)
 	case verdict == wire.HistoryCheck_HISTORY_LOST:
 		s.divergedTimeline = ack.Timeline

@@ -111,6 +111,13 @@ func (l *leader) fetchLost(from kv.NodeID, request *wire.FetchLost) {
 		byteCount += batch.SizeVT()
 		if batch.Sequence <= l.mergedLost.sequence || len(request.MergedDigests) > 0 && slices.Contains(request.MergedDigests, batch.ComputeDigest()) {
 			batch = &wire.LostBatch{Sequence: batch.Sequence, Batch: &wire.ChangeBatch{}}
+		} else if batch.Origin != nil {
+			// An empty result would tell the collector that nothing is left.
+			if batch = l.resolveDivergedBatch(batch); batch == nil && len(result.Lost) == 0 {
+				return
+			} else if batch == nil {
+				break
+			}
 		}
 		result.Lost = append(result.Lost, batch)
 	}

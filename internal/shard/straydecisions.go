@@ -49,7 +49,7 @@ func (table *transactionTable) keepUnappliedDecisions(stray *strayDecisions) {
 		if t, _ := table.byID.Get(prepare.ID); t != nil && t.phase == phaseDeciding {
 			stray.add(&wire.Decide{
 				Shard: uint32(table.shard), IdHigh: t.id.High, IdLow: t.id.Low, Fingerprint: uint64(t.fingerprint),
-				Timeline: table.timeline, CommitTimestamp: uint64(t.commitTimestamp),
+				Timeline: table.timeline, CommitTimestamp: uint64(t.commitTimestamp), IsUnchecked: table.mayHaveUncheckedOutcome(t.id),
 			}, table.env.Now())
 		}
 	}

@@ -74,6 +74,7 @@ func (table *transactionTable) observe(id kv.TxnID, status shardstate.Status) {
 func (table *transactionTable) newVote(id kv.TxnID, fingerprint kv.Fingerprint, status shardstate.Status) *wire.Vote {
 	vote := &wire.Vote{
 		Shard: uint32(table.shard), IdHigh: id.High, IdLow: id.Low, Fingerprint: uint64(fingerprint), Timeline: table.state.Mode().Timeline,
+		IsUnchecked: table.mayBeRolledBack(),
 	}
 	if status.BelongsToOtherRequest(fingerprint) {
 		vote.State, vote.Failure = wire.TxnState_TXN_STATE_ABORTED, wire.Failure_FAILURE_ID_IN_USE

@@ -121,6 +121,9 @@ func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config)
 			return nil, errors.Join(fmt.Errorf("open shard %d: %w", group.Group, err), w.Close())
 		}
 		w.host.Flush()
+		if r := w.replicas.byShard[group.Group]; r != nil {
+			r.checkedTimestamp = r.state.Applied()
+		}
 		// The memory of the replay would otherwise count as the rest of the process.
 		w.measureUsage()
 	}
@@ -162,6 +165,8 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 		if r := w.replicas.byShard[kv.ShardID(message.Shard)]; r == nil || w.admitAppend(r, message) {
 			w.host.Receive(from, message)
 		}
+	case *wire.DivergedExportResult:
+		w.replicas.receiveExportResult(from, message)
 	case *wire.FetchChanges:
 		w.serveChanges(from, message)
 	default:
@@ -227,16 +232,22 @@ func (w *Worker) runMaintenance() {
 	w.slowReads.removeExpired(w.env.Now())
 	for _, r := range w.replicas.running {
 		w.replicas.tickCatchUp(r)
+		if !w.site.isProcessUnchecked() {
+			r.checkedTimestamp = r.state.Applied()
+		}
 		if r.leader != nil {
 			r.leader.maybeRaiseGCThreshold(&r.history)
 		}
 	}
 	w.checkpoints.startDueCheckpoints(w.replicas.running, w.env.Now())
 	for _, r := range w.replicas.running {
-		r.maybeShrinkArchive()
+		if r.exports.diverged == nil {
+			r.maybeShrinkArchive()
+		}
 	}
 	w.reportRollbackFloors()
 	w.replicas.deleteRemovedReplicas()
+	w.replicas.tickDivergedExports()
 	w.replicas.recoverLostQuorums()
 }
 

@@ -45,10 +45,10 @@ type ShardCheckpoint struct {
 	Incarnations []*Incarnation `protobuf:"bytes,100,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// The first release ignores it, and writes none.
 	LogIndex *LogIndex `protobuf:"bytes,120,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	// The last ShippingHold record has begun a hold. It needs deployment version 3.
-	HasUncheckedDecision bool `protobuf:"varint,101,opt,name=has_unchecked_decision,json=hasUncheckedDecision,proto3" json:"has_unchecked_decision,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The value of the last shipping hold record (H8). It needs deployment version 3.
+	UncheckedEpoch uint64 `protobuf:"varint,101,opt,name=unchecked_epoch,json=uncheckedEpoch,proto3" json:"unchecked_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardCheckpoint) Reset() {
@@ -179,11 +179,11 @@ func (x *ShardCheckpoint) GetLogIndex() *LogIndex {
 	return nil
 }
 
-func (x *ShardCheckpoint) GetHasUncheckedDecision() bool {
+func (x *ShardCheckpoint) GetUncheckedEpoch() uint64 {
 	if x != nil {
-		return x.HasUncheckedDecision
+		return x.UncheckedEpoch
 	}
-	return false
+	return 0
 }
 
 // StagedRefill describes the rows that a standby shard has staged durably beside its base.
@@ -252,7 +252,7 @@ var File_internal_base_wire_checkpoint_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"#internal/base/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x1dinternal/base/wire/feed.proto\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\x1a internal/base/wire/rowdiff.proto\x1a\x1dinternal/base/wire/site.proto\"\xb5\x05\n" +
+	"#internal/base/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x1dinternal/base/wire/feed.proto\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\x1a internal/base/wire/rowdiff.proto\x1a\x1dinternal/base/wire/site.proto\"\xa8\x05\n" +
 	"\x0fShardCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12'\n" +
@@ -268,8 +268,8 @@ const file_internal_base_wire_checkpoint_proto_rawDesc = "" +
 	"\x12earliest_wall_time\x18\f \x01(\x03R\x10earliestWallTime\x12(\n" +
 	"\x10refill_wall_time\x18\r \x01(\x03R\x0erefillWallTime\x12>\n" +
 	"\fincarnations\x18d \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x124\n" +
-	"\tlog_index\x18x \x01(\v2\x17.plimsoll.wire.LogIndexR\blogIndex\x124\n" +
-	"\x16has_unchecked_decision\x18e \x01(\bR\x14hasUncheckedDecision\"\x9b\x01\n" +
+	"\tlog_index\x18x \x01(\v2\x17.plimsoll.wire.LogIndexR\blogIndex\x12'\n" +
+	"\x0funchecked_epoch\x18e \x01(\x04R\x0euncheckedEpoch\"\x9b\x01\n" +
 	"\fStagedRefill\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x120\n" +
 	"\ahistory\x18\x02 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12=\n" +

@@ -37,7 +37,7 @@ func (m *ShardCheckpoint) CloneVT() *ShardCheckpoint {
 	r.EarliestWallTime = m.EarliestWallTime
 	r.RefillWallTime = m.RefillWallTime
 	r.LogIndex = m.LogIndex.CloneVT()
-	r.HasUncheckedDecision = m.HasUncheckedDecision
+	r.UncheckedEpoch = m.UncheckedEpoch
 	if rhs := m.Prepares; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -126,13 +126,8 @@ func (m *ShardCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if m.HasUncheckedDecision {
-		i--
-		if m.HasUncheckedDecision {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.UncheckedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncheckedEpoch))
 		i--
 		dAtA[i] = 0x6
 		i--
@@ -341,8 +336,8 @@ func (m *ShardCheckpoint) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.HasUncheckedDecision {
-		n += 3
+	if m.UncheckedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncheckedEpoch))
 	}
 	if m.LogIndex != nil {
 		l = m.LogIndex.SizeVT()
@@ -713,9 +708,9 @@ func (m *ShardCheckpoint) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 101:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedDecision", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedEpoch", wireType)
 			}
-			var v int
+			m.UncheckedEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -725,12 +720,11 @@ func (m *ShardCheckpoint) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.UncheckedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasUncheckedDecision = bool(v != 0)
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogIndex", wireType)
@@ -1261,9 +1255,9 @@ func (m *ShardCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 101:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedDecision", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedEpoch", wireType)
 			}
-			var v int
+			m.UncheckedEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1273,12 +1267,11 @@ func (m *ShardCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.UncheckedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasUncheckedDecision = bool(v != 0)
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogIndex", wireType)

@@ -263,7 +263,7 @@ func (f *Feed) sendRequests() {
 			continue
 		}
 		shard.sendRequest(&wire.FetchChanges{
-			FeedId: f.id, Timeline: f.timeline, UpTo: uint64(f.limit), MaxBytes: uint32(f.replyBytes), Filter: f.filter,
+			FeedId: f.id, Timeline: f.timeline, UpTo: uint64(f.limit), MaxBytes: uint32(f.replyBytes), Filter: f.filter, IsUnconfirmed: f.isUnconfirmed,
 			AcceptsLargeCommit: isAwaited && shard.isBeforeLargeCommit,
 		})
 	}

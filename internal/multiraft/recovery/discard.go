@@ -29,11 +29,14 @@ type discardPoll struct {
 // the leader on node, which has applied position. The first release sends no position.
 func (m *Machine) MayDiscard(v *View, node kv.NodeID, position *wire.LogPosition) (isAllowed bool, effects Effects) {
 	entry := v.getLastCommitted()
-	if v.IsStandby || !v.isVoter(v.ID) || position == nil || isRecoveredAfter(position, entry.Term) {
+	if v.IsStandby || !v.isVoter(v.ID) || position == nil {
 		return true, effects
 	}
 	isDivergent := excludesEntry(position, entry) || AreDivergent(position, v.Applied)
 	if !isDivergent && containsEntry(position, entry) {
+		return true, effects
+	}
+	if m.mayHoldOtherHistory = true; isRecoveredAfter(position, entry.Term) {
 		return true, effects
 	}
 	poll := &m.discard
@@ -87,6 +90,9 @@ func (m *Machine) recordDiscardReport(v *View, from kv.NodeID, report *wire.LogR
 		effects.addMessage(&wire.LogReport{Shard: uint32(v.Group), KeepsOtherHistory: true}, poll.rival)
 	}
 }
+
+// MayHoldOtherHistory reports whether the replica has diverged, or a leader could not prove that it has the replica's last committed entry.
+func (m *Machine) MayHoldOtherHistory() bool { return m.hasDiverged || m.mayHoldOtherHistory }
 
 // IsSplit reports whether a majority of another membership of the group has recently refused this replica's history.
 func (m *Machine) IsSplit(now time.Duration) bool { return now < m.splitExpiry }

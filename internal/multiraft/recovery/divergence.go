@@ -28,9 +28,9 @@ func (m *Machine) ReceiveRebuildOrder(v *View, from kv.NodeID, order *wire.Remov
 }
 
 // ReceiveDivergentPosition handles the position of the leader on node from, whose log starts after this replica's. If they differ only
-// before the replica's last term, no acknowledgment shows that to the leader. The replica then decides alone, and reports whether it has changed HasDiverged.
-func (m *Machine) ReceiveDivergentPosition(v *View, from kv.NodeID, position *wire.LogPosition) (isRebuilt bool, effects Effects) {
-	isVisibleToLeader := excludesEntry(position, getEntryID(v.Applied))
+// before the replica's last term, or it is no voter there, no acknowledgment shows that to the leader. The replica then decides alone, and reports whether it has changed HasDiverged.
+func (m *Machine) ReceiveDivergentPosition(v *View, from kv.NodeID, position *wire.LogPosition, isVoter bool) (isRebuilt bool, effects Effects) {
+	isVisibleToLeader := isVoter && excludesEntry(position, getEntryID(v.Applied))
 	if m.hasDiverged || isVisibleToLeader || !AreDivergent(v.Applied, position) {
 		return false, effects
 	}

@@ -23,3 +23,15 @@ func TestOnlyASoleVoterSkipsTermsAfterItsLearnerDeposesIt(t *testing.T) {
 		}
 	}
 }
+
+// The replica obeys such a leader without a poll, and must still export its commits.
+func TestReplicaThatARecoveredHistoryLacksMayHoldOtherHistory(t *testing.T) {
+	for lastCommonIndex, expected := range map[uint64]bool{1: true, 2: false} {
+		v := newDefaultView(t)
+		m := NewMachine(&v, false, func() uint64 { return 1 })
+		position := &wire.LogPosition{Term: 2 + orderedTermGap, Index: 9, TermEnds: []*wire.TermEnd{{Term: 2, Index: lastCommonIndex}}}
+		if isAllowed, _ := m.MayDiscard(&v, 4, position); !isAllowed || m.MayHoldOtherHistory() != expected {
+			t.Errorf("term 2 ends at index %d: MayDiscard = %t and MayHoldOtherHistory = %t, expected true and %t", lastCommonIndex, isAllowed, m.MayHoldOtherHistory(), expected)
+		}
+	}
+}

@@ -36,6 +36,8 @@ type Machine struct {
 	conflict    logConflict
 	hasDiverged bool
 	discard     discardPoll
+	// mayHoldOtherHistory means that MayDiscard has seen a position without the last committed entry.
+	mayHoldOtherHistory bool
 	// hasKeptHistory means that Effects.KeepsHistory has been returned.
 	hasKeptHistory bool
 	splitExpiry    time.Duration

@@ -111,7 +111,7 @@ func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error)
 	s.applied = s.resolved
 	s.wallTimes = []wallTimeSample{{s.resolved, state.EarliestWallTime, state.WallTime}}
 	s.refillWallTime, s.incarnations = state.RefillWallTime, state.Incarnations
-	s.logIndex = decodeLogIndex(state.LogIndex)
+	s.logIndex, s.uncheckedEpoch = decodeLogIndex(state.LogIndex), kv.Epoch(state.UncheckedEpoch)
 	for _, body := range state.Prepares {
 		if _, err := s.prepares.add(body); err != nil {
 			return nil, err
@@ -137,7 +137,7 @@ func (s *State) describe(position *wire.LogPosition) *wire.ShardCheckpoint {
 		Position: position, Mode: s.mode,
 		ClosedTimestamp: uint64(s.closed), ResolvedTimestamp: uint64(s.resolved), GcThreshold: uint64(s.gcThreshold),
 		LastLostSequence: s.lastLostSequence, WallTime: s.GetWallTime(s.resolved), EarliestWallTime: s.GetEarliestWallTime(s.resolved),
-		RefillWallTime: s.refillWallTime, Incarnations: s.incarnations, LogIndex: s.logIndex.encode(),
+		RefillWallTime: s.refillWallTime, Incarnations: s.incarnations, LogIndex: s.logIndex.encode(), UncheckedEpoch: uint64(s.uncheckedEpoch),
 	}
 	for prepare := range s.ListPrepares() {
 		state.Prepares = append(state.Prepares, prepare.body)

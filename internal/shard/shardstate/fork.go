@@ -47,7 +47,9 @@ func (s *State) applyMode(mode *wire.Mode) error {
 	// A new shard's first mode record only names its role and timeline.
 	if s.mode.Version > 0 && mode.Timeline != s.mode.Timeline {
 		forkTimestamp := kv.Timestamp(mode.ForkTimestamp)
-		passed := &PassedFork{Timestamp: forkTimestamp, modeVersion: s.mode.Version, logIndex: s.logIndex}
+		passed := s.NewPassedFork(forkTimestamp)
+		// On the new timeline, the standby gives up whatever differs (H4).
+		s.uncheckedEpoch = 0
 		s.logIndex.addFork(mode)
 		if mode.ExportsPrepares {
 			s.savePrepares(forkTimestamp)

@@ -21,17 +21,19 @@ const (
 
 // A record is a kind byte followed by its fields. Integers are big-endian.
 const (
-	recordCommit      byte = 1   // commit
-	recordPrepare     byte = 2   // length, then: commit (with the vote as its timestamp), read keys, read ranges
-	recordDecision    byte = 3   // ID, commit timestamp or zero
-	recordClose       byte = 4   // timestamp, wall times before and after its epoch was issued
-	recordGCThreshold byte = 5   // timestamp
-	recordMode        byte = 6   // length, wire.Mode
-	recordChangeBatch byte = 7   // length, wire.ChangeBatch
-	recordDiscardLost byte = 8   // sequence
-	recordRefill      byte = 9   // timestamp
-	recordRollback    byte = 100 // length, wire.Rollback
-	recordRecovery    byte = 101 // length, wire.Recovery
+	recordCommit        byte = 1   // commit
+	recordPrepare       byte = 2   // length, then: commit (with the vote as its timestamp), read keys, read ranges
+	recordDecision      byte = 3   // ID, commit timestamp or zero
+	recordClose         byte = 4   // timestamp, wall times before and after its epoch was issued
+	recordGCThreshold   byte = 5   // timestamp
+	recordMode          byte = 6   // length, wire.Mode
+	recordChangeBatch   byte = 7   // length, wire.ChangeBatch
+	recordDiscardLost   byte = 8   // sequence
+	recordRefill        byte = 9   // timestamp
+	recordRollback      byte = 100 // length, wire.Rollback
+	recordRecovery      byte = 101 // length, wire.Recovery
+	recordShippingHold  byte = 102 // epoch
+	recordDivergedBatch byte = 103 // length, wire.LostBatch
 )
 
 var errTruncatedRecord = errors.New("record is truncated")
@@ -121,6 +123,16 @@ func (b *EntryBuilder) AddRollback(rollback *wire.Rollback) {
 // AddRecovery adds the record of a primary shard that `node recover` continues. It needs deployment version 3.
 func (b *EntryBuilder) AddRecovery(recovery *wire.Recovery) {
 	b.records = kv.AppendField(append(b.records, recordRecovery), wire.Marshal(recovery))
+}
+
+// AddShippingHold adds a record that sets State.GetUncheckedEpoch. It needs deployment version 3.
+func (b *EntryBuilder) AddShippingHold(epoch kv.Epoch) {
+	b.addInteger(recordShippingHold, uint64(epoch))
+}
+
+// AddDivergedBatch adds a lost batch from a replica with another history. It needs deployment version 3.
+func (b *EntryBuilder) AddDivergedBatch(lost *wire.LostBatch) {
+	b.records = kv.AppendField(append(b.records, recordDivergedBatch), wire.Marshal(lost))
 }
 
 func (b *EntryBuilder) addInteger(kind byte, value uint64) {

@@ -61,7 +61,8 @@ type State struct {
 	incarnations  incarnation.Chain
 	rollbackCount int
 	// recovery is nil unless the shard awaits the fork that follows `node recover`.
-	recovery *recoveryState
+	recovery       *recoveryState
+	uncheckedEpoch kv.Epoch
 
 	// staleness is nil while the store is valid.
 	staleness *Staleness
@@ -168,6 +169,10 @@ func (s *State) applyRecord(reader *recordReader, observe Observer) error {
 			return fmt.Errorf("decode a recovery record: %w", err)
 		}
 		s.applyRecovery(recovery)
+	case recordShippingHold:
+		s.uncheckedEpoch = kv.Epoch(reader.readUint64())
+	case recordDivergedBatch:
+		return s.applyDivergedBatch(reader.readField())
 	case recordDiscardLost:
 		s.discardLost(reader.readUint64())
 	case recordRefill:

@@ -31,6 +31,7 @@ func isSplit(state *wire.SiteState) bool { return len(state.Fence.GetSplitShards
 // adoptStandbyProgress copies the standby's cuts into a primary's progress. The cut of another history confirms
 // nothing, so a primary that has just started acknowledges no write until all shards have checked theirs.
 func (m *shardMonitor) adoptStandbyProgress(progress *wire.SiteProgress) {
+	progress.AnsweredRequests = m.answerChallengeRequests()
 	checks := &m.shards.Histories
 	progress.AwaitsHistoryCheck, progress.HistoryChallenge = m.progress.Cut == 0 && !checks.IsCommon(), m.table.getChallenge()
 	if failover.HasLostAttachment(m.state, m.link.heartbeat) || m.state.Fence.GetCause() == wire.Fence_LOST_HISTORY {

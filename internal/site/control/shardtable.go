@@ -23,6 +23,8 @@ type shardEntry struct {
 	leader kv.NodeID
 	// challenge is the history challenge that the shard has yet to answer, or zero.
 	challenge uint64
+	// challengedRequest is the report's ChallengeRequest at the start of the last challenge.
+	challengedRequest uint64
 }
 
 func (table shardTable) record(from kv.NodeID, report *wire.ShardReport, now time.Duration) {
@@ -48,7 +50,7 @@ func (table shardTable) record(from kv.NodeID, report *wire.ShardReport, now tim
 // setChallenge voids every proof of a common history until its shard has answered nonce.
 func (table shardTable) setChallenge(nonce uint64) {
 	for index := range table {
-		table[index].challenge = nonce
+		table[index].challenge, table[index].challengedRequest = nonce, table[index].GetChallengeRequest()
 	}
 }
 

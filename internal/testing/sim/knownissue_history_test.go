@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -167,8 +168,6 @@ func checkChoiceOfMajority(seed uint64, write func(s *simulation, p *process, ke
 	})
 }
 
-const lostRowPattern = `^P8 export at .*: the acknowledged row .* is neither live nor exported$`
-
 func TestChoiceBetweenTwoMajoritiesExportsCommitsOfTheOther(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkChoiceOfMajority(0, func(s *simulation, p *process, key []byte, rollBack func() *machine) {
@@ -176,13 +175,13 @@ func TestChoiceBetweenTwoMajoritiesExportsCommitsOfTheOther(t *testing.T) {
 		p.sleep(time.Second)
 		rollBack()
 	}))
-	knownissue.RequireFailure(t, lostRowPattern, checkChoiceOfMajority(0, func(s *simulation, p *process, key []byte, rollBack func() *machine) {
+	require.NoError(t, checkChoiceOfMajority(0, func(s *simulation, p *process, key []byte, rollBack func() *machine) {
 		s.requirePut(p, rollBack(), key)
 	}))
 }
 
 // The majority that is kept has prepared an acknowledged cross-shard commit. The rolled-back leader answers the other
-// shard's query with an abort, although the site is fenced. In the control, the decision arrives before the crash.
+// shard's query with an abort, which must not count. In the control, the decision arrives before the crash.
 func TestRolledBackMajorityAbortsNoCommitOfTheKeptOne(t *testing.T) {
 	t.Parallel()
 	checkCommit := func(seed uint64, crashDelay time.Duration) error {
@@ -193,12 +192,12 @@ func TestRolledBackMajorityAbortsNoCommitOfTheKeptOne(t *testing.T) {
 		})
 	}
 	require.NoError(t, checkSeeds(func(seed uint64) error { return checkCommit(seed, time.Second) }))
-	// The bug shows in about one deployment of eight.
+	// The query reaches that leader in about one deployment of eight.
 	var err error
 	for seed := uint64(0); seed < 48 && err == nil; seed++ {
 		err = checkCommit(seed, 0)
 	}
-	knownissue.RequireFailure(t, lostRowPattern, err)
+	require.NoError(t, err)
 }
 
 // A consumer resumes a token of an unknown timeline on a healthy primary, and opens a new stream after each timeout.
@@ -237,4 +236,28 @@ func TestConsumerWithShortTimeoutLearnsOfDivergedHistory(t *testing.T) {
 	}
 	require.NoError(t, checkRefusal(5*time.Second))
 	require.NoError(t, checkRefusal(1500*time.Millisecond))
+}
+
+// A fenced site merges nothing, so the kept leader holds all that the other majority hands over in memory, up to a limit.
+func TestChoiceBetweenTwoMajoritiesExportsLargeHistory(t *testing.T) {
+	t.Parallel()
+	const valueBytes = 256 << 10
+	checkExport := func(valueCount int) error {
+		return checkChoiceOfMajority(0, func(s *simulation, p *process, key []byte, rollBack func() *machine) {
+			m, random := rollBack(), rand.NewChaCha8([32]byte{})
+			for count := 0; count < valueCount; p.sleep(pollInterval) {
+				value := make([]byte, valueBytes)
+				_, _ = random.Read(value)
+				request := &pb.CommitRequest{Mutations: []*pb.Mutation{newPut(fmt.Appendf(nil, "%s%d", key, count), value)}}
+				if (&client{sim: s, process: p, fixedGateway: m, primarySite: east}).commit(request) {
+					count++
+				} else if s.now > time.Minute {
+					s.fail("setup", "only %d of %d values have been acknowledged", count, valueCount)
+				}
+			}
+			s.requirePut(p, m, key)
+		})
+	}
+	require.NoError(t, checkExport(2))
+	knownissue.RequireFailure(t, `^P8 export at .*: the acknowledged row .* is neither live nor exported$`, checkExport(70))
 }

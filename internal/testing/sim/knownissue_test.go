@@ -12,7 +12,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // checkScript runs script as the first phase of a deployment, and returns the violation.
@@ -86,7 +85,7 @@ func (s *simulation) rollBackBesideUndecidedShard(p *process, losesHeartbeats bo
 
 func TestStandbyStaysAtomicIfOneRolledBackNodeIsUnheard(t *testing.T) {
 	t.Parallel()
-	// The bug does not show in every deployment.
+	// The shard resolves the transaction before the fence only in some deployments.
 	checkDeployments := func(losesHeartbeats bool) (err error) {
 		options := Options{hasLargePrimary: true, standbyShapes: []siteShape{{1, 1}}}
 		for count := 0; count < 4 && err == nil; options.Seed++ {
@@ -100,5 +99,5 @@ func TestStandbyStaysAtomicIfOneRolledBackNodeIsUnheard(t *testing.T) {
 		return err
 	}
 	require.NoError(t, checkDeployments(false))
-	knownissue.RequireFailure(t, `^P2 atomicity at .*: 1 of the 2 markers`, checkDeployments(true))
+	require.NoError(t, checkDeployments(true))
 }

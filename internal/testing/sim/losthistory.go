@@ -154,12 +154,14 @@ func (s *simulation) orderRecovery(machines []*machine, request *pb.ReformGroups
 func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	p.sleep(2 * time.Second)
 	isStoppedCopy := strings.HasSuffix(kind.name, stoppedCopySuffix)
-	resumeStream := s.maybeStopLastStream(p, isStoppedCopy)
+	hasRestart := isStoppedCopy
+	resumeStream := s.maybeStopLastStream(p, &hasRestart)
 	machines := s.listMachines(east)
 	backups := s.copyDisks(p, machines, isStoppedCopy)
 	hasThirdNode := strings.HasPrefix(kind.name, majorityKindName)
 	var wiped *machine
 	if hasThirdNode && s.drawChance(0.4) {
+		hasRestart = true
 		wiped = s.replaceReplicaIDs(p)
 	}
 	s.runWithCheckpoints(p)
@@ -198,13 +200,13 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 }
 
 // maybeStopLastStream may leave one standby shard with a prefix of both histories.
-// A restart of the site needs passesEmptyBatches, because no shard then ships until all have answered the history challenge.
-func (s *simulation) maybeStopLastStream(p *process, passesEmptyBatches bool) (resume func()) {
+// A restart needs passesEmptyBatches, because the other shards may then ship nothing until all have answered the history challenge.
+func (s *simulation) maybeStopLastStream(p *process, passesEmptyBatches *bool) (resume func()) {
 	isStopped := s.drawChance(0.4)
 	defer p.sleep(pollInterval)
 	return s.network.addRule(&networkRule{lossChance: 1, matches: func(_, _ *machine, message wire.Message) bool {
 		batch, isBatch := message.(*wire.ChangeBatch)
-		return isStopped && isBatch && (batch.UpTo > batch.After || !passesEmptyBatches) && int(batch.Shard) == s.scenario.deployment.ShardCount-1
+		return isStopped && isBatch && (batch.UpTo > batch.After || !*passesEmptyBatches) && int(batch.Shard) == s.scenario.deployment.ShardCount-1
 	}})
 }
 

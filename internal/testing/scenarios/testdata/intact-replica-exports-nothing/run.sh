@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # The disks of nodes 2 and 3 are reverted in place, and they commit while node 1 is down. Node 1 then returns with the only copy of a commit.
 # CONTROL=1 does not revert the disks.
-# expected-failure: ^FAIL: the commit that only node 1 had is neither live nor in the reconciliation log$
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/disk_snapshots.sh" || exit 2
 

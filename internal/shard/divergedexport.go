@@ -1,0 +1,249 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/changehistory"
+	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+)
+
+// divergedExport hands the commits of a primary's replica to a leader with another history, which logs them
+// as lost batches (H9). The replica may have their last copy, so it is deleted only afterwards. So is a
+// second majority, by an operator. Nothing is stored: a restart repeats the export, which is harmless.
+//
+// The commits come from the delta and, below the checkpoint, from the archive or the log. If those lack any, the changed rows follow.
+type divergedExport struct {
+	*localShard
+	// onFinished is called when the leader has applied the last page.
+	onFinished func()
+	// timeline is the site's. The leader's history may change with it, so the export then starts over.
+	timeline uint64
+	// request is repeated until it is answered. It is nil while a job reads the next page, and at the end.
+	request  *wire.DivergedExport
+	nextSend time.Duration
+	// leader has answered last, at answeredAt.
+	leader     kv.NodeID
+	answeredAt time.Duration
+
+	// common and origin are set from the leader's history.
+	common kv.Timestamp
+	origin *wire.History
+	// tail has the next pages. lastVote is the highest timestamp in the first ones.
+	tail     []*wire.LostBatch
+	lastVote kv.Timestamp
+	// commits and rows are nil unless they have further pages. snapshot is not nil exactly if rows is not.
+	commits  *changehistory.LostReader
+	rows     *storage.ChangeReader
+	snapshot *storage.Snapshot
+}
+
+// mayExportDiverged leaves out a standby's replica, which is a copy of the other site's.
+func (s *localShard) mayExportDiverged() bool {
+	return s.site.Allows(version.V3) && s.state.Mode().Role.IsPrimary() && !s.state.IsStale()
+}
+
+// newDivergedExport needs a replica that starts no checkpoint until onFinished.
+func newDivergedExport(local *localShard, onFinished func()) *divergedExport {
+	e := &divergedExport{localShard: local, onFinished: onFinished}
+	e.restart()
+	return e
+}
+
+func (e *divergedExport) restart() {
+	e.close()
+	e.timeline, e.origin, e.tail, e.commits = e.site.Mode.Timeline, nil, nil, nil
+	e.setRequest(nil)
+}
+
+// close accepts a nil export. No job may be running.
+func (e *divergedExport) close() {
+	if e != nil && e.snapshot != nil {
+		e.snapshot.Close()
+		e.snapshot, e.rows = nil, nil
+	}
+}
+
+func (e *divergedExport) setRequest(batches []*wire.LostBatch) {
+	e.request, e.nextSend = &wire.DivergedExport{Shard: uint32(e.shard), RequestId: e.env.Random(), Batches: batches}, 0
+}
+
+// tick accepts a nil export.
+func (e *divergedExport) tick() {
+	if e == nil || e.request == nil || e.env.Now() < e.nextSend {
+		return
+	}
+	if e.origin != nil && (e.timeline != e.site.Mode.Timeline || e.env.Now()-e.answeredAt >= timing.DivergedExportTimeout) {
+		// Only a request without batches goes to all nodes. Its answer names the leader.
+		e.leader = 0
+		if e.timeline != e.site.Mode.Timeline {
+			e.restart()
+		}
+	}
+	e.nextSend = e.env.Now() + timing.DivergedExportInterval
+	if e.leader != 0 && e.origin != nil {
+		e.env.Send(e.leader, e.request)
+		return
+	}
+	e.nextSend = e.env.Now() + timing.DivergedLeaderSearchInterval
+	for _, node := range e.site.ListLocalNodes() {
+		if node != e.site.self && (e.isClosed || node != e.raft.Leader()) {
+			e.env.Send(node, &wire.DivergedExport{Shard: e.request.Shard, RequestId: e.request.RequestId})
+		}
+	}
+}
+
+// receiveResult accepts a nil export.
+func (e *divergedExport) receiveResult(from kv.NodeID, result *wire.DivergedExportResult) {
+	if e == nil || e.request == nil || result.RequestId != e.request.RequestId {
+		return
+	}
+	// A new leader of a running replica's own majority answers too.
+	if !e.isClosed && incarnation.HasLastIncarnation(result.History, e.state.GetHistory()) {
+		return
+	}
+	e.leader, e.answeredAt = from, e.env.Now()
+	if result.History != nil && e.origin != nil {
+		return
+	}
+	if result.History != nil {
+		e.openSources(result.History)
+	}
+	e.request = nil
+	e.readPage()
+}
+
+func (e *divergedExport) openSources(kept *wire.History) {
+	own := e.state.GetUnboundedHistory()
+	e.timeline, e.common = e.site.Mode.Timeline, incarnation.FindCommonTimestamp(own, kept)
+	e.origin, e.lastVote = incarnation.DescribeBranch(own, e.common), e.state.GetLastVote()
+	isUnknown := incarnation.MayShareUnknownCommits(own, kept)
+	commits, prepares := e.state.PackTail(e.common)
+	e.tail = slices.Concat(e.wrapBatches(commits, isUnknown), e.wrapBatches(prepares, true))
+	switch {
+	case e.state.CheckpointTimestamp() <= e.common:
+	case isUnknown:
+		e.env.Logger().Warn("the diverged replica's tables are not exported, because its history and the leader's do not overlap", "shard", e.shard)
+	default:
+		e.commits = changehistory.NewLostReader(e.state.NewPassedFork(e.common), e.store, e.raft.GetAppliedLog(), e.scratch.Clone())
+	}
+}
+
+func (e *divergedExport) wrapBatches(batches []*wire.ChangeBatch, isOutcomeUnknown bool) (lost []*wire.LostBatch) {
+	for _, batch := range batches {
+		batch.Timeline = e.state.Mode().Timeline
+		lost = append(lost, &wire.LostBatch{Batch: batch, Origin: e.origin, OutcomeUnknown: isOutcomeUnknown, Diverged: true})
+	}
+	return lost
+}
+
+// readPage sets the next request, or finishes.
+func (e *divergedExport) readPage() {
+	var batches []*wire.ChangeBatch
+	var hasMore bool
+	switch {
+	case len(e.tail) > 0:
+		e.setRequest(e.tail[:1])
+		e.tail = e.tail[1:]
+	case e.commits != nil:
+		e.jobs.run(func() (err error) {
+			batches, hasMore, err = e.commits.ReadPage()
+			return err
+		}, func() {
+			if !hasMore {
+				e.endCommits()
+			}
+			e.queuePage(batches)
+		})
+	case e.rows != nil:
+		batch, scratch := &wire.ChangeBatch{WallTime: e.state.GetWallTime(e.snapshot.Timestamp())}, e.scratch.Clone()
+		e.jobs.run(func() error {
+			changes, more, err := e.rows.ReadPage(lostRowPageBytes)
+			if encoded := encodeLostChanges(changes, true); len(encoded) > 0 {
+				batch.Commits = scratch.Compress(nil, encoded)
+				batches = append(batches, batch)
+			}
+			hasMore = more
+			return err
+		}, func() {
+			if !hasMore {
+				e.close()
+			}
+			e.queuePage(batches)
+		})
+	default:
+		e.env.Logger().Warn("the commits of another history have been handed to the shard's leader", "shard", e.shard, "leader", e.leader, "common_timestamp", e.common)
+		e.onFinished()
+	}
+}
+
+func (e *divergedExport) endCommits() {
+	if gap := e.commits.DescribeGap(); gap != nil {
+		e.env.Logger().Warn("exporting rows, because some diverged transactions are not retained", "shard", e.shard, "cause", gap)
+		e.snapshot = e.store.Freeze()
+		e.rows = e.snapshot.NewChangeReader(e.common)
+	}
+	e.commits = nil
+}
+
+func (e *divergedExport) queuePage(batches []*wire.ChangeBatch) {
+	e.tail = e.wrapBatches(batches, false)
+	e.readPage()
+}
+
+// tickSplitExport runs the export on every replica of a split site. An operator may give up either majority, the
+// one that the placement does not list may have no stable leader, and the fence need not name every split shard.
+func (r *replica) tickSplitExport() {
+	isSplit := len(r.site.GetFence().GetSplitShards()) > 0 && r.mayExportDiverged()
+	switch e := r.exports.diverged; {
+	case r.jobs.count > 0:
+	case e == nil && isSplit:
+		r.exports.diverged = newDivergedExport(r.localShard, func() {})
+	case e == nil:
+	case !isSplit || e.origin != nil && e.lastVote != r.state.GetLastVote():
+		e.close()
+		r.exports.diverged = nil
+	default:
+		e.tick()
+	}
+}
+
+// exportBeforeDeletion stops r, and calls done when the shard's leader has its commits.
+func (s *replicaSet) exportBeforeDeletion(r *replica, done func()) {
+	s.env.Logger().Warn("the replica may have commits that its group lacks, and is deleted once the leader has them", "shard", r.shard)
+	s.host.AbandonReplica(r.shard)
+	s.diverged = append(s.diverged, r)
+	s.stopReplica(r, func() {
+		r.exports.close()
+		r.exports.diverged = newDivergedExport(r.localShard, func() {
+			s.diverged = slices.DeleteFunc(slices.Clone(s.diverged), func(other *replica) bool { return other == r })
+			r.jobs.run(r.store.Close, done)
+		})
+	})
+}
+
+func (s *replicaSet) tickDivergedExports() {
+	for _, r := range s.running {
+		r.tickSplitExport()
+	}
+	for _, r := range s.listStoppedDiverged() {
+		r.exports.diverged.tick()
+	}
+}
+
+func (s *replicaSet) receiveExportResult(from kv.NodeID, result *wire.DivergedExportResult) {
+	for _, r := range slices.Concat(s.running, s.listStoppedDiverged()) {
+		if r.shard == kv.ShardID(result.Shard) {
+			r.exports.diverged.receiveResult(from, result)
+		}
+	}
+}
+
+func (s *replicaSet) listStoppedDiverged() []*replica {
+	return slices.DeleteFunc(slices.Clone(s.diverged), func(r *replica) bool { return slices.Contains(s.closing, r) })
+}

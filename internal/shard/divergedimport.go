@@ -1,0 +1,53 @@
+package shard
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// maxDivergedBytes is the size of a shard's lost batches at which a divergedExport waits for the collector.
+const maxDivergedBytes = 16 << 20
+
+// divergedPage is the last request of a divergedExport that a leader has appended, in the entry at index.
+type divergedPage struct{ requestID, index uint64 }
+
+// receiveDivergedExport answers a page once a repeat of it finds it applied.
+func (l *leader) receiveDivergedExport(from kv.NodeID, request *wire.DivergedExport) {
+	if !l.site.Allows(version.V3) || l.state.IsStale() || l.isForking() || l.site.FindMember(uint32(from)).GetSite() != l.site.Site {
+		return
+	}
+	result := &wire.DivergedExportResult{Shard: request.Shard, RequestId: request.RequestId}
+	switch page := l.divergedPages[from]; {
+	case len(request.Batches) == 0:
+		result.History = l.state.GetHistory()
+		l.env.Send(from, result)
+	case page.requestID == request.RequestId:
+		if l.HasApplied(page.index) {
+			l.env.Send(from, result)
+		}
+	case l.state.LostBytes() < maxDivergedBytes:
+		for _, lost := range request.Batches {
+			l.appendRecords().AddDivergedBatch(lost)
+		}
+		l.divergedPages[from] = divergedPage{request.RequestId, l.AppendBarrier()}
+	}
+}
+
+// resolveDivergedBatch returns what the collector gets for lost, which has an Origin. It returns nil
+// while the standby may have the history of that origin, because an operator could still keep it.
+func (l *leader) resolveDivergedBatch(lost *wire.LostBatch) *wire.LostBatch {
+	mode := l.state.Mode()
+	// A rejoined shard has all that its primary has kept only above the site's fork, which can be later than its own.
+	hasPassedFork := mode.Timeline == l.site.Mode.Timeline && uint64(l.state.ResolvedTimestamp()) > l.site.Timelines[len(l.site.Timelines)-1].ForkTimestamp
+	isSettled := mode.Role == wire.Role_ROLE_PRIMARY && (mode.Timeline != lost.Batch.GetTimeline() || len(l.site.remoteNodes) == 0 || l.votes.isLeaderChecked) ||
+		mode.Role.IsStandby() && hasPassedFork
+	if !isSettled {
+		return nil
+	}
+	selected, err := l.state.SelectLostCommits(lost)
+	if err != nil {
+		l.env.Logger().Error("cannot decode a batch of a diverged replica", "shard", l.shard, "sequence", lost.Sequence, "error", err)
+	}
+	return selected
+}

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// intactReplicaCase says where the only copy of a commit is when its replica returns to a rolled-back majority.
+type intactReplicaCase struct {
+	standby                             siteShape
+	hasCheckpoint, retainsLog, restarts bool
+	// isComplete means that the entry is a whole transaction.
+	isComplete bool
+}
+
+func (c intactReplicaCase) checkExport(seed uint64) error {
+	return checkScriptAlone(Options{Seed: seed, standbyShapes: []siteShape{c.standby}}, func(s *simulation, p *process) {
+		var replicas []*machine
+		for _, id := range s.monitor.siteStates[east].Shards[0].Nodes {
+			replicas = append(replicas, s.machines[id-1])
+			s.machines[id-1].retainsLog = c.retainsLog
+		}
+		intact, majority := replicas[0], replicas[1:]
+		common, lost, later := s.findKeyOfFirstShard(paddingPrefix+"a"), s.findKeyOfFirstShard(paddingPrefix+"b"), s.findKeyOfFirstShard(paddingPrefix+"c")
+		s.requirePut(p, intact, common)
+		healLink := s.dropMessages(isBetweenSites)
+		if s.hasStandby() {
+			s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, func(state *wire.SiteState) bool { return state.LimitLiftedReason != "" })
+		}
+		p.sleep(time.Second)
+		backups := s.copyDisks(p, majority, false)
+		s.requirePut(p, intact, lost)
+		for range 4 {
+			if p.sleep(time.Second); c.hasCheckpoint {
+				s.skipped += 6 * time.Minute
+			}
+		}
+		for _, m := range s.listMachines(east) {
+			m.crash(true)
+		}
+		s.recordHistoryLoss(&historyLoss{survivor: east})
+		startFromBackups(majority, diskRolledBack, backups)
+		for _, m := range s.listMachines(east) {
+			if m != intact {
+				m.start()
+			}
+		}
+		s.requirePut(p, majority[0], later)
+		if c.restarts {
+			allowExport := s.dropMessages(func(_, _ *machine, message wire.Message) bool {
+				request, _ := message.(*wire.DivergedExport)
+				return len(request.GetBatches()) > 0
+			})
+			intact.start()
+			p.sleep(5 * time.Second)
+			intact.crash(true)
+			allowExport()
+		}
+		intact.start()
+		p.sleep(10 * time.Second)
+		healLink()
+		p.sleep(5 * time.Second)
+		final := s.readConvergedState(p)
+		if entries := s.listEntriesOfKeys(final, lost); len(entries) != 1 || entries[0].Complete != c.isComplete || final.hasRow(lost) {
+			s.fail("P8 export", "the row %q has the entries %v, expected one with complete = %t", lost, entries, c.isComplete)
+		}
+		if entries := s.listEntriesOfKeys(final, common, later); len(entries) > 0 || !final.hasRow(common) || !final.hasRow(later) {
+			s.fail("P8 export", "the rows of the majority are missing, or have the entries %v", entries)
+		}
+	})
+}
+
+func TestIntactReplicaExportsItsCommitsBeforeItsRebuild(t *testing.T) {
+	t.Parallel()
+	for _, c := range []intactReplicaCase{
+		{isComplete: true},
+		{restarts: true, isComplete: true},
+		{hasCheckpoint: true, retainsLog: true, isComplete: true},
+		{hasCheckpoint: true},
+		{standby: siteShape{1, 1}, hasCheckpoint: true, isComplete: true},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, checkSeeds(c.checkExport))
+		})
+	}
+}
