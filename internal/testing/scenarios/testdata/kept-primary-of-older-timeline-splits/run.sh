@@ -1,0 +1,48 @@
+#!/usr/bin/env bash
+# The primary's disks are copied one after the other, with a cross-shard commit in between. After a switchover and
+# a switch back, the copies are restored, and the operator keeps the primary's history without any flag.
+# CONTROL=1 leaves out the switchovers.
+# expected-failure: ^FAIL: [0-9]+ of the 64 rows of one transaction exist after promote
+source "$(dirname "$0")/../lib/common.sh" || exit 2
+cli_timeout_seconds=90
+
+copy_disks() {
+	local node
+	run_step run_cli local kill "$@"
+	for node; do run_step cp -a "$cluster/data/node-$node" "$directory/saved-node-$node"; done
+	run_step run_cli local restart "$@"
+	poll_until 60 run_cli verify || report_setup_error "verify fails after the restart"
+}
+has_lost_history() { run_cli status | grep 'the primary has lost commits'; }
+count_rows() { run_cli scan order/ --timeout 5s >"$directory/rows" && awk '/accepted/ { count++ } END { print count + 0 }' "$directory/rows"; }
+
+# Shard 0 is on the nodes 1, 2 and 3.
+run_step run_cli local up --memory 512MiB --shards 5 --primary-nodes 5 --standby-replicas 3
+copy_disks 1 2 3
+seq --format 'put order/%g accepted' 64 >"$directory/statements"
+run_step run_cli txn --timeout 60s <"$directory/statements"
+wait_until run_cli verify
+copy_disks 4 5
+if ! is_control_run; then
+	wait_until run_cli switchover
+	wait_until run_cli switchover
+fi
+wait_until run_cli put marker value
+wait_until has_value marker value --standby
+
+run_step run_cli local kill east
+for node in 1 2 3 4 5; do
+	run_step rm -r "$cluster/data/node-$node"
+	run_step cp -a "$directory/saved-node-$node" "$cluster/data/node-$node"
+done
+run_step run_cli local restart east
+poll_until 60 has_lost_history || report_setup_error "status reports no lost history"
+if ! poll_until 30 run_cli promote --force --site east; then
+	grep --quiet -e --allow-partial-transactions "$directory/step.log" || report_setup_error "promote failed"
+	report_success "promote refuses to keep partial transactions"
+fi
+promotion_result=$(get_last_line)
+poll_until 60 count_rows || report_setup_error "the site serves no scan after promote"
+row_count=$(get_last_line)
+[[ $row_count == 0 || $row_count == 64 ]] || report_failure "$row_count of the 64 rows of one transaction exist after promote --force --site east, which printed: $promotion_result"
+report_success "$row_count of the 64 rows exist"

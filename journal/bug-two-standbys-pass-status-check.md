@@ -1,0 +1,12 @@
+# `node recover` turned a primary into a second standby, and `status --check` passed without any primary
+
+**Found by** an independent tester (a model), on `node recover` and lost history.
+
+**How it showed.** One node of three was down during a switchover to its site, and the other two lost their disks. `node recover --force` reported the site as available, but both sites were standbys.
+`status --check` printed "No problems.", and `promote --force` chose a site at random.
+
+**Cause.** The command trusted the survivor's role, although the other site was the standby of a later timeline. No health rule covered two standbys, and `ConnectToSite` took either.
+
+**Status.** Open.
+
+**Test.** `two-standbys-pass-status-check`, an expected failure.
