@@ -489,9 +489,13 @@ type Procedure struct {
 	AnnouncementId uint64 `protobuf:"fixed64,70,opt,name=announcement_id,json=announcementId,proto3" json:"announcement_id,omitempty"`
 	// For RECORD_SUSPENSION on a node that knows no control leader: the voters of the
 	// control group. The record holds once the request has succeeded on half of them.
+	// With announcement_id: the other site's control nodes as this site knows them. Such a record needs half of those too.
 	ControlVoters []uint32 `protobuf:"varint,71,rep,packed,name=control_voters,json=controlVoters,proto3" json:"control_voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a refused RECORD_SUSPENSION: the version of the site's state that the refusal is based on.
+	// With announcement_id: the latest such version that this site knows of the other. A node with a lower one is outdated.
+	SummaryVersion uint64 `protobuf:"varint,72,opt,name=summary_version,json=summaryVersion,proto3" json:"summary_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Procedure) Reset() {
@@ -615,6 +619,13 @@ func (x *Procedure) GetControlVoters() []uint32 {
 	return nil
 }
 
+func (x *Procedure) GetSummaryVersion() uint64 {
+	if x != nil {
+		return x.SummaryVersion
+	}
+	return 0
+}
+
 // LossWindow contains every acknowledged commit that a promotion lost. All such
 // commits are above Procedure.fork_timestamp.
 type LossWindow struct {
@@ -712,7 +723,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x14allow_fewer_replicas\x18\x14 \x01(\bR\x12allowFewerReplicas\x122\n" +
 	"\x15allow_unreported_loss\x18F \x01(\bR\x13allowUnreportedLoss\x128\n" +
 	"\x18recorded_announcement_id\x18G \x01(\x06R\x16recordedAnnouncementId\x12<\n" +
-	"\x1aallow_partial_transactions\x18d \x01(\bR\x18allowPartialTransactions\"\xde\x04\n" +
+	"\x1aallow_partial_transactions\x18d \x01(\bR\x18allowPartialTransactions\"\x87\x05\n" +
 	"\tProcedure\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
@@ -728,7 +739,8 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x15allows_fewer_replicas\x18\x14 \x01(\bR\x13allowsFewerReplicas\x12'\n" +
 	"\x0fawaits_operator\x18\x15 \x01(\bR\x0eawaitsOperator\x12'\n" +
 	"\x0fannouncement_id\x18F \x01(\x06R\x0eannouncementId\x12%\n" +
-	"\x0econtrol_voters\x18G \x03(\rR\rcontrolVoters\"S\n" +
+	"\x0econtrol_voters\x18G \x03(\rR\rcontrolVoters\x12'\n" +
+	"\x0fsummary_version\x18H \x01(\x04R\x0esummaryVersion\"S\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPLANNED\x10\x01\x12\v\n" +

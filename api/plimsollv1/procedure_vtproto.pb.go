@@ -98,6 +98,7 @@ func (m *Procedure) CloneVT() *Procedure {
 	r.AllowsFewerReplicas = m.AllowsFewerReplicas
 	r.AwaitsOperator = m.AwaitsOperator
 	r.AnnouncementId = m.AnnouncementId
+	r.SummaryVersion = m.SummaryVersion
 	if rhs := m.ControlVoters; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -386,6 +387,13 @@ func (m *Procedure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SummaryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SummaryVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.ControlVoters) > 0 {
 		var pksize2 int
@@ -692,6 +700,9 @@ func (m *Procedure) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.SummaryVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SummaryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1625,6 +1636,25 @@ func (m *Procedure) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ControlVoters", wireType)
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SummaryVersion", wireType)
+			}
+			m.SummaryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SummaryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -2705,6 +2735,25 @@ func (m *Procedure) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ControlVoters", wireType)
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SummaryVersion", wireType)
+			}
+			m.SummaryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SummaryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -1,13 +1,10 @@
 package adminclient
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-
-	"google.golang.org/grpc/status"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
@@ -39,15 +36,16 @@ func runWithAnnouncement(ctx context.Context, config client.Config, site string,
 		if attempt > 1 || replies == nil {
 			replies = FetchAllStatuses(ctx, config)
 		}
-		others := selectOtherSite(replies, site)
-		refusal, recordError := recordSuspension(ctx, config, others, request.DryRun)
-		switch {
+		own, _ := selectBestReply(replies, SiteSelector{Name: site}.matches)
+		others, record := selectOtherSite(replies, own.Status), NewSuspensionRecord(own.Status, procedure)
+		recordSuspension(ctx, config, record, others, request.DryRun)
+		switch recordError := record.Check(); {
 		case recordError == nil:
 			request.RecordedAnnouncementId = procedure.AnnouncementId
 			procedure, err = run(request)
-		case refusal != nil && isSuspension:
-			return refusal, fmt.Errorf("%w, so it replaces site %q: %w", recordError, site, errReplaced)
-		case refusal != nil || len(others) == 0 || attempt == maxAnnouncementAttempts:
+		case record.Refusal != nil && isSuspension:
+			return record.Refusal, fmt.Errorf("%w, so it replaces site %q: %w", recordError, site, errReplaced)
+		case record.Refusal != nil || len(others) == 0 || attempt == maxAnnouncementAttempts:
 			err, attempt = fmt.Errorf("%w; %w", recordError, err), maxAnnouncementAttempts
 		}
 	}
@@ -60,42 +58,33 @@ func runWithAnnouncement(ctx context.Context, config client.Config, site string,
 	return procedure, err
 }
 
-// selectOtherSite returns the replies of the members of the other site of site, the most current first.
-func selectOtherSite(replies []Reply, site string) []Reply {
-	own, _ := selectBestReply(replies, SiteSelector{Name: site}.matches)
-	others := slices.DeleteFunc(slices.Clone(replies), func(reply Reply) bool {
-		return reply.Err != nil || reply.Status.Site != own.Status.GetOtherSite() || IsFromNonMember(reply.Status)
+// selectOtherSite returns the replies of the members of the other site of own.
+func selectOtherSite(replies []Reply, own *plimsollv1.SiteStatus) []Reply {
+	return slices.DeleteFunc(slices.Clone(replies), func(reply Reply) bool {
+		return reply.Err != nil || reply.Status.Site != own.GetOtherSite() || IsFromNonMember(reply.Status)
 	})
-	slices.SortStableFunc(others, func(left, right Reply) int { return cmp.Compare(RankStatus(right.Status), RankStatus(left.Status)) })
-	return others
 }
 
-// recordSuspension runs RECORD_SUSPENSION on nodes until the record holds. refusal is set if their site has refused it.
-func recordSuspension(ctx context.Context, config client.Config, nodes []Reply, isDryRun bool) (refusal *plimsollv1.Procedure, _ error) {
-	failure := errors.New("no node of the other site has replied")
-	var recordedNodes []uint32
-	for _, node := range nodes {
-		procedure, err := runOnNode(ctx, config, node.Endpoint, &plimsollv1.ProcedureRequest{Kind: plimsollv1.ProcedureKind_RECORD_SUSPENSION, DryRun: isDryRun})
-		if err != nil {
-			failure = fmt.Errorf("node %d of the other site: %s", node.Status.NodeId, status.Convert(err).Message())
-			continue
-		}
-		if procedure.State == plimsollv1.Procedure_FAILED {
-			return procedure, errors.New(procedure.Message)
-		}
-		recordedNodes = append(recordedNodes, node.Status.NodeId)
-		if IsRecordComplete(procedure, recordedNodes) {
-			return nil, nil
-		}
-		failure = fmt.Errorf("of the other site's control nodes %v, only %v have replied", procedure.ControlVoters, recordedNodes)
+// recordSuspension runs RECORD_SUSPENSION on all nodes at once, because each with a stalled disk takes a whole timeout.
+func recordSuspension(ctx context.Context, config client.Config, record *SuspensionRecord, nodes []Reply, isDryRun bool) {
+	type result struct {
+		node      *plimsollv1.SiteStatus
+		procedure *plimsollv1.Procedure
+		err       error
 	}
-	return nil, failure
-}
-
-// IsRecordComplete reports whether a suspension is recorded once RECORD_SUSPENSION has succeeded on nodes, last with the result record.
-func IsRecordComplete(record *plimsollv1.Procedure, nodes []uint32) bool {
-	missingVoters := slices.DeleteFunc(slices.Clone(record.ControlVoters), func(voter uint32) bool { return slices.Contains(nodes, voter) })
-	return len(missingVoters) <= len(record.ControlVoters)/2
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			procedure, err := runOnNode(ctx, config, node.Endpoint, &plimsollv1.ProcedureRequest{Kind: plimsollv1.ProcedureKind_RECORD_SUSPENSION, DryRun: isDryRun})
+			results <- result{node.Status, procedure, err}
+		}()
+	}
+	for index := 0; index < len(nodes) && !record.IsFinal(); index++ {
+		r := <-results
+		record.Add(r.node, r.procedure, r.err)
+	}
 }
 
 func runOnNode(ctx context.Context, config client.Config, endpoint string, request *plimsollv1.ProcedureRequest) (*plimsollv1.Procedure, error) {

@@ -143,7 +143,10 @@ func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 	case err != nil:
 		procedure = &pb.Procedure{Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED, Message: err.Error()}
 		if refusal, isUnconfirmed := errors.AsType[failover.AnnouncementError](err); isUnconfirmed {
-			procedure.AnnouncementId = refusal.ID
+			remote := l.state.Remote
+			procedure.AnnouncementId, procedure.ControlVoters, procedure.SummaryVersion = refusal.ID, remote.GetControl().GetNodes(), remote.GetVersion()
+		} else if request.Kind == pb.ProcedureKind_RECORD_SUSPENSION && failover.CheckSuspensionRecord(l.state) != nil {
+			procedure.SummaryVersion = l.state.SummaryVersion
 		}
 	case request.DryRun && next != nil:
 		next, procedure.Id, procedure.State = nil, 0, pb.Procedure_PLANNED

@@ -57,7 +57,7 @@ func (a *Agent) maybeRecordSuspensionLocally(request *pb.ProcedureRequest, done 
 	}
 	procedure := &pb.Procedure{Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED}
 	if err := failover.CheckSuspensionRecord(a.state); err != nil {
-		procedure.Message = err.Error()
+		procedure.Message, procedure.SummaryVersion = err.Error(), a.state.SummaryVersion
 		done(procedure, nil)
 		return true
 	}

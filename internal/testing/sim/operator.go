@@ -28,8 +28,9 @@ func (s *simulation) startProcedure(site string, request *pb.ProcedureRequest) b
 		i.node.Agent.StartProcedure(request, func(procedure *pb.Procedure, err error) {
 			i.pendingRequestCount--
 			i.machine.logger.Info("procedure reply", "procedure", procedure, "error", err)
-			if id := procedure.GetAnnouncementId(); id != 0 {
-				s.startProcess(func(p *process) { s.recordSuspension(p, site, request, id) })
+			if procedure.GetAnnouncementId() != 0 {
+				status := i.node.Agent.GetStatus()
+				s.startProcess(func(p *process) { s.recordSuspension(p, status, request, procedure) })
 			}
 		})
 	})

@@ -6,36 +6,35 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 )
 
-// recordSuspension continues request, which site has refused because the link has not carried announcementID.
-// As the CLI does, it asks the other site's nodes in turn. If too few answer, the operator may use the override.
-func (s *simulation) recordSuspension(p *process, site string, request *pb.ProcedureRequest, announcementID uint64) {
+// recordSuspension continues request, which the node with the status own has refused with announcement.
+// It evaluates the other site's replies as the CLI does. Without a record the operator may use the override, unless the CLI would refuse that.
+func (s *simulation) recordSuspension(p *process, own *pb.SiteStatus, request *pb.ProcedureRequest, announcement *pb.Procedure) {
 	request = request.CloneVT()
-	var recordedNodes []uint32
-	for _, m := range s.listMachines(getOtherSite(site)) {
+	record := adminclient.NewSuspensionRecord(own, announcement)
+	for _, m := range s.listMachines(getOtherSite(own.Site)) {
 		i := m.instance
-		if i == nil || s.drawChance(0.2) {
+		if i == nil || record.IsFinal() || s.drawChance(0.2) {
 			continue
 		}
-		record := awaitResult(p, clientTimeout, func(complete func(*pb.Procedure)) {
+		var status *pb.SiteStatus
+		reply := awaitResult(p, clientTimeout, func(complete func(*pb.Procedure)) {
 			i.loops[actor.Agent].Post(func() {
+				status = i.node.Agent.GetStatus()
 				i.node.Agent.StartProcedure(&pb.ProcedureRequest{Kind: pb.ProcedureKind_RECORD_SUSPENSION}, func(procedure *pb.Procedure, _ error) { complete(procedure) })
 			})
 		})
-		if record.GetState() != pb.Procedure_SUCCEEDED {
-			continue
-		}
-		recordedNodes = append(recordedNodes, uint32(m.settings.ID))
-		if adminclient.IsRecordComplete(record, recordedNodes) {
-			s.counts["suspension recorded by the operator"]++
-			request.RecordedAnnouncementId = announcementID
-			break
+		if reply != nil && !adminclient.IsFromNonMember(status) {
+			record.Add(status, reply, nil)
 		}
 	}
-	if request.RecordedAnnouncementId != announcementID {
-		if request.AllowUnreportedLoss = s.drawChance(0.3); !request.AllowUnreportedLoss {
-			return
-		}
-		s.faults.mayExceedLagLimit = true
+	switch {
+	case record.Check() == nil:
+		s.counts["suspension recorded by the operator"]++
+		request.RecordedAnnouncementId = announcement.AnnouncementId
+	case record.Refusal != nil && request.Kind == pb.ProcedureKind_SUSPEND_STANDBY, !s.drawChance(0.3):
+		return
+	default:
+		request.AllowUnreportedLoss, s.faults.mayExceedLagLimit = true, true
 	}
-	s.startProcedure(site, request)
+	s.startProcedure(own.Site, request)
 }

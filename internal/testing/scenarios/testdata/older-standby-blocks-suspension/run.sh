@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# The upgrade is finalized with --force while the standby is down, and the standby then boots with release 148423d.
+# The primary must be able to go on without it. CONTROL=1 leaves the standby stopped.
+source "$(dirname "$0")/../lib/common.sh" || exit 2
+
+previous_binary=$directory/plimsoll-148423d
+are_reads_refused() { send_http_request 1 /v1/keys/order/1 | grep 'no read lease'; }
+
+build_release 148423d "$previous_binary"
+binary=$previous_binary run_step run_cli local up --memory 512MiB --shards 4 --standby-nodes 1
+run_step run_cli put order/1 accepted
+for node in 1 2 3; do
+	run_step run_cli local restart "$node"
+	wait_until run_cli status --check
+done
+run_step run_cli local kill west
+wait_until run_cli upgrade finalize --force
+is_control_run || binary=$previous_binary run_step run_cli local restart west
+wait_until are_reads_refused
+sleep 3
+cli_timeout_seconds=60 check_step "the primary refuses reads and writes, and cannot be suspended" run_cli standby suspend --allow-unreported-loss
+check_step "east serves no read after the suspension" poll_until 10 send_http_request 1 /v1/keys/order/1 --fail
+report_success "the suspension has resumed reads"
