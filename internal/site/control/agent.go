@@ -169,6 +169,8 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 		a.receiveUpdate(from, message)
 	case *wire.CrossSiteHeartbeat:
 		a.receiveCrossSiteHeartbeat(from, message)
+	case *wire.LinkProbe:
+		a.receiveLinkProbe(from, message)
 	case *wire.StandbyOutage:
 		if !a.state.IsReplaced(from) {
 			a.outages.last, a.outages.receivedAt = message, a.env.Now()

@@ -29,6 +29,8 @@ type link struct {
 	// unknownSite is the name in the last cross-site heartbeat that came from a site that is not attached.
 	unknownSite        string
 	unknownSiteHeardAt time.Duration
+	// nextLinkProbe is the earliest time of this node's next wire.LinkProbe.
+	nextLinkProbe time.Duration
 }
 
 type crossSiteHeartbeatSchedule struct {
@@ -134,7 +136,7 @@ func (a *Agent) receiveCrossSiteHeartbeat(from kv.NodeID, heartbeat *wire.CrossS
 	}
 	isFromOtherSite := a.detector.findPeer(from) == nil
 	if isFromOtherSite {
-		a.detector.recordOtherSite()
+		a.checkContact(from, heartbeat)
 		// A control group without a majority cannot record new members, and needs a term from one.
 		a.host.AddRemoteNode(from)
 	}

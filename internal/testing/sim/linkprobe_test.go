@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// One node still hears the other site, and all other connections work.
+func TestNodeThatCannotSendToOtherSiteHandsOver(t *testing.T) {
+	for _, site := range []string{east, west} {
+		runOnDeployments(t, 1, siteShape{3, 3}, func(s *simulation, p *process) {
+			for _, faulty := range s.listMachines(site) {
+				heal := s.dropMessages(func(from, to *machine, message wire.Message) bool {
+					return from == faulty && isBetweenSites(from, to, message)
+				})
+				p.sleep(s.scenario.deployment.LagLimit.Duration + 5*time.Second)
+				m := s.listMachines(east)[0]
+				if response := s.callOnce(p, m, newFreshRead()); response.GetGet() == nil {
+					s.fail("ND9", "while node %d cannot send to the other site, a read got {%v}", faulty.settings.ID, response)
+				}
+				if !s.tryPut(p, m, formatKey(paddingPrefix, 0)) {
+					s.fail("ND9", "while node %d cannot send to the other site, a write fails", faulty.settings.ID)
+				}
+				heal()
+				p.sleep(5 * time.Second)
+			}
+		})
+	}
+}
