@@ -2,6 +2,7 @@ package failover
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -39,7 +40,10 @@ func (t *transition) advanceStaleReads() {
 func (t *transition) computeLeaseWait() time.Duration {
 	// A fenced primary has granted leases only after a handover, or as the standby that its restored disks have forgotten.
 	mayHaveGranted := t.getRole().IsStandby() || t.state.Fence.GetCause() == wire.Fence_HANDOVER || t.state.Remote.GetRole() == wire.Role_ROLE_PRIMARY
-	if !mayHaveGranted || !t.isRemoteUsingLease() || t.Nodes.AllowStaleReads || t.hasRemoteStoppedServing() || t.findRemoteFence() != nil {
+	// Restored disks can be older than the deployment version, or than the removal of allow_stale_reads.
+	mayHaveOutdatedState := t.LinkSilence == math.MaxInt64 && t.Nodes.LowestVersion >= version.V3
+	mayUseLease := t.isRemoteUsingLease() || mayHaveOutdatedState
+	if !mayHaveGranted || !mayUseLease || t.Nodes.AllowStaleReads || t.hasRemoteStoppedServing() || t.findRemoteFence() != nil {
 		return 0
 	}
 	// The nodes' own values cover a state from an old disk.

@@ -41,7 +41,10 @@ func (t *transition) finalizeUpgrade(request *pb.ProcedureRequest) (*pb.Procedur
 		return nil, TransientError{fmt.Errorf("%d shards of the other site have received nothing from the new binary: let it rejoin and catch up, "+
 			"or pass --force, after which they compare all of their rows with the primary's", t.countUnprovenShards())}
 	default:
-		t.raiseVersion(nodes.HighestVersion)
-		return newSuccess("the deployment version rises to %d, after which no earlier binary can open the data directories", nodes.HighestVersion), nil
+		hadLease, warning := t.state.RequiresReadLease(), ""
+		if t.raiseVersion(nodes.HighestVersion); !hadLease && t.state.RequiresReadLease() && t.requireLink() != nil {
+			warning = "; the standby is silent and has granted no read lease, so reads stop until it returns or `plimsoll standby suspend` has run"
+		}
+		return newSuccess("the deployment version rises to %d, after which no earlier binary can open the data directories%s", nodes.HighestVersion, warning), nil
 	}
 }

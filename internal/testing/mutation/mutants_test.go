@@ -18,6 +18,21 @@ var mutants = []mutant{
 		replacement: `t.beginLeaseWait(leaseWait / 2)`,
 	},
 	{
+		name: "P4 old standby disks skip the wait for the read lease", test: "TestStandbyThatNeverHeardPrimaryWaitsForLease",
+		original:    `t.isRemoteUsingLease() || mayHaveOutdatedState`,
+		replacement: `t.isRemoteUsingLease() || mayHaveOutdatedState && false`,
+	},
+	{
+		name: "P7 a removed node records a suspension", test: "TestLocalRecordNeedsHalfOfEveryVoterSet",
+		original:    `voterSets: [][]uint32{announcement.ControlVoters},`,
+		replacement: ``,
+	},
+	{
+		name: "P10 a node that cannot send to the other site keeps its leaderships", test: "TestNodeThatCannotSendToOtherSiteHandsOver",
+		original:    `a.checkContact(from, heartbeat)`,
+		replacement: `a.detector.recordOtherSite()`,
+	},
+	{
 		name: "P4 the bypass ignores the read lease", test: "TestLeaseIsComparedWithArrivalTime",
 		original:    `|| int64(arrivalTime) >= view.leaseExpiry.Load()`,
 		replacement: ``,
