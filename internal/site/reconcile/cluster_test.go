@@ -1,6 +1,7 @@
 package reconcile_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,8 +41,33 @@ func (c testCluster) loseCommits(primary, standby string, write func()) {
 	c.t.Helper()
 	c.runCommand("local", "link", "--cut")
 	write()
-	c.runCommand("promote", "--force", "--site", standby)
+	waitForPromotion := c.startPromotion(standby)
+	c.runCommand("local", "link", "--heal")
+	waitForPromotion()
 	c.rejoin(primary, standby)
+}
+
+// startPromotion returns once site has forked. The old primary's fence then ends the wait for its read lease, which lasts one lag limit.
+func (c testCluster) startPromotion(site string) (wait func()) {
+	c.t.Helper()
+	binary, result := localclustertest.BuildBinary(c.t), make(chan error, 1)
+	ctx, cancel := context.WithCancelCause(c.t.Context())
+	defer cancel(nil)
+	go func() {
+		_, err := localclustertest.RunBinary(c.t, binary, "--dir", c.Directory(), "promote", "--force", "--site", site)
+		if result <- err; err != nil {
+			cancel(err)
+		}
+	}()
+	if err := c.WaitUntil(ctx, c.NodeIDsOf(site), func(status *pb.SiteStatus) error {
+		if status.Role != pb.SiteRole_PRIMARY {
+			return fmt.Errorf("site %s has the role %v, expected the primary", site, status.Role)
+		}
+		return nil
+	}); err != nil {
+		c.t.Fatal(errors.Join(err, context.Cause(ctx)))
+	}
+	return func() { c.require(<-result) }
 }
 
 // rejoin makes primary the standby of the promoted site, and waits until all lost commits are in the log.
@@ -98,8 +124,6 @@ func (c testCluster) requireBalance(expected int) {
 
 func startCluster(t *testing.T, options localcluster.Options) testCluster {
 	t.Helper()
-	// A promotion would otherwise wait for the read lease, which lasts as long as the raised lag limits of these tests.
-	options.AllowStaleReads = options.LagLimit != 0
 	c := testCluster{t: t, Cluster: localclustertest.Start(t, options)}
 	var err error
 	c.config, err = c.LoadClientConfig()

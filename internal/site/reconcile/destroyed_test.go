@@ -79,11 +79,12 @@ func TestRejoinExportsPreparesThatOnlyDestroyedShardCouldResolve(t *testing.T) {
 	cancel()
 	committer.Wait()
 	c.require(c.Wipe(2, 3))
-	c.runCommand("promote", "--force", "--site", localcluster.West)
+	waitForPromotion := c.startPromotion(localcluster.West)
 
 	c.runCommand("node", "recover", "--lost", "2,3", "--force")
 	c.require(c.StartNodes(t.Context(), 2, 3))
 	c.rejoin(localcluster.East, localcluster.West, "--lost", "2,3")
+	waitForPromotion()
 	entries := c.listEntries()
 	if len(entries) != 2 {
 		t.Fatalf("the log has the entries %v, expected 2", entries)

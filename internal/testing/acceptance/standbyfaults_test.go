@@ -11,9 +11,8 @@ import (
 )
 
 // outlastCloseRecords stops the change streams until the primary has paused its close records,
-// reads a new snapshot and cuts the link. The standby returns, is suspended or is promoted.
+// reads a new snapshot and cuts the link until past the read lease. The standby then returns, is suspended or is promoted.
 func (r *run) outlastCloseRecords() {
-	const standstillTime = 2 * time.Second
 	r.logStep("stopping the streams until the watermark stalls")
 	stopped := faults.Set{StreamBytesPerSecond: map[kv.ShardID]int{}}
 	for shard := range kv.ShardID(r.database.ShardCount()) {
@@ -21,18 +20,16 @@ func (r *run) outlastCloseRecords() {
 	}
 	r.setFaults(stopped, r.listNodes(r.standby)...)
 	r.observeStandbyOutage()
-	// The workload's snapshots raise the watermark. Between them, only close records would.
-	r.waitUntil("the watermark stalls", func() error {
-		before := r.fetchWatermark()
-		time.Sleep(standstillTime)
-		if after := r.fetchWatermark(); after != before {
-			return fmt.Errorf("the watermark rose from %d to %d within %v", before, after, standstillTime)
-		}
-		return nil
-	})
+	r.waitUntilWatermarkStalls()
 	r.probeSnapshot("pausing the close records")
 	r.changeLink("--cut")
+	cutTime := r.getTime()
 	r.setFaults(faults.Set{}, r.listNodes(r.standby)...)
+	time.Sleep(r.history.LagLimit + 500*time.Millisecond)
+	r.waitUntilWatermarkStalls()
+	r.requireNoReads(r.listNodes(r.primary))
+	silence := history.Interval{Start: cutTime, End: r.getTime()}
+	r.history.StandbyOutages, r.history.StandbySilences = append(r.history.StandbyOutages, silence), append(r.history.StandbySilences, silence)
 	switch r.random.IntN(3) {
 	case 0:
 		r.changeLink("--reset")
@@ -47,6 +44,19 @@ func (r *run) outlastCloseRecords() {
 		r.changeLink("--reset")
 		r.rejoinStandby(false)
 	}
+}
+
+func (r *run) waitUntilWatermarkStalls() {
+	const standstillTime = 2 * time.Second
+	// The workload's snapshots raise the watermark. Between them, only close records would.
+	r.waitUntil("the watermark stalls", func() error {
+		before := r.fetchWatermark()
+		time.Sleep(standstillTime)
+		if after := r.fetchWatermark(); after != before {
+			return fmt.Errorf("the watermark rose from %d to %d within %v", before, after, standstillTime)
+		}
+		return nil
+	})
 }
 
 func (r *run) fetchWatermark() history.Timestamp {

@@ -69,10 +69,12 @@ func TestPromotionAwaitsMajorityAfterQuorumRecovery(t *testing.T) {
 func TestPromotionWithOneStandbyNodeDownDoesNotWait(t *testing.T) {
 	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
 		machines := s.listMachines(west)
-		machines[2].crash(true)
-		defer machines[2].start()
 		defer s.dropMessages(isBetweenSites)()
 		p.sleep(timing.ComputeMaxLeaseWait(s.scenario.deployment.LagLimit.Duration) + time.Second)
+		// The node has been down for less than timing.NodeFailureTimeout, which would end a wait for it.
+		machines[2].crash(true)
+		defer machines[2].start()
+		p.sleep(time.Second)
 		startTime := s.now
 		s.requireProcedure(p, machines[0], pb.ProcedureKind_PROMOTE)
 		if duration := s.now - startTime; duration > 500*time.Millisecond {

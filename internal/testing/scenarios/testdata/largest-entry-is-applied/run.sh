@@ -11,16 +11,17 @@ commit_keys() {
 		awk -v untagged_count="$1" '{ printf "put %s%s x\n", NR <= untagged_count ? "(a)" : "{a}", $1 }' | run_cli txn
 }
 
-run_step run_cli local up --memory 1GiB --shards 2 --primary-nodes 1 --standby-replicas 3 --lag-limit 300s --allow-stale-reads
+run_step run_cli local up --memory 1GiB --shards 2 --primary-nodes 1 --standby-replicas 3 --lag-limit 300s
 run_step run_cli put replication-marker value
 wait_until has_value replication-marker value --standby
 run_step run_cli local link --cut
 run_step commit_keys 0
 run_step commit_keys 10
 run_step run_cli local kill east
-wait_until run_cli promote --force
+wait_until start_promotion
 run_step run_cli local link --heal
 run_step run_cli local restart east
+wait_until run_cli promote --force --site west
 wait_until run_cli rejoin --site east
 run_step get_pending_count
 [ "$(get_last_line)" = 2 ] || report_setup_error "pending_count is not 2"

@@ -51,6 +51,11 @@ poll_until() {
 # wait_until COMMAND... reports a setup error unless COMMAND succeeds within 20 s.
 wait_until() { poll_until 20 "$@" || report_setup_error "timeout of 20 s expired: $*"; }
 
+# start_promotion succeeds once west has forked. The procedure continues until the old primary's read lease has expired or it has fenced itself.
+start_promotion() {
+	cli_timeout_seconds=2 run_cli promote --force --site west || run_cli status | grep 'Site west: primary'
+}
+
 # get_address NODE_ID FIELD prints that field of the node's section in plimsoll.toml.
 get_address() { awk -F'"' -v header="id = $1" -v field="$2 = " '$0 == header { found = 1 } found && $1 == field { print $2; exit }' "$cluster/plimsoll.toml"; }
 # send_http_request NODE_ID PATH CURL_ARGUMENT... calls a node of a cluster without TLS.

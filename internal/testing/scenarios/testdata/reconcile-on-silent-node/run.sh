@@ -9,13 +9,14 @@ put_positions() {
 }
 has_apply_exited() { ! kill -0 "$background_pid" 2>/dev/null; }
 
-run_step run_cli local up --memory 512MiB --shards 3 --standby-replicas 3 --lag-limit 120s --allow-stale-reads
+run_step run_cli local up --memory 512MiB --shards 3 --standby-replicas 3 --lag-limit 120s
 run_step run_cli put replication-marker value
 wait_until has_value replication-marker value --standby
 run_step run_cli local link --cut
 run_step put_positions
-wait_until run_cli promote --force
+wait_until start_promotion
 run_step run_cli local link --heal
+wait_until run_cli promote --force --site west
 wait_until run_cli rejoin --site east
 
 "$binary" --endpoints "$(get_address 5 client_address)" reconcile apply --all >"$directory/apply.log" 2>&1 &

@@ -7,7 +7,7 @@ cli_timeout_seconds=60 commit_count=60
 is_east_standby() { run_cli status | grep -q 'Site east: standby'; }
 has_all_entries() { [ "$(get_pending_count)" = $commit_count ]; }
 
-run_step run_cli local up --shards 6 --memory 512MiB --primary-nodes 3 --primary-replicas 1 --standby-nodes 1 --lag-limit 2m --allow-stale-reads
+run_step run_cli local up --shards 6 --memory 512MiB --primary-nodes 3 --primary-replicas 1 --standby-nodes 1 --lag-limit 2m
 run_step run_cli put marker value
 wait_until has_value marker value --standby
 run_step run_cli local link --cut
@@ -16,10 +16,11 @@ for index in $(seq $commit_count); do
 	run_step send_http_request 1 "/v1/keys/row/%7B$index%7D" --fail -X PUT --data-binary "@$directory/value"
 done
 run_step run_cli local kill east
-wait_until run_cli promote --force
+wait_until start_promotion
 # The bandwidth stands for a larger volume of lost commits.
 run_step run_cli local link --heal --bandwidth 500kB
 run_step run_cli local restart east
+wait_until run_cli promote --force --site west
 wait_until run_cli rejoin --site east --dry-run
 "$binary" --dir "$cluster" rejoin --site east >"$directory/rejoin.log" 2>&1 &
 background_pid=$!
