@@ -211,7 +211,6 @@ func (a *Agent) Tick() {
 		a.lifecycle.group.maybeSaveSnapshot()
 	}
 	if a.leader != nil {
-		a.leader.maybeRaiseFencedState()
 		a.leader.tick()
 	}
 }

@@ -391,6 +391,16 @@ var mutants = []mutant{
 		replacement: `if false {`,
 	},
 	{
+		name: "H8 a shard ships an unchecked decision", test: "TestStandbyStaysAtomicIfOneRolledBackNodeIsUnheard",
+		original:    `|| s.state.GetUncheckedEpoch() != 0`,
+		replacement: ``,
+	},
+	{
+		name: "H9 a diverged replica is deleted at once", test: "TestIntactReplicaExportsItsCommitsBeforeItsRebuild",
+		original:    `r.raft.MayHoldOtherHistory() && r.mayExportDiverged()`,
+		replacement: `false`,
+	},
+	{
 		name: "H7 a recovered shard serves", test: "TestRecoveredShardAnswersNothingUntilAForkBelowItsLoss",
 		original:    `(s.host.HasUncheckedRestore() || r.state.IsRecovered())`,
 		replacement: `s.host.HasUncheckedRestore()`,
