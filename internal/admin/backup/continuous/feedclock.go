@@ -23,6 +23,15 @@ func (c *feedClock) set(primaryTime time.Time) {
 	c.primaryTime, c.reportTime = primaryTime, c.getLocalTime()
 }
 
+// resumeFrom takes the end of a log that is continued. The primary's clocks may have jumped since then, so unless
+// logEnd shows the local clock to be slow, that replaces a present that is missing or over maxOffset ahead of it.
+func (c *feedClock) resumeFrom(logEnd time.Time, maxOffset time.Duration) {
+	now := c.getLocalTime()
+	if limit := now.Add(maxOffset); !logEnd.After(limit) && (!c.isSet() || c.primaryTime.After(limit)) {
+		c.set(now)
+	}
+}
+
 // measureAges returns how far feedTime is behind each reference. Both are from the local clock unless isSet.
 func (c *feedClock) measureAges(feedTime time.Time) (localAge, primaryAge time.Duration) {
 	now := c.getLocalTime()

@@ -53,6 +53,23 @@ func TestClockJumpDoesNotMoveTheLogIntoTheFuture(t *testing.T) {
 	require.Less(t, last.End.Timestamp, jumped, "the chain has a commit from after the jump")
 }
 
+func TestFirstBatchAfterARestartDoesNotMoveTheLogIntoTheFuture(t *testing.T) {
+	t.Parallel()
+	source := startFixture(t, t.TempDir(), withoutStandby)
+	source.startBackup()()
+	// Setting back the end of the log and the local clock is equivalent to a jump of the primary's while the backup is stopped.
+	source.options.getLocalTime = func() time.Time { return time.Now().AddDate(-1, 0, 0) }
+	archive := source.openArchive()
+	segment := changelog.NewBuilder(archive.Last).Cut()
+	segment.End.Time = source.options.getLocalTime().UTC()
+	contents, err := segment.Encode()
+	require.NoError(t, errors.Join(err, archive.Log.Stage(t.Context(), segment.Header, contents)()))
+
+	source.startBackup()
+	poller.WaitUntil(t, "the log grows", func() bool { return source.openArchive().Last.Sequence > segment.Sequence })
+	require.Equal(t, segment.Sequence+1, source.openArchive().Last.Chain, "the chain spans the year of the jump")
+}
+
 func TestSlowLocalClockCausesNoGap(t *testing.T) {
 	t.Parallel()
 	source := startFixture(t, t.TempDir(), withoutStandby)

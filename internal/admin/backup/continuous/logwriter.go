@@ -165,13 +165,16 @@ func (w *logWriter) recordLostCommits(ctx context.Context, builder *changelog.Bu
 // readStream queues segments until the feed fails, and returns its error.
 func (w *logWriter) readStream(ctx context.Context) error {
 	builder := changelog.NewBuilder(w.previous)
-	if w.hasGap || w.previous.Token == nil {
+	startsChain := w.hasGap || w.previous.Token == nil
+	if startsChain {
 		if err := w.startChain(ctx, builder); err != nil {
 			return err
 		}
 	}
 	if !w.clock.isSet() {
-		w.probeClock(ctx)
+		if w.probeClock(ctx); !startsChain {
+			w.clock.resumeFrom(w.previous.End.Time, w.options.getMaxClockOffset())
+		}
 	}
 	var feedErr error
 	feedContext, cancelFeed := context.WithCancelCause(ctx)
