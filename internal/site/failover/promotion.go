@@ -59,7 +59,7 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 
 func (t *transition) requirePromotable() error {
 	if err := t.requireShardLeaders(); err != nil {
-		return err
+		return TransientError{err}
 	}
 	if len(t.state.DestroyedShards) > 0 {
 		return fmt.Errorf("site %q is rejoining without %d destroyed shards", t.state.Site, len(t.state.DestroyedShards))

@@ -14,17 +14,15 @@ import (
 
 func (t *transition) startRejoin(request *pb.ProcedureRequest) (*pb.Procedure, error) {
 	if err := t.requireLink(); err != nil {
-		return nil, err
+		return nil, TransientError{err}
 	}
 	relation, divergence := t.compareWithRemote()
 	if t.getRole() == wire.Role_ROLE_STANDBY && relation == same {
 		return newSuccess("site %q is already the standby", t.state.Site), nil
 	}
-	if err := t.requireLaterPrimary(); err != nil && t.state.Remote.PromotionId != 0 {
+	if err := t.requireLaterPrimary(); err != nil {
 		// The announcement of the new timeline may still be in flight.
 		return nil, TransientError{err}
-	} else if err != nil {
-		return nil, err
 	}
 	lostNodes, err := t.listLostNodes(request)
 	if err != nil {
