@@ -35,6 +35,7 @@ func (s *simulation) waitUntil(p *process, check string, checkCondition func() e
 			s.fail(check, "%v after all faults were healed: %v", recoveryTimeout, err)
 		}
 		s.logger.Debug("waiting", "check", check, "error", err)
+		s.unlistAwaitedSpares()
 		p.sleep(pollInterval)
 	}
 }

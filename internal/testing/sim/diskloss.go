@@ -43,6 +43,7 @@ func (l diskLoss) replaceDisk() {
 	m, s := l.machine, l.machine.sim
 	m.logger.Info("replacing the disk", "kind", l.kind)
 	s.counts["disk "+l.kind]++
+	m.hasLostDisk = true
 	m.crash(s.drawChance(0.5))
 	switch l.kind {
 	case diskWiped:

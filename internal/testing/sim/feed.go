@@ -7,6 +7,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway/feed"
 )
 
@@ -22,8 +23,13 @@ type feedConsumer struct {
 	// deliveries has every response. last is the one whose token the next stream resumes, or nil.
 	deliveries []*delivery
 	last       *delivery
-	// refusals has the deliveries whose tokens got HISTORY_DIVERGED.
-	refusals []*delivery
+	refusals   []refusal
+}
+
+// refusal is a HISTORY_DIVERGED for the token of a delivery, from a node on timeline.
+type refusal struct {
+	*delivery
+	timeline *timeline
 }
 
 // delivery is a response, or its part up to one transaction.
@@ -32,6 +38,8 @@ type delivery struct {
 	previous     *delivery
 	position     kv.FeedPosition
 	transactions []*pb.Transaction
+	// wasLimitLifted means that the serving node had a lifted lag limit between the start of the stream and the response.
+	wasLimitLifted bool
 }
 
 func (s *simulation) drawLogRetention() {
@@ -76,8 +84,10 @@ func (c *feedConsumer) receiveStream(i *instance, request *pb.WatchRequest) {
 	type event struct {
 		window  *feed.Window
 		failure *pb.Error
+		state   *wire.SiteState
 	}
 	s, loop, merger := c.sim, i.loops[actor.Gateway], feed.NewMerger(request)
+	wasLimitLifted, liftedStateCount := i.gatewayState.GetLimitLiftedReason() != "", i.liftedStateCount
 	var opened *feed.Feed
 	var openFailure *pb.Error
 	loop.Post(func() { opened, openFailure = i.node.Feeds.Open(request) })
@@ -102,10 +112,10 @@ func (c *feedConsumer) receiveStream(i *instance, request *pb.WatchRequest) {
 			}
 			loop.Post(func() {
 				if opened == nil {
-					complete(event{failure: openFailure})
+					complete(event{failure: openFailure, state: i.gatewayState})
 					return
 				}
-				opened.Next(func(window *feed.Window, failure *pb.Error) { complete(event{window, failure}) })
+				opened.Next(func(window *feed.Window, failure *pb.Error) { complete(event{window, failure, i.gatewayState}) })
 				if c.waitsUntilStalled {
 					checkStall()
 				}
@@ -113,11 +123,15 @@ func (c *feedConsumer) receiveStream(i *instance, request *pb.WatchRequest) {
 		})
 		isWaiting = false
 		if next.window == nil {
-			c.recordFailure(i.machine, next.failure)
+			c.recordFailure(i.machine, next.state, next.failure)
 			return
 		}
+		firstIndex := len(c.deliveries)
 		if _, err := merger.Merge(next.window, func(response *pb.WatchResponse) error { return c.recordResponse(request, response) }); err != nil {
 			s.fail("F1 feed", "node %d: %v", i.machine.settings.ID, err)
+		}
+		for _, d := range c.deliveries[firstIndex:] {
+			d.wasLimitLifted = wasLimitLifted || i.liftedStateCount > liftedStateCount
 		}
 	}
 }
@@ -144,21 +158,20 @@ func (c *feedConsumer) recordResponse(request *pb.WatchRequest, response *pb.Wat
 }
 
 func (c *feedConsumer) addDelivery(position kv.FeedPosition, transactions []*pb.Transaction) {
-	c.last = &delivery{c.last, position, transactions}
+	c.last = &delivery{previous: c.last, position: position, transactions: transactions}
 	c.deliveries = append(c.deliveries, c.last)
 }
 
-func (c *feedConsumer) recordFailure(m *machine, failure *pb.Error) {
+func (c *feedConsumer) recordFailure(m *machine, state *wire.SiteState, failure *pb.Error) {
 	s := c.sim
 	m.logger.Debug("a feed ended", "error", failure)
 	switch failure.GetCode() {
 	case pb.Error_HISTORY_DIVERGED:
 		s.counts[divergedFeedCountName]++
-		c.refusals, c.last = append(c.refusals, c.last), nil
+		c.refusals, c.last = append(c.refusals, refusal{c.last, s.monitor.timelines[state.Mode.Timeline]}), nil
 	case pb.Error_HISTORY_EXPIRED:
-		if s.counts["expired feed"]++; s.hasWholeHistory() {
-			s.fail("F3 token", "node %d answered %v, although a node has kept its whole log", m.settings.ID, failure)
-		}
+		s.counts[expiredFeedCountName]++
+		s.checkExpiry(m, failure)
 		c.last = nil
 	case pb.Error_INVALID_ARGUMENT, pb.Error_LIMIT_EXCEEDED:
 		s.fail("valid request refused", "a feed got %v", failure)

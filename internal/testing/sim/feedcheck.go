@@ -18,6 +18,7 @@ import (
 const (
 	checkedFeedCountName  = "checked feed transaction"
 	divergedFeedCountName = "diverged feed"
+	expiredFeedCountName  = "expired feed"
 	remoteFeedCountName   = "feed reply from the other site"
 )
 
@@ -25,14 +26,6 @@ func (s *simulation) observeChanges(from, to *machine, reply *wire.Changes) {
 	if len(reply.Commits) > 0 && from.settings.Site != to.settings.Site {
 		s.counts[remoteFeedCountName]++
 	}
-}
-
-// hasWholeHistory reports whether no replica of the first primary can have lost a log entry.
-func (s *simulation) hasWholeHistory() bool {
-	return !slices.ContainsFunc(s.listMachines(east), func(m *machine) bool { return !m.retainsLog }) && s.faults.historyLoss == nil &&
-		s.counts["fault: disk loss"]+s.counts["fault: standby data loss"] == 0 && len(s.faults.hasChangedMembers) == 0 &&
-		!slices.ContainsFunc(s.monitor.timelineOrder, func(t *timeline) bool { return s.faults.hasChangedRoles && t.mayLoseCheckpointedCommits() }) &&
-		(!s.faults.hasChangedRoles || !slices.ContainsFunc(s.machines, func(m *machine) bool { return !m.retainsLog }))
 }
 
 // checkFeeds must follow checkHistory, which completes the commit timestamps.
@@ -93,7 +86,7 @@ func (c *feedConsumer) checkAgainstHistory(final finalState, last kv.Timestamp) 
 	})
 	for _, d := range c.deliveries {
 		line := s.monitor.timelines[d.position.Timeline]
-		if limit, fork := final.timeline.getSharedLimit(line); d.position.Timestamp > limit && fork != nil && !fork.Lossless && !s.wasUnprotectedSince(line) {
+		if limit, fork := final.timeline.getSharedLimit(line); d.position.Timestamp > limit && !fork.GetLossless() && !d.wasLimitLifted && !s.wasUnprotectedSince(line) {
 			s.fail("F2 retraction", "a feed reached %+v, above the fork at %v", d.position, limit)
 		}
 		if d.previous == nil || line == final.timeline && d.position.Timestamp > last {
@@ -106,20 +99,27 @@ func (c *feedConsumer) checkAgainstHistory(final finalState, last kv.Timestamp) 
 			return t.commitTimestamp > limit
 		}))
 	}
-	for _, d := range c.refusals {
-		line := s.monitor.timelines[d.position.Timeline]
-		if !slices.ContainsFunc(s.monitor.timelineOrder, func(other *timeline) bool {
-			limit, fork := other.getSharedLimit(line)
-			return d.position.Timestamp > limit && !fork.GetLossless() && len(other.lineage) >= len(line.lineage)
-		}) {
-			s.fail("F3 token", "the token %+v was refused, although it is above no fork", d.position)
-		}
+	for _, r := range c.refusals {
+		s.checkRefusal(r)
 	}
 }
 
-// wasUnprotectedSince reports whether a promotion may have lost commits of line that a feed could deliver.
+// checkRefusal requires the token to be above a forced fork of the refusing node's timeline, or on a sibling of it.
+func (s *simulation) checkRefusal(r refusal) {
+	if r.delivery == nil {
+		s.fail("F3 token", "a feed without a token got HISTORY_DIVERGED")
+	}
+	line := s.monitor.timelines[r.position.Timeline]
+	limit, fork := r.timeline.getSharedLimit(line)
+	reverseLimit, _ := line.getSharedLimit(r.timeline)
+	if isSibling := limit == 0 && fork == nil && reverseLimit == 0; !isSibling && (fork == nil || fork.Lossless || r.position.Timestamp <= limit) {
+		s.fail("F3 token", "the token %+v was refused on timeline %x, although it is above no fork", r.position, r.timeline.getID())
+	}
+}
+
+// wasUnprotectedSince reports whether a standby of line or of a later timeline has lost confirmed commits.
 func (s *simulation) wasUnprotectedSince(line *timeline) bool {
-	return slices.ContainsFunc(s.monitor.timelineOrder[slices.Index(s.monitor.timelineOrder, line):], (*timeline).mayLoseCheckpointedCommits)
+	return slices.ContainsFunc(s.monitor.timelineOrder[slices.Index(s.monitor.timelineOrder, line):], func(t *timeline) bool { return t.wasUnprotected })
 }
 
 func (c *feedConsumer) checkDelivery(d *delivery, commits []*transaction) {

@@ -28,7 +28,10 @@ type machine struct {
 
 	disk *disk
 	// retainsLog stands for a log_retention that is never reached.
-	retainsLog bool
+	retainsLog  bool
+	hasLostDisk bool
+	// hasLogGap has the shards of which the machine has lacked a replica, or has fetched rows instead of commits.
+	hasLogGap map[uint32]bool
 	// Faults add to these. batchDelay is the wait of each batch of a worker for a core.
 	wallClockOffset, extraDiskLatency, diskTimePerByte, batchDelay time.Duration
 	// instance is nil while the node is down.
@@ -48,6 +51,8 @@ type instance struct {
 	// gatewayState is the newest state that the gateway has processed.
 	gatewayState  *wire.SiteState
 	siteNodeCount int
+	// liftedStateCount is the number of such states in which the lag limit was lifted.
+	liftedStateCount int
 	// pauseCount is the number of faults that pause the process.
 	pauseCount int
 	// pendingRequestCount is the number of the operator's requests that the agent has not answered.
@@ -55,7 +60,7 @@ type instance struct {
 }
 
 func newMachine(s *simulation, settings config.Node, initialState *wire.SiteState) *machine {
-	m := &machine{sim: s, settings: settings, initialState: initialState, logger: s.logger.With("node", settings.ID)}
+	m := &machine{sim: s, settings: settings, initialState: initialState, hasLogGap: map[uint32]bool{}, logger: s.logger.With("node", settings.ID)}
 	m.startSettings = startSettings{binaryVersion: s.options.initialBinaryVersion, lagLimit: s.scenario.deployment.LagLimit.Duration}
 	m.disk = newDisk(m)
 	if !settings.JoinsLater {
@@ -97,10 +102,10 @@ func (m *machine) start() {
 	i.startTicks()
 }
 
-// listConfiguredNodes returns the site's nodes in the configuration file. An operator lists a spare machine when it first starts.
+// listConfiguredNodes returns the site's nodes in the configuration file. Without Options.listsSpares, a spare machine is listed when it first starts.
 func (m *machine) listConfiguredNodes() (nodes []kv.NodeID) {
 	for _, other := range m.sim.machines {
-		if other.settings.Site == m.settings.Site && (!other.settings.JoinsLater || other.startCount > 0) {
+		if other.settings.Site == m.settings.Site && (!other.settings.JoinsLater || other.startCount > 0 || m.sim.listsSpares(m.settings.Site)) {
 			nodes = append(nodes, other.settings.ID)
 		}
 	}
@@ -230,6 +235,9 @@ func (l *loop) runBatch(eventCount int) {
 		}
 		if state, isState := event.message.(*wire.SiteState); isState && l == l.instance.loops[actor.Gateway] {
 			l.instance.gatewayState, l.instance.siteNodeCount = state, len(state.ListLocalNodes())
+			if state.LimitLiftedReason != "" {
+				l.instance.liftedStateCount++
+			}
 		}
 		l.actor.Receive(event.from, event.message)
 	}

@@ -46,9 +46,9 @@ type timeline struct {
 	isSuperseded bool
 	// isReplaced is set once a write has been acknowledged on a descendant.
 	isReplaced bool
-	// wasUnprotected means that the lag limit was lifted without a commit archive, or that the standby lost confirmed data.
-	wasUnprotected bool
-	wasLimitLifted bool
+	// wasUnprotected means that the standby lost confirmed data.
+	wasUnprotected                          bool
+	wasLimitLifted, wasLiftedWithoutArchive bool
 }
 
 type requestKey struct {
@@ -119,6 +119,7 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 	case *wire.InDoubt:
 		s.observeInDoubt(requestKey{message.TxnID(), message.Fingerprint})
 	case *wire.DiffResponse:
+		to.hasLogGap[message.Shard] = true
 		if from.settings.Site == to.settings.Site {
 			s.counts["row diff response within a site"]++
 		} else {
@@ -143,6 +144,7 @@ func (s *simulation) observeSiteState(m *machine, state *wire.SiteState) {
 		}
 		monitor.seenVersions[version], monitor.siteStates[state.Site] = true, state
 	}
+	s.recordMissingReplicas(state)
 	if monitor.timelines[state.Mode.Timeline] == nil {
 		s.addTimeline(state)
 	}
@@ -151,7 +153,7 @@ func (s *simulation) observeSiteState(m *machine, state *wire.SiteState) {
 	}
 	if state.LimitLiftedReason != "" {
 		t := monitor.timelines[state.Mode.Timeline]
-		t.wasLimitLifted, t.wasUnprotected = true, t.wasUnprotected || !hasCommitArchive(state)
+		t.wasLimitLifted, t.wasLiftedWithoutArchive = true, t.wasLiftedWithoutArchive || !hasCommitArchive(state)
 	}
 }
 

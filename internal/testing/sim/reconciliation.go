@@ -87,10 +87,10 @@ func (t *timeline) mayLoseCheckpointedCommits() bool { return t.wasLimitLifted |
 // mayBeCheckpointed reports whether the lost commits of origin could reach a base without its archive: origin
 // was unprotected, or a descendant that kept them and was abandoned for final.
 func (s *simulation) mayBeCheckpointed(origin, final *timeline) bool {
-	return origin.wasUnprotected || slices.ContainsFunc(s.monitor.timelineOrder, func(t *timeline) bool {
+	return origin.wasUnprotected || origin.wasLiftedWithoutArchive || slices.ContainsFunc(s.monitor.timelineOrder, func(t *timeline) bool {
 		limit, _ := t.getSharedLimit(origin)
 		finalLimit, _ := final.getSharedLimit(origin)
-		return t.wasUnprotected && limit > finalLimit
+		return (t.wasUnprotected || t.wasLiftedWithoutArchive) && limit > finalLimit
 	})
 }
 

@@ -34,6 +34,8 @@ type Options struct {
 	appliesEntries bool
 	// waitsForReplicas makes operators promote a smaller site without accepting fewer replicas.
 	waitsForReplicas bool
+	// listsSpares puts the spare machines in the configuration file before they first start.
+	listsSpares bool
 	// Log, which may be nil, receives the faults, the client calls and the nodes' logs.
 	Log io.Writer
 	// LogsMessages adds every message between actors to Log.
