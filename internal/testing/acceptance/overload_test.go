@@ -34,9 +34,8 @@ var largeCluster = localcluster.Options{PrimaryNodeCount: 6, StandbyNodeCount: 2
 func TestPromisesUnderOverload(t *testing.T) {
 	t.Parallel()
 	if *seedCount == 0 {
-		r := startRun(t, runOptions{cluster: largeCluster, seed: 1, rate: 200, resolutionLimit: time.Minute, maxHold: time.Second})
-		r.overloadNode()
-		r.finish()
+		// Other tests share the cores, so TestTimeLimits checks the limit of P3.
+		runShortOverload(t, time.Minute)
 		return
 	}
 	runSeeds(t, func(uint64) localcluster.Options { return largeCluster }, func(r *run) {
@@ -48,6 +47,12 @@ func TestPromisesUnderOverload(t *testing.T) {
 			r.t.Error("no commit waited for a prepare window")
 		}
 	})
+}
+
+func runShortOverload(t *testing.T, resolutionLimit time.Duration) {
+	r := startRun(t, runOptions{cluster: largeCluster, seed: 1, rate: 200, resolutionLimit: resolutionLimit, maxHold: time.Second})
+	r.overloadNode()
+	r.finish()
 }
 
 // hotShard is the target of a surge.

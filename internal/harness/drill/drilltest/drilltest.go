@@ -34,15 +34,21 @@ func AcquireTrialSlot(t *testing.T) {
 	t.Cleanup(func() { <-trialSlots })
 }
 
-// RunSmallTrial returns the report, and a description for a failure message.
+// RunSmallTrial is RunTrial for a machine that other tests share.
 func RunSmallTrial(t *testing.T, scenario drill.Scenario) (drill.Report, string) {
 	t.Helper()
 	AcquireTrialSlot(t)
+	return RunTrial(t, scenario, time.Minute)
+}
+
+// RunTrial returns the report of a small trial, and a description for a failure message. A probeTimeout of zero selects the default.
+func RunTrial(t *testing.T, scenario drill.Scenario, probeTimeout time.Duration) (drill.Report, string) {
+	t.Helper()
 	var progress strings.Builder
 	directory := t.TempDir()
 	report, err := drill.Run(t.Context(), scenario, drill.Options{
 		Rate: 200, Scale: 0.004, Seed: 1, WarmUp: time.Second, FaultDuration: 2 * time.Second, PreparedCount: 2000, TrialCount: 1,
-		ProbeTimeout: time.Minute, DataParent: directory, Progress: &progress,
+		ProbeTimeout: probeTimeout, DataParent: directory, Progress: &progress,
 		Cluster: localcluster.Options{
 			Binary: localclustertest.BuildBinary(t), ShardCount: 6, LagLimit: 4 * time.Second, MaxProcs: 1,
 			Budgets: config.Budgets{Memory: 256 * config.MiB},

@@ -1,0 +1,35 @@
+//go:build slow
+
+package drill_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jinhai-freight/plimsoll/internal/harness/drill"
+	"github.com/jinhai-freight/plimsoll/internal/harness/drill/drilltest"
+)
+
+// TestTimeLimits runs drills with the probe's default timeout, and allows no repeated switchover. Each needs four idle cores.
+func TestTimeLimits(t *testing.T) {
+	scenarios := []drill.Scenario{drill.OrphansAtDefaultLagLimitScenario}
+	for _, name := range []string{
+		"rolling-restart", "rereplication", "slow-refill", "pinned-snapshots", "large-reads", "large-writes", "invalid-requests",
+		"low-disk-restart", "restart-standby-node", "remove-standby-node", "auto-suspend", "switchover",
+	} {
+		scenario, err := drill.FindScenario(name)
+		require.NoError(t, err)
+		scenarios = append(scenarios, scenario)
+	}
+	for _, scenario := range scenarios {
+		t.Run(scenario.Name, func(t *testing.T) {
+			t.Parallel()
+			report, description := drilltest.RunTrial(t, scenario, 0)
+			require.True(t, report.Verified, description)
+			for _, target := range report.Targets {
+				require.False(t, target.Name == "switchover_refusal_count" && !target.IsMet, description)
+			}
+		})
+	}
+}
