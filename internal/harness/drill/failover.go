@@ -221,14 +221,12 @@ var switchoverRequest = &pb.ProcedureRequest{Kind: pb.ProcedureKind_SWITCHOVER, 
 
 func (t *trial) switchOver() {
 	before := t.waitForCommit()
-	// With a lag above a second the switchover is refused or undone, and an operator tries again.
-	refusalCount := -1.0
-	t.waitUntil("the switchover", func(context.Context) error {
-		refusalCount++
+	refusalCount, err := localcluster.RunSwitchover(func() error {
 		_, err := t.tryProcedure(t.primarySite, switchoverRequest)
 		return err
 	})
-	t.report.addTarget("switchover_refusal_count", refusalCount, 0)
+	t.require(err)
+	t.report.addTarget("switchover_refusal_count", float64(refusalCount), 0)
 	t.primarySite, t.standbySite = t.standbySite, t.primarySite
 	if after := t.waitForCommit(); after.Timeline == before.Timeline {
 		t.fail("commits are still on timeline %x after the switchover", after.Timeline)
@@ -237,10 +235,10 @@ func (t *trial) switchOver() {
 	t.waitUntilHealthy()
 }
 
-// runBrokenSwitchover requests a switchover at the moment at which shipping breaks, and again later.
 // allowStaleReads lets a scenario measure resolution by reads during an outage of the link that outlasts the read lease.
 func allowStaleReads(options *localcluster.Options) { options.AllowStaleReads = true }
 
+// runBrokenSwitchover requests a switchover at the moment at which shipping breaks, and again later.
 func runBrokenSwitchover(t *trial) {
 	before := t.waitForCommit()
 	t.cutLink(true, false)

@@ -17,6 +17,7 @@ var forgettingFaults = []diskFault{(*run).emptyDisk, (*run).reinitializeDisk, (*
 
 func (r *run) emptyDisk(node kv.NodeID) {
 	r.logStep("emptying the disk of node %d", node)
+	r.feeds.hasDiscardedLogs = true
 	r.requireNoError(r.cluster.Wipe(node))
 }
 
@@ -32,12 +33,14 @@ func (r *run) reinitializeDisk(node kv.NodeID) {
 
 func (r *run) restoreOldDisk(node kv.NodeID) {
 	r.logStep("restoring an old disk of node %d", node)
+	r.feeds.hasDiscardedLogs = true
 	r.requireNoError(r.cluster.RestoreDisk(node))
 }
 
 // damageLog overwrites the start of every segment, which includes the one that a node checks when it starts.
 func (r *run) damageLog(node kv.NodeID) {
 	r.logStep("damaging the log of node %d", node)
+	r.feeds.hasDiscardedLogs = true
 	segments, err := filepath.Glob(filepath.Join(r.getDataDirectory(node), "wal", "*.wal"))
 	r.requireNoError(err)
 	offset := r.random.Int64N(100)
@@ -53,6 +56,7 @@ func (r *run) damageLog(node kv.NodeID) {
 // deleteTables leaves the log, which may no longer reach back to the first entry.
 func (r *run) deleteTables(node kv.NodeID) {
 	r.logStep("deleting the tables of node %d", node)
+	r.feeds.hasDiscardedLogs = true
 	r.requireNoError(os.RemoveAll(filepath.Join(r.getDataDirectory(node), "base")))
 }
 

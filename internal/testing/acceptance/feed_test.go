@@ -21,6 +21,9 @@ type feedConsumers struct {
 	cancel   context.CancelFunc
 	database *client.Client
 	running  sync.WaitGroup
+	getTime  func() time.Duration
+	// hasDiscardedLogs is set once a fault has deleted the log of a replica.
+	hasDiscardedLogs bool
 	// end is nil until the last commit is known.
 	end atomic.Pointer[history.Position]
 
@@ -30,15 +33,17 @@ type feedConsumers struct {
 
 // startFeeds starts a consumer that prefers each site, and one with several streams. All begin with the deployment's first commit.
 func (r *run) startFeeds() *feedConsumers {
-	c := &feedConsumers{database: r.database}
+	c := &feedConsumers{database: r.database, getTime: r.getTime}
 	c.ctx, c.cancel = context.WithCancel(r.t.Context())
 	r.t.Cleanup(c.running.Wait)
-	hasShortLogs := r.options.cluster.Budgets.LogRetention != 0
+	hasShortLogs := r.hasShortLogs()
 	c.start("the primary's feed", client.WatchOptions{After: r.getFirstReadPoint()}, hasShortLogs)
 	c.start("the standby's feed", client.WatchOptions{After: r.getFirstReadPoint(), Standby: true}, hasShortLogs)
 	c.start("the merged feed", client.WatchOptions{After: r.getFirstReadPoint(), StreamCount: 2}, hasShortLogs)
 	return c
 }
+
+func (r *run) hasShortLogs() bool { return r.options.cluster.Budgets.LogRetention != 0 }
 
 func (r *run) getFirstReadPoint() client.ReadPoint {
 	return client.ReadPoint{Timeline: client.TimelineID(r.history.FirstTimeline)}
@@ -48,7 +53,7 @@ func (r *run) getFirstReadPoint() client.ReadPoint {
 func (r *run) finishFeeds(last history.Position) {
 	c := r.feeds
 	c.end.Store(&last)
-	c.start("the replayed feed", client.WatchOptions{After: r.getFirstReadPoint()}, true)
+	c.start("the replayed feed", client.WatchOptions{After: r.getFirstReadPoint()}, r.hasShortLogs() || c.hasDiscardedLogs || len(r.removedNodes)+len(r.recoveredTimelines) > 0)
 	defer time.AfterFunc(feedCatchUpTimeout, c.cancel).Stop()
 	c.running.Wait()
 	r.history.Feeds = c.feeds
@@ -62,6 +67,7 @@ func (c *feedConsumers) start(name string, options client.WatchOptions, mayExpir
 			for resumed := options; feed.End == ""; {
 				c.resume(&feed, &resumed)
 			}
+			feed.EndTime = c.getTime()
 			isRunning = feed.End == history.FeedExpired || feed.End == history.FeedDiverged
 			c.mutex.Lock()
 			c.feeds = append(c.feeds, feed)

@@ -66,7 +66,7 @@ func (r *run) recoverPrimary() {
 	r.startNodes(lost...)
 }
 
-// isUndecidedAfterRecovery reports whether entry has only some prepares of a transaction that `node recover` has interrupted.
+// isUndecidedAfterRecovery reports whether entry has only some prepares of a transaction that `node recover` or `rejoin --lost` has interrupted.
 // Such an entry cannot be applied. Without it, the checker still requires one for each acknowledged commit.
 func (r *run) isUndecidedAfterRecovery(entry exportedEntry, timeline history.TimelineID) bool {
 	return entry.OutcomeUnknown && !entry.Complete && slices.Contains(r.recoveredTimelines, timeline)

@@ -71,7 +71,7 @@ func (o operator) startHalfImport(input []byte) (process *os.Process, pipe io.Wr
 
 func (o operator) forceFailover() {
 	o.requireNoError(o.cluster.Kill(o.cluster.NodeIDsOf(localcluster.East)...))
-	o.repeatCommand(nil, "promote", "--force", "--site", localcluster.West)
+	o.requireNoError(o.runCommand(nil, "promote", "--force", "--site", localcluster.West))
 }
 
 // requireFinishedJob requires exactly the rows of input, and no state of a job.

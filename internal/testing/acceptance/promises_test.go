@@ -99,6 +99,8 @@ var randomFaults = []struct {
 	{"failover-then-disk", 1, (*run).loseDiskAfterPromotion},
 	{"restore-primary", 1, (*run).restorePrimary},
 	{"recover-primary", 1, (*run).recoverPrimary},
+	{"attach-standby", 1, (*run).attachEmptyStandby},
+	{"rejoin-lost", 1, (*run).rejoinWithDestroyedShards},
 	{"long-outage", 1, (*run).outlastCloseRecords},
 	{"replace-standby-disk", 1, (*run).replaceStandbyDisk},
 	{"failover-auto-suspended", 1, (*run).failOverAfterAutoSuspension},

@@ -2,13 +2,14 @@ package acceptance
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/server/faults"
 	"github.com/jinhai-freight/plimsoll/internal/testing/acceptance/history"
 )
@@ -95,22 +96,24 @@ func (r *run) failOverDuringRefill() {
 	r.rejoinStandby(r.random.IntN(2) == 0)
 }
 
-// tryChangingPrimary runs a command once. If the standby is then the primary, it records
-// the fork, whose command was first run at start. The site's status has the result even if a crash has interrupted the command.
+// tryChangingPrimary runs a command once, and records its fork. The command was first run at start.
 func (r *run) tryChangingPrimary(start time.Duration, arguments ...string) error {
 	var result procedure
-	err := r.runCommand(&result, arguments...)
-	if err != nil || result.Timeline == 0 {
-		status, _ := r.fetchSiteStatus(r.standby)
-		result = status.Procedure
+	if err := r.runCommand(&result, arguments...); err != nil {
+		return err
 	}
+	return r.recordFork(start, arguments[0], result)
+}
+
+// recordFork exchanges the sites. It returns an error unless result has started a new timeline.
+func (r *run) recordFork(start time.Duration, command string, result procedure) error {
 	isKnown := func(fork history.Fork) bool { return fork.Timeline == result.Timeline }
 	if result.State != "SUCCEEDED" || result.Timeline == 0 || slices.ContainsFunc(r.history.Forks, isKnown) {
-		return fmt.Errorf("the last procedure is %+v: %w", result, err)
+		return fmt.Errorf("the result of %s is %+v, expected a new timeline", command, result)
 	}
 	r.logStep("%+v", result)
 	fork := history.Fork{
-		Interval: history.Interval{Start: start, End: r.getTime()}, IsForced: arguments[0] == "promote",
+		Interval: history.Interval{Start: start, End: r.getTime()}, IsForced: command == "promote",
 		Timeline: result.Timeline, Parent: history.Position{Timeline: r.timeline, Timestamp: result.ForkTimestamp},
 	}
 	if window := result.LossWindow; fork.IsForced && window.Bound != "EMPTY" {
@@ -124,14 +127,29 @@ func (r *run) tryChangingPrimary(start time.Duration, arguments ...string) error
 	return nil
 }
 
-// changePrimary repeats a command until the standby is the primary.
+// changePrimary requires one command to make the standby the primary. If crashes, one during a crash precedes it, and may fail.
 func (r *run) changePrimary(crashes bool, arguments ...string) {
+	r.t.Helper()
 	r.logStep("%v (crash: %t)", arguments, crashes)
 	start := r.getTime()
 	if crashes {
 		r.runDuringCrash(r.standby, func() { _ = r.runCommand(nil, arguments...) })
 	}
-	r.waitUntil("the standby is the primary", func() error { return r.tryChangingPrimary(start, arguments...) })
+	_, err := localcluster.RunSwitchover(func() error { return r.tryChangingPrimary(start, arguments...) })
+	if err != nil && crashes {
+		// If the first command has succeeded, only the status has its result.
+		var status siteStatus
+		r.waitUntil("the procedure has ended", func() (statusError error) {
+			if status, statusError = r.fetchSiteStatus(r.standby); status.Procedure.State == "RUNNING" {
+				return fmt.Errorf("it is %+v", status.Procedure)
+			}
+			return statusError
+		})
+		if r.recordFork(start, arguments[0], status.Procedure) == nil {
+			return
+		}
+	}
+	r.requireNoError(err)
 }
 
 func (r *run) promoteStandby(crashes bool) {
@@ -139,6 +157,7 @@ func (r *run) promoteStandby(crashes bool) {
 }
 
 func (r *run) setReplicaCount(site string, count int) {
+	r.feeds.hasDiscardedLogs = r.feeds.hasDiscardedLogs || count < 3
 	r.repeatCommand(nil, "site", "set-replicas", fmt.Sprint(count), "--site", site)
 }
 
@@ -229,16 +248,14 @@ func (r *run) failOver(options failoverOptions) {
 func (r *run) rejoinStandby(crashes bool) {
 	r.logStep("rejoining %s (crash: %t)", r.standby, crashes)
 	rejoin := func() error { return r.runCommand(nil, "rejoin", "--site", r.standby) }
+	var err error
 	if crashes {
-		r.runDuringCrash(r.standby, func() { _ = rejoin() })
+		r.runDuringCrash(r.standby, func() { err = rejoin() })
 	}
-	r.waitUntil("the old primary is the standby", func() error {
-		commandError := rejoin()
-		if err := r.checkRole(r.standby, "STANDBY"); err != nil {
-			return errors.Join(err, commandError)
-		}
-		return nil
-	})
+	if !crashes || err != nil {
+		r.requireNoError(rejoin())
+	}
+	r.waitForRole(r.standby, "STANDBY")
 }
 
 // failOverTwice promotes the old primary again as soon as it has rejoined, possibly before the lag limit is back.
@@ -267,6 +284,12 @@ func (r *run) promoteBothSites() {
 	r.changeLink("--cut")
 	sibling := r.timeline
 	r.timeline = parent
+	r.waitUntil("the fenced site has noticed the cut link", func() error {
+		if err := r.runCommand(nil, "promote", "--dry-run", "--site", r.standby); strings.Contains(fmt.Sprint(err), "is a working primary") {
+			return err
+		}
+		return nil
+	})
 	r.changePrimary(false, "promote", "--force", "--site", r.standby, "--allow-unreported-loss")
 	r.hold()
 	r.changeLink("--reset")
@@ -293,13 +316,10 @@ func (r *run) promoteDamagedStandby() {
 	forgettingFaults[r.random.IntN(len(forgettingFaults))](r, node)
 	r.startNodes(node)
 	r.hold()
-	start := r.getTime()
-	r.waitUntil("the promotion succeeds, or is refused for the lost shard", func() error {
-		if err = r.tryChangingPrimary(start, "promote", "--force", "--site", r.standby); err != nil && status.ReplicaCount < 3 && lostShardRefusal.MatchString(err.Error()) {
-			return nil
-		}
-		return err
-	})
+	err = r.tryChangingPrimary(r.getTime(), "promote", "--force", "--site", r.standby)
+	if status.ReplicaCount >= 3 || !lostShardRefusal.MatchString(fmt.Sprint(err)) {
+		r.requireNoError(err)
+	}
 	r.logStep("the promotion of the damaged standby returned %.300v", err)
 	r.changeLink("--reset")
 	if err == nil {

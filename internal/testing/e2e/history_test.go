@@ -77,7 +77,7 @@ func (s historyScenario) expectRepair(expectedKeys, exportedKeys []string) {
 	s.t.Helper()
 	s.waitForOutput("are equal", "verify")
 	s.waitForOutput("", "status", "--check")
-	s.waitForOutput("no commit was lost", "switchover")
+	s.switchOver()
 	if rows, expected := s.run("scan"), strings.Join(expectedKeys, "\t1\n")+"\t1\n"; rows != expected {
 		s.t.Errorf("the rows are %q, expected %q", rows, expected)
 	}
@@ -118,7 +118,7 @@ func TestPrimaryRestoredFromPausedCopyCanKeepItsHistory(t *testing.T) {
 	s.expectFailure("is a copy or was restored", "get", "later", "--timeout", "3s")
 	s.run("local", "link", "--heal")
 	s.expectDivergence()
-	s.waitForOutput("go to the reconciliation log", "promote", "--force", "--site", "east")
+	s.expectOutput("go to the reconciliation log", "promote", "--force", "--site", "east")
 	s.expectRepair([]string{"common"}, []string{"later"})
 }
 
@@ -133,8 +133,8 @@ func TestPrimaryRestoredFromBeforeRestartRejoins(t *testing.T) {
 	s.expectDivergence()
 	// The fenced site now closes timestamps above the standby's cut.
 	require.NoError(t, s.cluster.Restart(t.Context(), s.east...))
-	s.waitForOutput("is the primary", "promote", "--force")
-	s.waitForOutput("has caught up", "rejoin")
+	s.expectOutput("is the primary", "promote", "--force")
+	s.expectOutput("has caught up", "rejoin")
 	s.expectRepair([]string{"common", "later"}, nil)
 }
 
@@ -151,7 +151,7 @@ func TestRecoveryFromMinorityExportsWhatOnlyTheStandbyHas(t *testing.T) {
 
 func TestRestoredPrimaryRegainsReconciliationEntriesFromStandby(t *testing.T) {
 	s := startHistoryScenario(t)
-	s.waitForOutput("no commit was lost", "switchover", "--site", "east")
+	s.switchOver("--site", "east")
 	s.putInBothSites("shipped")
 	s.run("local", "link", "--cut")
 	s.run("put", "unshipped", "1")
@@ -160,7 +160,7 @@ func TestRestoredPrimaryRegainsReconciliationEntriesFromStandby(t *testing.T) {
 	s.saveDisks(s.east...)
 	require.NoError(t, s.cluster.Resume(s.east...))
 	s.run("local", "link", "--heal")
-	s.waitForOutput("has caught up", "rejoin", "--site", "west")
+	s.expectOutput("has caught up", "rejoin", "--site", "west")
 	require.NoError(t, s.cluster.WaitUntil(t.Context(), s.west, func(status *pb.SiteStatus) error {
 		if status.LostBatchCount > 0 {
 			return errors.New("still has lost batches")
@@ -169,7 +169,7 @@ func TestRestoredPrimaryRegainsReconciliationEntriesFromStandby(t *testing.T) {
 	}))
 	s.restoreDisks(s.east...)
 	s.expectDivergence()
-	s.waitForOutput("is the primary", "promote", "--force", "--site", "east")
+	s.expectOutput("is the primary", "promote", "--force", "--site", "east")
 	s.expectRepair([]string{"common", "shipped"}, []string{"unshipped"})
 }
 
@@ -203,7 +203,7 @@ func TestReleaseDataWithLostHistoryIsComparedByRows(t *testing.T) {
 	}
 	current.run("local", "restart", "west", "east")
 	s.expectDivergence()
-	s.waitForOutput("is the primary", "promote", "--force")
+	s.expectOutput("is the primary", "promote", "--force")
 	var rejoin errgroup.Group
 	rejoin.Go(func() error {
 		_, err := s.tryRun("rejoin", "--site", "east")
@@ -245,7 +245,7 @@ func TestReleaseStandbyFencesReinitializedPrimary(t *testing.T) {
 	current.run("put", "new", "1")
 	current.run("local", "restart", "west")
 	current.waitForOutput("the primary has lost commits", "status")
-	current.waitForOutput("is the primary", "promote", "--force")
+	current.expectOutput("is the primary", "promote", "--force")
 	current.run("rejoin")
 	current.expectOutput("1", "get", "common")
 	current.expectOutput(`"key":"new"`, "reconcile", "export")

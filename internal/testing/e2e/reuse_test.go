@@ -167,7 +167,7 @@ func TestReusedTransactionIDAcrossForcedFailover(t *testing.T) {
 		first = east.commitWithNewID(0, 1)
 		return east.commitAndVerify(east.newAddRequest(first.TransactionId, "second", 2, 3)), "the request on other shards has not committed"
 	})
-	c.waitForOutput("is the primary", "promote", "--force")
+	c.expectOutput("is the primary", "promote", "--force")
 	waitUntil(t, func() (bool, string) {
 		failure := west.commitInBatch(first)
 		if failure == nil {
@@ -189,7 +189,7 @@ func TestReusedTransactionIDAcrossForcedFailover(t *testing.T) {
 	require.Equal(t, codes.Unknown, status.Code(err), "the unary repeat of a lost request returned %v", err)
 
 	c.run("local", "link", "--heal")
-	c.waitForOutput("", "rejoin")
+	c.run("rejoin")
 	id := hex.EncodeToString(first.TransactionId)
 	waitUntil(t, func() (bool, string) {
 		listing := c.run("reconcile", "list")

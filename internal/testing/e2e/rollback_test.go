@@ -54,8 +54,8 @@ func TestThirdNodeReturnsToRolledBackMajority(t *testing.T) {
 			require.NoError(t, s.cluster.StartNodes(t.Context(), 2))
 			s.run("local", "link", "--heal")
 			s.expectDivergence()
-			s.waitForOutput("is the primary", "promote", "--force")
-			s.waitForOutput("has caught up", "rejoin")
+			s.expectOutput("is the primary", "promote", "--force")
+			s.expectOutput("has caught up", "rejoin")
 			s.expectRepair([]string{"common", "later1", "later2"}, []string{"new"})
 		})
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 	"github.com/jinhai-freight/plimsoll/internal/testing/poll"
 )
@@ -55,6 +56,18 @@ func (c commandLine) expectFailure(expected string, arguments ...string) {
 	if _, err := c.tryRun(arguments...); err == nil || !strings.Contains(err.Error(), expected) {
 		c.t.Fatalf("%q returned %v, expected an error with %q", arguments, err, expected)
 	}
+}
+
+// switchOver requires a switchover that fails for no other reason than a timeout.
+func (c commandLine) switchOver(flags ...string) {
+	c.t.Helper()
+	var output string
+	_, err := localcluster.RunSwitchover(func() (err error) {
+		output, err = c.tryRun(append([]string{"switchover"}, flags...)...)
+		return err
+	})
+	require.NoError(c.t, err, output)
+	require.Contains(c.t, output, "no commit was lost")
 }
 
 // waitForOutput repeats a command until it succeeds and prints expected.

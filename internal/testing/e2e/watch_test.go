@@ -119,7 +119,7 @@ func TestRevocationEndsFeed(t *testing.T) {
 
 func TestStoppedConsumerHoldsNothingBackAndExpires(t *testing.T) {
 	t.Parallel()
-	cluster := localclustertest.Start(t, localcluster.Options{PrimaryNodeCount: 1, OmitStandby: true, ShardCount: 1, Budgets: config.Budgets{LogRetention: config.MiB}})
+	cluster := localclustertest.Start(t, localcluster.Options{PrimaryNodeCount: 1, OmitStandby: true, ShardCount: 2, Budgets: config.Budgets{LogRetention: config.MiB}})
 	c, database := commandLine{t: t, directory: cluster.Directory()}, localclustertest.OpenClient(t, cluster)
 	// The values exceed what the connection and the node buffer.
 	const valueCount, unbufferedIndex = 20, 16

@@ -3,7 +3,11 @@ package history
 import (
 	"cmp"
 	"slices"
+	"time"
 )
+
+// minFeedHistory is how far a checkpoint stays behind, and so how far back even the shortest log reaches.
+const minFeedHistory = 5 * time.Second
 
 // FeedEnd is why a Feed ended.
 type FeedEnd string
@@ -25,6 +29,7 @@ type Feed struct {
 	Resolved     Timestamp
 	Transactions []FeedTransaction
 	End          FeedEnd
+	EndTime      time.Duration
 	// MayExpire means that the logs of the run need not reach back as far as the consumer can be behind.
 	MayExpire bool
 }
@@ -99,6 +104,13 @@ func (c *checker) checkFeedContent(feed *Feed) {
 	}
 }
 
+// isRecent reports whether position includes a commit that was sent after since.
+func (c *checker) isRecent(position Position, since time.Duration) bool {
+	return slices.ContainsFunc(c.commits, func(committed commit) bool {
+		return committed.Timeline == position.Timeline && committed.Timestamp <= position.Timestamp && committed.attempt.BuildTime > since
+	})
+}
+
 func (c *checker) checkFeedEnd(feed *Feed) {
 	isAbove := func(fork Fork) bool {
 		return fork.IsForced && fork.Parent.Timeline == feed.Last.Timeline && fork.Parent.Timestamp < feed.Last.Timestamp
@@ -106,7 +118,7 @@ func (c *checker) checkFeedEnd(feed *Feed) {
 	switch feed.End {
 	case FeedComplete:
 	case FeedExpired:
-		if c.report.ExpiredFeeds++; !feed.MayExpire {
+		if c.report.ExpiredFeeds++; !feed.MayExpire || c.isRecent(feed.Last, feed.EndTime-minFeedHistory) {
 			c.addViolation(ChangeFeed, "%s expired at %v, although the logs reach further back", feed.Name, feed.Last)
 		}
 	case FeedDiverged:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // newSampleFeed returns the complete feed of the sample history.
@@ -38,6 +39,14 @@ func TestDoctoredFeedsFail(t *testing.T) {
 		}},
 		{"an ordinary failover retracts", "diverged at", func(f *Feed) { endAt(f, Position{switched, 115}, FeedDiverged) }},
 		{"a recent token expires", "expired at", func(f *Feed) { endAt(f, Position{first, 50}, FeedExpired) }},
+		{"a recent token expires from short logs", "expired at", func(f *Feed) {
+			endAt(f, Position{first, 50}, FeedExpired)
+			f.MayExpire, f.EndTime = true, minFeedHistory
+		}},
+		{"an old token expires from short logs", "", func(f *Feed) {
+			endAt(f, Position{first, 30}, FeedExpired)
+			f.MayExpire, f.EndTime = true, time.Hour
+		}},
 	} {
 		history := newSampleHistory()
 		history.Feeds = []Feed{newSampleFeed(history)}
