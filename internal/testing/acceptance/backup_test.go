@@ -26,6 +26,7 @@ type continuousBackup struct {
 	process                 *os.Process
 	wait                    func() (string, error)
 	recoveryCount, gapCount int
+	lastWindowStart         time.Time
 }
 
 type backupWindow struct{ Start, End struct{ Time time.Time } }
@@ -82,7 +83,7 @@ func (r *run) waitForBackup() (windows []backupWindow) {
 func (r *run) recordRestoredStates(finalEntries []exportedEntry) {
 	windows := r.waitForBackup()
 	r.logStep("the backup covers %v", windows)
-	r.backup.gapCount = len(windows) - 1
+	r.backup.gapCount, r.backup.lastWindowStart = len(windows)-1, windows[len(windows)-1].Start.Time
 	var times []time.Time
 	for _, index := range r.random.Perm(len(r.history.Forks)) {
 		instant := r.history.StartTime.Add(r.history.Forks[index].End)
@@ -110,7 +111,13 @@ func (r *run) recordRestoredState(instant time.Time) (entries []exportedEntry) {
 			Timeline  history.TimelineID `json:",string"`
 			Timestamp history.Timestamp  `json:",string"`
 		}
-		target.requireNoError(target.runCommand(&result, "restore", r.backup.directory, "--to", instant.Format(time.RFC3339Nano)))
+		arguments := []string{"restore", r.backup.directory, "--to", instant.Format(time.RFC3339Nano)}
+		err := target.runCommand(&result, arguments...)
+		// Only a period that a gap follows can have commits that a fork has cut off.
+		if instant.Before(r.backup.lastWindowStart) && strings.Contains(fmt.Sprint(err), "--include-lost-commits") {
+			err = target.runCommand(&result, append(arguments, "--include-lost-commits")...)
+		}
+		target.requireNoError(err)
 		rows := target.readAllRows(localclustertest.OpenClient(t, target.cluster), false)
 		r.history.RestoredStates = append(r.history.RestoredStates, history.RestoredState{Time: instant.Sub(r.history.StartTime), Position: history.Position(result), Rows: rows})
 		entries = target.exportEntries()
