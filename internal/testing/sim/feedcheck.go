@@ -86,7 +86,9 @@ func (c *feedConsumer) checkAgainstHistory(final finalState, last kv.Timestamp) 
 	})
 	for _, d := range c.deliveries {
 		line := s.monitor.timelines[d.position.Timeline]
-		if limit, fork := final.timeline.getSharedLimit(line); d.position.Timestamp > limit && !fork.GetLossless() && !d.wasLimitLifted && !s.wasUnprotectedSince(line) {
+		// A delayed request can start a timeline after the final state was read.
+		_, laterFork := line.getSharedLimit(final.timeline)
+		if limit, fork := final.timeline.getSharedLimit(line); laterFork == nil && d.position.Timestamp > limit && !fork.GetLossless() && !d.wasLimitLifted && !s.wasUnprotectedSince(line) {
 			s.fail("F2 retraction", "a feed reached %+v, above the fork at %v", d.position, limit)
 		}
 		if d.previous == nil || line == final.timeline && d.position.Timestamp > last {
