@@ -276,6 +276,16 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
+		name: "F3 a superseded primary refuses a later token", test: "TestChangeFeedsAcrossFailovers",
+		original:    `if len(v.site.ListRemoteNodes()) == 0 {`,
+		replacement: `if kv.Timestamp(v.progress.GetWatermark()).Epoch() >= epoch {`,
+	},
+	{
+		name: "F3 one replica's short log expires a token", test: "TestChangeFeeds",
+		original:    `f.selector.expiredCount > 0 && len(undecided) == 0`,
+		replacement: `f.selector.expiredCount > 0`,
+	},
+	{
 		name: "F3 a feed continues on a replica of another history", test: "TestFeedSkipsReplicasThatAreSilentOrOfAnotherHistory",
 		original:    `reply.PreviousIncarnation != f.incarnation`,
 		replacement: `false`,
