@@ -169,10 +169,17 @@ func (t *trial) countShippedBytes() int64 {
 
 // tryProcedure runs an operator's command on site.
 func (t *trial) tryProcedure(site string, request *pb.ProcedureRequest) (*pb.Procedure, error) {
+	return t.followProcedure(site, request, func(*pb.Procedure) {})
+}
+
+func (t *trial) followProcedure(site string, request *pb.ProcedureRequest, onProgress func(*pb.Procedure)) (*pb.Procedure, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, waitTimeout)
 	defer cancel()
 	t.logf("%v on site %s", request.Kind, site)
-	procedure, err := adminclient.RunProcedure(ctx, t.clientConfig, site, request, func(step *pb.Procedure) { t.logf("  %s", step.Message) })
+	procedure, err := adminclient.RunProcedure(ctx, t.clientConfig, site, request, func(step *pb.Procedure) {
+		t.logf("  %s", step.Message)
+		onProgress(step)
+	})
 	if err != nil {
 		t.logf("  failed: %v", err)
 		return procedure, fmt.Errorf("%v on site %s: %w", request.Kind, site, err)

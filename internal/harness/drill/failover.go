@@ -25,11 +25,13 @@ const (
 var failoverScenarios = []Scenario{
 	{Name: "forced-failover", Description: "kill the primary with a different unshipped tail on each shard, promote, rejoin", script: func(t *trial) { t.runForcedFailover(t.getLagLimit() / 5) }},
 	{Name: "forced-failover-backlog", Description: "the same with a backlog of 90% of the lag limit", script: func(t *trial) { t.runForcedFailover(t.getLagLimit() * 9 / 10) }},
+	{Name: "forced-failover-late", Description: "kill the primary, and promote once its read lease has expired", script: runLateFailover},
 	{Name: "split-brain", Description: "cut the link and promote while the old primary keeps its clients", script: runSplitBrain},
 	{Name: "double-failover", Description: "force a failover, rejoin, and force one back", script: runDoubleFailover},
 	{Name: "crash-during-rejoin", Description: "kill nodes of both sites while the old primary rejoins", script: runCrashDuringRejoin},
 	{Name: "switchover", Description: "exchange the roles of the sites twice", script: runSwitchover},
-	{Name: "switchover-broken-link", Description: "request a switchover that cannot finish", script: runBrokenSwitchover, configure: allowStaleReads},
+	{Name: "switchover-broken-link", Description: "request a switchover that cannot finish", script: runBrokenSwitchover},
+	{Name: "switchover-stale-reads", Description: "the same with allow_stale_reads, measuring resolution during the outage", script: runBrokenSwitchover, configure: allowStaleReads},
 }
 
 // fork is a forced promotion.
@@ -44,14 +46,18 @@ type fork struct {
 }
 
 func (t *trial) runForcedFailover(backlog time.Duration) {
-	f := t.failPrimarySite(backlog)
+	f := t.failPrimarySite(backlog, 0)
 	t.sleep(t.options.FaultDuration)
 	t.rejoin(f)
 }
 
+func runLateFailover(t *trial) {
+	t.rejoin(t.failPrimarySite(t.getLagLimit()/5, timing.ComputeMaxLeaseWait(t.getLagLimit())))
+}
+
 // failPrimarySite stops the shards' streams one after the other within backlog,
-// kills the primary site and promotes the standby.
-func (t *trial) failPrimarySite(backlog time.Duration) *fork {
+// kills the primary site and promotes the standby after promotionDelay.
+func (t *trial) failPrimarySite(backlog, promotionDelay time.Duration) *fork {
 	const stepCount = 8
 	bytesBefore, start, shards := t.session.CommittedBytes(), t.getTime(), t.random.Perm(t.database.ShardCount())
 	stopped := faults.Set{StreamBytesPerSecond: make(map[kv.ShardID]int)}
@@ -65,13 +71,16 @@ func (t *trial) failPrimarySite(backlog time.Duration) *fork {
 		t.sleep(start + backlog*time.Duration(step+1)/stepCount - t.getTime())
 	}
 	t.killNodes(t.listPrimaryNodes()...)
-	f := t.promoteStandby(bytesBefore)
+	silenceStart := t.getTime()
+	t.sleep(promotionDelay)
+	f := t.promoteStandby(bytesBefore, silenceStart, func() {})
 	t.setFaults(faults.Set{}, t.listPrimaryNodes()...)
 	return f
 }
 
 // promoteStandby forces a promotion, and measures the time to the first commit on the new timeline.
-func (t *trial) promoteStandby(bytesBefore int64) *fork {
+// The old primary has been silent since silenceStart. onFork runs once the new timeline has started.
+func (t *trial) promoteStandby(bytesBefore int64, silenceStart time.Duration, onFork func()) *fork {
 	status := t.fetchStatus(t.listStandbyNodes()[0])
 	// The promotion time excludes the growth of a smaller standby, which depends on the data size.
 	oldTimeline, isSmaller := client.TimelineID(status.Timeline), status.RedundancyWait != ""
@@ -82,12 +91,21 @@ func (t *trial) promoteStandby(bytesBefore int64) *fork {
 	defer cancel()
 	start, firstCommit := t.getTime(), make(chan time.Duration, 1)
 	probes.Go(func() { t.probeForNewTimeline(ctx, oldTimeline, firstCommit) })
-	procedure := t.runProcedure(t.standbySite, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowFewerReplicas: isSmaller})
+	onFork = sync.OnceFunc(onFork)
+	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowFewerReplicas: isSmaller}
+	procedure, err := t.followProcedure(t.standbySite, request, func(step *pb.Procedure) {
+		if step.Timeline != 0 {
+			onFork()
+		}
+	})
+	t.require(err)
+	onFork()
 	t.primarySite, t.standbySite = t.standbySite, t.primarySite
 	select {
 	case end := <-firstCommit:
 		raiseFigure(&t.report.PromotionMs, new(toMilliseconds(end-start)))
-		t.report.addTarget("promotion_ms", toMilliseconds(end-start), promotionTargetMs+toMilliseconds(timing.ComputeMaxLeaseWait(t.getLagLimit())))
+		remainingLease := max(silenceStart+timing.ComputeMaxLeaseWait(t.getLagLimit())-start, 0)
+		t.report.addTarget("promotion_ms", toMilliseconds(end-start), promotionTargetMs+toMilliseconds(remainingLease))
 	case <-ctx.Done():
 		t.fail("wait for a commit on the promoted site: %w", ctx.Err())
 	}
@@ -147,17 +165,18 @@ func (t *trial) waitUntilFenced() {
 func runSplitBrain(t *trial) {
 	oldPrimaries, bytesBefore := t.listPrimaryNodes(), t.session.CommittedBytes()
 	t.cutLink(true, true)
+	silenceStart := t.getTime()
 	t.sleep(t.getLagLimit() / 10)
-	// The old primary stops before the promotion has finished, which waits for its read lease.
-	countAtPromotion := t.fetchMetric(oldPrimaries, "commits_total")
-	f := t.promoteStandby(bytesBefore)
+	// The old primary stops between the fork and the end of the promotion, which waits for its read lease.
+	var countAtFork float64
+	f := t.promoteStandby(bytesBefore, silenceStart, func() { countAtFork = t.fetchMetric(oldPrimaries, "commits_total") })
 	t.waitForStatus(oldPrimaries[0], "a lag above the limit", func(status *pb.SiteStatus) bool {
 		return status.Standby.GetLagMs() > uint64((t.getLagLimit() * 5 / 4).Milliseconds())
 	})
 	// The Go client has moved on, but the recorder also writes to each node directly.
-	t.report.Details["old_primary_commit_count"] = t.fetchMetric(oldPrimaries, "commits_total") - countAtPromotion
+	t.report.Details["old_primary_commit_count"] = t.fetchMetric(oldPrimaries, "commits_total") - countAtFork
 	if t.report.Details["old_primary_commit_count"] == 0 {
-		t.fail("the old primary acknowledged nothing after the promotion was requested")
+		t.fail("the old primary acknowledged nothing after the fork")
 	}
 	t.cutLink(false, false)
 	t.rejoin(f)
@@ -171,7 +190,7 @@ func runDoubleFailover(t *trial) {
 }
 
 func runCrashDuringRejoin(t *trial) {
-	f := t.failPrimarySite(t.getLagLimit() / 5)
+	f := t.failPrimarySite(t.getLagLimit()/5, 0)
 	t.sleep(t.options.FaultDuration)
 	t.startNodes(t.listStandbyNodes()...)
 	t.waitUntilFenced()
@@ -246,7 +265,12 @@ func runBrokenSwitchover(t *trial) {
 		if _, err := t.tryProcedure(t.primarySite, switchoverRequest); err == nil {
 			t.fail("the switchover succeeded although the standby received nothing")
 		}
-		t.measureResolution(t.getTime(), t.listPrimaryNodes()[0])
+		if t.cluster.Config().AllowStaleReads {
+			t.measureResolution(t.getTime(), t.listPrimaryNodes()[0])
+		}
+	}
+	if !t.cluster.Config().AllowStaleReads {
+		t.waitPastLagLimit(true)
 	}
 	t.cutLink(false, false)
 	t.measureWriteResumption()

@@ -73,7 +73,7 @@ func (r *Report) addTarget(name string, value, limit float64) {
 	target := Target{Name: name, Value: math.Round(value*100) / 100, Limit: limit, IsMet: value <= limit}
 	if index := slices.IndexFunc(r.Targets, func(other Target) bool { return other.Name == name }); index < 0 {
 		r.Targets = append(r.Targets, target)
-	} else if value > r.Targets[index].Value {
+	} else if worst := r.Targets[index]; value-limit > worst.Value-worst.Limit {
 		r.Targets[index] = target
 	}
 }

@@ -29,7 +29,7 @@ func generateJobInput() (input []byte) {
 }
 
 func startJobTarget(t *testing.T, shardCount int) operator {
-	return operator{t, localclustertest.Start(t, localcluster.Options{PrimaryNodeCount: 1, StandbyNodeCount: 1, ShardCount: shardCount, LagLimit: time.Minute, AllowStaleReads: true})}
+	return operator{t, localclustertest.Start(t, localcluster.Options{PrimaryNodeCount: 1, StandbyNodeCount: 1, ShardCount: shardCount, LagLimit: time.Minute})}
 }
 
 // startJob runs a command in the background. wait returns its output, stderr included.
