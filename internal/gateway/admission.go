@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -21,13 +22,15 @@ const (
 
 // admissionControl decides which commits may start, and which may be acknowledged (P6, P7).
 type admissionControl struct {
-	env      actor.Env
-	config   Config
-	stats    *Stats
-	site     *wire.SiteState
-	progress *wire.SiteProgress
-	lag      lagMeter
-	backlog  backlogLimiter
+	// lastFetchTime is when the last served epoch fetch was sent.
+	lastFetchTime, lastFetchRoundTrip time.Duration
+	env                               actor.Env
+	config                            Config
+	stats                             *Stats
+	site                              *wire.SiteState
+	progress                          *wire.SiteProgress
+	lag                               lagMeter
+	backlog                           backlogLimiter
 
 	oversized oversizedReservation
 }
@@ -69,7 +72,22 @@ func (a *admissionControl) isAwaitingFirstMeasurement() bool {
 // mayAcknowledge reports whether a client may learn of a commit. If a forced
 // failover then loses the commit, it lies within the reported window (P7).
 func (a *admissionControl) mayAcknowledge(commitTimestamp kv.Timestamp) bool {
-	return a.lag.isWithin(a.lag.limit, a.env.Now()) || uint64(commitTimestamp) <= a.progress.GetCut()
+	now := a.env.Now()
+	return a.lag.isWithin(a.lag.limit, now) && a.isLimitStateCurrent(now) || uint64(commitTimestamp) <= a.progress.GetCut()
+}
+
+// isLimitStateCurrent extends the exemption by the last fetch's round trip, so that a slow site still acknowledges commits.
+func (a *admissionControl) isLimitStateCurrent(now time.Duration) bool {
+	return now-min(a.lastFetchRoundTrip, a.lag.limit/2) < a.getExemptionEnd()
+}
+
+// getExemptionEnd returns until when this node may rely on a lifted lag limit. It may have
+// missed the limit's return, which only an epoch fetch would show.
+func (a *admissionControl) getExemptionEnd() time.Duration {
+	if !a.site.UsesReadLease() || a.site.RequiresReadLease() {
+		return math.MaxInt64
+	}
+	return a.lastFetchTime + timing.LeaseExemptionLifetime
 }
 
 // isConfirmed reports whether the standby has timestamp, or the lag limit is lifted.

@@ -41,7 +41,7 @@ type bypassView struct {
 	topology *pb.GetTopologyResponse
 	// epoch has been issued in timeline.
 	epoch atomic.Uint64
-	// leaseExpiry is readLease.getExpiry. The loop may be too late to close the bypass at that time.
+	// leaseExpiry is readLease.getExpiry, or the end of an exemption from it. The loop may be too late to close the bypass at that time.
 	leaseExpiry atomic.Int64
 }
 

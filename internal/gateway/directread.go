@@ -55,6 +55,6 @@ func (g *Gateway) publishBypassView() {
 		view = &bypassView{timeline: g.getTimeline(), topology: topology}
 	}
 	view.raiseEpoch(g.epochs.newest)
-	view.leaseExpiry.Store(int64(g.lease.getExpiry()))
+	view.leaseExpiry.Store(int64(min(g.lease.getExpiry(), g.admission.getExemptionEnd())))
 	g.Bypass.view.Store(view)
 }

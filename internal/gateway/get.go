@@ -120,7 +120,7 @@ func (get *getOperation) start(s *services, call *Call) {
 		get.releaseLocks(s, call)
 		call.response.Get = &pb.GetResponse{}
 		s.calls.finishCall(call, nil)
-	case get.isDirect && s.epochs.allowsDirectReads() && s.router.isLeader(call.requests[0].shard):
+	case get.isDirect && s.epochs.allowsDirectReads() && call.arrivalTime < s.admission.getExemptionEnd() && s.router.isLeader(call.requests[0].shard):
 		get.startDirectRead(s, call)
 	case get.isBound:
 		get.isDirect, s.boundReadShards = false, s.boundReadShards.addShard(call.requests[0].shard)

@@ -114,9 +114,14 @@ func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
 	}
 	g.isCutOff, g.lastFetch = false, sample
 	g.publishedEpoch.Store(uint64(g.epochs.newest))
+	wasExemptionOver := !g.admission.isLimitStateCurrent(g.env.Now())
+	g.admission.lastFetchTime, g.admission.lastFetchRoundTrip = sample.time, g.env.Now()-sample.time
 	g.admission.lag.addSample(sample)
 	g.lease.grants.addSample(sample)
 	g.epochs.announceResult(sample.epoch)
 	g.coordinator.sendLatePrepares(g.epochs.served, sample.epoch)
 	g.timestamps.resumeEpochWaiters(sample.epoch)
+	if wasExemptionOver {
+		g.resumeLagWaiters()
+	}
 }

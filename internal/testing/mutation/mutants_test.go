@@ -657,8 +657,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P6 no lag check before an acknowledgment", test: "TestSeeds",
-		original:    `return a.lag.isWithin(a.lag.limit, a.env.Now())`,
-		replacement: `return true`,
+		original:    `return a.lag.isWithin(a.lag.limit, now) && a.isLimitStateCurrent(now)`,
+		replacement: `return now >= 0`,
 	},
 	{
 		name: "P7 a refill with other rows than the round's is installed", test: "TestRefillWithLaterRowsStartsNewRound",

@@ -203,7 +203,7 @@ func TestPromotionWaitsForLimitOfPrimary(t *testing.T) {
 
 // A node has seen the limit lifted, and then gets no state until after the promotion.
 func TestNodeThatMissedReturnOfLimitServesNoStaleRead(t *testing.T) {
-	runOnDeployments(t, 2, siteShape{1, 1}, func(s *simulation, p *process) {
+	runOnDeployments(t, 16, siteShape{1, 1}, func(s *simulation, p *process) {
 		leader := s.findControlLeader(east)
 		s.runRequest(p, leader, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY})
 		p.sleep(time.Second)
