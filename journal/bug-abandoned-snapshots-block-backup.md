@@ -6,8 +6,8 @@
 
 **Cause.** The gateway pinned before that wait, and nobody released a pin whose caller had given up.
 
-**Fix.** The gateway waits first, because no checkpoint passes the standby's cut. The Go client, and the node for a unary call, release a snapshot that arrives after its caller has given up.
+**Fix.** The gateway waits first, because no checkpoint passes the standby's cut. The Go client, and the node for a call or stream that has ended, release a snapshot that arrives after its caller has given up. The first fix left out streams, and a second tester filled the pins with a client that had exited.
 
-**Cost.** A released Go client does not do that, so its abandoned snapshots last for their TTL once the link returns.
+**Cost.** A released Go client does not do that, so while it runs, its abandoned snapshots last for their TTL once the link returns.
 
-**Tests.** Scenario `abandoned-snapshots-block-backup`.
+**Tests.** Scenarios `abandoned-snapshots-block-backup` and `exited-client-leaves-snapshots`.

@@ -125,6 +125,12 @@ func (b *batchStream) addRequest(group *callGroup, encoded []byte, messageReserv
 		group.reads = append(group.reads, read)
 		return
 	}
+	if next := sink; isNewPin(request.PinSnapshot) {
+		sink = gateway.SinkFunc(func(response *pb.Response) {
+			b.frontend.releaseAbandonedPin(b.stream.ctx, response.PinSnapshot)
+			next.Reply(response)
+		})
+	}
 	call := b.frontend.newCall(request, sink, options)
 	group.calls, group.byteCount = append(group.calls, call), group.byteCount+call.GetByteCount()+messageOverheadBytes
 }

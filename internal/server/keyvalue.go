@@ -49,12 +49,9 @@ func (k keyValueService) Resolve(ctx context.Context, request *pb.ResolveRequest
 }
 
 func (k keyValueService) PinSnapshot(ctx context.Context, request *pb.PinSnapshotRequest) (*pb.PinSnapshotResponse, error) {
-	// Only the response names a new snapshot, which must not outlast a caller that has given up.
-	detached := context.WithoutCancel(ctx)
-	response, err := k.serveRequest(detached, &pb.Request{PinSnapshot: request})
-	if err == nil && ctx.Err() != nil && !request.ReadPoint.GetPinned() {
-		release := &pb.PinSnapshotRequest{ReadPoint: response.PinSnapshot.ReadPoint}
-		_, _ = k.serveRequest(detached, &pb.Request{PinSnapshot: release}) // The pin also expires.
+	response, err := k.serveRequest(context.WithoutCancel(ctx), &pb.Request{PinSnapshot: request})
+	if isNewPin(request) {
+		k.frontend.releaseAbandonedPin(ctx, response.GetPinSnapshot())
 	}
 	return response.GetPinSnapshot(), err
 }
