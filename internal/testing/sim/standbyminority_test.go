@@ -7,12 +7,13 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // loseStandbyMajority cuts the primary off, and empties two of the standby's three disks. Just before that, the survivor
-// gets no entry of one shard, and so falls behind the cut. After delay, an operator runs `node recover`.
-func (s *simulation) loseStandbyMajority(p *process, delay time.Duration) (survivor *machine, healLink func()) {
+// gets no entry of one shard, and so falls behind the cut, by more than minLag. After delay, an operator runs `node recover`.
+func (s *simulation) loseStandbyMajority(p *process, minLag, delay time.Duration) (survivor *machine, healLink func()) {
 	machines := s.listMachines(west)
 	survivor = machines[0]
 	shard := slices.IndexFunc(survivor.getStatus().Shards, func(shard *pb.ShardStatus) bool { return shard.Leader != uint32(survivor.settings.ID) })
@@ -21,7 +22,7 @@ func (s *simulation) loseStandbyMajority(p *process, delay time.Duration) (survi
 		return isRaft && to == survivor && int(raft.Shard) == shard
 	})
 	// The watermark follows the shard's resolved timestamp with a delay.
-	p.sleep(pollInterval)
+	p.sleep(pollInterval + minLag)
 	resolved := s.machines[0].getStatus().Watermark
 	for survivor.getStatus().Standby.Cut <= resolved {
 		p.sleep(10 * time.Millisecond)
@@ -41,7 +42,7 @@ func (s *simulation) loseStandbyMajority(p *process, delay time.Duration) (survi
 
 func TestStandbyMinorityBehindTheCutIsPromotedAfterRecovery(t *testing.T) {
 	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
-		survivor, healLink := s.loseStandbyMajority(p, 0)
+		survivor, healLink := s.loseStandbyMajority(p, 0, 0)
 		defer healLink()
 		cut := survivor.getStatus().Standby.Cut
 		procedure := s.runProcedure(p, survivor, pb.ProcedureKind_PROMOTE)
@@ -52,9 +53,10 @@ func TestStandbyMinorityBehindTheCutIsPromotedAfterRecovery(t *testing.T) {
 }
 
 // The other shards' tables have passed the end of the survivor's log, so no timestamp is common to all shards.
+// A checkpoint ends at a mark, so the lag must span one at every phase of timing.MarkInterval.
 func TestStandbyMinorityBehindCheckpointIsNotPromoted(t *testing.T) {
-	runOnDeployments(t, 1, siteShape{3, 3}, func(s *simulation, p *process) {
-		survivor, healLink := s.loseStandbyMajority(p, 70*time.Second)
+	runOnDeployments(t, 4, siteShape{3, 3}, func(s *simulation, p *process) {
+		survivor, healLink := s.loseStandbyMajority(p, 2*timing.MarkInterval, 70*time.Second)
 		defer healLink()
 		if procedure := s.runProcedure(p, survivor, pb.ProcedureKind_PROMOTE); !strings.Contains(procedure.GetMessage(), "has no complete cut") {
 			s.fail("promotion", "got {%v}, expected a refusal", procedure)
