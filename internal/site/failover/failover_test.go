@@ -339,6 +339,21 @@ func TestSwitchoverWaitsForNewsOfStandbyReplicas(t *testing.T) {
 	}
 }
 
+func TestSwitchoverDuringReplicaWaitRequiresAwaitedCount(t *testing.T) {
+	east, _ := newSites(t)
+	east.state.ReplicaCount, east.state.RequiredReplicaCount, east.state.AwaitsRedundancy = 1, 3, true
+	for _, test := range []struct {
+		standbyCount        uint32
+		isForced, isRefused bool
+	}{{1, false, true}, {2, false, true}, {3, false, false}, {1, true, false}} {
+		east.state.Remote.ReplicaCount = test.standbyCount
+		_, _, err := Start(east.state, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SWITCHOVER, Force: test.isForced}, east.observe())
+		if (err != nil) != test.isRefused {
+			t.Errorf("%+v: the error is %v", test, err)
+		}
+	}
+}
+
 // A primary without a commit would offer the handover at once, and a fenced standby gets no first cut.
 func TestSwitchoverWaitsForFirstCut(t *testing.T) {
 	primary, _ := newSites(t)

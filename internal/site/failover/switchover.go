@@ -25,10 +25,15 @@ func (t *transition) startSwitchover(request *pb.ProcedureRequest) (*pb.Procedur
 	if err := t.requireLink(); err != nil {
 		return nil, TransientError{err}
 	}
-	if local, remote := t.state.ReplicaCount, t.state.Remote.ReplicaCount; remote < local && !request.Force {
+	// A switchover ends a promoted site's wait for replicas, so the standby needs the awaited count.
+	if local, remote := max(t.state.ReplicaCount, t.state.RequiredReplicaCount), t.state.Remote.ReplicaCount; remote < local && !request.Force {
+		verb := "has"
+		if local > t.state.ReplicaCount {
+			verb = "waits for"
+		}
 		// The announcement of a finished `site set-replicas` may still be in flight.
-		return nil, TransientError{fmt.Errorf("the standby has %d replicas per shard and the primary has %d: "+
-			"run `plimsoll site set-replicas` on the standby first, or pass --allow-fewer-replicas", remote, local)}
+		return nil, TransientError{fmt.Errorf("the standby has %d replicas per shard and the primary %s %d: "+
+			"run `plimsoll site set-replicas` on the standby first, or pass --allow-fewer-replicas", remote, verb, local)}
 	}
 	if err := cmp.Or(t.requireShardLeaders(), t.requireCurrentStandby()); err != nil {
 		return nil, TransientError{err}
