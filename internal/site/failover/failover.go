@@ -237,14 +237,15 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 	case pb.ProcedureKind_REJOIN:
 		start = t.startRejoin
 	case pb.ProcedureKind_FINALIZE_UPGRADE:
-		start = t.finalizeUpgrade
+		start = t.finalizeBothSites
 	case pb.ProcedureKind_DISCARD_COMMIT_ARCHIVE:
 		start = t.discardCommitArchive
 	default:
 		return nil, nil, fmt.Errorf("procedure kind %v is not supported", request.Kind)
 	}
 	procedure, err := start(request)
-	if err != nil && t.state.Suspension.GetAnnouncementId() != state.Suspension.GetAnnouncementId() {
+	isAnnounced := t.state.Suspension.GetAnnouncementId() != state.Suspension.GetAnnouncementId() || t.state.DeploymentVersion != state.DeploymentVersion
+	if err != nil && isAnnounced {
 		return t.state, nil, err
 	} else if err != nil {
 		return nil, nil, err

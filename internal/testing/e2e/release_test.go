@@ -108,7 +108,7 @@ func TestReleaseUpgradesUnderLoad(t *testing.T) {
 	waitForBenchmarks()
 	restartSequentially(previous, "1", "2", "3", "4", "5")
 	restartSequentially(current, "5", "4", "3", "2", "1")
-	current.expectOutput(fmt.Sprint("rises to ", version.Latest), "upgrade", "finalize")
+	current.expectOutput(fmt.Sprintf("is %d on both sites", version.Latest), "upgrade", "finalize")
 	current.waitForOutput("No problems", "status", "--check", "--strict")
 	waitForBenchmarks()
 	restartSequentially(current, "1", "4")
