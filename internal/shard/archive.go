@@ -27,13 +27,21 @@ func (s *localShard) getArchiveStart() kv.Timestamp {
 }
 
 func (c *checkpointer) getRetention() shardstate.Retention {
+	if c.snapshots.isRetired {
+		// The replica has moved to another node, which has copied the archive.
+		return shardstate.Retention{After: kv.MaxTimestamp}
+	}
 	return shardstate.Retention{After: c.getArchiveStart(), MinSegmentBytes: min(c.budgets.totalBytes/archiveTailDivisor, maxArchiveTailBytes)}
 }
 
-// maybeShrinkArchive frees disk space without waiting for the next checkpoint. A stale replica has yet to export its archive.
+// maybeShrinkArchive frees disk space without waiting for the next checkpoint.
 func (r *replica) maybeShrinkArchive() {
+	if r.state.IsStale() {
+		r.maybeDeleteExportedArchive()
+		return
+	}
 	c := &r.checkpoints
-	if !r.store.HasArchive() || c.isRunning || r.imports.catchUp != nil || r.state.IsStale() || !r.store.CanShrinkArchive(r.getArchiveStart()) {
+	if !r.store.HasArchive() || c.isRunning || r.imports.catchUp != nil || !r.store.CanShrinkArchive(c.getRetention().After) {
 		return
 	}
 	checkpoint := r.state.BeginArchiveCheckpoint(c.getRetention())
@@ -42,6 +50,23 @@ func (r *replica) maybeShrinkArchive() {
 		c.isRunning = false
 		r.store.FinishCheckpoint(checkpoint)
 	})
+}
+
+// maybeDeleteExportedArchive frees the space that a stale replica's row diff needs. Each exported commit returns in that diff, as an
+// entry of the reconciliation log. While the disk has room for both, the archive stays, because a restarted export would find only rows.
+func (r *replica) maybeDeleteExportedArchive() {
+	c, staleness := &r.checkpoints, r.state.GetStaleness()
+	if !r.store.HasArchive() || c.isRunning || c.hasDeletedSegments || !r.state.Mode().Role.IsStandby() {
+		return
+	}
+	isExported := staleness.IsRefilled || r.standby != nil && r.standby.lostRowsBarrier != 0
+	archiveBytes := r.store.MeasureArchiveBytes(0)
+	if !isExported || uint64(archiveBytes) <= c.budgets.spareDiskBytes {
+		return
+	}
+	r.env.Logger().Info("deleting the exported commit archive to make room for a row diff", "shard", r.shard, "bytes", archiveBytes)
+	c.hasDeletedSegments = true
+	r.jobs.run(r.store.NewSegmentDeletion(), func() {})
 }
 
 // measureArchive adds the replica to the worker's gauges and to the node's counters.

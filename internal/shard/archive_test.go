@@ -51,11 +51,7 @@ func (c *testCluster) promoteStandby() {
 func (c *testCluster) requireNoArchive(nodes ...*testNode) {
 	c.t.Helper()
 	for _, n := range nodes {
-		base, err := n.engine.Clone().OpenBase(0)
-		require.NoError(c.t, err)
-		names, err := base.ListSegments()
-		require.NoError(c.t, err)
-		require.Empty(c.t, names, "node %d", n.id)
+		require.Zero(c.t, c.countSegments(n), "node %d", n.id)
 		require.Zero(c.t, n.stats.ArchiveBytes.Load(), "node %d", n.id)
 	}
 }
@@ -142,4 +138,65 @@ func TestDiscardedArchiveIsDeletedAtOnce(t *testing.T) {
 	c.writeRows(0, 500)
 	c.advance(7 * time.Minute)
 	c.requireNoArchive(c.primary.nodes...)
+}
+
+func (c *testCluster) countSegments(n *testNode) int {
+	c.t.Helper()
+	base, err := n.engine.Clone().OpenBase(0)
+	require.NoError(c.t, err)
+	names, err := base.ListSegments()
+	require.NoError(c.t, err)
+	return len(names)
+}
+
+func TestExportedArchiveIsDeletedIfRowDiffNeedsItsSpace(t *testing.T) {
+	t.Parallel()
+	c, expected := writeWithoutStandby(t, version.V3)
+	c.promoteStandby()
+	leader := c.waitForLeader(c.standby)
+	setSpareBytes := func(spareBytes uint64) {
+		for _, n := range c.standby.nodes {
+			n.log.Stats.SpareBytes = spareBytes
+		}
+		c.advance(time.Second)
+	}
+	dropDiffs := func(isDropped func(from *testNode) bool) {
+		c.drops = func(from *testNode, message wire.Message) bool {
+			_, isDiff := message.(*wire.DiffResponse)
+			return isDiff && isDropped(from)
+		}
+	}
+	dropDiffs(func(*testNode) bool { return true })
+	setSpareBytes(1)
+	require.NotZero(t, c.countSegments(leader), "before the export")
+	setSpareBytes(1 << 40)
+	keys, _ := c.collectLostRows()
+	require.Equal(t, expected, keys)
+	c.advance(time.Second)
+	require.NotZero(t, c.countSegments(leader), "with enough space")
+	setSpareBytes(1)
+	for _, n := range c.standby.nodes {
+		require.Equal(t, n == leader, c.countSegments(n) == 0, "node %d during the leader's refill", n.id)
+	}
+	dropDiffs(func(from *testNode) bool { return from.site == c.standby })
+	c.advance(time.Minute)
+	c.requireNoArchive(c.standby.nodes...)
+	c.drops = nil
+	c.advance(time.Minute)
+	c.requireEqualReplicas(2, 4, 1, 2, 3)
+}
+
+func TestMovedReplicaWithSnapshotDeletesItsArchive(t *testing.T) {
+	t.Parallel()
+	c, _ := writeWithoutStandby(t, version.V3)
+	former := c.getNode(3)
+	pin := c.pinValue("pinned", former)
+	c.advance(2 * time.Second)
+	require.NotZero(t, c.countSegments(former))
+	c.updateSite(c.primary, func(state *wire.SiteState) { state.Shards[0].Nodes = []uint32{1, 2} })
+	c.waitForVoters(c.primary, 1, 2)
+	c.advance(20 * time.Second)
+	c.requirePinnedValue(former, pin, "pinned")
+	c.requireNoArchive(former)
+	require.NotZero(t, c.countSegments(c.getNode(1)))
 }

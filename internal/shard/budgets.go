@@ -41,6 +41,8 @@ type budgets struct {
 	// outcomeBytes grows for as long as the watermark does not advance.
 	outcomeBytes   int
 	isDiskSpaceLow bool
+	// spareDiskBytes is wal.Stats.SpareBytes.
+	spareDiskBytes uint64
 	// pinningShards keep the shared log over its budget.
 	pinningShards []kv.ShardID
 }
@@ -115,7 +117,7 @@ func (w *Worker) measureUsage() {
 	if logStats.LowSpace && !b.isDiskSpaceLow {
 		w.pins.releaseForSpace()
 	}
-	b.isDiskSpaceLow, b.pinningShards = logStats.LowSpace, logStats.PinningGroups
+	b.isDiskSpaceLow, b.spareDiskBytes, b.pinningShards = logStats.LowSpace, logStats.SpareBytes, logStats.PinningGroups
 }
 
 // isUnderPressure reports whether checkpoints should run as early as they may.

@@ -31,6 +31,8 @@ type checkpointer struct {
 	isRunning bool
 	// isRequested means that a stale replica waits for the next checkpoint.
 	isRequested bool
+	// hasDeletedSegments means that maybeDeleteExportedArchive has run for this base.
+	hasDeletedSegments bool
 }
 
 // getSpan returns the time over which to spread a round of checkpoints like the

@@ -69,6 +69,7 @@ func (s *replicaSet) tickRetiredReplicas() {
 			if timestamp, found := r.checkpoints.findPinnedCheckpoint(limit); found {
 				r.checkpoints.startCheckpoint(timestamp)
 			}
+			r.maybeShrinkArchive()
 			r.checkpoints.collectUnpinned()
 		}
 	}

@@ -165,6 +165,23 @@ func (s *Store) CanShrinkArchive(after kv.Timestamp) bool {
 	return s.HasArchive() && (after >= s.view.timestamp || s.archive.countSegmentsUpTo(after) > 0)
 }
 
+// NewSegmentDeletion returns a blocking function that frees the archive's segments without a checkpoint, so it may run
+// beside an Import. The metadata still lists them, and a later reader finds a gap.
+func (s *Store) NewSegmentDeletion() func() error {
+	store, listed := s.base, s.archive.GetSegments()
+	return func() error {
+		names, err := store.ListSegments()
+		slices.Sort(names)
+		for _, segment := range listed {
+			name := getSegmentName(segment)
+			if _, exists := slices.BinarySearch(names, name); exists && err == nil {
+				err = store.DeleteSegment(name)
+			}
+		}
+		return err
+	}
+}
+
 // GetCommitCounters returns the totals of Apply and of the finished checkpoints.
 func (s *Store) GetCommitCounters() CommitCounters { return s.counters }
 
@@ -239,6 +256,8 @@ func maybeWriteTail(store SegmentStore, listing *diffpb.Archive, minBytes int) e
 // ArchiveReader reads the records of an archive in order. Its methods block, and no checkpoint may run meanwhile.
 type ArchiveReader struct {
 	store SegmentStore
+	// after is the parameter of NewArchiveReader.
+	after kv.Timestamp
 	// unread has the segments and the tail that follow records.
 	unread  *diffpb.Archive
 	records []byte
@@ -246,33 +265,47 @@ type ArchiveReader struct {
 
 // NewArchiveReader returns a reader of the records that end above after.
 func (s *Store) NewArchiveReader(after kv.Timestamp) *ArchiveReader {
+	start := after
 	if !s.HasArchive() {
-		after = max(after, s.view.timestamp)
+		start = max(after, s.view.timestamp)
 	}
-	return &ArchiveReader{store: s.base, unread: s.archive.dropUpTo(after)}
+	return &ArchiveReader{store: s.base, after: after, unread: s.archive.dropUpTo(start)}
 }
 
-// FindStart returns the timestamp above which the reader has every commit of the base. It must precede ReadRecord.
-func (reader *ArchiveReader) FindStart() (kv.Timestamp, error) {
-	unread := archive{Archive: reader.unread}
-	missing, err := unread.listMissingSegments(reader.store)
-	if len(missing) > 0 {
-		// An operator has deleted a damaged segment.
-		reader.unread = unread.dropUpTo(kv.Timestamp(missing[len(missing)-1].UpTo))
+// FindGap returns the timestamps (after, upTo] outside which the reader has every commit of the base. after is zero
+// if the archive starts above the reader. The reader still returns the records that it has in between. It must precede ReadRecord.
+func (reader *ArchiveReader) FindGap() (after, upTo kv.Timestamp, err error) {
+	unread := reader.unread
+	missing, err := archive{Archive: unread}.listMissingSegments(reader.store)
+	if len(missing) == 0 {
+		return 0, kv.Timestamp(unread.After), err
 	}
-	return kv.Timestamp(reader.unread.After), err
+	// An operator has deleted a damaged segment.
+	if index := slices.Index(unread.Segments, missing[0]); index > 0 && kv.Timestamp(unread.After) <= reader.after {
+		after = kv.Timestamp(unread.Segments[index-1].UpTo)
+	}
+	upTo = kv.Timestamp(missing[len(missing)-1].UpTo)
+	unread.Segments = slices.DeleteFunc(unread.Segments, func(listed *diffpb.ArchiveSegment) bool {
+		isMissing := len(missing) > 0 && listed == missing[0]
+		if isMissing {
+			missing = missing[1:]
+		}
+		return isMissing
+	})
+	return after, upTo, err
 }
 
 // ReadRecord returns the next record, or false at the end. The first ones may have commits from before the start.
+// After ErrNoSegment, for a segment that was deleted since FindGap, the next call continues with the following segment.
 func (reader *ArchiveReader) ReadRecord() (record []byte, ok bool, err error) {
 	if unread := reader.unread; len(reader.records) == 0 && len(unread.Segments) == 0 {
 		reader.records, unread.Tail = unread.Tail, nil
 	} else if len(reader.records) == 0 {
 		name := getSegmentName(unread.Segments[0])
+		unread.Segments = unread.Segments[1:]
 		if reader.records, err = reader.store.ReadSegment(name); err != nil {
 			return nil, false, fmt.Errorf("read archive segment %s: %w", name, err)
 		}
-		unread.Segments = unread.Segments[1:]
 	}
 	if len(reader.records) == 0 {
 		return nil, false, nil

@@ -34,11 +34,11 @@ func encodeEachCommit(commits iter.Seq[kv.Commit]) iter.Seq2[kv.Timestamp, []byt
 	}
 }
 
-// describeArchive returns the start of store's archive and the timestamps of its commits.
+// describeArchive returns the end of the last gap in store's archive and the timestamps of its commits.
 func describeArchive(t *testing.T, store *storage.Store) string {
 	t.Helper()
 	reader := store.NewArchiveReader(0)
-	start, err := reader.FindStart()
+	_, start, err := reader.FindGap()
 	require.NoError(t, err)
 	var timestamps []uint64
 	for {
@@ -108,7 +108,7 @@ func TestArchiveSurvivesRestartAndShrinks(t *testing.T) {
 	})
 }
 
-func TestArchiveStartsAfterDeletedSegment(t *testing.T) {
+func TestDeletedSegmentLosesOnlyItsOwnCommits(t *testing.T) {
 	runOnBothEngines(t, func(t *testing.T, newEngine engineFactory) {
 		store, base := openArchivingStore(t, newEngine(t, false))
 		for _, name := range listSegments(t, base) {
@@ -116,7 +116,19 @@ func TestArchiveStartsAfterDeletedSegment(t *testing.T) {
 				require.NoError(t, base.DeleteSegment(name))
 			}
 		}
-		require.Equal(t, "8 [9]", describeArchive(t, store))
+		target, _ := openStoreWithBase(t, newEngine(t, false))
+		importer := target.NewImport(0)
+		stageDiff(t, store.Freeze(), importer)
+		installDiff(t, target, importer)
+		for _, replica := range []*storage.Store{store, target} {
+			require.Equal(t, "8 [2 3 4 9]", describeArchive(t, replica))
+			// The archive starts at 1, so a reader from 0 also lacks the commits before it.
+			for readerStart, expected := range []kv.Timestamp{0, 4} {
+				after, upTo, err := replica.NewArchiveReader(kv.Timestamp(readerStart)).FindGap()
+				require.NoError(t, err)
+				require.Equal(t, []kv.Timestamp{expected, 8}, []kv.Timestamp{after, upTo})
+			}
+		}
 	})
 }
 

@@ -38,19 +38,36 @@ func (method *archiveMethod) fillRequest(request *diffpb.Request) (bool, error) 
 	return true, nil
 }
 
-func (method *archiveMethod) accept(response *diffpb.Response, _ func(Change) error) (err error) {
+func (method *archiveMethod) accept(response *diffpb.Response, _ func(Change) error) error {
 	requested, data := method.missing[len(method.missing)-1], response.ArchiveSegment
-	if len(data) == 0 {
-		// The source no longer needs this segment, and therefore no earlier one.
-		method.archive, method.missing = newArchive(method.archive.dropUpTo(kv.Timestamp(requested.UpTo))), nil
-		method.meta[slices.IndexFunc(method.meta, isArchiveEntry)], err = method.archive.encode()
+	// Without data, the source no longer needs the segment, or an operator has deleted it. It may still have earlier ones.
+	if len(data) > 0 {
+		if checksum := xxhash.Sum64(data); checksum != requested.Checksum {
+			return fmt.Errorf("archive segment %s has checksum %016x", getSegmentName(requested), checksum)
+		}
+		if err := method.store.WriteSegment(getSegmentName(requested), data); err != nil {
+			return err
+		}
+	}
+	if method.missing = method.missing[:len(method.missing)-1]; len(method.missing) > 0 {
+		return nil
+	}
+	return method.dropMissingPrefix()
+}
+
+// dropMissingPrefix starts the archive at the first segment that the target has. Later gaps stay listed, so that a reader finds them.
+func (method *archiveMethod) dropMissingPrefix() error {
+	missing, err := method.archive.listMissingSegments(method.store)
+	count := 0
+	for count < len(missing) && missing[count] == method.archive.Segments[count] {
+		count++
+	}
+	if count == 0 || err != nil {
 		return err
 	}
-	if checksum := xxhash.Sum64(data); checksum != requested.Checksum {
-		return fmt.Errorf("archive segment %s has checksum %016x", getSegmentName(requested), checksum)
-	}
-	method.missing = method.missing[:len(method.missing)-1]
-	return method.store.WriteSegment(getSegmentName(requested), data)
+	method.archive = newArchive(method.archive.dropUpTo(kv.Timestamp(missing[count-1].UpTo)))
+	method.meta[slices.IndexFunc(method.meta, isArchiveEntry)], err = method.archive.encode()
+	return err
 }
 
 func (export *Export) serveArchiveSegment(requested *diffpb.ArchiveSegment, response *responseBuilder) (err error) {

@@ -18,7 +18,7 @@ const (
 )
 
 // LostReader reads the commits between a fork and a checkpoint that has passed it. They come from the base's
-// archive and, below its start, from the log as far as that is retained. It is not safe for concurrent use.
+// archive and, where that has a gap, from the log as far as that is retained. It is not safe for concurrent use.
 type LostReader struct {
 	fork    *shardstate.PassedFork
 	archive *storage.ArchiveReader
@@ -54,7 +54,10 @@ func (r *LostReader) ReadPage() (batches []*wire.ChangeBatch, more bool, err err
 	}
 	for byteCount := 0; byteCount < maxArchivePageBytes; {
 		record, ok, err := r.archive.ReadRecord()
-		if !ok {
+		if errors.Is(err, storage.ErrNoSegment) {
+			r.gap = err
+			continue
+		} else if !ok {
 			return batches, false, err
 		}
 		batch := &wire.ChangeBatch{}
@@ -69,7 +72,7 @@ func (r *LostReader) ReadPage() (batches []*wire.ChangeBatch, more bool, err err
 }
 
 func (r *LostReader) start() error {
-	archiveStart, err := r.archive.FindStart()
+	gapStart, archiveStart, err := r.archive.FindGap()
 	if r.isStarted = true; err != nil || archiveStart <= r.fork.Timestamp {
 		return err
 	}
@@ -77,8 +80,8 @@ func (r *LostReader) start() error {
 	if replay, point := r.fork.NewReplay(r.log.GetFirstIndex(), archiveStart, r.scratch); replay != nil {
 		r.replay, r.logIndex, start = replay, point.LogIndex, kv.Timestamp(point.Timestamp)
 	}
-	if start > r.fork.Timestamp {
-		r.gap = fmt.Errorf("the fork is at timestamp %v, and the archive and the log start at %v", r.fork.Timestamp, start)
+	if gapStart = max(gapStart, r.fork.Timestamp); start > gapStart {
+		r.gap = fmt.Errorf("the archive and the log lack commits between timestamps %v and %v", gapStart, start)
 	}
 	return nil
 }

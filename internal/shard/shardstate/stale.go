@@ -20,6 +20,8 @@ type Staleness struct {
 	IsDiverged bool
 	// Fork is nil unless a fork has abandoned such rows.
 	Fork *PassedFork
+	// IsRefilled means that the last record that invalidated the store was a refill, which follows the shard's export.
+	IsRefilled bool
 	// historyEnd is how far the state's incarnations describe the store.
 	historyEnd kv.Timestamp
 }
@@ -34,6 +36,7 @@ func (s *State) markStale(validUpTo kv.Timestamp) {
 	staleness := Staleness{ValidUpTo: s.store.CheckpointTimestamp(), historyEnd: s.resolved}
 	if s.staleness != nil {
 		staleness = *s.staleness
+		staleness.IsRefilled = false
 	}
 	staleness.ValidUpTo, staleness.historyEnd = min(staleness.ValidUpTo, validUpTo), min(staleness.historyEnd, validUpTo)
 	s.staleness, s.marks, s.backlog, s.applied = &staleness, nil, backlog{}, 0
@@ -42,7 +45,7 @@ func (s *State) markStale(validUpTo kv.Timestamp) {
 
 func (s *State) applyRefill(timestamp kv.Timestamp) {
 	s.markStale(kv.MaxTimestamp)
-	s.prepares = prepareTable{}
+	s.staleness.IsRefilled, s.prepares = true, prepareTable{}
 	// The outcomes up to timestamp are unknown here, so they count as forgotten.
 	s.closed, s.resolved, s.gcThreshold = timestamp, timestamp, max(s.gcThreshold, timestamp)
 }
