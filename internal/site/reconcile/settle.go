@@ -15,6 +15,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
@@ -23,6 +24,9 @@ const (
 	// maxConflictAttempts takes longer than a request stays in a lock's queue, so the commit becomes older than all owners.
 	maxConflictAttempts = 100
 	maxConflictBackoff  = 128 * time.Millisecond
+	// overloadTimeout spans two checkpoints, which free the memory that earlier large entries hold.
+	overloadTimeout       = 2 * (timing.CheckpointInterval + timing.SnapshotLifetime)
+	overloadRetryInterval = 100 * time.Millisecond
 	// maxPlanAttempts bounds how often an apply reads its keys again after a condition has failed.
 	maxPlanAttempts = 8
 )
@@ -90,13 +94,17 @@ func (log Log) commitWithRetries(ctx context.Context, request *pb.CommitRequest)
 
 // retryCommit repeats commit after a conflict or throttling, which write nothing.
 func (log Log) retryCommit(ctx context.Context, commit func() error) error {
+	var overloadTime time.Duration
 	for conflictCount, throttledCount := 0, 0; ; {
-		var maxDelay time.Duration
+		var minDelay, maxDelay time.Duration
 		err := commit()
 		switch code := getFailure(err).GetCode(); {
 		case code == pb.Error_CONFLICT && conflictCount+1 < maxConflictAttempts:
 			conflictCount++
 			maxDelay = min(time.Millisecond<<min(conflictCount, maxCommitAttempts), maxConflictBackoff)
+		case isOverload(getFailure(err)) && overloadTime < overloadTimeout && ctx.Err() == nil:
+			overloadTime += overloadRetryInterval
+			minDelay, maxDelay = overloadRetryInterval, overloadRetryInterval*3/2
 		case code == pb.Error_THROTTLED && throttledCount+1 < maxCommitAttempts:
 			throttledCount++
 			maxDelay = time.Millisecond << throttledCount
@@ -104,8 +112,13 @@ func (log Log) retryCommit(ctx context.Context, commit func() error) error {
 			return err
 		}
 		scheduler := log.getScheduler()
-		scheduler.Sleep(ctx, time.Duration(scheduler.Random()%uint64(maxDelay)))
+		scheduler.Sleep(ctx, minDelay+time.Duration(scheduler.Random()%uint64(maxDelay-minDelay)))
 	}
+}
+
+// isOverload distinguishes the throttling that ends by itself from that which needs the standby or an operator. failure may be nil.
+func isOverload(failure *pb.Error) bool {
+	return failure.GetCode() == pb.Error_THROTTLED && strings.Contains(failure.Message, "is overloaded")
 }
 
 func getFailure(err error) *pb.Error {
