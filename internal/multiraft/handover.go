@@ -33,6 +33,26 @@ func (s *Supervisor) ShedLeadership(reason ShedReason) bool {
 	return s.IsLeading() && s.members.startShedding(reason)
 }
 
+// TransferToNextVoter hands the leadership to the voter that follows this one in the placement, even if that lacks its state.
+// Repeated by each successor, it visits every working voter. It does nothing during a transfer.
+func (r *Replica) TransferToNextVoter() {
+	if r.Supervisor.startTransferToNextVoter() {
+		r.refreshStatus()
+		r.markDirty()
+	}
+}
+
+func (s *Supervisor) startTransferToNextVoter() bool {
+	if !s.IsLeading() || s.status.LeadTransferee != raft.None {
+		return false
+	}
+	successor := s.members.selectNextVoter()
+	if successor != raft.None {
+		s.raft.TransferLeader(successor)
+	}
+	return successor != raft.None
+}
+
 func (r *Replica) maybeTransferLeadership() {
 	if r.Supervisor.maybeStartTransfer() {
 		r.refreshStatus()

@@ -63,6 +63,19 @@ func (m *memberSet) selectSuccessor(now time.Duration) (successor uint64) {
 	return successor
 }
 
+// selectNextVoter returns the first voter after this replica, in the cyclic order of the placement, that can lead. It returns zero if there is none.
+func (m *memberSet) selectNextVoter() uint64 {
+	for offset := range m.placement {
+		node := kv.NodeID(m.placement[(m.getPlacementRank(m.self)+1+offset)%len(m.placement)])
+		for _, voter := range m.applied.Voters {
+			if kv.NodeOfReplica(voter) == node && voter != m.self && m.site.canLead(node) && !m.site.IsOnDeadNode(voter) {
+				return voter
+			}
+		}
+	}
+	return 0
+}
+
 // selectDrainingSuccessor is for a withdrawn leader without an eligible successor. A draining node is slow, but
 // some nodes cannot reach a withdrawn one at all. Even that serves as a step toward a voter that this leader cannot reach.
 func (m *memberSet) selectDrainingSuccessor(now time.Duration) (successor uint64) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
 
 // archivedRowCount rows fill several segments and pages.
@@ -199,4 +200,43 @@ func TestMovedReplicaWithSnapshotDeletesItsArchive(t *testing.T) {
 	c.requirePinnedValue(former, pin, "pinned")
 	c.requireNoArchive(former)
 	require.NotZero(t, c.countSegments(c.getNode(1)))
+}
+
+func TestIntactReplicaExportsIfPreferredOnesAreDamaged(t *testing.T) {
+	t.Parallel()
+	c, expected := writeWithoutStandby(t, version.V3)
+	c.truncateLogs()
+	c.damageArchives(c.primary.nodes[:2]...)
+	c.promoteStandby()
+	// The leadership must not return to a preferred replica.
+	c.advance(time.Minute)
+	require.Same(t, c.getNode(3), c.waitForLeader(c.standby))
+	keys, _ := c.collectLostRows()
+	require.Equal(t, expected, keys)
+	c.advance(30 * time.Second)
+	c.requireEqualReplicas(2, 4, 1, 2, 3)
+	c.requireNoArchive(c.standby.nodes...)
+	require.Same(t, c.getNode(1), c.waitForLeader(c.standby))
+}
+
+func TestNodeStopsIfEveryArchiveIsDamaged(t *testing.T) {
+	t.Parallel()
+	c, _ := writeWithoutStandby(t, version.V3)
+	c.damageArchives(c.primary.nodes...)
+	defer func() {
+		err, _ := recover().(error)
+		require.ErrorIs(t, err, storage.ErrDamagedSegment)
+	}()
+	c.promoteStandby()
+	c.advance(time.Minute)
+}
+
+func (c *testCluster) damageArchives(nodes ...*testNode) {
+	for _, n := range nodes {
+		base, err := n.engine.OpenBase(0)
+		require.NoError(c.t, err)
+		names, err := base.ListSegments()
+		require.NoError(c.t, err)
+		require.NoError(c.t, base.WriteSegment(names[0], []byte("damaged")))
+	}
 }

@@ -26,6 +26,8 @@ type localShard struct {
 	isClosed  bool
 	// divergedTimeline is the last on which this replica has led and found that the standby has commits that it lacks.
 	divergedTimeline uint64
+	// damagedExportCount exports have ended at a damaged segment of this base.
+	damagedExportCount int
 	// votes is reset by each new leader.
 	votes voteCheck
 }

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"bytes"
+	"errors"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -14,6 +16,13 @@ import (
 )
 
 const lostRowPageBytes = 1 << 20
+
+// A leader with a damaged archive hands over. Its node stops if no follower takes over within
+// damagedExportTimeout, or if the leadership keeps returning, because the others are damaged too.
+const (
+	damagedExportTimeout  = 30 * time.Second
+	maxDamagedExportCount = 3
+)
 
 // lostRows exports what an abandoned history has changed in a base, before a
 // refill undoes it. The transactions are gone from the delta, so they come from the archive or the log.
@@ -39,6 +48,9 @@ type lostRows struct {
 	// It has at least one batch, and all have the same sequence.
 	page    []*wire.LostBatch
 	hasMore bool
+	// damage, if not nil, has ended the export at damageTime. page is then nil, and no job runs.
+	damage     error
+	damageTime time.Duration
 	// request, if not nil, is answered to requester once page is read.
 	request   *wire.FetchLost
 	requester kv.NodeID
@@ -104,10 +116,19 @@ func (rows *lostRows) readPage(sequence uint64) {
 func (rows *lostRows) startCommitPageJob(sequence uint64) {
 	var batches []*wire.ChangeBatch
 	var hasMore bool
+	var damage error
 	rows.jobs.run(func() (err error) {
-		batches, hasMore, err = rows.commits.ReadPage()
+		if batches, hasMore, err = rows.commits.ReadPage(); errors.Is(err, storage.ErrDamagedSegment) {
+			damage, err = err, nil
+		}
 		return err
 	}, func() {
+		if damage != nil {
+			rows.env.Logger().Error("the commit archive is damaged, so another replica must export it", "shard", rows.shard, "error", damage)
+			rows.damage, rows.damageTime = damage, rows.env.Now()
+			rows.damagedExportCount++
+			return
+		}
 		// The empty batch carries the sequence of a page without commits.
 		page := []*wire.LostBatch{rows.newBatch(sequence, nil)}
 		for _, batch := range batches {
@@ -120,6 +141,20 @@ func (rows *lostRows) startCommitPageJob(sequence uint64) {
 		}
 		rows.setPage(page, hasMore)
 	})
+}
+
+// isReading reports whether the export waits for a page.
+func (rows *lostRows) isReading() bool { return rows.page == nil && rows.damage == nil }
+
+// handleDamage lets another replica repeat an export that has ended at a damaged segment.
+func (rows *lostRows) handleDamage() {
+	switch {
+	case rows.damage == nil:
+	case rows.damagedExportCount >= maxDamagedExportCount || rows.env.Now()-rows.damageTime >= damagedExportTimeout:
+		rows.jobs.fail(rows.damage)
+	default:
+		rows.raft.TransferToNextVoter()
+	}
 }
 
 func (rows *lostRows) setPage(page []*wire.LostBatch, hasMore bool) {

@@ -152,11 +152,13 @@ func (i *importer) tickRefill(c *catchUp, current *standbyLeader) {
 	case c.refill.isRetained:
 		i.tickRetainedRefill(c, current)
 	case rows != nil:
-		if rows.page != nil && (!l.isCurrent() || !l.hasLostRows()) {
+		if !rows.isReading() && (!l.isCurrent() || !l.hasLostRows()) {
 			// The next tick starts the fetch.
 			c.stopFetcher()
 			c.refill, l.lostRows = nil, nil
 			i.jobs.runInfallible(rows.close, func() { i.catchUp = nil })
+		} else {
+			rows.handleDamage()
 		}
 	case c.refill.phase == refillFetching:
 		if rows := c.refill.rowsTimestamp; rows != 0 && l.isCurrent() && !i.state.IsStale() && rows < l.getRefillTimestamp() {

@@ -31,12 +31,17 @@ const (
 // ErrNoSegment reports that a Base does not have a segment.
 var ErrNoSegment = errors.New("storage: the archive segment does not exist")
 
+// ErrDamagedSegment reports that a segment does not match its checksum.
+var ErrDamagedSegment = errors.New("checksum mismatch; if no intact replica of the shard can take over, delete that file, and its commits are exported only as rows")
+
 // SegmentStore holds the segments of a base's archive. They are independent of its views and batches.
 type SegmentStore interface {
 	// WriteSegment stores data atomically and durably.
 	WriteSegment(name string, data []byte) error
-	// ReadSegment returns the data of WriteSegment, or ErrNoSegment.
+	// ReadSegment returns the data of WriteSegment, or ErrNoSegment. Any other error also fails the engine.
 	ReadSegment(name string) ([]byte, error)
+	// TryReadSegment is like ReadSegment, but leaves the handling of errors to the caller.
+	TryReadSegment(name string) ([]byte, error)
 	ListSegments() (names []string, err error)
 	DeleteSegment(name string) error
 }
@@ -301,9 +306,12 @@ func (reader *ArchiveReader) ReadRecord() (record []byte, ok bool, err error) {
 	if unread := reader.unread; len(reader.records) == 0 && len(unread.Segments) == 0 {
 		reader.records, unread.Tail = unread.Tail, nil
 	} else if len(reader.records) == 0 {
-		name := getSegmentName(unread.Segments[0])
+		name, checksum := getSegmentName(unread.Segments[0]), unread.Segments[0].Checksum
 		unread.Segments = unread.Segments[1:]
-		if reader.records, err = reader.store.ReadSegment(name); err != nil {
+		if reader.records, err = reader.store.TryReadSegment(name); err == nil && xxhash.Sum64(reader.records) != checksum {
+			reader.records, err = nil, ErrDamagedSegment
+		}
+		if err != nil {
 			return nil, false, fmt.Errorf("read archive segment %s: %w", name, err)
 		}
 	}

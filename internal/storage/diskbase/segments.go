@@ -36,7 +36,16 @@ func (b *base) WriteSegment(name string, data []byte) error {
 }
 
 // ReadSegment implements storage.SegmentStore.
-func (b *base) ReadSegment(name string) (data []byte, err error) {
+func (b *base) ReadSegment(name string) ([]byte, error) {
+	data, err := b.TryReadSegment(name)
+	if errors.Is(err, storage.ErrNoSegment) {
+		return nil, err
+	}
+	return data, b.reportReadFailure(err)
+}
+
+// TryReadSegment implements storage.SegmentStore.
+func (b *base) TryReadSegment(name string) (data []byte, err error) {
 	path := b.getPath(name + segmentExtension)
 	err = b.withUse(func() (err error) {
 		data, err = readFile(b.fs, path)
@@ -47,11 +56,11 @@ func (b *base) ReadSegment(name string) (data []byte, err error) {
 	case isNotExist(err):
 		return nil, storage.ErrNoSegment
 	case err == nil && (length < 0 || computeChecksum(data[:length]) != binary.LittleEndian.Uint32(data[length:])):
-		err = fmt.Errorf("%s is corrupt: checksum mismatch; if the shard has no other replica, delete that file, and its commits are exported only as rows", path)
+		err = fmt.Errorf("%s is corrupt: %w", path, storage.ErrDamagedSegment)
 	case err == nil:
 		return data[:length], nil
 	}
-	return nil, b.reportReadFailure(err)
+	return nil, err
 }
 
 // ListSegments implements storage.SegmentStore.

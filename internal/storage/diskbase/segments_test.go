@@ -33,6 +33,9 @@ func TestSegmentSurvivesPowerLossAndReportsDamage(t *testing.T) {
 
 	const path = "/data/shard-0000/1.commits"
 	require.NoError(t, writeFile(fs, path, []byte("other bytes")))
+	_, err = recovered.TryReadSegment("1")
+	require.ErrorIs(t, err, storage.ErrDamagedSegment)
+	require.NoError(t, failure)
 	_, err = recovered.ReadSegment("1")
 	require.ErrorContains(t, err, path)
 	require.ErrorContains(t, failure, "checksum mismatch")

@@ -46,3 +46,5 @@ func (b *base) getSegments() (map[string][]byte, error) {
 	}
 	return current.segments, nil
 }
+
+func (b *base) TryReadSegment(name string) ([]byte, error) { return b.ReadSegment(name) }
