@@ -38,10 +38,9 @@ func (c *checkpointer) getRetention() shardstate.Retention {
 func (r *replica) maybeShrinkArchive() {
 	if r.state.IsStale() {
 		r.maybeDeleteExportedArchive()
-		return
 	}
 	c := &r.checkpoints
-	if !r.store.HasArchive() || c.isRunning || r.imports.catchUp != nil || !r.store.CanShrinkArchive(c.getRetention().After) {
+	if !r.store.HasArchive() || c.isRunning || r.imports.catchUp != nil || r.state.IsStale() || !r.store.CanShrinkArchive(c.getRetention().After) {
 		return
 	}
 	checkpoint := r.state.BeginArchiveCheckpoint(c.getRetention())

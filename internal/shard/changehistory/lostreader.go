@@ -80,8 +80,12 @@ func (r *LostReader) start() error {
 	if replay, point := r.fork.NewReplay(r.log.GetFirstIndex(), archiveStart, r.scratch); replay != nil {
 		r.replay, r.logIndex, start = replay, point.LogIndex, kv.Timestamp(point.Timestamp)
 	}
-	if gapStart = max(gapStart, r.fork.Timestamp); start > gapStart {
-		r.gap = fmt.Errorf("the archive and the log lack commits between timestamps %v and %v", gapStart, start)
+	if start <= gapStart {
+		// The archive has every commit before the log's start.
+		return nil
+	}
+	if start > r.fork.Timestamp {
+		r.gap = fmt.Errorf("the archive and the log lack commits between timestamps %v and %v", max(gapStart, r.fork.Timestamp), start)
 	}
 	return nil
 }
