@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -63,6 +62,10 @@ type batchStream struct {
 	// These have capacity one. urgentWakeup ends the sender's wait for the flush interval.
 	senderWakeup, urgentWakeup, receiverWakeup chan struct{}
 
+	// largeSendMutex is held until gRPC has freed a large message. No such send starts once isEnding is set.
+	largeSendMutex sync.Mutex
+	isEnding       atomic.Bool
+
 	// staged holds the responses of the gateway's current batch, and belongs to its loop.
 	staged        []sizedResponse
 	publishStaged func()
@@ -95,7 +98,16 @@ func (f *frontend) serveBatch(stream *limitedStream) error {
 	f.streamCount.Add(1)
 	defer f.streamCount.Add(-1)
 	defer b.close()
+	defer b.waitForLargeSend()
 	return stripDetails(b.run())
+}
+
+// waitForLargeSend keeps the call open while gRPC holds a large message, so that the message stays in unsentBytes and its
+// transfer timeout can close the connection. Ending the call would not free it: gRPC queues the trailers behind it.
+func (b *batchStream) waitForLargeSend() {
+	b.isEnding.Store(true)
+	b.largeSendMutex.Lock()
+	defer b.largeSendMutex.Unlock()
 }
 
 // run returns when the stream must end. That cancels the stream's context, which
@@ -150,6 +162,13 @@ func (b *batchStream) isClientBehind() bool {
 	return b.unsentBytes > pauseUnsentBytes || b.exceedsShareLocked(100)
 }
 
+// computeProgressTimeout adds the transfer time of unsentBytes at the minimum rate, because only a complete message shows progress.
+func (b *batchStream) computeProgressTimeout() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return timing.OverloadedSendTimeout + timing.TransferChunkTimeout/transferChunkBytes*time.Duration(b.unsentBytes)
+}
+
 // waitForClient blocks while the client is behind with reading responses. Meanwhile gRPC buffers up to streamWindowBytes
 // of requests. If the windows of all paused streams exceed half of the budget for responses, the stream must make progress.
 func (b *batchStream) waitForClient(ctx context.Context) error {
@@ -160,13 +179,14 @@ func (b *batchStream) waitForClient(ctx context.Context) error {
 	defer b.frontend.pausedStreamCount.Add(-1)
 	for ; b.isClientBehind(); pausedCount = b.frontend.pausedStreamCount.Load() {
 		var timeout <-chan time.Time
+		progressTimeout := b.computeProgressTimeout()
 		if pausedCount*streamWindowBytes > b.frontend.responseBudget/2 {
-			timeout = time.After(timing.OverloadedSendTimeout)
+			timeout = time.After(progressTimeout)
 		}
 		select {
 		case <-b.receiverWakeup:
 		case <-timeout:
-			return status.Errorf(codes.ResourceExhausted, "the node is overloaded, and the client has read no response for %s", timing.OverloadedSendTimeout)
+			return status.Errorf(codes.ResourceExhausted, "the node is overloaded, and the client has read no response for %s", progressTimeout.Round(time.Second))
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -308,19 +328,24 @@ func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedRe
 // sendAndClear removes the responses from message before it can block, so that only their encoding takes memory meanwhile.
 func (b *batchStream) sendAndClear(message *pb.BatchResponse, isLarge bool) (err error) {
 	var encoded []byte
-	var buffer mem.Buffer
+	var queued *queuedMessage
 	if isLarge {
 		encoded, err = message.MarshalVT()
 	} else {
-		buffer, err = b.stream.sendQueue.encodeMessage(message, 0)
+		queued, err = b.stream.sendQueue.encodeMessage(message, 0)
 	}
 	clear(message.Responses)
 	switch message.Responses = message.Responses[:0]; {
 	case err != nil:
 		return err
 	case isLarge:
+		b.largeSendMutex.Lock()
+		defer b.largeSendMutex.Unlock()
+		if b.isEnding.Load() {
+			return context.Canceled
+		}
 		return b.stream.sendEncodedAndWait(encoded)
 	default:
-		return b.stream.ServerStream.SendMsg(grpccodec.Encoded{buffer})
+		return queued.send(b.stream.ServerStream)
 	}
 }

@@ -5,9 +5,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
@@ -139,7 +141,7 @@ func (q *sendQueue) addBytes(byteCount int64) {
 }
 
 // encodeMessage returns message in a buffer that counts, with overheadBytes, until it is freed.
-func (q *sendQueue) encodeMessage(message sizedMessage, overheadBytes int) (mem.Buffer, error) {
+func (q *sendQueue) encodeMessage(message sizedMessage, overheadBytes int) (*queuedMessage, error) {
 	encoded := queuedBufferPool.Get(message.SizeVT())
 	queued := &queuedMessage{queue: q, byteCount: int64(cap(*encoded) + overheadBytes)}
 	q.addBytes(queued.byteCount)
@@ -150,18 +152,37 @@ func (q *sendQueue) encodeMessage(message sizedMessage, overheadBytes int) (mem.
 		queued.Put(encoded)
 		return nil, err
 	}
-	return mem.NewBuffer(encoded, queued), nil
+	queued.buffer = mem.NewBuffer(encoded, queued)
+	return queued, nil
 }
 
 // queuedMessage is a mem.BufferPool for one buffer of a sendQueue.
 type queuedMessage struct {
-	queue     *sendQueue
-	byteCount int64
+	queue      *sendQueue
+	buffer     mem.Buffer
+	byteCount  int64
+	isReleased atomic.Bool
+}
+
+// send passes the buffer to gRPC. If stream is reset during the call, gRPC can drop the buffer without freeing it.
+func (m *queuedMessage) send(stream grpc.ServerStream) error {
+	err := stream.SendMsg(grpccodec.Encoded{m.buffer})
+	if stream.Context().Err() != nil {
+		m.releaseBytes()
+	}
+	return err
+}
+
+// releaseBytes subtracts byteCount from the queue at most once.
+func (m *queuedMessage) releaseBytes() {
+	if !m.isReleased.Swap(true) {
+		m.queue.addBytes(-m.byteCount)
+	}
 }
 
 func (*queuedMessage) Get(length int) *[]byte { return queuedBufferPool.Get(length) }
 
 func (m *queuedMessage) Put(buffer *[]byte) {
-	m.queue.addBytes(-m.byteCount)
+	m.releaseBytes()
 	queuedBufferPool.Put(buffer)
 }

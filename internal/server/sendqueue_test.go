@@ -1,10 +1,12 @@
 package server
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -25,9 +27,9 @@ func TestExhaustedSendBudgetClosesOnlyStalledConnections(t *testing.T) {
 	budget := &sendBudget{limitBytes: 4 * minUnsentBytes, getTime: func() time.Duration { return now }}
 	queueResponses := func(conn *fakeConnection, count int) (buffers mem.BufferSlice) {
 		for range count {
-			buffer, err := budget.getQueue(conn).encodeMessage(&pb.GetResponse{}, queuedCallBytes)
+			queued, err := budget.getQueue(conn).encodeMessage(&pb.GetResponse{}, queuedCallBytes)
 			require.NoError(t, err)
-			buffers = append(buffers, buffer)
+			buffers = append(buffers, queued.buffer)
 		}
 		return buffers
 	}
@@ -50,4 +52,33 @@ func TestExhaustedSendBudgetClosesOnlyStalledConnections(t *testing.T) {
 	idleBuffers.Free()
 	require.Zero(t, budget.queuedBytes.Load())
 	require.EqualValues(t, 2, budget.queueCount.Load())
+}
+
+// fakeServerStream accepts messages, and never frees them.
+type fakeServerStream struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s fakeServerStream) Context() context.Context { return s.ctx }
+func (fakeServerStream) SendMsg(any) error          { return nil }
+
+func TestMessageOfResetStreamLeavesSendBudget(t *testing.T) {
+	budget := &sendBudget{limitBytes: minUnsentBytes, getTime: func() time.Duration { return 0 }}
+	queue := budget.getQueue(new(fakeConnection))
+	sendResponse := func(ctx context.Context) *queuedMessage {
+		queued, err := queue.encodeMessage(&pb.GetResponse{}, queuedCallBytes)
+		require.NoError(t, err)
+		require.NoError(t, queued.send(fakeServerStream{ctx: ctx}))
+		return queued
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	unread := sendResponse(ctx)
+	cancel()
+	dropped := sendResponse(ctx)
+	require.Equal(t, unread.byteCount, budget.queuedBytes.Load())
+
+	dropped.buffer.Free()
+	unread.buffer.Free()
+	require.Zero(t, budget.queuedBytes.Load())
 }

@@ -154,11 +154,11 @@ func (s *limitedStream) SendMsg(message any) error {
 			return convertError(errTooManyUnreadBytes)
 		}
 	}
-	buffer, err := s.sendQueue.encodeMessage(sized, queuedCallBytes)
+	queued, err := s.sendQueue.encodeMessage(sized, queuedCallBytes)
 	if err != nil {
 		return err
 	}
-	return s.ServerStream.SendMsg(grpccodec.Encoded{buffer})
+	return queued.send(s.ServerStream)
 }
 
 // sendAndWait returns once gRPC, which only queues a message, has freed its encoding.
