@@ -8,6 +8,6 @@
 
 **Fix.** Every node derives the same list of failed links from the heartbeats, and selects the ends that leave the fewest groups without a node that can lead. Here those are 2, 4 and 6.
 
-**Cost.** The search covers up to eight links. Beyond that, or if every selection withdraws all voters of some group, writes can still stop.
+**Cost.** The search covers up to eight links. Beyond that, or if every selection withdraws all voters of some group, writes [can still stop](bug-three-cut-links-with-64-shards.md).
 
 **Tests.** The scenario `three-cut-links`, and `TestWithdrawalsLeaveEveryGroupANode` in `control`.
