@@ -7,6 +7,9 @@
 
 **Cause.** A standby on a later timeline fences the site as superseded. That counts as lost history, but only the fence for lost history on the same timeline made the promotion look for a cut.
 
-**Status.** Open.
+**Fix.** That fence now also asks the standby for its incarnations, and the shards compare them across timelines. The promotion goes back to the common cut, or refuses, as after any lost history.
+Below deployment version 3 it refuses without `--allow-partial-transactions`.
 
-**Test.** `kept-primary-of-older-timeline-splits`, an expected failure.
+**Cost.** The promotion of such a site needs the standby's answer, or the flag.
+
+**Tests.** `kept-primary-of-older-timeline-splits` and `TestPrimaryRestoredToEarlierTimelineNeedsWholeCut`.

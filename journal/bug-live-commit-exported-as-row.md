@@ -6,6 +6,13 @@
 
 **Cause.** `State.applyRollback` drops the survivor's inherited commits only from the standby's delta. If the standby's tables are past the common timestamp, it exports every row above it.
 
-**Status.** Open.
+**Fix.** The collector reads each row of a diverged base from the primary, and makes no entry if the version and the value are equal.
 
-**Test.** `live-commit-exported-as-row`, an expected failure.
+**Rejected designs.** The standby cannot match a row to the hashes of the inherited commits: a row has no transaction ID, and outcomes are kept for 30 s.
+Matching timestamps alone could drop a lost row, because commits can share one.
+
+**What remains.** A deletion, or a row that a client overwrites before the merge, still gets an incomplete entry although its commit was kept.
+
+**Cost.** One read per exported row of a diverged base.
+
+**Tests.** `live-commit-exported-as-row` and `TestDivergedRowGetsNoEntryOnlyIfThePrimaryHasItsVersionAndValue`.

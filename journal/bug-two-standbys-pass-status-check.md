@@ -7,6 +7,6 @@
 
 **Cause.** The command trusted the survivor's role, although the other site was the standby of a later timeline. No health rule covered two standbys, and `ConnectToSite` took either.
 
-**Status.** Open.
+**Fix.** `node recover` refuses, and names the promotion of the other site, after which it works. If that site does not reply, the command cannot know, so `status` reports `two_standbys` and names the site with the later timeline.
 
-**Test.** `two-standbys-pass-status-check`, an expected failure.
+**Tests.** `two-standbys-pass-status-check`, which follows the refusal to a verified deployment, and `TestTwoStandbysAreAProblem`.

@@ -78,6 +78,12 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 		return err
 	}
 	site := survivors[0].Status
+	if site.Role == pb.SiteRole_STANDBY {
+		if later := findLaterStandby(site, adminclient.FetchAllStatuses(ctx, adminclient.AddMissingNodes(ctx, r.clientConfig))); later != nil {
+			return fmt.Errorf("the survivors of site %q have missed its promotion and would continue as a second standby, and site %q has the later commits: "+
+				"run `plimsoll promote --force --site %s`, and then repeat this command", site.Site, later.Site, later.Site)
+		}
+	}
 	outcome := fmt.Sprintf("site %q is available. Wipe or remove node %s, and run `plimsoll verify`", site.Site, health.FormatIDs(r.lostNodes))
 	if len(r.lostNodes) == 0 {
 		outcome = fmt.Sprintf("site %q is available. Run `plimsoll verify`", site.Site)
@@ -129,6 +135,20 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 		}
 	}
 	return r.printLine(plan, "Done: %s.", outcome)
+}
+
+// findLaterStandby returns the other site if it is the standby of a descendant of the timeline of site, and no node of site is on a descendant.
+func findLaterStandby(site *pb.SiteStatus, replies []adminclient.Reply) (later *pb.SiteStatus) {
+	for _, reply := range replies {
+		switch {
+		case !adminclient.IsSuperseded(site, []adminclient.Reply{reply}):
+		case reply.Status.Site == site.Site || reply.Status.Role != pb.SiteRole_STANDBY:
+			return nil
+		default:
+			later = reply.Status
+		}
+	}
+	return later
 }
 
 // waitForCut returns the reason why the standby site cannot be promoted, or nil.

@@ -53,6 +53,7 @@ func (s *shipper) getHistoryVerdict() wire.HistoryCheck {
 // receiveStreamAck passes ack to the sender if the stream continues the history of subscriber.
 func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 	if !s.isOnTimeline(ack.Timeline) {
+		s.compareWithLaterTimeline(ack)
 		return
 	}
 	primary := changestream.Primary{
@@ -71,5 +72,20 @@ func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 		s.divergedTimeline = ack.Timeline
 	case verdict == wire.HistoryCheck_HISTORY_DIVERGED && s.site.Allows(version.V2):
 		s.env.Send(subscriber, &wire.HistoryMismatch{Shard: ack.Shard, Timeline: ack.Timeline, History: primary.History})
+	}
+}
+
+// compareWithLaterTimeline sets commonHistory if ack has the full history of a standby whose timeline has superseded this site's.
+func (s *shipper) compareWithLaterTimeline(ack *wire.StreamAck) {
+	mode := s.state.Mode()
+	descendants, _ := wire.ListDescendants(s.site.Remote.GetTimelines(), mode.Timeline)
+	isFromDescendant := len(descendants) > 0 && descendants[len(descendants)-1].Id == ack.Timeline
+	if ack.FullHistory == nil || !isFromDescendant || mode.Role != wire.Role_ROLE_FENCED_PRIMARY || s.state.IsStale() {
+		return
+	}
+	lastVote := s.state.GetLastVote()
+	s.commonHistory = incarnation.DescribeCommonHistory(ack.FullHistory, s.state.GetHistory(), lastVote)
+	if min(uint64(lastVote), ack.FullHistory.End) > s.commonHistory.End {
+		s.divergedTimeline = mode.Timeline
 	}
 }

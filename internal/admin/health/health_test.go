@@ -56,3 +56,12 @@ func TestTwoPrimariesAreAProblem(t *testing.T) {
 		t.Errorf("problems are %q", messages)
 	}
 }
+
+func TestTwoStandbysAreAProblem(t *testing.T) {
+	east, west := newHealthySite("east", pb.SiteRole_STANDBY), newHealthySite("west", pb.SiteRole_STANDBY)
+	east.Timeline, east.Timelines, west.Timeline, west.Timelines = 1, []uint64{1}, 2, []uint64{1, 2}
+	findings := CheckDeployment([]*pb.SiteStatus{east, west})
+	if len(findings) != 1 || findings[0].Kind != (Kind{"two_standbys", Problem}) || !strings.Contains(findings[0].NextStep, "--site west") {
+		t.Errorf("findings are %q, expected two_standbys with the promotion of west", findings)
+	}
+}

@@ -67,4 +67,5 @@ type deploymentRule struct {
 
 var deploymentRules = []deploymentRule{
 	{Kind{"two_primaries", Problem}, checkPrimaryCount},
+	{Kind{"two_standbys", Problem}, checkStandbyCount},
 }

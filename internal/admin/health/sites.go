@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -76,4 +77,18 @@ func checkPrimaryCount(sites []*pb.SiteStatus) (message, nextStep string) {
 		return "", ""
 	}
 	return fmt.Sprintf("sites %s and %s both report the primary role", sites[0].GetSite(), sites[1].GetSite()), twoPrimariesStep
+}
+
+// checkStandbyCount leaves two sites that were initialized as standbys to the rule for OtherSiteConflict.
+func checkStandbyCount(sites []*pb.SiteStatus) (message, nextStep string) {
+	if len(sites) < 2 || sites[0].GetRole() != pb.SiteRole_STANDBY || sites[1].GetRole() != pb.SiteRole_STANDBY || sites[0].GetOtherSiteConflict() != "" {
+		return "", ""
+	}
+	message = fmt.Sprintf("sites %s and %s are both standbys, so no site accepts writes", sites[0].GetSite(), sites[1].GetSite())
+	for index, site := range sites[:2] {
+		if other := sites[1-index].GetTimeline(); other != site.GetTimeline() && slices.Contains(site.GetTimelines(), other) {
+			return message, fmt.Sprintf("promote the one with the later timeline: `plimsoll promote --force --site %s`", site.GetSite())
+		}
+	}
+	return message, "choose one with `plimsoll promote --force --site`"
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -78,6 +79,10 @@ func (t *transition) fenceForTimeline(relation relation) {
 	case relation == descendant && t.isHandoverAccepted():
 	case relation == descendant:
 		t.supersede(wire.Fence_SUPERSEDED)
+		// Only this site can have been the primary of a standby's later timeline, so its disks have lost it.
+		if remote.Role.IsStandby() && t.state.Allows(version.V3) && !t.state.Fence.DiffersFromStandby {
+			t.edit().Fence.DiffersFromStandby = true
+		}
 	case t.Remote == nil:
 		// An operator has promoted this site although it knew of the sibling, which is silent.
 	case remote.Role.IsPrimary() && remote.Timelines[len(remote.Timelines)-1].Id != t.state.RejectedTimeline:

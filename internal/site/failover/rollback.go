@@ -164,7 +164,7 @@ const (
 
 // mayHaveSplitTransactions needs no field of deployment version 3.
 func (t *transition) mayHaveSplitTransactions() bool {
-	return len(t.state.Shards) > 1 && t.state.Fence.GetCause() == wire.Fence_LOST_HISTORY && len(t.state.Fence.SplitShards) == 0 && t.Shards.LastCommit != 0
+	return len(t.state.Shards) > 1 && HasPrimaryLostHistory(t.state) && t.Shards.LastCommit != 0
 }
 
 // advanceRollback takes the next step of a fenced primary's promotion. It returns false if the site keeps all of its commits.

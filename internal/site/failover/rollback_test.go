@@ -60,3 +60,19 @@ func TestPromotionAfterLostHistoryKeepsWholeTransactions(t *testing.T) {
 		})
 	}
 }
+
+func TestPrimaryRestoredToEarlierTimelineNeedsWholeCut(t *testing.T) {
+	for deploymentVersion, expectedCause := range map[version.Deployment]string{version.V2: OldVersionCause, version.V3: "has merged later ones"} {
+		state := &wire.SiteState{
+			Version: 1, Site: "east", Mode: &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1}, Timelines: []*wire.Timeline{{Id: 1}},
+			Shards: []*wire.Placement{{}, {}}, ReplicaCount: 3, DeploymentVersion: uint32(deploymentVersion),
+			Remote: &wire.SiteSummary{Version: 1, Role: wire.Role_ROLE_STANDBY, Timelines: []*wire.Timeline{{Id: 1}, {Id: 2, ForkTimestamp: 200}}},
+		}
+		observation := Observation{
+			Shards: Shards{ResolvedTimestamp: 100, LastCommit: 90}, Rollback: Rollback{CommonEnd: 50, LastKeptVote: 90, Floor: 90}, LinkSilence: time.Hour,
+		}
+		request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowUnreportedLoss: true}
+		_, _, err := Start(Advance(state, observation), request, observation)
+		require.ErrorContains(t, err, expectedCause)
+	}
+}

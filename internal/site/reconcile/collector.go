@@ -96,6 +96,8 @@ type source struct {
 	digests    []uint64
 	// settled is nil until a commit of the next rows has failed a condition.
 	settled settledEntries
+	// filter must be empty before rows are committed.
+	filter liveRowFilter
 }
 
 // NewCollector returns an actor that commits through target, the gateway of node self.
@@ -187,6 +189,8 @@ func (c *Collector) advanceSources() {
 		case s.isBusy || s.requestID != 0 || now < s.nextStep:
 		case s.sequence != 0 && len(s.rows) == 0:
 			c.finishBatches(s)
+		case s.sequence != 0 && c.commitCount < maxCommitsInFlight && len(s.filter.unchecked) > 0:
+			c.checkDivergedRows(s)
 		case s.sequence != 0 && c.commitCount < maxCommitsInFlight:
 			c.commitRows(s)
 		case s.sequence == 0 && activeCount < maxActiveSources:
@@ -243,18 +247,21 @@ func (c *Collector) receiveBatches(result *wire.FetchLostResult) {
 func (c *Collector) decodeBatches(s *source, batches []*wire.LostBatch) {
 	var rows []*pb.Mutation
 	var digests []uint64
+	var divergedRows []divergedRow
 	var err error
 	shard, timelines, abandoned := s.Shard, c.state.Timelines, s.AbandonedTimelines
 	s.sequence, s.batchCount, s.isBusy = batches[len(batches)-1].Sequence, uint32(len(batches)), true
 	c.env.Go(func() {
-		rows, err = convertBatches(shard, batches, timelines, abandoned)
+		if rows, err = convertBatches(shard, batches, timelines, abandoned); err == nil {
+			divergedRows = listDivergedRows(batches)
+		}
 		digests = listDigests(batches)
 	}, func() {
 		if err != nil {
 			c.env.Logger().Error("cannot merge a lost batch into the reconciliation log", "shard", shard, "error", err)
 			s.sequence, s.nextStep = 0, c.env.Now()+timing.LostFetchTimeout
 		}
-		s.rows, s.digests, s.isBusy = rows, digests, false
+		s.rows, s.digests, s.filter, s.isBusy = rows, digests, liveRowFilter{unchecked: divergedRows}, false
 		c.advanceSources()
 	})
 }

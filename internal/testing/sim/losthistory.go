@@ -37,6 +37,8 @@ type historyLoss struct {
 	isSplit bool
 	// isRecovery means that `node recover` follows a loss of disks, and no timestamp is issued again. The history is then replayed.
 	isRecovery bool
+	// deposedSurvivorShards continue from a replica that has led them, as has another one.
+	deposedSurvivorShards []kv.ShardID
 	// thirdNode keeps its disk while a majority is rolled back. endAbsence is nil unless it is absent.
 	thirdNode  *machine
 	endAbsence func()
@@ -292,7 +294,7 @@ func (s *simulation) promoteSurvivor(p *process) {
 		if i := s.drawMachine(loss.survivor).instance; i != nil && loss.survivor == east {
 			dryRun := &pb.ProcedureRequest{Kind: request.Kind, DryRun: true, AllowUnreportedLoss: true}
 			i.loops[actor.Agent].Post(func() {
-				i.node.Agent.StartProcedure(dryRun, func(procedure *pb.Procedure, _ error) { isRefused = isRefused || isSplitRefusal(procedure) })
+				i.node.Agent.StartProcedure(dryRun, func(procedure *pb.Procedure, _ error) { isRefused = isRefused || s.checkSplitRefusal(procedure) })
 			})
 		}
 		return hasNewTimeline(state) || isRefused
@@ -306,10 +308,6 @@ func (s *simulation) promoteSurvivor(p *process) {
 		loss.allowsPartialTransactions, request.AllowPartialTransactions = true, true
 	}
 	s.repeatProcedure(p, loss.survivor, request, hasNewTimeline)
-}
-
-func isSplitRefusal(procedure *pb.Procedure) bool {
-	return procedure.GetState() == pb.Procedure_FAILED && strings.Contains(procedure.Message, "--allow-partial-transactions")
 }
 
 // observeDivergence is called for a fence or a rollback because of different histories.
@@ -351,13 +349,14 @@ func (s *simulation) checkHistoryLoss(final finalState) {
 	}
 }
 
-// forgetAbortsOfSurvivingVotes excepts the open bug of TestRecoveryExportsNoAbortedTransactionAsCommitted: the survivor
+// forgetAbortsOfSurvivingVotes excepts the open bug of TestRecoveryExportsNoAbortedTransactionAsCommitted: a survivor that had led
 // exports a vote that a later leader had aborted. Such a transaction must still not be live.
 func (s *simulation) forgetAbortsOfSurvivingVotes(final finalState) {
 	exported := s.indexExportedKeys(final, nil)
 	for _, t := range s.history.transactionOrder {
 		if slices.ContainsFunc(t.request.Mutations, func(mutation *pb.Mutation) bool {
-			return isMarker(mutation.Key) && exported[string(mutation.Key)] && s.isOnDestroyedShard(mutation.Key)
+			shard := kv.ShardOfKey(mutation.Key, s.scenario.deployment.ShardCount)
+			return isMarker(mutation.Key) && exported[string(mutation.Key)] && slices.Contains(s.faults.historyLoss.deposedSurvivorShards, shard)
 		}) {
 			t.abortReason = nil
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -56,7 +57,7 @@ func (s *simulation) runRecovery(p *process, survivors []*machine, order *pb.Ref
 		}
 		// A deposed control leader that has survived may have logged a fence of its own. The command then leaves the choice to the operator.
 		if fence := s.monitor.siteStates[east].Fence; fence.GetHasRecoveredShards() && !fence.IsRecovery {
-			if procedure := s.runRequest(p, survivors[0], &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowFewerReplicas: true}); isSplitRefusal(procedure) {
+			if procedure := s.runRequest(p, survivors[0], &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowFewerReplicas: true}); s.checkSplitRefusal(procedure) {
 				return procedure
 			}
 		}
@@ -67,7 +68,20 @@ func (s *simulation) runRecovery(p *process, survivors []*machine, order *pb.Ref
 	return nil
 }
 
+// recordLeaders adds the primary's nodes that act as leaders to leadersByShard, until stop is called.
+func (s *simulation) recordLeaders() (leadersByShard map[uint32][]*machine, stop func()) {
+	leadersByShard = map[uint32][]*machine{}
+	return leadersByShard, s.dropMessages(func(from, _ *machine, message wire.Message) bool {
+		raft, isRaft := message.(*wire.Raft)
+		if isRaft && raftpb.MessageType(raft.Type) == raftpb.MsgApp && from.settings.Site == east && !slices.Contains(leadersByShard[raft.Shard], from) {
+			leadersByShard[raft.Shard] = append(leadersByShard[raft.Shard], from)
+		}
+		return false
+	})
+}
+
 func (s *simulation) loseMajority(p *process) {
+	leadersByShard, stopRecording := s.recordLeaders()
 	p.sleep(s.drawDuration(2*time.Second, 4*time.Second))
 	leader, followers := s.splitReplicasOfFirstShard()
 	replicas := append([]*machine{leader}, followers...)
@@ -89,8 +103,13 @@ func (s *simulation) loseMajority(p *process) {
 	for shard, group := range s.monitor.siteStates[east].Shards {
 		if slices.Contains(group.Nodes, order.LostNodes[0]) && slices.Contains(group.Nodes, order.LostNodes[1]) {
 			s.faults.destroyedShards = append(s.faults.destroyedShards, uint32(shard))
+			// Only a leader that has had a successor can have entries that were dropped.
+			if leaders := leadersByShard[uint32(shard)]; len(leaders) > 1 && slices.ContainsFunc(leaders, func(m *machine) bool { return !slices.Contains(lost, m) }) {
+				s.faults.historyLoss.deposedSurvivorShards = append(s.faults.historyLoss.deposedSurvivorShards, kv.ShardID(shard))
+			}
 		}
 	}
+	stopRecording()
 	endAbsence()
 	if isLate {
 		p.sleep(s.drawDuration(0, 12*time.Second))
@@ -117,7 +136,7 @@ func (s *simulation) loseMajority(p *process) {
 		first.wasUnprotected = first.wasUnprotected || uint64(first.cut) > procedure.ForkTimestamp
 		return
 	}
-	if !isSplitRefusal(procedure) {
+	if !s.checkSplitRefusal(procedure) {
 		s.fail("procedure", "the recovery ended as {%v}", procedure)
 	}
 	s.counts["refused recovery"]++
@@ -193,7 +212,7 @@ func TestRecoveryRefusesToKeepPartialTransaction(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			require.NoError(t, checkScriptAlone(findOptionsWithDistantKeys(standby), func(s *simulation, p *process) {
 				keys, order, survivors := s.commitWithoutReplica(p, true)
-				if procedure := s.runRecovery(p, survivors, order); !isSplitRefusal(procedure) || s.tryPut(p, survivors[0], keys[1]) {
+				if procedure := s.runRecovery(p, survivors, order); !s.checkSplitRefusal(procedure) || s.tryPut(p, survivors[0], keys[1]) {
 					s.fail("P2 atomicity", "the site has continued after the procedure {%v}", procedure)
 				}
 				s.startLostNodes(order)
@@ -269,9 +288,9 @@ func TestKeptHistoryOfPrimaryHasWholeTransactions(t *testing.T) {
 	}))
 }
 
-// checkReturnOfLostNodes starts two nodes that `node recover` has given up with their old disks, and reads from them.
+// checkReturnOfLostNodes starts two nodes that `node recover` has given up with disks of diskKind, and reads from them.
 // They reach the survivors for contactTime after their start, and never afterwards.
-func checkReturnOfLostNodes(standby siteShape, contactTime time.Duration) error {
+func checkReturnOfLostNodes(standby siteShape, contactTime time.Duration, diskKind string) error {
 	return checkScriptAlone(Options{standbyShapes: []siteShape{standby}}, func(s *simulation, p *process) {
 		lost, key := s.machines[:2], s.findKeyOfFirstShard(paddingPrefix)
 		for _, m := range lost {
@@ -286,7 +305,7 @@ func checkReturnOfLostNodes(standby siteShape, contactTime time.Duration) error 
 		s.dropMessages(func(from, to *machine, message wire.Message) bool {
 			return s.now >= partitionTime && !isBetweenSites(from, to, message) && slices.Contains(lost, from) != slices.Contains(lost, to)
 		})
-		startFromBackups(lost, diskRolledBack, backups)
+		startFromBackups(lost, diskKind, backups)
 		if s.readsAsAbsent(p, lost[0], key, 15*time.Second) {
 			s.fail("P4 stale read", "a lost node reports the acknowledged row %q as absent", key)
 		}
@@ -295,15 +314,16 @@ func checkReturnOfLostNodes(standby siteShape, contactTime time.Duration) error 
 
 func TestLostNodesWithOldDisksServeNoStaleRead(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkReturnOfLostNodes(siteShape{}, time.Hour), "beside the survivors")
-	require.NoError(t, checkReturnOfLostNodes(siteShape{}, time.Second), "after a second with the survivors")
-	require.NoError(t, checkReturnOfLostNodes(siteShape{1, 1}, 0), "beside the standby alone")
+	require.NoError(t, checkReturnOfLostNodes(siteShape{}, time.Hour, diskRolledBack), "beside the survivors")
+	require.NoError(t, checkReturnOfLostNodes(siteShape{}, time.Second, diskRolledBack), "after a second with the survivors")
+	require.NoError(t, checkReturnOfLostNodes(siteShape{1, 1}, 0, diskRolledBack), "beside the standby alone")
+	require.NoError(t, checkReturnOfLostNodes(siteShape{}, 0, diskWiped), "with empty disks and no witness")
 }
 
 // The two nodes get the same inputs as in a restart after the death of the others, in which P3 requires them to serve.
 func TestLostNodesWithoutAnyWitnessServeNoStaleRead(t *testing.T) {
 	t.Parallel()
-	knownissue.RequireFailure(t, `^P4 stale read at .*: a lost node reports the acknowledged row`, checkReturnOfLostNodes(siteShape{}, 0))
+	knownissue.RequireFailure(t, `^P4 stale read at .*: a lost node reports the acknowledged row`, checkReturnOfLostNodes(siteShape{}, 0, diskRolledBack))
 }
 
 // The leader of a shard logs a commit that reaches no follower, and its successor reports an abort. The control loses that leader's disk instead.

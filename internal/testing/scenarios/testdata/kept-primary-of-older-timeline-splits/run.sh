@@ -2,7 +2,6 @@
 # The primary's disks are copied one after the other, with a cross-shard commit in between. After a switchover and
 # a switch back, the copies are restored, and the operator keeps the primary's history without any flag.
 # CONTROL=1 leaves out the switchovers.
-# expected-failure: ^FAIL: [0-9]+ of the 64 rows of one transaction exist after promote
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 cli_timeout_seconds=90
 

@@ -2,7 +2,6 @@
 # Node 1 stops with a commit of shard 0 that is above its resolved timestamp. After both sites have checkpointed,
 # the other two replicas lose their disks, and `node recover --allow-partial-transactions` continues from node 1.
 # CONTROL=1 resolves the timestamp before node 1 stops.
-# expected-failure: ^FAIL: the commit of kept/4 is live, and has the entry
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 # With five shards, key is in shard 0, which is on the nodes 1, 2 and 3.
 cli_timeout_seconds=90 key=kept/4

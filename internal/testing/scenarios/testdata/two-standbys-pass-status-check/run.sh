@@ -1,11 +1,10 @@
 #!/usr/bin/env bash
 # Node 4 is down during a switchover to its site. The other two nodes lose their disks, and `node recover` continues from it.
 # CONTROL=1 keeps node 4 up during the switchover.
-# expected-failure: ^FAIL: the roles are .* and writes fail, but status --check prints
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 cli_timeout_seconds=90
 
-list_roles() { run_cli status --output json | jq --raw-output '[.sites[].role] | join(" ")'; }
+has_two_standbys() { run_cli status | grep 'are both standbys'; }
 
 run_step run_cli local up --memory 512MiB --shards 3 --standby-replicas 3
 run_step run_cli put order/1 accepted
@@ -18,12 +17,15 @@ wait_until has_value order/2 accepted --standby
 run_step run_cli local wipe 5 6
 is_control_run || run_step run_cli local restart 4
 sleep 3
-run_cli node recover --lost 5,6 --force >"$directory/step.log" 2>&1 || report_success "node recover refuses: $(get_last_line)"
-recovery_result=$(get_last_line)
+if ! is_control_run; then
+	! run_cli node recover --lost 5,6 --force >"$directory/step.log" 2>&1 || report_failure "node recover has made a second standby: $(get_last_line)"
+	grep --quiet -e 'promote --force --site east' "$directory/step.log" || report_failure "the refusal names no alternative: $(get_last_line)"
+	poll_until 20 has_two_standbys || report_failure "status does not report the two standbys"
+	check_step "the named alternative fails" run_cli promote --force --site east --allow-fewer-replicas
+fi
+check_step "node recover failed" run_cli node recover --lost 5,6 --force
 run_step run_cli local restart 5 6
-poll_until 20 run_cli status --check || report_success "status --check reports the state"
-sleep 10
-run_cli put order/3 accepted --timeout 10s >/dev/null 2>&1 && report_success "the deployment accepts writes"
-run_cli status --check >"$directory/step.log" 2>&1 || report_success "status --check reports the state"
-targets=$(for _ in {1..12}; do run_cli promote --force --dry-run | grep --only-matching 'site "[a-z]*" becomes' | cut -d'"' -f2; done | sort | uniq --count | xargs)
-report_failure "the roles are $(list_roles) and writes fail, but status --check prints \"$(get_last_line)\" and node recover printed \"$recovery_result\"; promote --force would choose: $targets"
+poll_until 60 run_cli put order/3 accepted --timeout 10s || report_failure "no site accepts writes: $(get_last_line)"
+poll_until 20 has_value order/2 accepted || report_failure "the commit after the switchover is missing"
+poll_until 60 run_cli verify || report_failure "verify fails: $(get_last_line)"
+report_success "the deployment has a primary with every commit"

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+)
+
+var mergedCommitsPattern = regexp.MustCompile(`up to timestamp (\d+)\.(\d+) are known to be whole, and shard (\d+) has merged later ones`)
+
+// checkSplitRefusal reports whether procedure is a lasting refusal to keep partial transactions. It fails the run if the cause is false.
+// A refusal for a missing report does not count, so the operator repeats the command, which must make progress.
+func (s *simulation) checkSplitRefusal(procedure *pb.Procedure) bool {
+	message, state := procedure.GetMessage(), s.monitor.siteStates[east]
+	if procedure.GetState() != pb.Procedure_FAILED || !strings.Contains(message, "--allow-partial-transactions") {
+		return false
+	}
+	var isTrue bool
+	switch match := mergedCommitsPattern.FindStringSubmatch(message); {
+	case match != nil:
+		epoch, _ := strconv.ParseUint(match[1], 10, 64)
+		counter, _ := strconv.ParseUint(match[2], 10, 64)
+		shard, _ := strconv.Atoi(match[3])
+		cut := kv.Epoch(epoch).Timestamp() + kv.Timestamp(counter)
+		isTrue = slices.ContainsFunc(s.listMachines(east), func(m *machine) bool { return s.readBaseTimestamp(m, kv.ShardID(shard)) > cut })
+	case strings.Contains(message, failover.OldVersionCause):
+		isTrue = !state.Allows(version.V3)
+	case strings.Contains(message, "two majorities"):
+		isTrue = s.faults.historyLoss.isSplit
+	default:
+		s.logger.Info("repeating a refused promotion", "message", message)
+		return false
+	}
+	if !isTrue {
+		s.fail("false refusal", "the disks and faults do not justify %q", message)
+	}
+	return true
+}
+
+// readBaseTimestamp returns the checkpoint timestamp of shard on the disk of m, or zero.
+func (s *simulation) readBaseTimestamp(m *machine, shard kv.ShardID) kv.Timestamp {
+	base, err := m.disk.engine.Clone().OpenBase(shard)
+	if err != nil {
+		s.fail("setup", "open the base of shard %d: %v", shard, err)
+	}
+	view, err := base.NewView()
+	if err != nil {
+		s.fail("setup", "read the base of shard %d: %v", shard, err)
+	}
+	defer view.Close()
+	return view.Timestamp()
+}
