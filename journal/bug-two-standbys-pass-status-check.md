@@ -8,5 +8,6 @@
 **Cause.** The command trusted the survivor's role, although the other site was the standby of a later timeline. No health rule covered two standbys, and `ConnectToSite` took either.
 
 **Fix.** `node recover` refuses, and names the promotion of the other site, after which it works. If that site does not reply, the command cannot know, so `status` reports `two_standbys` and names the site with the later timeline.
+The other standby refuses its promotion while the link works.
 
-**Tests.** `two-standbys-pass-status-check`, which follows the refusal to a verified deployment, and `TestTwoStandbysAreAProblem`.
+**Tests.** `two-standbys-pass-status-check`, which follows the refusal to a verified deployment, `TestStandbyOfEarlierTimelineDefersToOtherStandby` and `TestTwoStandbysAreAProblem`.

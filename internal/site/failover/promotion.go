@@ -31,6 +31,9 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 	if err := t.requirePromotable(); err != nil {
 		return nil, err
 	}
+	if relation, _ := t.compareWithRemote(); t.getRole().IsStandby() && relation == descendant && t.requireLink() == nil && t.state.Remote.Role == wire.Role_ROLE_STANDBY {
+		return nil, fmt.Errorf("site %q has lost a timeline that the other site has as a standby: promote that site with --site", t.state.Site)
+	}
 	rollbackPlan, err := t.planRollback(request)
 	if err != nil {
 		return nil, err

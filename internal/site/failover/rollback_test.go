@@ -76,3 +76,16 @@ func TestPrimaryRestoredToEarlierTimelineNeedsWholeCut(t *testing.T) {
 		require.ErrorContains(t, err, expectedCause)
 	}
 }
+
+func TestStandbyOfEarlierTimelineDefersToOtherStandby(t *testing.T) {
+	remote := &wire.SiteSummary{Version: 1, Role: wire.Role_ROLE_STANDBY, Timelines: []*wire.Timeline{{Id: 1}, {Id: 2, ForkTimestamp: 200}}}
+	state := &wire.SiteState{
+		Version: 1, Site: "west", Mode: &wire.Mode{Version: 1, Role: wire.Role_ROLE_STANDBY, Timeline: 1}, Timelines: []*wire.Timeline{{Id: 1}},
+		Shards: []*wire.Placement{{}}, ReplicaCount: 1, Remote: remote,
+	}
+	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true}
+	_, _, err := Start(state, request, Observation{Shards: Shards{ResolvedTimestamp: 100}, Cut: 100, Remote: remote})
+	require.ErrorContains(t, err, "promote that site with --site")
+	_, _, err = Start(state, request, Observation{Shards: Shards{ResolvedTimestamp: 100}, Cut: 100, LinkSilence: time.Hour})
+	require.NoError(t, err)
+}

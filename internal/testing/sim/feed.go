@@ -144,10 +144,7 @@ func (c *feedConsumer) recordResponse(request *pb.WatchRequest, response *pb.Wat
 			c.sim.fail("F1 feed", "a feed from wall time %d delivered a transaction of %d", request.StartWallTime, wallTime)
 		}
 		count, partial := 1+c.sim.random.IntN(len(transactions)), position
-		// The checker does not know the order of requests with one ID and timestamp, so the consumer stops after all of them.
-		for count < len(transactions) && transactions[count-1].NextFingerprint != 0 {
-			count++
-		}
+		partial.NextFingerprint = kv.Fingerprint(transactions[count-1].NextFingerprint)
 		partial.Timestamp = kv.Timestamp(transactions[count-1].Timestamp)
 		partial.ID, _ = kv.DecodeTxnID(transactions[count-1].Id)
 		c.addDelivery(partial, transactions[:count])

@@ -91,7 +91,7 @@ func (c *feedConsumer) checkAgainstHistory(final finalState, last kv.Timestamp) 
 		if limit, fork := final.timeline.getSharedLimit(line); laterFork == nil && d.position.Timestamp > limit && !fork.GetLossless() && !d.wasLimitLifted && !s.wasUnprotectedSince(line) {
 			s.fail("F2 retraction", "a feed reached %+v, above the fork at %v", d.position, limit)
 		}
-		if d.previous == nil || line == final.timeline && d.position.Timestamp > last {
+		if d = d.joinReusedID(); d.previous == nil || d.position.NextFingerprint != 0 || line == final.timeline && d.position.Timestamp > last {
 			continue
 		}
 		first, _ := slices.BinarySearchFunc(commits, d.previous.position, compare)
@@ -104,6 +104,16 @@ func (c *feedConsumer) checkAgainstHistory(final finalState, last kv.Timestamp) 
 	for _, r := range c.refusals {
 		s.checkRefusal(r)
 	}
+}
+
+// joinReusedID returns d with the transactions of its predecessors that end within a reused ID. The order of requests
+// with one ID and timestamp is not promised, so such a delivery is checked with each of its continuations.
+func (d *delivery) joinReusedID() *delivery {
+	joined := *d
+	for joined.previous != nil && joined.previous.position.NextFingerprint != 0 {
+		joined.previous, joined.transactions = joined.previous.previous, slices.Concat(joined.previous.transactions, joined.transactions)
+	}
+	return &joined
 }
 
 // checkRefusal requires the token to be above a forced fork of the refusing node's timeline, or on a sibling of it.
