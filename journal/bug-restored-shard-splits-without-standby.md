@@ -1,4 +1,4 @@
-# A shard on restored disks leaves a partial transaction if no standby can answer
+# A shard on restored disks left a partial transaction if no standby could answer
 
 **Found by** an independent tester (a model), on `node recover` and lost history.
 
@@ -7,6 +7,12 @@ the site served 51 of the rows, and `status --check` passed.
 
 **Cause.** Only a standby's verdict or a recovery record starts a rollback. Without a standby the check of restored disks is waived, and the restored shard closes the timestamps that it has lost.
 
-**Status.** Open.
+**Fix.** If only some shards are on restored disks, the site serves nothing, `standby attach` refuses, and `standby suspend` needs `--allow-partial-transactions`.
+Without a standby, the control leader waives the check by itself once every shard has a leader, and none or all of them are restored.
 
-**Test.** `restored-shard-splits-without-standby`, an expected failure.
+**What remains.** If all shards are restored, the copies may still differ in age (`restored-site-splits-without-standby`, an expected failure). The site cannot tell that from moved disks,
+because no shard records where its log ended at the restore. A fix needs that record, and then the rollback of `node recover`. It has not been attempted.
+
+**Cost.** Copying the current disks of only some shards' majorities needs the flag too, unless a standby checks them. Without a standby, restored nodes may wait for a leader of every shard. Below deployment version 3 nothing changes.
+
+**Tests.** `restored-shard-splits-without-standby` and `TestOnlyTheFlagWaivesTheRestoreOfSomeShards`.

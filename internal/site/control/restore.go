@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
@@ -79,11 +78,10 @@ func (a *Agent) isCheckedByOtherSite() bool {
 	return a.isCheckWaived([]uint64{a.settings.ProcessId}) || a.progress.Watermark != 0 && a.isCheckedByLeader()
 }
 
-// isCheckWaived takes a lifted lag limit for a waiver only without a standby, or while a control leader may be unable to record one.
+// isCheckWaived takes a lifted lag limit for a waiver only if the site needs no recorded one.
 func (a *Agent) isCheckWaived(processIDs []uint64) bool {
-	needsWaiver := a.state.Allows(version.V3) && a.state.LimitState != wire.LimitState_LIMIT_NO_STANDBY
 	return a.state.Mode.Role == wire.Role_ROLE_PRIMARY && a.state.LimitLiftedReason != "" &&
-		(!needsWaiver || failover.IsRestoreWaived(a.state.WaivedProcessIds, processIDs))
+		(!failover.NeedsRestoreWaiver(a.state) || failover.IsRestoreWaived(a.state.WaivedProcessIds, processIDs))
 }
 
 // maybeClearRestoreMark lets a restored node serve clients once it has caught up with trusted peers, or the other site has checked it.

@@ -36,6 +36,8 @@ func (t *transition) advanceLimit() {
 		return
 	}
 	switch t.state.LimitState {
+	case wire.LimitState_LIMIT_NO_STANDBY:
+		t.maybeWaiveRestoreWithoutStandby()
 	case wire.LimitState_LIMIT_ENFORCED:
 		t.maybeSuspendAutomatically()
 	case wire.LimitState_LIMIT_SUSPENDED:
@@ -68,6 +70,9 @@ func (t *transition) hasStandbyCaughtUp() bool {
 
 func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure, error) {
 	if err := t.requirePrimary(); err != nil {
+		return nil, err
+	}
+	if err := t.requireWholeRestore(); err != nil && !request.AllowPartialTransactions {
 		return nil, err
 	}
 	limit := t.state.LimitState
@@ -127,6 +132,9 @@ func (t *transition) attachStandby(request *pb.ProcedureRequest) (*pb.Procedure,
 	}
 	if t.state.LimitLiftedReason == "" {
 		return nil, errors.New("a standby is attached and the lag limit is in force: to replace it, run `plimsoll standby suspend` first")
+	}
+	if err := t.requireWholeRestore(); err != nil {
+		return nil, err
 	}
 	t.replaceRemoteSite(members)
 	t.waiveRestoreChecks()

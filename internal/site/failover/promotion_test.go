@@ -49,6 +49,7 @@ func TestFencedPrimaryWithSomeRestoredShardsIsNotPromoted(t *testing.T) {
 	east, _ := newSites(t)
 	east.state.Shards = []*wire.Placement{{}, {}}
 	east.state.Mode.Role, east.state.Fence = fencedPrimaryRole, &wire.Fence{Cause: wire.Fence_SUPERSEDED, WallTime: int64(time.Hour)}
+	east.state.Remote.Role = wire.Role_ROLE_PRIMARY
 	if _, err := startPromotionWithRestoredShards(east, 1); err == nil || !strings.Contains(err.Error(), "restored disks") {
 		t.Fatalf("the error is %v, expected a refusal", err)
 	}
