@@ -9,7 +9,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
@@ -57,7 +59,14 @@ func (s *simulation) runRecovery(p *process, survivors []*machine, order *pb.Ref
 		}
 		// A deposed control leader that has survived may have logged a fence of its own. The command then leaves the choice to the operator.
 		if fence := s.monitor.siteStates[east].Fence; fence.GetHasRecoveredShards() && !fence.IsRecovery {
-			if procedure := s.runRequest(p, survivors[0], &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowFewerReplicas: true}); s.checkSplitRefusal(procedure) {
+			// A crash of the survivor loses the request, so the operator repeats it.
+			i, request := survivors[0].instance, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowFewerReplicas: true}
+			procedure := awaitResult(p, 2*timing.ProcedureReadinessTimeout, func(complete func(*pb.Procedure)) {
+				i.loops[actor.Agent].Post(func() {
+					i.node.Agent.StartProcedure(request, func(procedure *pb.Procedure, _ error) { complete(procedure) })
+				})
+			})
+			if s.checkSplitRefusal(procedure) {
 				return procedure
 			}
 		}
