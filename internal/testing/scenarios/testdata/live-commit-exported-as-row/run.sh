@@ -6,6 +6,7 @@ source "$(dirname "$0")/../lib/common.sh" || exit 2
 # With five shards, key is in shard 0, which is on the nodes 1, 2 and 3.
 cli_timeout_seconds=90 key=kept/4
 
+commit_statements() { run_cli txn <"$directory/statements"; }
 is_recovery_refused() { run_cli node recover --lost 2,3 --dry-run 2>&1 | grep 'cannot go back'; }
 
 run_step run_cli local up --memory 512MiB --shards 5 --primary-nodes 5 --standby-nodes 1
@@ -24,7 +25,7 @@ if is_control_run; then
 	run_step run_cli local kill 1
 fi
 sleep 3
-wait_until run_cli txn <"$directory/statements"
+wait_until commit_statements
 # Both sites merge the commits into their tables.
 for _ in {1..65}; do run_cli txn <"$directory/statements" >/dev/null 2>&1; sleep 1; done
 
