@@ -777,8 +777,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 a lifted limit waives the check of restored disks", test: "TestRestoredDisksWithLiftedLimitServeOnlyAfterNewSuspension",
-		original:    `(!needsWaiver || failover.IsRestoreWaived(`,
-		replacement: `(needsWaiver || failover.IsRestoreWaived(`,
+		original:    `(!failover.NeedsRestoreWaiver(a.state) || failover.IsRestoreWaived(`,
+		replacement: `(failover.NeedsRestoreWaiver(a.state) || failover.IsRestoreWaived(`,
 	},
 	{
 		name: "S5 a stale replica deletes its archive", test: "TestArchivedCommitsAreExportedWhole",

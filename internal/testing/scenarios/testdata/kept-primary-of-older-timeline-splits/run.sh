@@ -37,7 +37,7 @@ done
 run_step run_cli local restart east
 poll_until 60 has_lost_history || report_setup_error "status reports no lost history"
 if ! poll_until 30 run_cli promote --force --site east; then
-	grep --quiet -e --allow-partial-transactions "$directory/step.log" || report_setup_error "promote failed"
+	grep --quiet "has merged later ones" "$directory/step.log" || report_failure "promote failed: $(get_last_line)"
 	report_success "promote refuses to keep partial transactions"
 fi
 promotion_result=$(get_last_line)
