@@ -143,12 +143,14 @@ func (s *replicaSet) restoreReplica(shard kv.ShardID) error {
 // state: the only copy of a primary's shard is kept, but a standby can refill its own.
 func (s *replicaSet) dropUnusableLogs() {
 	for _, log := range s.unusableLogs {
+		// The placement can be as outdated as the log, so it proves that there is no other copy only in a site without other nodes.
+		isPlacedOnlyHere := slices.Equal(s.site.Shards[log.shard].Nodes, []uint32{uint32(s.site.self)})
 		switch {
 		case s.site.Mode.Role.IsStandby():
 			s.dropUnusableLog(log, true)
-		case slices.Equal(s.site.Shards[log.shard].Nodes, []uint32{uint32(s.site.self)}):
+		case isPlacedOnlyHere && len(s.site.ListMembers(true)) <= 1:
 			s.dropUnusableLog(log, false)
-		case log.err.IsSoleVoter:
+		case isPlacedOnlyHere || log.err.IsSoleVoter:
 			s.env.Logger().Warn("the shard's log is unusable; it is kept until another node leads the shard", "shard", log.shard, "error", log.err)
 			s.host.WaitForOtherLeader(log.shard, func(isFound bool) { s.dropUnusableLog(log, isFound) })
 		default:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal/memlog"
@@ -98,4 +99,5 @@ func TestSoleCopyWithTablesAheadOfItsLogRefusesToStart(t *testing.T) {
 		}
 	}()
 	c.start(c.getNode(1))
+	c.advance(timing.OtherLeaderTimeout + time.Second)
 }
