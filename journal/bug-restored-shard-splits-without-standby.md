@@ -16,3 +16,5 @@ because no shard records where its log ended at the restore. A fix needs that re
 **Cost.** Copying the current disks of only some shards' majorities needs the flag too, unless a standby checks them. Without a standby, restored nodes may wait for a leader of every shard. Below deployment version 3 nothing changes.
 
 **Tests.** `restored-shard-splits-without-standby` and `TestOnlyTheFlagWaivesTheRestoreOfSomeShards`.
+
+One control run of the scenario, at a load average near 350, served no scan within 60 s of the waiver. Fifteen further runs passed, and the cause is unknown.
