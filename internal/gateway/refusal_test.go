@@ -62,6 +62,28 @@ func TestValueFailureIsFinalOnlyAfterValidReads(t *testing.T) {
 				requireEqual(t, "aborted", result.Error.Aborted, true)
 			})
 		}
+		for name, test := range map[string]struct {
+			verdict *wire.Vote
+			code    pb.Error_Code
+		}{
+			"valid reads": {&wire.Vote{}, code},
+			"stale read":  {&wire.Vote{Failure: wire.Failure_FAILURE_CONFLICT, Key: findKey(0)}, pb.Error_CONFLICT},
+			"no verdict":  {nil, pb.Error_CONFLICT},
+		} {
+			t.Run(failure.String()+"/version 3/"+name, func(t *testing.T) {
+				h := newHarness(t)
+				key, result := h.submitPayment()
+				read := h.refuseAndTakeCheck(key, failure, 2)
+				// Late votes do not replace the check.
+				h.deliverVote(key, 1, aborted, 0)
+				h.deliverVote(key, 0, prepared, 9)
+				h.deliverVote(key, 2, prepared, 9)
+				h.requirePending(result)
+				h.deliver(2, &wire.ReadResult{RequestId: read.RequestId, Check: test.verdict})
+				h.requireError(result, test.code, "")
+				requireEqual(t, "aborted", result.Error.Aborted, true)
+			})
+		}
 	}
 }
 
@@ -102,19 +124,30 @@ func TestFirstFailureInRequestOrderIsReported(t *testing.T) {
 		{refusal{0, overflow, 0}, refusal{1, overflow, 0}},
 		{refusal{1, overflow, 1}, refusal{0, overflow, 0}},
 	} {
-		h := newHarness(t, withVersion2)
-		key, request := h.newCommit()
-		for _, shard := range []kv.ShardID{1, 0, 1} {
-			request.Commit.Conditions = append(request.Commit.Conditions, &pb.Condition{Kind: pb.Condition_PRESENT, Key: findKey(shard)})
-			request.Commit.Mutations = append(request.Commit.Mutations, &pb.Mutation{Kind: pb.Mutation_ADD, Key: findKey(shard), Amount: 1})
+		for _, deploymentVersion := range []uint32{uint32(version.V2), uint32(version.V3)} {
+			h := newHarness(t, func(_ *Config, site *wire.SiteState) { site.DeploymentVersion = deploymentVersion })
+			key, request := h.newCommit()
+			for _, shard := range []kv.ShardID{1, 0, 1} {
+				request.Commit.Conditions = append(request.Commit.Conditions, &pb.Condition{Kind: pb.Condition_PRESENT, Key: findKey(shard)})
+				request.Commit.Mutations = append(request.Commit.Mutations, &pb.Mutation{Kind: pb.Mutation_ADD, Key: findKey(shard), Amount: 1})
+			}
+			key.fingerprint = computeFingerprint(request.Commit)
+			result := h.submit(request)
+			newRefusal := func(refused refusal) *wire.Vote {
+				vote := newVote(key, uint32(refused.shard), aborted, uint64(h.epoch.Timestamp())+7)
+				vote.Failure, vote.Key, vote.KeyOccurrence = refused.failure, findKey(refused.shard), refused.occurrence
+				return vote
+			}
+			h.deliver(2, newRefusal(test.later))
+			h.requirePending(result)
+			if deploymentVersion == uint32(version.V2) {
+				h.deliver(2, newRefusal(test.earlier))
+			} else {
+				read := takeMessages[*wire.Read](h, 1)[0].Message
+				requireEqual(t, "checked shard", read.Shard, uint32(test.earlier.shard))
+				h.deliver(2, &wire.ReadResult{Shard: read.Shard, RequestId: read.RequestId, Check: newRefusal(test.earlier)})
+			}
+			requireEqual(t, "key", string(result.GetError().GetKey()), string(findKey(test.earlier.shard)))
 		}
-		key.fingerprint = computeFingerprint(request.Commit)
-		result := h.submit(request)
-		for _, next := range []refusal{test.later, test.earlier} {
-			vote := newVote(key, uint32(next.shard), aborted, 0)
-			vote.Failure, vote.Key, vote.KeyOccurrence = next.failure, findKey(next.shard), next.occurrence
-			h.deliver(2, vote)
-		}
-		requireEqual(t, "key", string(result.GetError().GetKey()), string(findKey(test.earlier.shard)))
 	}
 }
