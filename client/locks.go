@@ -22,6 +22,7 @@ const (
 	wideningConflictCount = 4
 	maxLockRangeCount     = 16
 	// A conflict names one key. Once this many have been named, the Update locks all that it has read, up to maxKeysPerGet.
+	// Once it has locked this many ranges, it locks all that it has scanned.
 	wideningKeyCount = 4
 	// Above maxSearchedKeyCount comparisons per key, a map is faster than a linear search.
 	maxSearchedKeyCount = 64
@@ -120,8 +121,9 @@ func (locks *advisoryLocks) recordConflict(key []byte, failed *attempt, priority
 		locks.addReadKeys(failed.readKeys)
 		locks.priority = min(cmp.Or(locks.priority, priority), priority)
 	}
+	locksAllRanges := locks.conflictCount >= wideningConflictCount && len(locks.ranges) >= wideningKeyCount
 	for _, scanned := range failed.readRanges {
-		if len(key) == 0 || (kv.Range{Start: scanned.bounds.Start, End: scanned.bounds.End}).Contains(key) {
+		if locksAllRanges || len(key) == 0 || (kv.Range{Start: scanned.bounds.Start, End: scanned.bounds.End}).Contains(key) {
 			locks.addRange(scanned)
 			locks.priority = priority
 		}
@@ -146,12 +148,17 @@ func (locks *advisoryLocks) addReadKeys(keys [][]byte) {
 // addRange replaces a range with the same start. If there are too many, it extends a neighbor instead.
 func (locks *advisoryLocks) addRange(scanned *scannedRange) {
 	added := scanned.bounds.CloneVT()
+	hasSameStart := func(other *pb.KeyRange) bool {
+		return bytes.Equal(other.Start, added.Start) && other.GetShard() == added.GetShard()
+	}
 	if locks.conflictCount >= wideningConflictCount {
 		added.End = scanned.requestedEnd
+		// A merged range with the same start also covers other scans.
+		if index := slices.IndexFunc(locks.ranges, hasSameStart); index >= 0 {
+			added = mergeRanges(added, locks.ranges[index])
+		}
 	}
-	kept := slices.DeleteFunc(locks.ranges, func(other *pb.KeyRange) bool {
-		return bytes.Equal(other.Start, added.Start) && other.GetShard() == added.GetShard()
-	})
+	kept := slices.DeleteFunc(locks.ranges, hasSameStart)
 	index, _ := slices.BinarySearchFunc(kept, added, func(a, b *pb.KeyRange) int { return bytes.Compare(a.Start, b.Start) })
 	if locks.ranges = slices.Insert(kept, index, added); len(locks.ranges) > maxLockRangeCount {
 		index = max(index, 1)

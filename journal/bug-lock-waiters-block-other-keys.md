@@ -2,5 +2,6 @@
 
 - **Found by** an independent tester (a model), on locks and admission. With 4,000 `Add`s behind a lock of 4 s, 8 to 10 reads of another key got `THROTTLED`.
 - **Cause:** `awaitRelease` has no limit per lock, and an attempt that has timed out stays counted until the lock passes on. The retries fill the shard's 50,000 waiter slots.
-- **Status:** open.
-- **Test:** the scenario `lock-waiters-block-other-keys`, an expected failure.
+- **Fix:** an advisory lock gets at most as many waiting writes as there are free slots, like a transaction.
+- **Cost:** a write beyond that limit, 18,750 for a single lock, gets a conflict and is retried.
+- **Test:** the scenario `lock-waiters-block-other-keys`. It needs about 15,000 attempts a second to show the bug.

@@ -67,6 +67,7 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 	for index, shard := range shards {
 		prepare := &commit.prepares[index]
 		prepare.Shard, prepare.Priority, prepare.LockOwner = uint32(shard), request.Priority, request.LockOwner
+		prepare.HasDefaultPriority = request.LockOwner != 0 && request.Priority == 0
 	}
 	if len(shards) > 1 {
 		commit.transaction.elements = p.listElements(request)

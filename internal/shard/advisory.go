@@ -87,6 +87,8 @@ func (l *primaryLeader) waitForAdvisoryLocks(t *transaction) bool {
 // if the lock has a queue, which a retry would meet again, or if t will go ahead of a younger owner.
 func (l *primaryLeader) mayAwaitRelease(t *transaction, name, key []byte) bool {
 	switch {
+	case !l.waiters.hasCapacityBeside(l.advisory.GetWriterCount(name)):
+		return false
 	case t.request.LockOwner != 0:
 		return bytes.Equal(name, key) && l.advisory.HasWaiters(name)
 	case t.isCrossShard():

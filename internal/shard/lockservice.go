@@ -174,10 +174,11 @@ func (s *lockService) tick() {
 }
 
 // findBlockingLock returns the name of a lock that holds back request's write of key.
-// A transaction with locks of its own yields only to an older owner.
+// A transaction with locks of its own yields only to an older owner. Without a priority of its own it ignores
+// the locks on single keys, because two such transactions would yield to each other in every attempt.
 func (s *lockService) findBlockingLock(request *wire.Prepare, key []byte) (name []byte, found bool) {
 	switch {
-	case request.LockOwner != 0 && s.isHeldByOlder(key, request):
+	case request.LockOwner != 0 && !request.HasDefaultPriority && s.isHeldByOlder(key, request):
 		return key, true
 	case request.LockOwner != 0:
 		return s.FindRangeLock(key, request.LockOwner, max(request.Priority, 1)-1)
@@ -191,5 +192,8 @@ func (s *lockService) findBlockingLock(request *wire.Prepare, key []byte) (name 
 // isHeldByOlder reports whether the lock with name belongs to a transaction that is older than request.
 func (s *lockService) isHeldByOlder(name []byte, request *wire.Prepare) bool {
 	owner := s.GetOwner(name)
+	if request.LockOwner != 0 {
+		owner.Priority = s.GetOwnerCommitPriority(owner)
+	}
 	return owner.Token != 0 && owner.Token != request.LockOwner && owner.Priority < s.GetCommitPriority(request.LockOwner, request.Priority)
 }

@@ -35,6 +35,31 @@ func TestOwnerOfOtherLockYieldsOnlyToOlderOwner(t *testing.T) {
 	c.requireVote(c.requestVote(older), committed, noFailure)
 }
 
+func TestRetriedOwnerMeetsOtherOwnersWithPriorityOfItsCommit(t *testing.T) {
+	c, leader := startWithQueue(t, 1)
+	failed := c.newCrossShardPrepare(newPut("key", "1"))
+	failed.LockOwner, failed.Priority = 1, 30
+	c.requireVote(c.requestVote(failed), prepared, noFailure)
+	c.decide(failed, 0)
+	c.lockKey(leader, &wire.Lock{Owner: 2, Priority: 10})
+	c.requireLockAnswer(2, noFailure)
+
+	younger := c.newOwnerPrepare(7, newPut("key", "2"))
+	younger.Priority = 31
+	c.requireVote(c.requestVote(younger), aborted, conflict)
+	// The commits of owner 2 yield to this transaction's locks on other shards.
+	older := c.newOwnerPrepare(8, newPut("key", "3"))
+	older.Priority = 29
+	c.requireVote(c.requestVote(older), committed, noFailure)
+}
+
+func TestOwnerWithoutPriorityDoesNotYieldToOtherOwner(t *testing.T) {
+	c, _ := startWithQueue(t, 1)
+	write := c.newOwnerPrepare(7, newPut("key", "1"))
+	write.HasDefaultPriority = true
+	c.requireVote(c.requestVote(write), committed, noFailure)
+}
+
 func TestOwnerKeepsItsAgeAfterItsLockHasExpired(t *testing.T) {
 	c, _ := startWithQueue(t, 2)
 	c.advance(timing.AdvisoryLockTTL + timing.TickInterval)

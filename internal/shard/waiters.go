@@ -44,7 +44,12 @@ func (q *waiterQueue) resumeLater(resume func()) {
 // hasCapacityFor reports whether another request may wait for holder. One holder gets at most as many waiters as
 // there are free slots, so that a transaction in doubt leaves some to other holders, and all leave some to other waits.
 func (q *waiterQueue) hasCapacityFor(holder *transaction) bool {
-	return len(holder.waiters) < maxLockWaiterCount-q.count
+	return q.hasCapacityBeside(len(holder.waiters))
+}
+
+// hasCapacityBeside is hasCapacityFor for any lock, which has waiterCount waiters.
+func (q *waiterQueue) hasCapacityBeside(waiterCount int) bool {
+	return waiterCount < maxLockWaiterCount-q.count
 }
 
 // waitForRelease calls resume after holder has published its writes or released its locks.

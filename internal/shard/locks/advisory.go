@@ -27,8 +27,9 @@ type Advisory struct {
 	// rangeNames has the name of the lock that an owner holds for each range that it has requested.
 	rangeNames map[ownedRange]string
 	// successorCounts has the number of locks of which each Owner.Token is the successor.
-	successorCounts map[uint64]int
-	former          formerOwners
+	successorCounts  map[uint64]int
+	former           formerOwners
+	commitPriorities commitPriorities
 }
 
 // Owner is a transaction that takes advisory locks.
@@ -174,6 +175,9 @@ func (a *Advisory) AwaitRelease(key []byte, resume func()) {
 	lock := a.keys[string(key)]
 	lock.writers = append(lock.writers, resume)
 }
+
+// GetWriterCount returns the number of AwaitRelease calls that wait for key, which must be locked.
+func (a *Advisory) GetWriterCount(key []byte) int { return len(a.keys[string(key)].writers) }
 
 // EstimateWait returns how long owner would be in the queue of key, which must be locked, at its recent pace.
 func (a *Advisory) EstimateWait(key []byte, owner Owner) time.Duration {

@@ -57,6 +57,7 @@ func (a *Advisory) Renew(token uint64, now time.Duration) {
 // Expire frees the locks whose time is up. Those of a successor stay, because it cannot renew them while it waits.
 func (a *Advisory) Expire(now time.Duration) {
 	a.former.removeExpired(now)
+	a.commitPriorities.removeExpired(now)
 	for len(a.expiries) > 0 && a.expiries[0].expiry <= now {
 		key := a.expiries[0].key
 		a.expiries = a.expiries[1:]

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # 24 transfers of about 300 ms between two accounts must commit within 30 s. No fault is injected.
 # CONTROL=1 puts both accounts on one shard.
-# expected-failure: [1-9][0-9]* of 24 transfers failed
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 build_probe

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # An Update that scans 100 changing ranges and takes 1 s must commit within 30 s, the default RetryTimeout. No fault is injected.
 # CONTROL=1 reads the same rows with Get.
-# expected-failure: attempts in .* writes; error: .*(deadline|conflict)
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 build_probe
