@@ -28,7 +28,9 @@ const (
 
 // reader issues reads at one read point, which its first response fixes.
 type reader struct {
-	client *Client
+	// skipsRetries leaves the retries of a request to the caller.
+	skipsRetries bool
+	client       *Client
 	// exchange is that of an Update, or nil.
 	exchange *exchange
 	// point has a zero timestamp until the first response.
@@ -134,6 +136,9 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 		}
 		if r.point.Timestamp != 0 && (failure.is(ErrSnapshotExpired) || failure.is(ErrConflict)) {
 			// Only a new read point can help.
+			return nil, failure
+		}
+		if r.skipsRetries {
 			return nil, failure
 		}
 		if failure.isLockQueueFull() && request.Get != nil {

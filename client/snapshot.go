@@ -58,16 +58,29 @@ func (c *Client) OpenSnapshot(ctx context.Context, options SnapshotOptions) (*Sn
 	return snapshot, nil
 }
 
-// open creates the pin. If ctx ends first, the call continues in the background, because only its response names the pin to release.
+// open creates the pin.
 func (s *Snapshot) open(ctx context.Context, ttl time.Duration) *Error {
+	s.reader.skipsRetries = true
+	for retries := (retrier{client: s.reader.client}); ; {
+		failure := s.tryOpen(ctx, ttl)
+		if failure == nil {
+			s.reader.skipsRetries = false
+			return nil
+		}
+		if failure = retries.waitForRetry(ctx, failure); failure != nil {
+			return failure
+		}
+	}
+}
+
+// tryOpen makes one attempt. If ctx ends first, that continues in the background, because only its response names the pin to release.
+func (s *Snapshot) tryOpen(ctx context.Context, ttl time.Duration) *Error {
 	if ctx.Err() != nil {
 		return newContextError(ctx)
 	}
-	callContext, cancel := extendContext(ctx, timing.ClientCallTimeout)
 	result := make(chan *Error)
 	go func() {
-		defer cancel()
-		failure := s.pin(callContext, ttl)
+		failure := s.pin(context.WithoutCancel(ctx), ttl)
 		select {
 		case result <- failure:
 		case <-ctx.Done():
@@ -82,16 +95,6 @@ func (s *Snapshot) open(ctx context.Context, ttl time.Duration) *Error {
 	case <-ctx.Done():
 		return newContextError(ctx)
 	}
-}
-
-// extendContext returns a context that ends delay after ctx. It has a deadline only if ctx has one.
-func extendContext(ctx context.Context, delay time.Duration) (context.Context, context.CancelFunc) {
-	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	stop, cancelDeadline := context.AfterFunc(ctx, func() { time.AfterFunc(delay, cancel) }), func() {}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		extended, cancelDeadline = context.WithDeadline(extended, deadline.Add(delay))
-	}
-	return extended, func() { stop(); cancelDeadline(); cancel() }
 }
 
 // pin creates or extends the pin, or releases it if ttl is zero.

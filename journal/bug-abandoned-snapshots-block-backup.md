@@ -8,6 +8,8 @@
 
 **Fix.** The gateway waits first, because no checkpoint passes the standby's cut. The Go client, and the node for a call or stream that has ended, release a snapshot that arrives after its caller has given up. The first fix left out streams, and a second tester filled the pins with a client that had exited.
 
+The client first detached all retries from the caller's context. That hid `ErrThrottled` behind the context's error, which the drill `pinned-snapshots` noticed, so only one attempt is detached.
+
 **Cost.** A released Go client does not do that, so while it runs, its abandoned snapshots last for their TTL once the link returns.
 
 **Tests.** Scenarios `abandoned-snapshots-block-backup` and `exited-client-leaves-snapshots`.
