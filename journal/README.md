@@ -59,6 +59,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A consumer that followed the feed from its own snapshot could hold rows that a promotion then lost](bug-consumer-snapshot-has-lost-rows.md)
 - [A standby node's crash during the installation of a refill left nothing to promote](bug-crash-during-refill.md)
 - [A revoked token stayed valid if the new `tokens.json` had been unreadable for a moment](bug-credentials-file-not-reread.md)
+- [Lock owners that write each other's rows on two shards refuse each other until they time out](bug-crossing-lock-owners-livelock.md)
 - [With damaged archives on two replicas, the intact third never exported](bug-damaged-archives-block-export.md)
 - [One damaged file of the newest base blocked other states, and pruning deleted the only intact base](bug-damaged-base-replaces-intact-one.md)
 - [A follower that found its own table damaged during a row diff neither stopped nor caught up](bug-damaged-follower-retries-diff.md)
@@ -123,6 +124,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A job succeeded without the standby while the lag limit was lifted](bug-job-succeeds-without-standby.md)
 - [A job skipped its wait for the standby because one cut-off node remembered a lifted lag limit](bug-job-trusts-cut-off-node.md)
 - [Keeping a primary that was restored to an earlier timeline left a partial transaction, without a flag or warning](bug-kept-primary-of-older-timeline-splits.md)
+- [A large commit starves behind medium commits that are refused too](bug-large-commit-starves-behind-medium.md)
 - [A large commit was refused until its timeout while smaller writes kept the memory in use](bug-large-commit-starves.md)
 - [`reconcile apply` could never apply a lost transaction above about half of the size limit](bug-large-entry-unappliable.md)
 - [A one-shot transaction expired in every attempt if its upload took over 10 s](bug-large-one-shot-expires.md)
@@ -136,10 +138,12 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A primary that was started from file-by-file copies of running nodes served partial transactions](bug-live-copy-splits-transactions.md)
 - [Abandoned locks that had been renewed in another order stopped all commits for over 20 s](bug-lock-expiry-quadratic.md)
 - [A writer that held its row's lock starved beside `Add`s from transactions that had locked other keys](bug-lock-owner-adds-starve-writer.md)
+- [Writes that wait for one advisory lock make their shard refuse other keys](bug-lock-waiters-block-other-keys.md)
 - [A node that received no large packets kept its leaderships, and transactions stayed in doubt for up to 28 s](bug-lossy-node-blocks-resolution.md)
 - [After a failover during `restore`, `reconcile apply --all` applied the restore's `Add`s a second time](bug-lost-restore-adds-applied-twice.md)
 - [A sector lost from the log's last second dropped acknowledged entries without an error](bug-lost-sector-drops-acknowledged-entries.md)
 - [A rolled-back control group stalled for good once a returning node had spread a higher state version from the lost history](bug-lost-state-outranks-fence.md)
+- [A slow `Update` that scans many changing ranges misses its deadline](bug-many-ranges-still-starve.md)
 - [Without re-replication, a membership change waited for a dead node without a limit](bug-membership-waits-for-dead-node.md)
 - [A primary that resumes from a memory snapshot continues its incarnation with other commits, and the sites differ unnoticed](bug-memory-snapshot-repeats-incarnation.md)
 - [The test of an unpromotable standby minority depended on the phase of the checkpoint marks](bug-minority-test-depends-on-mark-phase.md)
@@ -283,6 +287,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A rolled-back primary that was superseded lost its fence when an intact node returned, and could never rejoin](bug-superseded-site-unfences.md)
 - [A promotion reported a loss window that was too short after `standby suspend`, restored disks or a second promotion](bug-suspension-outside-loss-window.md)
 - [A switchover that directly followed another exited with 0 and exchanged nothing](bug-switch-back-false-success.md)
+- [After a switchover, the replica with the last copy of an acknowledged commit is deleted without an export](bug-switchover-deletes-diverged-replica.md)
 - [A plain switchover ended a promoted site's wait for replicas](bug-switchover-ends-replica-wait.md)
 - [A resent procedure request ran a second time once a later procedure had replaced the first](bug-switchover-runs-twice.md)
 - [With 64 shards on six nodes, three cut links can stop all writes](bug-three-cut-links-with-64-shards.md)
@@ -297,6 +302,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [`node recover` turned a primary into a second standby, and `status --check` passed without any primary](bug-two-standbys-pass-status-check.md)
 - [`plimsoll txn` dropped an argument's statements after a comment line](bug-txn-comment-drops-statements.md)
 - [`plimsoll txn` replaced quoted bytes that are not UTF-8, so distinct keys overwrote each other](bug-txn-quoted-bytes.md)
+- [A diverged replica is deleted with acknowledged commits that it has synced but not applied](bug-unapplied-tail-not-exported.md)
 - [After a node named by `rejoin --lost` had returned, `reconcile apply` applied the last commits first](bug-undecided-entry-applied-first.md)
 - [After a disk rollback whose change history had expired, `undo` wrote a row of the lost history](bug-undo-after-expired-rollback.md)
 - [`undo --prefix ""` reverted every key](bug-undo-empty-prefix.md)

@@ -10,13 +10,18 @@ commit_statements() { run_cli txn <"$directory/statements"; }
 is_recovery_refused() { run_cli node recover --lost 2,3 --dry-run 2>&1 | grep 'cannot go back'; }
 
 run_step run_cli local up --memory 512MiB --shards 5 --primary-nodes 5 --standby-nodes 1
+statement="put $key accepted"
+if "${deletes_key:-false}"; then
+	wait_until run_cli put "$key" initial
+	statement="delete $key"
+fi
 wait_until run_cli verify
 address=$(get_address 1 client_address)
 seq --format 'put order/%g accepted' 64 >"$directory/statements"
 # A transaction that waits for shard 2 holds the resolved timestamp of shard 0.
 run_step run_cli local pause 4 5
 run_cli txn --endpoints "$address" --timeout 2s <"$directory/statements" >/dev/null 2>&1
-run_step run_cli put --endpoints "$address" "$key" accepted --timeout 4s
+run_step run_cli txn --endpoints "$address" "$statement" --timeout 4s
 sleep 0.5
 is_control_run || run_step run_cli local kill 1
 run_step run_cli local resume 4 5
@@ -35,7 +40,12 @@ wait_until is_recovery_refused
 run_step run_cli node recover --lost 2,3 --force --allow-partial-transactions
 run_step run_cli local restart 2 3
 poll_until 60 run_cli verify || report_setup_error "verify fails after node recover"
-wait_until has_value "$key" accepted
+if "${deletes_key:-false}"; then
+	run_step run_cli scan "$key"
+	! grep --quiet initial "$directory/step.log" || report_setup_error "the deletion is lost"
+else
+	wait_until has_value "$key" accepted
+fi
 run_step run_cli reconcile export
 entry=$(grep --fixed-strings "\"$key\"" "$directory/step.log") && report_failure "the commit of $key is live, and has the entry $entry"
 report_success "the commit of $key is live, and has no entry"
