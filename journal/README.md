@@ -176,6 +176,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A pause of a leaving node ended the snapshot that its `node remove` waited for](bug-pause-ends-awaited-snapshot.md)
 - [A paused `restore` whose job had ended wrote purged reconciliation entries back](bug-paused-restore-undoes-purge.md)
 - [Two continuous backups shared a location after a long pause, and deleted each other's bases](bug-paused-writer-deletes-bases.md)
+- [A power failure during the creation of a Pebble manifest could leave a base that does not open](bug-pebble-marker-without-manifest.md)
 - [`watch --until +5m` meant five minutes ago](bug-plus-duration-means-past.md)
 - [An earlier entry overwrote a later one that the previous release had applied](bug-previous-release-apply-has-no-position.md)
 - [A node that died during a membership change stopped both that change and automatic re-replication](bug-procedure-blocks-rereplication.md)

@@ -205,3 +205,19 @@ func TestDestroyBaseIsDurable(t *testing.T) {
 		t.Fatalf("Open left %v", leftovers)
 	}
 }
+
+// A file system may keep the entry of Pebble's marker, and lose that of the manifest which it names.
+func TestManifestIsDurableBeforeItsMarker(t *testing.T) {
+	disk, markerCount := &crashableDisk{MemFS: vfs.NewCrashableMem()}, atomic.Int64{}
+	_, b := openTestBase(t, Options{Gate: version.NewGate(version.V1), FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if _, suffix, isMarker := strings.Cut(operation.Path, "MANIFEST-"); isMarker && operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "marker.") {
+			markerCount.Add(1)
+			if _, err := disk.CrashClone(vfs.CrashCloneCfg{}).Stat(disk.PathJoin(disk.PathDir(operation.Path), "MANIFEST-"+suffix)); err != nil {
+				t.Errorf("when %s is created, a crash loses its manifest: %v", operation.Path, err)
+			}
+		}
+		return nil
+	}))})
+	require.NoError(t, commitStep(b, 1))
+	require.NotZero(t, markerCount.Load())
+}

@@ -47,7 +47,7 @@ const (
 func (engine *Engine) newPebbleOptions(shard kv.ShardID, scheduler pebble.CompactionScheduler) *pebble.Options {
 	scale := engine.environment.ScaleSize
 	options := &pebble.Options{
-		FS:     yieldingFS{engine.environment.FS, &engine.levelsReadCount},
+		FS:     yieldingFS{manifestSyncingFS{engine.environment.FS}, &engine.levelsReadCount},
 		Logger: pebbleLogger{engine.options.Logger.With("shard", shard), engine},
 		Merger: sumMerger,
 		// This format has row tables. The columnar writer passes every block to another
