@@ -8,6 +8,6 @@
 
 **Fix.** The writer records the size after each frame's sync, and before its callbacks. Writing both at once was rejected, because a torn frame would then look like damage.
 
-**Cost.** Two syncs per frame instead of one. See [the measured cost](cost-of-version-3.md). The format is unchanged.
+**Cost.** Two syncs per frame instead of one. [The runs so far](cost-of-version-3.md) were too noisy to show its latency. The format is unchanged.
 
 **Tests.** `wal`: `TestLostSectorOfAcknowledgedFrameIsCorruption`, `TestTruncationOfRecordedFramesIsCorruption`.

@@ -14,4 +14,4 @@ A survivor that was current has no such limit.
 
 **Cost.** Reads and feeds on the standby may have returned commits between the fork and the abandoned cut. The nodes keep the order in memory, so it has to be repeated after they restart.
 
-**Tests.** Scenario `standby-minority-blocks-promotion`, `TestStandbyMinorityBehindTheCutIsPromotedAfterRecovery` and `TestStandbyMinorityBehindCheckpointIsNotPromoted`.
+**Tests.** Scenario `standby-minority-blocks-promotion`, `TestStandbyMinorityBehindTheCutIsPromotedAfterRecovery` and `TestStandbyMinorityBehindCheckpointIsNotPromoted`. The remainder is the expected failure `TestStandbyMinorityBehindCheckpointCanBePromoted`.

@@ -11,3 +11,14 @@ The two commits alternated. Every run was verified, and had no misses.
 | daabefa | 11.0, 10.6, 10.6 | 18.7, 17.9, 17.7 | 170, 161, 159 | 3,488, 3,504, 3,507 |
 
 The differences are within the noise. The host was busy during the first run of 148423d. These runs end before the first compaction, and cover no job, backup or failure.
+
+## With two syncs per log frame, the read lease and the commit archive
+
+The same command, twice, on a host that was busy with other work. Neither commit held the rate there, so these runs do not show what the second sync costs in latency. Every run was verified.
+
+| Commit | Commits per second | Misses | CPU per commit in µs |
+|---|---|---|---|
+| 148423d | 67,894, 100,013, 93,965 | 950,215, 288, 336,983 | 204, 152, 153 |
+| 2571e02 | 85,801, 96,449, 95,578 | 302,326, 2,039, 262,740 | 172, 153, 149 |
+| 148423d | 60,135, 82,327, 86,563 | 1,211,265, 528,435, 266,682 | 230, 186, 188 |
+| 391eb49 | 64,111, 90,813, 95,196 | 1,018,842, 232,712, 158,805 | 217, 181, 187 |

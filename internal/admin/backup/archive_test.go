@@ -357,10 +357,10 @@ func TestBaseThatSecondReleaseLeftUnfinishedIsNoDamage(t *testing.T) {
 	builder := changelog.NewBuilder(a.last)
 	builder.Add(&client.ChangeBatch{Timeline: a.end.Timeline, Resolved: a.end.Timestamp, ResolvedTime: a.end.Time, Token: kv.FeedPosition{}.EncodeToken()})
 	segment := builder.Cut()
-	segment.Header.PreviousDigest = ""
+	segment.PreviousDigest = ""
 	contents, err := segment.Encode()
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(a.getSegmentPath(segment.Header.Sequence), contents, 0o600))
+	require.NoError(t, os.WriteFile(a.getSegmentPath(segment.Sequence), contents, 0o600))
 	a.last = segment.Header
 	a.addBase()
 	require.NoError(t, os.Remove(a.getBasePath(15, manifestName)))

@@ -9,6 +9,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // loseStandbyMajority cuts the primary off, and empties two of the standby's three disks. Just before that, the survivor
@@ -62,4 +63,16 @@ func TestStandbyMinorityBehindCheckpointIsNotPromoted(t *testing.T) {
 			s.fail("promotion", "got {%v}, expected a refusal", procedure)
 		}
 	})
+}
+
+func TestStandbyMinorityBehindCheckpointCanBePromoted(t *testing.T) {
+	t.Parallel()
+	knownissue.RequireFailure(t, `^promotion at .*has no complete cut`, checkScript(Options{standbyShapes: []siteShape{{3, 3}}}, func(s *simulation, p *process) {
+		p.sleep(2 * time.Second)
+		survivor, healLink := s.loseStandbyMajority(p, 2*timing.MarkInterval, 70*time.Second)
+		defer healLink()
+		if procedure := s.runProcedure(p, survivor, pb.ProcedureKind_PROMOTE); procedure.GetState() != pb.Procedure_SUCCEEDED {
+			s.fail("promotion", "got {%v}, expected a new timeline", procedure)
+		}
+	}))
 }

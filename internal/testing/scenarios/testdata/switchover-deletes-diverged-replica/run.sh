@@ -30,7 +30,8 @@ generate_rows 200000 >"$directory/rows.jsonl"
 for _ in $(seq 5); do
 	cli_timeout_seconds=60 run_step run_cli import "$directory/rows.jsonl"
 done
-run_step is_start_expired
+# The log is truncated only after the next checkpoint.
+poll_until 90 is_start_expired || report_setup_error "the log still has its start"
 # A leader remembers the terms of deleted entries until it restarts.
 for node in 2 3 4; do run_step run_cli local restart "$node"; done
 sleep 2
