@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/admin/health"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 )
 
@@ -49,7 +51,9 @@ func newStatusCommand(a *app) *cobra.Command {
 
 Every node is asked directly, so this answers within 2 seconds even without a
 quorum. It fails only if no node replies, or with --check if there is a problem.
-Warnings fail only --check --strict. Each finding is listed with its next step.`,
+--check asks again for up to a second if a change of leader could explain the
+problems. Warnings fail only --check --strict. Each finding is listed with its
+next step.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if isStrict && !requireHealthy {
@@ -67,7 +71,12 @@ Warnings fail only --check --strict. Each finding is listed with its next step.`
 				}
 				nodes = cfg.Nodes
 			}
+			deadline := time.Now().Add(timing.ElectionFindingDelay)
 			status := combineReplies(adminclient.FetchAllStatuses(command.Context(), clientConfig), nodes)
+			for requireHealthy && health.MayBeElection(status.Findings) && time.Now().Before(deadline) {
+				time.Sleep(timing.ElectionFindingPollInterval)
+				status = combineReplies(adminclient.FetchAllStatuses(command.Context(), clientConfig), nodes)
+			}
 			if err := a.print(status, func(w io.Writer) { status.writeText(w, showShards) }); err != nil {
 				return err
 			}

@@ -154,20 +154,33 @@ func checkRemovalRequest(replies []Reply, site string, request *plimsollv1.Proce
 // checkUnexportedCommits returns the refusal that request would get from the standby of primary for giving up lost commits.
 // It sets request.Force if primary knows that there are none, because a new control leader of the standby would not.
 func checkUnexportedCommits(ctx context.Context, config client.Config, primary *plimsollv1.SiteStatus, request *plimsollv1.ProcedureRequest) error {
-	if request.Force || primary.LostBatchCount == 0 && primary.UnreportedShardCount == 0 {
-		request.Force = request.Force || primary.Available && primary.GetStandby().GetLimitLiftedReason() == ""
+	if request.Force || acceptIfAllExported(primary, request) {
 		return nil
 	}
 	// The standby knows which shards hold them, unless it has lost its control leader with the nodes.
-	ctx, cancel := context.WithTimeout(ctx, timing.ProcedureReadinessTimeout)
+	planContext, cancel := context.WithTimeout(ctx, timing.ProcedureReadinessTimeout)
 	defer cancel()
 	plan := request.CloneVT()
 	plan.DryRun = true
-	if procedure, err := RunProcedure(ctx, config, primary.OtherSite, plan, nil); procedure != nil {
+	if procedure, err := RunProcedure(planContext, config, primary.OtherSite, plan, nil); procedure != nil {
 		return err
+	}
+	// The primary's shards are unreported for a moment after each change of its mode, such as a suspension.
+	current, isFound := selectBestReply(FetchAllStatuses(ctx, config), SiteSelector{Name: primary.Site}.matches)
+	if isFound && current.Status.Role == plimsollv1.SiteRole_PRIMARY && current.Status.Available && acceptIfAllExported(current.Status, request) {
+		return nil
 	}
 	return fmt.Errorf("the silent nodes of site %q may hold lost commits that are not in the reconciliation log yet: "+
 		"start them and repeat the command, or pass --force to give those commits up", primary.OtherSite)
+}
+
+// acceptIfAllExported reports whether primary knows of no unexported commit, and sets request.Force if it would know of any.
+func acceptIfAllExported(primary *plimsollv1.SiteStatus, request *plimsollv1.ProcedureRequest) bool {
+	if primary.LostBatchCount > 0 || primary.UnreportedShardCount > 0 {
+		return false
+	}
+	request.Force = primary.Available && primary.GetStandby().GetLimitLiftedReason() == ""
+	return true
 }
 
 func listSilentNodes(replies []Reply, nodes []*plimsollv1.NodeDescription) (silentNodes []uint32) {

@@ -77,6 +77,16 @@ func CheckDeployment(sites []*pb.SiteStatus) []Finding {
 	return SortBySeverity(findings)
 }
 
+// electionKinds are the problems that a healthy site has for a moment while a leadership moves.
+var electionKinds = []string{"no_control_leader", "leaderless_shards", "unavailable", "unavailable_node", "under_replicated_shards", "lagging_control_replicas"}
+
+// MayBeElection reports whether findings has problems, and a change of leader could explain all of them.
+func MayBeElection(findings []Finding) bool {
+	isProblem := func(finding Finding) bool { return finding.Severity == Problem }
+	hasOtherCause := func(finding Finding) bool { return isProblem(finding) && !slices.Contains(electionKinds, finding.Name) }
+	return slices.ContainsFunc(findings, isProblem) && !slices.ContainsFunc(findings, hasOtherCause)
+}
+
 // SortBySeverity moves the problems before the warnings, in place, and returns findings.
 func SortBySeverity(findings []Finding) []Finding {
 	slices.SortStableFunc(findings, func(a, b Finding) int { return cmp.Compare(a.Severity, b.Severity) })

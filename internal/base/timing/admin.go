@@ -18,6 +18,9 @@ const (
 	NodeRestartTimeout = 5 * time.Second
 	// FailureDetectionTime is enough for a site to notice that a node has gone silent.
 	FailureDetectionTime = time.Second
+	// ElectionFindingDelay is enough for a new leader to hear from its followers and report them.
+	ElectionFindingDelay        = time.Second
+	ElectionFindingPollInterval = 100 * time.Millisecond
 	// VerificationPinTTL covers the time until every replica has taken its own pin.
 	VerificationPinTTL = time.Minute
 	// AdminStatusTimeout bounds connecting to a node and reading its status.

@@ -10,6 +10,7 @@ import (
 
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
@@ -68,6 +69,10 @@ func (t *trial) stopWatchedNode(node kv.NodeID) {
 	defer cancel()
 	var watch healthpb.Health_WatchClient
 	t.waitUntil(fmt.Sprintf("a health watch on node %d", node), func(context.Context) (err error) {
+		// This call closes a connection whose certificate has been retired, which the node would otherwise do under the watch.
+		if _, err = t.connections[node].GetStatus(ctx, &pb.GetStatusRequest{}); err != nil {
+			return err
+		}
 		if watch, err = healthpb.NewHealthClient(t.connections[node]).Watch(ctx, &healthpb.HealthCheckRequest{}); err == nil {
 			_, err = watch.Recv()
 		}
