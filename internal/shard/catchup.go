@@ -280,6 +280,9 @@ func (i *importer) installDiff(metadata []storage.Meta) {
 	progress := c.target.GetProgress()
 	i.env.Logger().Info("installing a row diff", "shard", i.shard, "rows", progress.RowCount, "bytes", progress.RowBytes, "used_digests", progress.UsesDigests)
 	i.reopen(func() error {
+		if err := i.store.StorePendingPins(); err != nil {
+			return err
+		}
 		if err := c.target.Install(metadata); err != nil {
 			return err
 		}

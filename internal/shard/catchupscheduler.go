@@ -5,7 +5,9 @@ import "github.com/jinhai-freight/plimsoll/internal/base/wire"
 // The replicas of a worker share a limit on their row diffs, and the rate of their refills.
 
 func (s *replicaSet) tickCatchUp(r *replica) {
-	r.exports.source.Tick()
+	if r.exports.source.Tick(); s.budgets.isDiskSpaceLow {
+		r.exports.source.ReleaseForSpace()
+	}
 	c := r.imports.catchUp
 	if c == nil {
 		s.maybeStartCatchUp(r)

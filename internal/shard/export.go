@@ -74,7 +74,7 @@ func (e *exporter) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) 
 func (e *exporter) newRefillOffer(snapshot *storage.PinnedSnapshot, at kv.Timestamp) rowdiff.Offer {
 	return rowdiff.Offer{Snapshot: snapshot, OutlastsOutage: true, OnProgress: func() {}, History: e.state.DescribeHistory(0, at), WallTimes: &wire.RefillWallTimes{
 		EarliestWallTime: e.state.GetEarliestWallTime(at), WallTime: e.state.GetWallTime(at), StartWallTime: e.env.WallTime().UnixNano(),
-	}}
+	}, EncodeMeta: e.state.ExportOutcomes(at)}
 }
 
 func (e *exporter) close() {

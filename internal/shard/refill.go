@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
 // refill is a standby leader's row diff from the primary, for a shard that the
@@ -22,6 +23,8 @@ type refill struct {
 	// rowsTimestamp is that of the fetched rows, or zero until it is known. It is later if the primary has no pin at timestamp.
 	rowsTimestamp kv.Timestamp
 	phase         refillPhase
+	// outcomes is set once the fetch is complete.
+	outcomes shardstate.RefillOutcomes
 	// isRetained means that the staged diff is durable, and outlasts its leader.
 	isRetained bool
 	// takeoverTime is when a follower campaigns to install a retained diff, or zero.
@@ -183,7 +186,7 @@ func (i *importer) installRefill(c *catchUp, l *standbyLeader) {
 	if !isOwnRecord {
 		return
 	}
-	metadata := i.state.BuildRefillMetadata(i.raft.AppliedPosition(), c.wallTimes, c.sourceHistory)
+	metadata := i.state.BuildRefillMetadata(i.raft.AppliedPosition(), c.wallTimes, c.sourceHistory, c.refill.outcomes)
 	c.refill = nil
 	// A replica cannot close itself from within Apply.
 	i.env.Post(func() { i.installDiff(metadata) })

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
 // The first shard that installs its refill ends the old cut, and the new one needs every other staged diff.
@@ -18,12 +19,12 @@ var errRefillObsolete = errors.New("the shard no longer needs the staged rows")
 
 // stageRefill is called once the fetch is complete. A stale shard has no cut to preserve.
 func (i *importer) stageRefill(c *catchUp) {
-	c.refill.rowsTimestamp = c.target.Timestamp()
+	c.refill.rowsTimestamp, c.refill.outcomes = c.target.Timestamp(), shardstate.DecodeRefillOutcomes(c.target.Meta())
 	if i.state.IsStale() || !i.site.Allows(version.V3) {
 		c.refill.phase = refillStaged
 		return
 	}
-	description := wire.Marshal(&wire.StagedRefill{Timeline: c.refill.timeline, History: c.sourceHistory, WallTimes: c.wallTimes})
+	description := wire.Marshal(&wire.StagedRefill{Timeline: c.refill.timeline, History: c.sourceHistory, WallTimes: c.wallTimes, Outcomes: c.refill.outcomes})
 	var err error
 	i.jobs.runInfallible(func() { err = c.target.Retain(description) }, func() {
 		if err != nil {
@@ -45,7 +46,7 @@ func (i *importer) resumeRefill() error {
 		return fmt.Errorf("decode the description of the staged refill: %w", err)
 	}
 	i.catchUp = &catchUp{target: target, wallTimes: staged.WallTimes, sourceHistory: staged.History, refill: &refill{
-		timeline: staged.Timeline, rowsTimestamp: target.Timestamp(), phase: refillStaged, isRetained: true,
+		timeline: staged.Timeline, rowsTimestamp: target.Timestamp(), outcomes: staged.Outcomes, phase: refillStaged, isRetained: true,
 	}}
 	return nil
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"iter"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
@@ -39,6 +40,9 @@ type Base interface {
 	// Pin keeps the rows and the timestamp of view across restarts, until Unpin. It does
 	// nothing while the base has a format that cannot record pins.
 	Pin(name string, view View) error
+	// PinWithChanges is Pin for the rows that result from applying the ascending changes to view, which then
+	// have timestamp. A nil view has no rows. It does not change the rows of the base.
+	PinWithChanges(name string, view View, timestamp kv.Timestamp, changes iter.Seq[Change]) error
 	// Unpin forgets name, if it is known. Open views stay readable.
 	Unpin(name string) error
 	// OpenPins returns a new View for each pinned name.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diffpb"
@@ -25,6 +26,8 @@ type Export struct {
 	openSnapshot func() *Snapshot
 	// snapshot is open during a request.
 	snapshot *Snapshot
+	// getMeta, if not nil, replaces the metadata of the snapshot.
+	getMeta func() []Meta
 	// changed continues where the last request ended.
 	changed *changedKeys
 	// imageView is the view whose image was offered, or nil.
@@ -34,6 +37,9 @@ type Export struct {
 
 // NewExport returns a source for the state of snapshot.
 func (snapshot *Snapshot) NewExport() *Export { return &Export{openSnapshot: snapshot.clone} }
+
+// ReplaceMeta makes the Export serve the result of encode, which must ascend by Key, as its metadata. Serve calls encode at most once.
+func (export *Export) ReplaceMeta(encode func() []Meta) { export.getMeta = sync.OnceValue(encode) }
 
 // Serve answers a request from Import.NextRequest. It blocks. A repeated request
 // gets the same response.
@@ -115,8 +121,15 @@ func (response *responseBuilder) addRow(row kv.Row) {
 	response.remainingBytes -= len(row.Value)
 }
 
+func (export *Export) readMeta() ([]Meta, error) {
+	if export.getMeta != nil {
+		return export.getMeta(), nil
+	}
+	return export.snapshot.ReadMeta()
+}
+
 func (export *Export) serveMeta(request *diffpb.MetaRequest, response *responseBuilder) error {
-	meta, err := export.snapshot.ReadMeta()
+	meta, err := export.readMeta()
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -111,6 +112,32 @@ func (s *Store) ListPendingPins(upTo kv.Timestamp) (timestamps []kv.Timestamp) {
 	}
 	slices.Sort(timestamps)
 	return timestamps
+}
+
+// StorePendingPins makes the named snapshots that no checkpoint has stopped at survive the closing of the Store.
+// It blocks, and nothing else may use the Store meanwhile. An Import needs it, because it replaces their commits.
+func (s *Store) StorePendingPins() error {
+	for _, pinned := range s.pins {
+		if pinned.name == "" || !pinned.isPending() {
+			continue
+		}
+		view, delta := pinned.current.view.View, pinned.current.delta
+		if _, isEmpty := view.(emptyView); isEmpty {
+			view = nil
+		}
+		delta.sortInBackground()
+		err := s.base.PinWithChanges(pinned.name, view, pinned.timestamp, func(yield func(Change) bool) {
+			cursor := delta.newCursor(kv.Range{})
+			for change, ok := cursor.next(); ok && yield(change); {
+				change, ok = cursor.next()
+			}
+		})
+		if err != nil {
+			return fmt.Errorf("store the snapshot pinned at %v: %w", pinned.timestamp, err)
+		}
+		pinned.isDurable = true
+	}
+	return nil
 }
 
 // rebasePins moves the snapshots that the base has not passed to its current view.

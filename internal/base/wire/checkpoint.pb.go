@@ -191,8 +191,10 @@ type StagedRefill struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Timeline uint64                 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// The primary's, as of the rows' timestamp.
-	History       *History         `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
-	WallTimes     *RefillWallTimes `protobuf:"bytes,3,opt,name=wall_times,json=wallTimes,proto3" json:"wall_times,omitempty"`
+	History   *History         `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	WallTimes *RefillWallTimes `protobuf:"bytes,3,opt,name=wall_times,json=wallTimes,proto3" json:"wall_times,omitempty"`
+	// A shardstate.RefillOutcomes.
+	Outcomes      []byte `protobuf:"bytes,4,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,13 @@ func (x *StagedRefill) GetWallTimes() *RefillWallTimes {
 	return nil
 }
 
+func (x *StagedRefill) GetOutcomes() []byte {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
 var File_internal_base_wire_checkpoint_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_checkpoint_proto_rawDesc = "" +
@@ -269,12 +278,13 @@ const file_internal_base_wire_checkpoint_proto_rawDesc = "" +
 	"\x10refill_wall_time\x18\r \x01(\x03R\x0erefillWallTime\x12>\n" +
 	"\fincarnations\x18d \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x124\n" +
 	"\tlog_index\x18x \x01(\v2\x17.plimsoll.wire.LogIndexR\blogIndex\x12'\n" +
-	"\x0funchecked_epoch\x18e \x01(\x04R\x0euncheckedEpoch\"\x9b\x01\n" +
+	"\x0funchecked_epoch\x18e \x01(\x04R\x0euncheckedEpoch\"\xb7\x01\n" +
 	"\fStagedRefill\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x120\n" +
 	"\ahistory\x18\x02 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12=\n" +
 	"\n" +
-	"wall_times\x18\x03 \x01(\v2\x1e.plimsoll.wire.RefillWallTimesR\twallTimesB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
+	"wall_times\x18\x03 \x01(\v2\x1e.plimsoll.wire.RefillWallTimesR\twallTimes\x12\x1a\n" +
+	"\boutcomes\x18\x04 \x01(\fR\boutcomesB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_checkpoint_proto_rawDescOnce sync.Once

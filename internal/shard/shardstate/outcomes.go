@@ -86,8 +86,12 @@ func (t *outcomeTable) get(id kv.TxnID) (result outcome, found bool) {
 
 func (t *outcomeTable) add(id kv.TxnID, result outcome) {
 	t.insert(id, result)
-	t.journal = binary.BigEndian.AppendUint64(id.Append(t.journal), uint64(result.commitTimestamp))
-	t.journal = binary.BigEndian.AppendUint64(t.journal, uint64(result.fingerprint))
+	t.journal = appendOutcome(t.journal, id, result)
+}
+
+func appendOutcome(journal []byte, id kv.TxnID, result outcome) []byte {
+	journal = binary.BigEndian.AppendUint64(id.Append(journal), uint64(result.commitTimestamp))
+	return binary.BigEndian.AppendUint64(journal, uint64(result.fingerprint))
 }
 
 func (t *outcomeTable) insert(id kv.TxnID, result outcome) {

@@ -46,17 +46,24 @@ func (s *State) markStale(validUpTo kv.Timestamp) {
 func (s *State) applyRefill(timestamp kv.Timestamp) {
 	s.markStale(kv.MaxTimestamp)
 	s.staleness.IsRefilled, s.prepares = true, prepareTable{}
-	// The outcomes up to timestamp are unknown here, so they count as forgotten.
+	// The outcomes up to timestamp are unknown here, so they count as forgotten until the refill brings them.
 	s.closed, s.resolved, s.gcThreshold = timestamp, timestamp, max(s.gcThreshold, timestamp)
 }
 
 // BuildRefillMetadata returns the metadata for a base that has every commit up
 // to ResolvedTimestamp(). position must be that of the refill record.
-func (s *State) BuildRefillMetadata(position *wire.LogPosition, times *wire.RefillWallTimes, history *wire.History) []storage.Meta {
+func (s *State) BuildRefillMetadata(position *wire.LogPosition, times *wire.RefillWallTimes, history *wire.History, outcomes RefillOutcomes) []storage.Meta {
 	state := s.describe(position)
 	state.LastCommitTimestamp, state.Incarnations = uint64(s.resolved), history.GetIncarnations()
 	// The primary has no earliest time for a pinned timestamp that its checkpoint has passed.
 	state.EarliestWallTime = max(state.EarliestWallTime, times.GetEarliestWallTime())
 	state.WallTime, state.RefillWallTime = times.GetWallTime(), times.GetStartWallTime()
-	return new(persistedMeta).updateLost([]storage.Meta{EncodeCheckpoint(state)}, s.lost)
+	var metadata []storage.Meta
+	if gcThreshold, journal, isComplete := outcomes.split(); isComplete {
+		state.GcThreshold = uint64(gcThreshold)
+		if len(journal) > 0 {
+			metadata = append(metadata, storage.Meta{Key: refillChunkKey, Value: journal})
+		}
+	}
+	return new(persistedMeta).updateLost(append(metadata, EncodeCheckpoint(state)), s.lost)
 }

@@ -1,9 +1,12 @@
 package diskbase
 
 import (
+	"cmp"
+	"iter"
 	"strings"
 	"sync"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
 	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
@@ -49,23 +52,56 @@ func (b *base) Pin(name string, pinned storage.View) error {
 	if !isOwn || source.levels != nil || !b.format.allowsTiers() {
 		return b.Unpin(name)
 	}
-	timestamp := source.Timestamp()
-	stored := &state{FormatVersion: formatVersion, Timestamp: timestamp, HistoryStart: timestamp, Tiers: source.state.Tiers}
 	return b.withPins(func() error {
-		return source.withRows(func() error {
-			// After a failure the file may be durable, so this reference is never released.
-			tables := source.tables.Acquire()
-			if err := b.writeState(nextPinName, stored); err != nil {
-				return err
-			}
-			if err := b.renameDurably(nextPinName, name+pinExtension); err != nil {
-				return err
-			}
-			b.pins.remove(name)
-			b.pins.byName[name] = pin{stored, tables}
-			return nil
-		})
+		return source.withRows(func() error { return b.storePin(name, source.Timestamp(), source.tables.Acquire()) })
 	})
+}
+
+// PinWithChanges does not keep a view that has rows in the levels either.
+func (b *base) PinWithChanges(name string, pinned storage.View, timestamp kv.Timestamp, changes iter.Seq[storage.Change]) error {
+	source, isOwn := pinned.(*view)
+	if pinned != nil && (!isOwn || source.levels != nil) || !b.format.allowsTiers() {
+		return b.Unpin(name)
+	}
+	return b.withPins(func() error {
+		builder := b.tree.NewBuilder(tiers.BatchWrites)
+		defer builder.Abort()
+		for change := range changes {
+			if err := builder.Add(change); err != nil {
+				return err
+			}
+		}
+		edit, err := builder.FinishBatch()
+		if err := cmp.Or(err, fsutil.SyncDirectory(b.fs, b.directory)); err != nil {
+			return err
+		}
+		pinTables := func(older *tiers.Version) error {
+			tables, err := b.tree.Derive(older, edit)
+			if err != nil {
+				return err
+			}
+			return b.storePin(name, timestamp, tables)
+		}
+		if source == nil {
+			return pinTables(nil)
+		}
+		return source.withRows(func() error { return pinTables(source.tables) })
+	})
+}
+
+// storePin requires the mutex of the pins, and takes over the reference to tables.
+// After a failure the file may be durable, so that reference is never released.
+func (b *base) storePin(name string, timestamp kv.Timestamp, tables *tiers.Version) error {
+	stored := &state{FormatVersion: formatVersion, Timestamp: timestamp, HistoryStart: timestamp, Tiers: tables.GetManifest()}
+	if err := b.writeState(nextPinName, stored); err != nil {
+		return err
+	}
+	if err := b.renameDurably(nextPinName, name+pinExtension); err != nil {
+		return err
+	}
+	b.pins.remove(name)
+	b.pins.byName[name] = pin{stored, tables}
+	return nil
 }
 
 func (b *base) Unpin(name string) error {

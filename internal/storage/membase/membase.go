@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"maps"
 	"slices"
 	"sort"
@@ -104,6 +105,20 @@ func (b *base) Pin(name string, view storage.View) error {
 	return b.updatePins(func(pins map[string]storage.View) {
 		pins[name] = &state{timestamp: pinned.timestamp, rows: pinned.rows, historyStart: pinned.timestamp}
 	})
+}
+
+func (b *base) PinWithChanges(name string, view storage.View, timestamp kv.Timestamp, changes iter.Seq[storage.Change]) error {
+	var rows []kv.Row
+	if view != nil {
+		rows = view.(*state).rows
+	}
+	var copied batch
+	for change := range changes {
+		if err := copied.Append(change); err != nil {
+			return err
+		}
+	}
+	return b.Pin(name, &state{timestamp: timestamp, rows: mergeChanges(rows, copied.changes)})
 }
 
 func (b *base) Unpin(name string) error {

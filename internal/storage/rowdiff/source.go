@@ -31,9 +31,11 @@ type Offer struct {
 	WallTimes       *wire.RefillWallTimes
 	// History is passed with the first response.
 	History *wire.History
+	// EncodeMeta, if not nil, is passed to storage.Export.ReplaceMeta.
+	EncodeMeta func() []storage.Meta
 	// OnProgress is called for every new request and every probe.
 	OnProgress func()
-	// OutlastsOutage keeps the transfer open for timing.DiffOutageTimeout, unless another one needs its slot.
+	// OutlastsOutage keeps the transfer open for timing.DiffOutageTimeout, unless another one needs its slot or has the same target.
 	OutlastsOutage bool
 }
 
@@ -48,6 +50,8 @@ type Source struct {
 type export struct {
 	Offer
 	id            uint64
+	target        kv.NodeID
+	isWithinSite  bool
 	rows          *storage.Export
 	sequence      uint64
 	lastUse       time.Duration
@@ -79,7 +83,7 @@ func (s *Source) Serve(from kv.NodeID, request *wire.DiffRequest, makeOffer func
 		s.answerProbe(from, request)
 		return
 	}
-	e := s.findOrOpenExport(request, makeOffer)
+	e := s.findOrOpenExport(from, request, makeOffer)
 	switch {
 	case e == nil && request.Sequence > 0:
 		s.env.Send(from, newResponse(request))
@@ -173,9 +177,13 @@ func (s *Source) isIdleFor(e *export, duration time.Duration) bool {
 	return !e.isServing && s.env.Now()-e.lastUse >= duration
 }
 
-func (s *Source) findOrOpenExport(request *wire.DiffRequest, makeOffer func() (Offer, bool)) *export {
+func (s *Source) findOrOpenExport(from kv.NodeID, request *wire.DiffRequest, makeOffer func() (Offer, bool)) *export {
 	if e := s.findExport(request.TransferId); e != nil || request.Sequence != 1 {
 		return e
+	}
+	for _, earlier := range s.exports {
+		// A replica fetches one diff at a time. The request may be a delayed one, so the other transfer must still stall.
+		earlier.OutlastsOutage = earlier.OutlastsOutage && earlier.target != from
 	}
 	if len(s.exports) >= maxExportCount {
 		s.closeExports(func(e *export) bool { return s.isIdleFor(e, timing.DiffStallTimeout) })
@@ -187,7 +195,12 @@ func (s *Source) findOrOpenExport(request *wire.DiffRequest, makeOffer func() (O
 	if !ok {
 		return nil
 	}
-	e := &export{Offer: offer, id: request.TransferId, rows: offer.Snapshot.NewExport()}
+	e := &export{Offer: offer, id: request.TransferId, target: from, isWithinSite: request.Timeline == 0, rows: offer.Snapshot.NewExport()}
+	if offer.EncodeMeta != nil {
+		e.rows.ReplaceMeta(offer.EncodeMeta)
+		// The Export frees what the function refers to after its one call.
+		e.EncodeMeta = nil
+	}
 	s.exports = append(s.exports, e)
 	return e
 }
@@ -197,6 +210,11 @@ func (s *Source) Tick() {
 	s.closeExports(func(e *export) bool {
 		return e.isFinished && !e.isServing || s.isIdleFor(e, timing.DiffOutageTimeout) || !e.OutlastsOutage && s.isIdleFor(e, timing.DiffStallTimeout)
 	})
+}
+
+// ReleaseForSpace ends the stalled transfers within the site, whose snapshots keep tables that merges have replaced.
+func (s *Source) ReleaseForSpace() {
+	s.closeExports(func(e *export) bool { return e.isWithinSite && s.isIdleFor(e, timing.DiffStallTimeout) })
 }
 
 // Close ends all transfers. No job may be running.

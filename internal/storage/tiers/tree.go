@@ -26,6 +26,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diskread"
 	"github.com/jinhai-freight/plimsoll/internal/storage/table"
 )
@@ -177,6 +178,23 @@ func (tree *Tree) Apply(edit *Edit) (Manifest, error) {
 	tree.mutex.Unlock()
 	previous.Release()
 	return next.GetManifest(), err
+}
+
+// Derive returns the result of edit on source, or on no rows if that is nil, and takes over the tables
+// of edit. The current Version does not change. Unless it fails, the caller must release the result.
+func (tree *Tree) Derive(source *Version, edit *Edit) (*Version, error) {
+	defer edit.Discard()
+	draft := layout{partitions: []partition{newPartition(kv.Range{})}}
+	if source != nil {
+		draft = layout{sequence: source.sequence, partitions: source.clonePartitions()}
+	}
+	if err := edit.applyTo(&draft); err != nil {
+		return nil, err
+	}
+	derived := tree.newVersion(draft)
+	// Its first reads load the filters of the runs that have become upper ones.
+	derived.isLoaded.Store(false)
+	return derived, nil
 }
 
 // KeepFiles stops the deletion of tables for good.

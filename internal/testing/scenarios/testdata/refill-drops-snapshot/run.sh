@@ -1,7 +1,6 @@
 #!/bin/bash
 # A snapshot is opened on the standby during an outage of the link, which ends with a refill.
 # The control writes so little that the change stream suffices. HOLD_SECONDS prolongs the outage.
-# expected-failure: ^FAIL: the open snapshot is unreadable .*snapshot expired
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 generate_large_rows() { head -c $(($1 * 75000)) /dev/urandom | base64 -w 100000 | awk '{ printf "{\"key\":\"row/%05d\",\"value\":\"%s\"}\n", NR, $0 }'; }
