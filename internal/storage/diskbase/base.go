@@ -157,6 +157,7 @@ func (b *base) Close() (err error) {
 		err = errors.Join(err, source.close())
 	}
 	b.engine.setBase(b.shard, nil)
+	b.engine.releaseMigrationSpace(b)
 	return err
 }
 

@@ -89,11 +89,12 @@ type Options struct {
 
 // Engine implements storage.Engine. It is safe for concurrent use.
 type Engine struct {
-	directory   string
-	options     Options
-	environment tiers.Environment
-	levelsCache levelsCache
-	scheduler   *compactionScheduler
+	directory       string
+	options         Options
+	environment     tiers.Environment
+	levelsCache     levelsCache
+	scheduler       *compactionScheduler
+	migrationBudget migrationBudget
 	// compactionLimiter has a token for each byte that compactions may write.
 	compactionLimiter *rate.Limiter
 	// writtenBytes counts the bytes of batches and compactions, and compactedBytes those of compactions.
@@ -142,6 +143,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		scheduler:   newCompactionScheduler(options.CompactionConcurrency),
 		bases:       map[kv.ShardID]*base{},
 
+		migrationBudget:   migrationBudget{reservedBytes: map[*base]int64{}},
 		compactionLimiter: rate.NewLimiter(defaultMinCompactionRate, 4*writeBufferBytes),
 	}
 	engine.environment.FS = &bufferedFS{options.FS, engine}

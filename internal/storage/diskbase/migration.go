@@ -75,11 +75,15 @@ func (b *base) runMigrationStep() (bool, error) {
 	}
 	// Even without rows, the state must first tell recovery not to open what is left of the levels.
 	if current.hasLevels() || current.FormatVersion == levelsFormatVersion {
+		if !b.engine.reserveMigrationSpace(b) {
+			return false, nil
+		}
 		return true, b.moveRows(source, current.LevelsStart)
 	}
 	b.commitMutex.Lock()
 	b.levels.Store(nil)
 	b.commitMutex.Unlock()
+	defer b.engine.releaseMigrationSpace(b)
 	if err := source.close(); err != nil {
 		return true, err
 	}

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Measures the peak size of a node's tables during the migration, under one write per second and without snapshots.
 # CONTROL=1 omits `upgrade finalize`.
-# expected-failure: ^FAIL: the tables grew from
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 previous_binary=$directory/plimsoll-previous
