@@ -84,7 +84,7 @@ func (l *standbyLeader) openLostRows(pacers *rowdiff.Pacers, stats *Stats) *lost
 			localShard: l.localShard, pacers: pacers, stats: stats, findSource: l.findSource, snapshot: snapshot, lostTimeline: staleness.LostTimeline,
 		}
 		rows.reader = rows.comparison
-	} else if staleness.Fork != nil && !staleness.IsDiverged {
+	} else if staleness.Fork != nil && (!staleness.IsDiverged || staleness.Fork.Rollback != nil) {
 		rows.commits = changehistory.NewLostReader(staleness.Fork, l.store, l.raft.GetAppliedLog(), l.scratch.Clone())
 	}
 	// The collector may still hold a sequence number of an earlier leader on this node.
@@ -114,12 +114,16 @@ func (rows *lostRows) readPage(sequence uint64) {
 }
 
 func (rows *lostRows) startCommitPageJob(sequence uint64) {
-	var batches []*wire.ChangeBatch
+	var selected []*wire.LostBatch
 	var hasMore bool
 	var damage error
+	scratch := rows.scratch.Clone()
 	rows.jobs.run(func() (err error) {
+		var batches []*wire.ChangeBatch
 		if batches, hasMore, err = rows.commits.ReadPage(); errors.Is(err, storage.ErrDamagedSegment) {
 			damage, err = err, nil
+		} else if err == nil {
+			selected, err = rows.staleness.Fork.SelectLostBatches(batches, rows.staleness.LostTimeline, scratch)
 		}
 		return err
 	}, func() {
@@ -131,9 +135,8 @@ func (rows *lostRows) startCommitPageJob(sequence uint64) {
 		}
 		// The empty batch carries the sequence of a page without commits.
 		page := []*wire.LostBatch{rows.newBatch(sequence, nil)}
-		for _, batch := range batches {
-			batch.Timeline = rows.staleness.LostTimeline
-			page = append(page, &wire.LostBatch{Sequence: sequence, ForkTimestamp: uint64(rows.staleness.Fork.Timestamp), Batch: batch})
+		for _, lost := range selected {
+			lost.Sequence, page = sequence, append(page, lost)
 		}
 		if gap := rows.commits.DescribeGap(); !hasMore && gap != nil {
 			rows.env.Logger().Warn("exporting rows, because some lost transactions are not retained", "shard", rows.shard, "cause", gap)

@@ -70,15 +70,16 @@ func (s *State) applyRollback(rollback *wire.Rollback) error {
 	if err := s.ApplyUpTo(s.resolved, math.MaxInt); err != nil {
 		return err
 	}
-	lost := slices.DeleteFunc(s.removeCommitsAbove(common), func(commit kv.Commit) bool {
-		isInherited := uint64(commit.Timestamp) <= rollback.UnknownUpTo && incarnation.ContainsCommit(rollback.InheritedCommits, commit)
-		return incarnation.ContainsCommit(rollback.SharedCommits, commit) || isInherited || uint64(commit.Timestamp) <= rollback.SharedUpTo
-	})
-	unknownCount := sort.Search(len(lost), func(index int) bool { return uint64(lost[index].Timestamp) > rollback.UnknownUpTo })
-	s.saveCommits(lost[:unknownCount], loss{timeline: rollback.Timeline, forkTimestamp: common, isDiverged: true, isOutcomeUnknown: true})
-	s.saveCommits(lost[unknownCount:], loss{timeline: rollback.Timeline, forkTimestamp: common, isDiverged: true})
+	passed := s.NewPassedFork(common)
+	unknown, lost := selectRolledBackCommits(rollback, s.removeCommitsAbove(common))
+	s.saveCommits(unknown, loss{timeline: rollback.Timeline, forkTimestamp: common, isDiverged: true, isOutcomeUnknown: true})
+	s.saveCommits(lost, loss{timeline: rollback.Timeline, forkTimestamp: common, isDiverged: true})
 	if hasLostRows := s.CheckpointTimestamp() > common; hasLostRows || s.staleness != nil {
 		if s.markStale(common); hasLostRows {
+			// A second rollback lacks the first one's list of shared commits, so only rows are exported.
+			if s.staleness.Fork = s.staleness.Fork.getLower(passed); !s.staleness.IsDiverged {
+				s.staleness.Fork.Rollback = rollback
+			}
 			s.staleness.LostTimeline, s.staleness.IsDiverged = rollback.Timeline, true
 		}
 	}
@@ -86,4 +87,14 @@ func (s *State) applyRollback(rollback *wire.Rollback) error {
 	s.rollbackCount++
 	s.logIndex = logIndex{}
 	return nil
+}
+
+// selectRolledBackCommits removes those that the primary has from commits, which ascend by timestamp. It may have the unknown ones too.
+func selectRolledBackCommits(rollback *wire.Rollback, commits []kv.Commit) (unknown, lost []kv.Commit) {
+	lost = slices.DeleteFunc(commits, func(commit kv.Commit) bool {
+		isInherited := uint64(commit.Timestamp) <= rollback.UnknownUpTo && incarnation.ContainsCommit(rollback.InheritedCommits, commit)
+		return incarnation.ContainsCommit(rollback.SharedCommits, commit) || isInherited || uint64(commit.Timestamp) <= rollback.SharedUpTo
+	})
+	unknownCount := sort.Search(len(lost), func(index int) bool { return uint64(lost[index].Timestamp) > rollback.UnknownUpTo })
+	return lost[:unknownCount], lost[unknownCount:]
 }

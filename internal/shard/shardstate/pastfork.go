@@ -13,6 +13,8 @@ import (
 // so only the archive and the log still have them whole. It is immutable.
 type PassedFork struct {
 	Timestamp kv.Timestamp
+	// Rollback is nil unless that record, and no other since, has set Timestamp.
+	Rollback *wire.Rollback
 	// modeVersion is that of the last Mode before the fork, and logIndex describes the log up to it.
 	modeVersion uint64
 	logIndex    logIndex
@@ -24,6 +26,33 @@ func (fork *PassedFork) getLower(later *PassedFork) *PassedFork {
 		return later
 	}
 	return &PassedFork{Timestamp: min(fork.Timestamp, later.Timestamp), modeVersion: fork.modeVersion, logIndex: fork.logIndex}
+}
+
+// SelectLostBatches returns the lost batches for batches, which have the commits above the fork, on timeline.
+func (fork *PassedFork) SelectLostBatches(batches []*wire.ChangeBatch, timeline uint64, scratch *wire.Scratch) (selected []*wire.LostBatch, err error) {
+	for _, batch := range batches {
+		if batch.Timeline = timeline; fork.Rollback == nil {
+			selected = append(selected, &wire.LostBatch{ForkTimestamp: uint64(fork.Timestamp), Batch: batch})
+			continue
+		}
+		commits, err := batch.DecodeCommits()
+		if err != nil {
+			return nil, err
+		}
+		unknown, lost := selectRolledBackCommits(fork.Rollback, commits)
+		for index, part := range [][]kv.Commit{unknown, lost} {
+			var encoded []byte
+			for _, commit := range part {
+				encoded = kv.AppendCommit(encoded, commit)
+			}
+			if len(encoded) > 0 {
+				selected = append(selected, &wire.LostBatch{ForkTimestamp: uint64(fork.Timestamp), OutcomeUnknown: index == 0, Diverged: true, Batch: &wire.ChangeBatch{
+					Timeline: timeline, After: batch.After, UpTo: batch.UpTo, WallTime: batch.WallTime, Commits: scratch.Compress(nil, encoded),
+				}})
+			}
+		}
+	}
+	return selected, nil
 }
 
 // ForkReplay derives the commits above a PassedFork from the log before it. It shares no mutable memory with the replica.
