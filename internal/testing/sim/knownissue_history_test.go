@@ -143,6 +143,11 @@ func (s *simulation) submitUnrecorded(m *machine, request *pb.Request, reply gat
 // checkChoiceOfMajority rolls two nodes back to before their shard's move. The operator keeps the other majority, as the runbook
 // describes. The row that write commits must then be live or exported. write must call rollBack, which crashes the site and starts those two nodes.
 func checkChoiceOfMajority(seed uint64, write func(s *simulation, p *process, key []byte, rollBack func() *machine)) error {
+	return checkChoiceWithReturningDisks(seed, false, write)
+}
+
+// checkChoiceWithReturningDisks is checkChoiceOfMajority. With returnsDisks, the operator then starts the nodes with the given-up disks, one at a time.
+func checkChoiceWithReturningDisks(seed uint64, returnsDisks bool, write func(s *simulation, p *process, key []byte, rollBack func() *machine)) error {
 	options := Options{Seed: seed, hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{}}}
 	return checkScriptAlone(options, func(s *simulation, p *process) {
 		majority, backups, _ := s.moveShardOffMajority(p)
@@ -161,7 +166,17 @@ func checkChoiceOfMajority(seed uint64, write func(s *simulation, p *process, ke
 		}
 		s.waitForEast(p, "the fence", func(state *wire.SiteState) bool { return slices.Contains(state.Fence.GetSplitShards(), 0) })
 		p.sleep(5 * time.Second)
+		givenUpDisks := s.copyDisks(p, majority, false)
 		s.giveUpMajority(p, majority)
+		for index := 0; returnsDisks && index < len(majority); index++ {
+			waitForReplicas := func() {
+				s.waitForEast(p, "the replicas", func(state *wire.SiteState) bool { return state.MembershipTarget == nil && s.checkReplicas(east) == nil })
+			}
+			waitForReplicas()
+			startFromBackups(majority[index:index+1], diskRestored, givenUpDisks[index:])
+			p.sleep(3 * time.Second)
+			waitForReplicas()
+		}
 		if final := s.readConvergedState(p); !final.hasRow(key) && len(s.listEntriesOfKeys(final, key)) == 0 {
 			s.fail("P8 export", "the acknowledged row %q is neither live nor exported", key)
 		}
@@ -239,11 +254,12 @@ func TestConsumerWithShortTimeoutLearnsOfDivergedHistory(t *testing.T) {
 }
 
 // A fenced site merges nothing, so the kept leader holds all that the other majority hands over in memory, up to a limit.
+// The rest is exported only if the given-up disks return after the promotion.
 func TestChoiceBetweenTwoMajoritiesExportsLargeHistory(t *testing.T) {
 	t.Parallel()
 	const valueBytes = 256 << 10
-	checkExport := func(valueCount int) error {
-		return checkChoiceOfMajority(0, func(s *simulation, p *process, key []byte, rollBack func() *machine) {
+	checkExport := func(valueCount int, returnsDisks bool) error {
+		return checkChoiceWithReturningDisks(0, returnsDisks, func(s *simulation, p *process, key []byte, rollBack func() *machine) {
 			m, random := rollBack(), rand.NewChaCha8([32]byte{})
 			for count := 0; count < valueCount; p.sleep(pollInterval) {
 				value := make([]byte, valueBytes)
@@ -258,6 +274,7 @@ func TestChoiceBetweenTwoMajoritiesExportsLargeHistory(t *testing.T) {
 			s.requirePut(p, m, key)
 		})
 	}
-	require.NoError(t, checkExport(2))
-	knownissue.RequireFailure(t, `^P8 export at .*: the acknowledged row .* is neither live nor exported$`, checkExport(70))
+	require.NoError(t, checkExport(2, false))
+	require.NoError(t, checkExport(70, true))
+	knownissue.RequireFailure(t, `^P8 export at .*: the acknowledged row .* is neither live nor exported$`, checkExport(70, false))
 }
