@@ -53,7 +53,9 @@ func (l *primaryLeader) receiveQuery(from kv.NodeID, request *wire.Query) {
 	}
 	id, fingerprint := request.TxnID(), kv.Fingerprint(request.Fingerprint)
 	if status := l.state.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
-		l.repeatVote(from, id, fingerprint, status)
+		if !l.mayHaveLostVotes() || !l.state.IsUncertain(status) {
+			l.repeatVote(from, id, fingerprint, status)
+		}
 		return
 	}
 	if !l.transactions.isLogSaturated() && !l.mayHaveLostVotes() {

@@ -20,6 +20,7 @@ func (s *localShard) addRecoveryRecords(entry *shardstate.EntryBuilder) {
 	if s.site.Allows(version.V3) {
 		descendants, _ := wire.ListDescendants(s.site.Timelines, s.state.Mode().Timeline)
 		record := &wire.Recovery{Timeline: s.site.Mode.Timeline, CommittedUpTo: uint64(s.getCompleteTimestamp()), MissedFork: uint64(wire.FindLowestFork(descendants))}
+		record.LastCommittedVote = uint64(s.state.GetLastVote())
 		if s.state.Mode().Version == 0 {
 			// A replica that has applied nothing has no timeline yet.
 			record.MissedFork = uint64(wire.FindLowestFork(s.site.Timelines[1:]))

@@ -516,6 +516,7 @@ func (m *LostChunk) CloneVT() *LostChunk {
 	r.OriginalForkTimestamp = m.OriginalForkTimestamp
 	r.RestoreCount = m.RestoreCount
 	r.TimelineAbandoned = m.TimelineAbandoned
+	r.Uncertain = m.Uncertain
 	if rhs := m.Participants; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2141,6 +2142,16 @@ func (m *LostChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Uncertain {
+		i--
+		if m.Uncertain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.TimelineAbandoned {
 		i--
 		if m.TimelineAbandoned {
@@ -3034,6 +3045,9 @@ func (m *LostChunk) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreCount))
 	}
 	if m.TimelineAbandoned {
+		n += 2
+	}
+	if m.Uncertain {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6998,6 +7012,26 @@ func (m *LostChunk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TimelineAbandoned = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uncertain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Uncertain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11334,6 +11368,26 @@ func (m *LostChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TimelineAbandoned = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uncertain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Uncertain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

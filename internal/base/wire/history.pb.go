@@ -499,9 +499,11 @@ type Recovery struct {
 	// The survivor's node, if every majority includes it or any one other voter. Otherwise zero.
 	BlockingVoter uint32 `protobuf:"varint,3,opt,name=blocking_voter,json=blockingVoter,proto3" json:"blocking_voter,omitempty"`
 	// The lowest fork that the survivor has missed, or the highest timestamp.
-	MissedFork    uint64 `protobuf:"varint,4,opt,name=missed_fork,json=missedFork,proto3" json:"missed_fork,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MissedFork uint64 `protobuf:"varint,4,opt,name=missed_fork,json=missedFork,proto3" json:"missed_fork,omitempty"`
+	// The highest vote or commit timestamp in the entries that the survivor knew to be committed.
+	LastCommittedVote uint64 `protobuf:"varint,5,opt,name=last_committed_vote,json=lastCommittedVote,proto3" json:"last_committed_vote,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -558,6 +560,13 @@ func (x *Recovery) GetBlockingVoter() uint32 {
 func (x *Recovery) GetMissedFork() uint64 {
 	if x != nil {
 		return x.MissedFork
+	}
+	return 0
+}
+
+func (x *Recovery) GetLastCommittedVote() uint64 {
+	if x != nil {
+		return x.LastCommittedVote
 	}
 	return 0
 }
@@ -786,13 +795,14 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12 \n" +
 	"\fshared_up_to\x18\x05 \x01(\x04R\n" +
 	"sharedUpTo\x12+\n" +
-	"\x11inherited_commits\x18\x06 \x03(\x06R\x10inheritedCommits\"\x96\x01\n" +
+	"\x11inherited_commits\x18\x06 \x03(\x06R\x10inheritedCommits\"\xc6\x01\n" +
 	"\bRecovery\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12&\n" +
 	"\x0fcommitted_up_to\x18\x02 \x01(\x04R\rcommittedUpTo\x12%\n" +
 	"\x0eblocking_voter\x18\x03 \x01(\rR\rblockingVoter\x12\x1f\n" +
 	"\vmissed_fork\x18\x04 \x01(\x04R\n" +
-	"missedFork\"G\n" +
+	"missedFork\x12.\n" +
+	"\x13last_committed_vote\x18\x05 \x01(\x04R\x11lastCommittedVote\"G\n" +
 	"\rCommonHistory\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12$\n" +
 	"\x0elast_kept_vote\x18\x02 \x01(\x04R\flastKeptVote\"\xa2\x02\n" +

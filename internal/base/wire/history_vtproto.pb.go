@@ -156,6 +156,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.CommittedUpTo = m.CommittedUpTo
 	r.BlockingVoter = m.BlockingVoter
 	r.MissedFork = m.MissedFork
+	r.LastCommittedVote = m.LastCommittedVote
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -589,6 +590,11 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastCommittedVote != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCommittedVote))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.MissedFork != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissedFork))
 		i--
@@ -908,6 +914,9 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.MissedFork != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissedFork))
+	}
+	if m.LastCommittedVote != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCommittedVote))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1919,6 +1928,25 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MissedFork |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCommittedVote", wireType)
+			}
+			m.LastCommittedVote = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCommittedVote |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3234,6 +3262,25 @@ func (m *Recovery) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MissedFork |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCommittedVote", wireType)
+			}
+			m.LastCommittedVote = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCommittedVote |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -336,7 +336,9 @@ type LostBatch struct {
 	// The commits are from another history of their timeline, so no later timeline has them.
 	Diverged bool `protobuf:"varint,100,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// If set, the batch is from a diverged replica with this history. The leader that serves it omits the commits of its own history (H9).
-	Origin        *History `protobuf:"bytes,101,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin *History `protobuf:"bytes,101,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The votes are from the end of one replica's log, which its group may have dropped. It needs deployment version 3.
+	Uncertain     bool `protobuf:"varint,102,opt,name=uncertain,proto3" json:"uncertain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +413,13 @@ func (x *LostBatch) GetOrigin() *History {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *LostBatch) GetUncertain() bool {
+	if x != nil {
+		return x.Uncertain
+	}
+	return false
 }
 
 // FetchLost asks a shard leader for its first lost batches above a sequence
@@ -739,14 +748,15 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\x10refill_timestamp\x18\x14 \x01(\x04R\x0frefillTimestamp\x120\n" +
 	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12#\n" +
 	"\rfencing_token\x18e \x01(\x06R\ffencingToken\x129\n" +
-	"\ffull_history\x18f \x01(\v2\x16.plimsoll.wire.HistoryR\vfullHistory\"\xf5\x01\n" +
+	"\ffull_history\x18f \x01(\v2\x16.plimsoll.wire.HistoryR\vfullHistory\"\x93\x02\n" +
 	"\tLostBatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x120\n" +
 	"\x05batch\x18\x03 \x01(\v2\x1a.plimsoll.wire.ChangeBatchR\x05batch\x12'\n" +
 	"\x0foutcome_unknown\x18\x04 \x01(\bR\x0eoutcomeUnknown\x12\x1a\n" +
 	"\bdiverged\x18d \x01(\bR\bdiverged\x12.\n" +
-	"\x06origin\x18e \x01(\v2\x16.plimsoll.wire.HistoryR\x06origin\"\x87\x02\n" +
+	"\x06origin\x18e \x01(\v2\x16.plimsoll.wire.HistoryR\x06origin\x12\x1c\n" +
+	"\tuncertain\x18f \x01(\bR\tuncertain\"\x87\x02\n" +
 	"\tFetchLost\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

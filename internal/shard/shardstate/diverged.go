@@ -55,7 +55,7 @@ func (s *State) SelectLostCommits(lost *wire.LostBatch) (*wire.LostBatch, error)
 		}
 	}
 	selected := &wire.LostBatch{
-		Sequence: lost.Sequence, ForkTimestamp: uint64(common), OutcomeUnknown: lost.OutcomeUnknown, Diverged: true,
+		Sequence: lost.Sequence, ForkTimestamp: uint64(common), OutcomeUnknown: lost.OutcomeUnknown, Uncertain: lost.Uncertain, Diverged: true,
 		Batch: &wire.ChangeBatch{Timeline: lost.Batch.Timeline, After: lost.Batch.After, UpTo: lost.Batch.UpTo, WallTime: lost.Batch.WallTime},
 	}
 	if len(encoded) > 0 {

@@ -139,6 +139,13 @@ func (s *State) savePrepares(forkTimestamp kv.Timestamp) {
 
 // saveCommits packs commits, which ascend by timestamp, into lost batches.
 func (s *State) saveCommits(commits []kv.Commit, cause loss) {
+	certain, uncertain := s.splitUncertainVotes(commits, cause.isOutcomeUnknown)
+	s.saveBatches(certain, cause)
+	cause.isUncertain = true
+	s.saveBatches(uncertain, cause)
+}
+
+func (s *State) saveBatches(commits []kv.Commit, cause loss) {
 	// The scratch of the state may hold the entry that is being applied.
 	for batch := range s.packCommits(slices.Values(commits), cause.forkTimestamp, s.scratch.Clone()) {
 		batch.Timeline = cause.timeline

@@ -11,6 +11,8 @@ type recoveryState struct {
 	timeline uint64
 	// completeUpTo is how far the shard has every commit.
 	completeUpTo kv.Timestamp
+	// lastCertainVote is kv.MaxTimestamp unless a later leader may have dropped the entries that follow that vote.
+	lastCertainVote kv.Timestamp
 }
 
 // GetRecoveredTimestamp returns the timestamp above which the shard may lack commits that other shards have.
@@ -48,14 +50,44 @@ func (s *State) GetLastVote() kv.Timestamp {
 // if the leader and the survivor, which accepted the entry in the leader's term, block every election.
 func (s *State) applyRecovery(record *wire.Recovery) {
 	s.updateResolved()
-	complete := kv.Timestamp(record.CommittedUpTo)
-	if count := len(s.incarnations); count > 0 && record.BlockingVoter != 0 {
-		if leader := s.incarnations[count-1].LeaderNode; leader != 0 && leader != record.BlockingVoter {
-			complete = max(complete, s.resolved)
+	complete, lastCertainVote := kv.Timestamp(record.CommittedUpTo), kv.Timestamp(record.LastCommittedVote)
+	if count := len(s.incarnations); count > 0 {
+		last := s.incarnations[count-1]
+		// A leader begins its incarnation when all earlier entries are committed.
+		lastCertainVote = max(lastCertainVote, kv.Timestamp(last.LastVote))
+		if record.BlockingVoter != 0 && last.LeaderNode != 0 && last.LeaderNode != record.BlockingVoter {
+			complete, lastCertainVote = max(complete, s.resolved), kv.MaxTimestamp
 		}
 	}
-	earlier, _ := s.GetRecoveredTimestamp()
-	s.recovery = &recoveryState{timeline: record.Timeline, completeUpTo: min(complete, earlier, kv.Timestamp(record.MissedFork))}
+	if s.recovery != nil {
+		complete, lastCertainVote = min(complete, s.recovery.completeUpTo), s.recovery.lastCertainVote
+	}
+	s.recovery = &recoveryState{timeline: record.Timeline, completeUpTo: min(complete, kv.Timestamp(record.MissedFork)), lastCertainVote: lastCertainVote}
+}
+
+// IsUncertain reports whether status may be from an entry that only `node recover` has committed, so
+// that the lost replicas may have reported another. An abort has no timestamp that would show its position.
+func (s *State) IsUncertain(status Status) bool {
+	if s.recovery == nil || s.recovery.lastCertainVote == kv.MaxTimestamp {
+		return false
+	}
+	return status.State == wire.TxnState_TXN_STATE_ABORTED || status.Timestamp > s.recovery.lastCertainVote
+}
+
+// splitUncertainVotes separates the commits, or the prepares if arePrepares is set, that a later leader may have aborted.
+// The decision of a cross-shard commit is true even in a dropped entry.
+func (s *State) splitUncertainVotes(commits []kv.Commit, arePrepares bool) (certain, uncertain []kv.Commit) {
+	if s.recovery == nil {
+		return commits, nil
+	}
+	for _, commit := range commits {
+		if commit.Timestamp > s.recovery.lastCertainVote && (arePrepares || commit.Participants.Len() == 0) {
+			uncertain = append(uncertain, commit)
+		} else {
+			certain = append(certain, commit)
+		}
+	}
+	return certain, uncertain
 }
 
 // maybeEndRecovery is called for the fork to mode. A fork that was decided without the recovery leaves it in force.

@@ -39,9 +39,10 @@ func isSameEntry(left, right []byte) bool {
 
 // part is one shard's share of an entry, while its chunks are being read.
 type part struct {
-	shard      kv.ShardID
-	mutations  kv.Mutations
-	chunkCount uint32
+	shard       kv.ShardID
+	mutations   kv.Mutations
+	chunkCount  uint32
+	isUncertain bool
 }
 
 func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
@@ -58,7 +59,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	var dependencies []kv.Dependency
 	var votes []uint64
 	var chunks []*wire.LostChunk
-	hasDecidedPart := false
+	hasDecidedPart, hasUncertainPart := false, false
 	for index, row := range rows {
 		if isMark(row) {
 			entry.State = pb.LostTransaction_State(row.Value[0])
@@ -68,6 +69,12 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 		if err != nil {
 			return nil, err
 		}
+		shard := kv.ShardID(binary.BigEndian.Uint16(row.Key[entryPrefixBytes:]))
+		if chunk.Uncertain && slices.Contains(completeShards, shard) {
+			// The certain copy of the part precedes this one.
+			continue
+		}
+		hasUncertainPart = hasUncertainPart || chunk.Uncertain
 		// Shards that have rolled back can differ in their forks. The lowest hides no client's write.
 		if index == 0 || chunk.ForkTimestamp < entry.ForkTimestamp {
 			entry.Timeline, entry.ForkTimestamp = chunk.Timeline, chunk.ForkTimestamp
@@ -75,8 +82,8 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 		participants, votes, chunks = chunk.Participants, append(votes, getVoteBound(id, chunk)), append(chunks, chunk)
 		hasDecidedPart = hasDecidedPart || !chunk.OutcomeUnknown
 		entry.CommitUnixMs, entry.OutcomeUnknown = time.Unix(0, chunk.WallTime).UnixMilli(), entry.OutcomeUnknown || chunk.OutcomeUnknown
-		if shard := kv.ShardID(binary.BigEndian.Uint16(row.Key[entryPrefixBytes:])); shard != current.shard {
-			current = part{shard: shard}
+		if shard != current.shard || chunk.Uncertain != current.isUncertain {
+			current = part{shard: shard, isUncertain: chunk.Uncertain}
 		}
 		current.mutations = append(current.mutations, chunk.Data...)
 		if current.chunkCount++; current.chunkCount == chunk.ChunkCount {
@@ -88,7 +95,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 			dependencies = append(dependencies, participants.Dependency())
 		}
 	}
-	entry.Complete = len(completeShards) > 0
+	entry.Complete = len(completeShards) > 0 && (hasDecidedPart || !hasUncertainPart)
 	for shard := range participants.All() {
 		if !slices.Contains(completeShards, shard) {
 			entry.Complete = false

@@ -52,6 +52,9 @@ const (
 	// holds the state of a settled entry, as one byte.
 	markSuffix = "\xff\xff\xff\xff"
 
+	// uncertainIndexBit is set in the chunk index of an uncertain part, which must not replace a certain copy.
+	uncertainIndexBit = 0x8000
+
 	formatVersion = 1
 	// maxChunkBytes keeps a row below kv.MaxValueBytes.
 	maxChunkBytes = 1 << 20
@@ -143,12 +146,15 @@ func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, timelin
 		id.timestamp, vote = kv.Timestamp(lost.ForkTimestamp)+1, commit.Timestamp
 	}
 	for index, data := range chunks {
+		if lost.Uncertain {
+			index |= uncertainIndexBit
+		}
 		key := id.getPrefix()
 		key = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(key, uint16(shard)), uint16(index))
 		rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: wire.Marshal(&wire.LostChunk{
 			FormatVersion: formatVersion, Timeline: timeline, ForkTimestamp: lost.ForkTimestamp, WallTime: lost.Batch.WallTime,
-			Participants: commit.Participants, ChunkCount: uint32(len(chunks)), Data: data, OutcomeUnknown: lost.OutcomeUnknown, VoteTimestamp: uint64(vote),
-			TimelineAbandoned: isAbandoned(timelines, timeline),
+			Participants: commit.Participants, ChunkCount: uint32(len(chunks)), Data: data, VoteTimestamp: uint64(vote),
+			OutcomeUnknown: lost.OutcomeUnknown || lost.Uncertain, Uncertain: lost.Uncertain, TimelineAbandoned: isAbandoned(timelines, timeline),
 		})})
 	}
 	return rows

@@ -50,3 +50,34 @@ func TestJoinKeepsDismissalOfUndecidedPart(t *testing.T) {
 	s.requirePendingCount(1, 1)
 	s.requireApply("incomplete", true, decided)
 }
+
+func (s *memorySite) mergeUncertainPrepare(shard uint32, part kv.Commit) string {
+	part.ID, part.Participants = kv.TxnID{High: 7}, kv.ShardList(nil).Append(0).Append(1)
+	return s.mergeBatch(shard, &wire.LostBatch{ForkTimestamp: firstFork, OutcomeUnknown: true, Uncertain: true}, 1, part)
+}
+
+func TestUncertainVoteNeedsProofOfItsCommit(t *testing.T) {
+	s := newMemorySite(t)
+	s.mergeUncertainPrepare(0, newWrite(150, "add a 1"))
+	undecided := s.mergePart(1, true, newWrite(160, "add b 1"))
+	s.requirePendingCount(1, 1)
+	s.requireApply("incomplete", true, undecided)
+
+	decided := s.mergePart(1, false, newWrite(160, "add b 1"))
+	s.requirePendingCount(1, 0)
+	s.requireApply("", false, decided)
+	s.requireValue("a", "1")
+	s.requireValue("b", "1")
+}
+
+func TestUncertainCommitKeepsItsCertainCopy(t *testing.T) {
+	for _, order := range [][]bool{{true, false}, {false, true}} {
+		s, commit, id := newMemorySite(t), newWrite(150, "add a 1"), ""
+		for _, isUncertain := range order {
+			id = s.mergeBatch(0, &wire.LostBatch{ForkTimestamp: firstFork, Uncertain: isUncertain}, 1, commit)
+		}
+		s.requirePendingCount(1, 0)
+		s.requireApply("", false, id)
+		s.requireValue("a", "1")
+	}
+}

@@ -427,7 +427,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "H7 a survivor trusts its own close record", test: "TestRecoveryDistrustsUncommittedCloseOfDeposedLeader",
-		original:    `&& leader != record.BlockingVoter`,
+		original:    `&& last.LeaderNode != record.BlockingVoter`,
 		replacement: ``,
 	},
 	{
@@ -684,6 +684,16 @@ var mutants = []mutant{
 		name: "P10 a restored disk is trusted", test: "TestRestoredDiskDoesNotVoteUntilAllVotersAnswer",
 		original:    `check: newStartupCheck(v, random(), isSuspect)`,
 		replacement: `check: &startupCheck{nonce: random(), hasReports: true, membership: v.Applied.CloneVT()}`,
+	},
+	{
+		name: "H7 a survivor exports its unreplicated votes as certain", test: "TestRecoveryExportsNoAbortedTransactionAsCommitted",
+		original:    `cause.isUncertain = true`,
+		replacement: `cause.isUncertain = false`,
+	},
+	{
+		name: "H7 a survivor answers with its unreplicated votes", test: "TestRecoveryExportsNoAbortedTransactionAsCommitted",
+		original:    `!l.mayHaveLostVotes() || !l.state.IsUncertain(status)`,
+		replacement: `true`,
 	},
 	{
 		name: "P8 rejoin --lost drops undecided prepares", test: "TestRejoinWithDestroyedShards",

@@ -63,9 +63,20 @@ func (s *simulation) indexExportedMarkers(final finalState) map[string]exportedM
 // checkUnknownOutcome requires that only a destroyed shard could have decided entry.
 func (s *simulation) checkUnknownOutcome(entry *pb.LostTransaction) {
 	s.counts["entry with an unknown outcome"]++
-	if entry.Complete || !slices.ContainsFunc(entry.MissingShards, s.isDestroyed) {
+	if entry.Complete || !slices.ContainsFunc(entry.MissingShards, s.isDestroyed) && !s.mayHaveUncertainVote(entry) {
 		s.fail("P8 export", "the entry {%v} has an unknown outcome, and the destroyed shards are %v", entry, s.faults.destroyedShards)
 	}
+}
+
+// mayHaveUncertainVote reports whether entry has all of its parts, of which one can be from the survivor of `node recover`.
+func (s *simulation) mayHaveUncertainVote(entry *pb.LostTransaction) bool {
+	id, _ := kv.DecodeTxnID(entry.TransactionId)
+	loss := s.faults.historyLoss
+	return loss != nil && loss.isRecovery && len(entry.MissingShards) == 0 && slices.ContainsFunc(s.history.transactionOrder, func(t *transaction) bool {
+		return t.id == id && slices.ContainsFunc(t.request.Mutations, func(mutation *pb.Mutation) bool {
+			return slices.Contains(s.faults.ledShards, kv.ShardOfKey(mutation.Key, s.scenario.deployment.ShardCount))
+		})
+	})
 }
 
 // lacksDestroyedPart reports whether a destroyed shard explains why entry is incomplete. The

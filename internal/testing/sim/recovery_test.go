@@ -112,9 +112,8 @@ func (s *simulation) loseMajority(p *process) {
 	for shard, group := range s.monitor.siteStates[east].Shards {
 		if slices.Contains(group.Nodes, order.LostNodes[0]) && slices.Contains(group.Nodes, order.LostNodes[1]) {
 			s.faults.destroyedShards = append(s.faults.destroyedShards, uint32(shard))
-			// Only a leader that has had a successor can have entries that were dropped.
-			if leaders := leadersByShard[uint32(shard)]; len(leaders) > 1 && slices.ContainsFunc(leaders, func(m *machine) bool { return !slices.Contains(lost, m) }) {
-				s.faults.historyLoss.deposedSurvivorShards = append(s.faults.historyLoss.deposedSurvivorShards, kv.ShardID(shard))
+			if slices.ContainsFunc(leadersByShard[uint32(shard)], func(m *machine) bool { return !slices.Contains(lost, m) }) {
+				s.faults.ledShards = append(s.faults.ledShards, kv.ShardID(shard))
 			}
 		}
 	}
@@ -336,9 +335,10 @@ func TestLostNodesWithoutAnyWitnessServeNoStaleRead(t *testing.T) {
 }
 
 // The leader of a shard logs a commit that reaches no follower, and its successor reports an abort. The control loses that leader's disk instead.
+// A cross-shard commit stays in doubt on its other shard until the recovery, so that shard queries the survivor.
 func TestRecoveryExportsNoAbortedTransactionAsCommitted(t *testing.T) {
 	t.Parallel()
-	checkExport := func(doesLeaderSurvive bool) error {
+	checkExport := func(doesLeaderSurvive, isCrossShard bool) error {
 		return checkScriptAlone(Options{standbyShapes: []siteShape{{}}}, func(s *simulation, p *process) {
 			leader, lost := s.splitReplicasOfFirstShard()
 			key := s.findKeyOfFirstShard(paddingPrefix)
@@ -349,31 +349,49 @@ func TestRecoveryExportsNoAbortedTransactionAsCommitted(t *testing.T) {
 			commit := &pb.CommitRequest{
 				TransactionId: kv.NewTxnID(kv.Timestamp(point.Timestamp).Epoch(), 0, 1).Append(nil), ReadPoint: point, Mutations: []*pb.Mutation{newPut(key, nil)},
 			}
+			for tag := 0; isCrossShard && len(commit.Mutations) == 1; tag++ {
+				if other := formatKey(paddingPrefix, tag); kv.ShardOfKey(other, s.scenario.deployment.ShardCount) != 0 {
+					commit.Mutations = append(commit.Mutations, newPut(other, nil))
+				}
+			}
 			healLog := s.dropMessages(func(from, _ *machine, message wire.Message) bool {
 				raft, isRaft := message.(*wire.Raft)
 				return isRaft && raft.Shard == 0 && from == leader
+			})
+			healQueries := s.dropMessages(func(_, _ *machine, message wire.Message) bool {
+				_, isQuery := message.(*wire.Query)
+				return isQuery && isCrossShard
 			})
 			s.submitUnrecorded(leader, &pb.Request{Commit: commit}, func(*pb.Response) {})
 			p.sleep(100 * time.Millisecond)
 			leader.crash(true)
 			healLog()
 			p.sleep(2 * time.Second)
-			if response := call(lost[0], &pb.Request{Resolve: &pb.ResolveRequest{Request: commit}}); response.GetResolve() == nil || response.Resolve.SizeVT() != 0 {
-				s.fail("setup", "Resolve returned {%v}, expected an abort", response)
+			if !isCrossShard {
+				if response := call(lost[0], &pb.Request{Resolve: &pb.ResolveRequest{Request: commit}}); response.GetResolve() == nil || response.Resolve.SizeVT() != 0 {
+					s.fail("setup", "Resolve returned {%v}, expected an abort", response)
+				}
 			}
 			if !doesLeaderSurvive {
 				lost[0] = leader
 			}
 			order, survivors := s.wipeMachines(lost)
 			s.recordHistoryLoss(&historyLoss{survivor: east})
+			healQueries()
 			leader.start()
 			s.runRecovery(p, survivors, order)
 			s.startLostNodes(order)
-			if slices.ContainsFunc(s.listEntriesOfKeys(s.readConvergedState(p), key), (*pb.LostTransaction).GetComplete) {
-				s.fail("P2 outcome", "a transaction that was reported as aborted has a complete entry")
+			final := s.readConvergedState(p)
+			entries := s.listEntriesOfKeys(final, key)
+			if final.hasRow(key) || slices.ContainsFunc(entries, (*pb.LostTransaction).GetComplete) {
+				s.fail("P2 outcome", "a transaction that was reported as aborted is live or has a complete entry")
+			}
+			if doesLeaderSurvive && (len(entries) != 1 || !entries[0].OutcomeUnknown) {
+				s.fail("P8 export", "the survivor's vote has the entries %v, expected one with an unknown outcome", entries)
 			}
 		})
 	}
-	require.NoError(t, checkExport(false))
-	knownissue.RequireFailure(t, `^P2 outcome at .*: a transaction that was reported as aborted has a complete entry$`, checkExport(true))
+	require.NoError(t, checkExport(false, false))
+	require.NoError(t, checkExport(true, false))
+	require.NoError(t, checkExport(true, true))
 }
