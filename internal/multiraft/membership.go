@@ -11,6 +11,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
+// maxJoinTermEndCount keeps a wire.JoinRequest small, because every replica without a leader repeats it.
+const maxJoinTermEndCount = 32
+
 // joiner is a replica's side of its membership.
 type joiner struct {
 	*replicaState
@@ -72,6 +75,7 @@ func (j *joiner) maybeRequestJoin() {
 	}
 	j.nextRequest = now + timing.JoinRequestInterval
 	request := &wire.JoinRequest{Shard: uint32(j.group), From: j.id, AppliedIndex: j.applied.Index, AppliedTerm: j.applied.Term}
+	request.TermEnds = j.applied.TermEnds[max(len(j.applied.TermEnds)-maxJoinTermEndCount, 0):]
 	mayHaveMoved := !j.applied.HasMember(j.id) || now-j.lastLeaderContact >= timing.LeaderSearchTimeout
 	view := j.getView()
 	for _, node := range view.ListPeerNodes(j.applied.Voters, mayHaveMoved) {

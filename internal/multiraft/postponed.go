@@ -45,6 +45,9 @@ func (r *Replica) applyPostponed() {
 	r.postponed = postponedApplies{requests: r.postponed.requests[:0]}
 }
 
+// ApplyPostponedEntries applies the committed entries of a follower now. The state machine must not call it.
+func (r *Replica) ApplyPostponedEntries() { r.applyPostponed() }
+
 func (h *Host) tickPostponed() {
 	h.tickCount++
 	for index, r := range h.replicas {

@@ -88,11 +88,12 @@ func (s *Supervisor) superviseLaggingFollowers() {
 }
 
 func (r *Replica) receiveLogTruncated(notice *wire.LogTruncated) {
-	if !r.MayAnswer() || notice.Term != r.Term() || len(r.writes) > 0 {
+	if !r.MayAnswer() || notice.Term != r.Term() || len(r.writes) > 0 || len(r.postponed.requests) > 0 {
 		return
 	}
-	// A row diff would replace the commits of a primary's diverged learner without an export.
-	mayReplace := notice.IsForLearner && (r.site.IsStandby || r.group == kv.ControlGroup)
+	// A row diff would replace the commits of a primary's diverged learner without an export. Its site may have become the standby since.
+	hasOnlyCopies := r.site.IsStandby && (r.Snapshot.MayHoldLastCopy == nil || !r.Snapshot.MayHoldLastCopy())
+	mayReplace := notice.IsForLearner && (hasOnlyCopies || r.group == kv.ControlGroup)
 	if r.applied.Index+1 < notice.FirstIndex && (mayReplace || !recovery.AreDivergent(r.applied, notice.Applied)) {
 		if leader := kv.NodeOfReplica(notice.From); r.mayDiscard(leader, notice.Applied) {
 			r.Snapshot.truncation = truncationNotice{leader, r.env.Now() + timing.TruncationNoticeExpiry, notice.IsForLearner || notice.Applied == nil}

@@ -15,6 +15,8 @@ type SnapshotNeed struct {
 	// applied is the replica's position, which the replica updates.
 	applied    *wire.LogPosition
 	truncation truncationNotice
+	// MayHoldLastCopy, unless it is nil, reports whether the state machine has commits that no snapshot may replace without an export.
+	MayHoldLastCopy func() bool
 }
 
 // truncationNotice says that the log of the leader on node starts after this replica's ends.

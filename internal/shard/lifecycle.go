@@ -104,6 +104,7 @@ func (s *replicaSet) attachReplica(r *replica, position *wire.LogPosition) (err 
 	if r.raft, err = s.host.OpenReplica(r.shard, position, r); err != nil {
 		return errors.Join(err, r.store.Close())
 	}
+	r.raft.Snapshot.MayHoldLastCopy = r.mayExportDiverged
 	r.checkpoints.replayIndex = position.GetIndex()
 	r.changes = changehistory.NewSource(s.env, r.state, r.jobs.runInfallible)
 	r.exports.source = rowdiff.NewSource(s.env, r.jobs.runInfallible, &s.scratch)
@@ -238,6 +239,8 @@ func (s *replicaSet) deleteRemovedReplicas() {
 				r.jobs.run(func() error { return s.engine.DestroyBase(r.shard) }, func() { s.finishChange(r.shard) })
 			})
 		}
+		// The role and the commits of a replica that has just started are still in its log.
+		r.raft.ApplyPostponedEntries()
 		if r.raft.MayHoldOtherHistory() && r.mayExportDiverged() {
 			s.exportBeforeDeletion(r, deleteFiles)
 			continue

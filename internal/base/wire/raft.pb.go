@@ -777,8 +777,10 @@ type JoinRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	From  uint64                 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
 	// The last entry that the replica has applied.
-	AppliedIndex  uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	AppliedTerm   uint64 `protobuf:"varint,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedTerm  uint64 `protobuf:"varint,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	// The newest term ends before that entry. Two histories can have an entry with the same term and index.
+	TermEnds      []*TermEnd `protobuf:"bytes,5,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +841,13 @@ func (x *JoinRequest) GetAppliedTerm() uint64 {
 		return x.AppliedTerm
 	}
 	return 0
+}
+
+func (x *JoinRequest) GetTermEnds() []*TermEnd {
+	if x != nil {
+		return x.TermEnds
+	}
+	return nil
 }
 
 // Removal tells a replica that it is not a member of its group.
@@ -1283,12 +1292,13 @@ const file_internal_base_wire_raft_proto_rawDesc = "" +
 	"\fhas_advanced\x18\x14 \x01(\bR\vhasAdvanced\x12!\n" +
 	"\fis_divergent\x18\x15 \x01(\bR\visDivergent\x12\x1b\n" +
 	"\thas_entry\x18\x16 \x01(\bR\bhasEntry\x12.\n" +
-	"\x13keeps_other_history\x18\x17 \x01(\bR\x11keepsOtherHistory\"\x7f\n" +
+	"\x13keeps_other_history\x18\x17 \x01(\bR\x11keepsOtherHistory\"\xb4\x01\n" +
 	"\vJoinRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12#\n" +
 	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12!\n" +
-	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\"\xb7\x02\n" +
+	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\x123\n" +
+	"\tterm_ends\x18\x05 \x03(\v2\x16.plimsoll.wire.TermEndR\btermEnds\"\xb7\x02\n" +
 	"\aRemoval\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -1354,13 +1364,14 @@ var file_internal_base_wire_raft_proto_depIdxs = []int32{
 	5, // 1: plimsoll.wire.LogPosition.term_ends:type_name -> plimsoll.wire.TermEnd
 	4, // 2: plimsoll.wire.LogQuery.applied:type_name -> plimsoll.wire.LogPosition
 	4, // 3: plimsoll.wire.LogReport.applied:type_name -> plimsoll.wire.LogPosition
-	4, // 4: plimsoll.wire.Removal.applied:type_name -> plimsoll.wire.LogPosition
-	4, // 5: plimsoll.wire.LogTruncated.applied:type_name -> plimsoll.wire.LogPosition
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 4: plimsoll.wire.JoinRequest.term_ends:type_name -> plimsoll.wire.TermEnd
+	4, // 5: plimsoll.wire.Removal.applied:type_name -> plimsoll.wire.LogPosition
+	4, // 6: plimsoll.wire.LogTruncated.applied:type_name -> plimsoll.wire.LogPosition
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_raft_proto_init() }

@@ -29,14 +29,15 @@ type discardPoll struct {
 // the leader on node, which has applied position. The first release sends no position.
 func (m *Machine) MayDiscard(v *View, node kv.NodeID, position *wire.LogPosition) (isAllowed bool, effects Effects) {
 	entry := v.getLastCommitted()
-	if v.IsStandby || !v.isVoter(v.ID) || position == nil {
+	if position == nil {
 		return true, effects
 	}
 	isDivergent := excludesEntry(position, entry) || AreDivergent(position, v.Applied)
 	if !isDivergent && containsEntry(position, entry) {
 		return true, effects
 	}
-	if m.mayHoldOtherHistory = true; isRecoveredAfter(position, entry.Term) {
+	// A replica in a standby site may have been down since that site was the primary, and then exports its commits too.
+	if m.mayHoldOtherHistory = true; v.IsStandby || !v.isVoter(v.ID) || isRecoveredAfter(position, entry.Term) {
 		return true, effects
 	}
 	poll := &m.discard

@@ -46,6 +46,8 @@ func hasValidEvidence(v *View, order *wire.Removal) bool {
 	case order.CompetingTerm != 0:
 		// Raft cannot tell the entries of two leaders of one term apart, so that evidence never expires.
 		return order.CompetingTerm == v.Term || order.CompetingTerm == order.Term
+	case order.Applied != nil:
+		return order.Term >= v.Term && haveDifferentTermEnds(order.Applied, v.Applied)
 	default:
 		// The first release sends no evidence.
 		return order.Term >= v.Term
@@ -72,7 +74,15 @@ func (m *Machine) verifyEntry(v *View, replicaID uint64, entry EntryID, effects 
 
 // VerifyJoinRequest reports whether a leading replica may act on the request of a replica that is no member.
 func (m *Machine) VerifyJoinRequest(v *View, request *wire.JoinRequest) (isValid bool, effects Effects) {
-	isValid = request.AppliedTerm >= v.Term || m.verifyEntry(v, request.From, EntryID{request.AppliedTerm, request.AppliedIndex}, &effects)
+	applied := &wire.LogPosition{Term: request.AppliedTerm, Index: request.AppliedIndex, TermEnds: request.TermEnds}
+	if applied.Term <= v.Term && !excludesEntry(v.Applied, getEntryID(applied)) && haveDifferentTermEnds(v.Applied, applied) {
+		// Raft would take the replica's log for a part of this one, and no acknowledgment would show the difference.
+		if m.resolveConflict(v, request.From, applied.Term, &effects) {
+			orderRebuild(v, &wire.Removal{To: request.From}, &effects)
+		}
+		return false, effects
+	}
+	isValid = applied.Term >= v.Term || m.verifyEntry(v, request.From, getEntryID(applied), &effects)
 	return isValid, effects
 }
 

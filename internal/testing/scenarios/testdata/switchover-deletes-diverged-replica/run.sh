@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Node 1 is down with the only copy of commits, because the other disks were reverted in place. Its replicas are rebuilt on the
 # other nodes, the log is truncated, and the sites switch over. Node 1 then returns intact. CONTROL=1 leaves out the switchover.
-# expected-failure: ^FAIL: the commit that only node 1 had is neither live nor exported
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory"/../lib/disk_snapshots.sh || exit 2
 
