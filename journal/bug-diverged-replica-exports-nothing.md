@@ -16,9 +16,9 @@ the standby may have the same commits, and an operator may keep it.
 - A stopped replica ignored requests for row diffs. A stale leader waited for it as a source, while it waited for that leader (`TestLostHistory`, seed 4 of the rolled-back majority).
 - A rejoined shard served the batches once it had passed its own fork. That can be below the site's, and a live commit was exported (seed 15, from a stopped copy).
 
-**What remains.** A fenced site merges nothing, so a second majority can hand over only 16 MiB per shard (`TestChoiceBetweenTwoMajoritiesExportsLargeHistory`). More would need lost batches on disk.
+**What remains.** A fenced site merges nothing, so a second majority can hand over only 16 MiB per shard (`TestChoiceBetweenTwoMajoritiesExportsLargeHistory`). More would need lost batches on disk. The rest is exported only if the given-up directories return after the promotion.
 If the two histories have no common incarnation within the last 1,024, nothing says which rows differ. Only the delta is exported then, with unknown outcomes.
-Lost batches that the diverged replica holds from a fork of its own history are not passed on. An operator who empties a majority's disks before its export has ended destroys the last copy.
+An operator who empties a majority's disks before its export has ended destroys the last copy.
 
 **Cost.** The shard has one replica fewer until the export ends, at one page per 100 ms or more, and the export pauses while 16 MiB are unmerged. One record kind and two messages, at deployment version 3.
 

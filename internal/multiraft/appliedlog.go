@@ -20,6 +20,20 @@ func (s *replicaState) GetAppliedLog() AppliedLog {
 	return AppliedLog{s.disk, s.group, min(s.applied.Index, s.log.last)}
 }
 
+// ReadUnappliedEntries returns the proposals after the applied ones, which need not be committed.
+// The replica must be closed, and WaitForWrites must have finished. It blocks, and may run outside the loop.
+func (s *replicaState) ReadUnappliedEntries() (proposals [][]byte, err error) {
+	state, _ := s.disk.GetGroup(s.group)
+	log := AppliedLog{s.disk, s.group, state.LastIndex}
+	for index := s.applied.Index; index < state.LastIndex && err == nil; {
+		index, err = log.Read(index, maxMessageBytes, func(data []byte) error {
+			proposals = append(proposals, data)
+			return nil
+		})
+	}
+	return proposals, err
+}
+
 // GetFirstIndex returns the index of the oldest entry that is still retained. It does not block.
 func (l AppliedLog) GetFirstIndex() uint64 {
 	state, _ := l.log.GetGroup(l.group)

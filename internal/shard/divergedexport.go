@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changehistory"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
 
@@ -18,10 +20,13 @@ import (
 // second majority, by an operator. Nothing is stored: a restart repeats the export, which is harmless.
 //
 // The commits come from the delta and, below the checkpoint, from the archive or the log. If those lack any, the changed rows follow.
+// A stopped replica adds the entries that it has not applied, because it may have acknowledged them.
 type divergedExport struct {
 	*localShard
 	// onFinished is called when the leader has applied the last page.
 	onFinished func()
+	// unappliedEntries is nil for a running replica, whose own majority decides about them.
+	unappliedEntries [][]byte
 	// timeline is the site's. The leader's history may change with it, so the export then starts over.
 	timeline uint64
 	// request is repeated until it is answered. It is nil while a job reads the next page, and at the end.
@@ -43,14 +48,19 @@ type divergedExport struct {
 	snapshot *storage.Snapshot
 }
 
-// mayExportDiverged leaves out a standby's replica, which is a copy of the other site's.
+// mayExportDiverged reports whether the replica can have the last copy of a commit. That depends on its own role, not on its site's.
 func (s *localShard) mayExportDiverged() bool {
-	return s.site.Allows(version.V3) && s.state.Mode().Role.IsPrimary() && !s.state.IsStale()
+	return s.site.Allows(version.V3) && (s.hasPrimaryCommits() || len(s.state.LostBatches()) > 0)
+}
+
+// hasPrimaryCommits is false for a standby's replica, whose store is a copy of the other site's.
+func (s *localShard) hasPrimaryCommits() bool {
+	return s.state.Mode().Role.IsPrimary() && !s.state.IsStale()
 }
 
 // newDivergedExport needs a replica that starts no checkpoint until onFinished.
-func newDivergedExport(local *localShard, onFinished func()) *divergedExport {
-	e := &divergedExport{localShard: local, onFinished: onFinished}
+func newDivergedExport(local *localShard, unappliedEntries [][]byte, onFinished func()) *divergedExport {
+	e := &divergedExport{localShard: local, unappliedEntries: unappliedEntries, onFinished: onFinished}
 	e.restart()
 	return e
 }
@@ -112,19 +122,30 @@ func (e *divergedExport) receiveResult(from kv.NodeID, result *wire.DivergedExpo
 		return
 	}
 	if result.History != nil {
-		e.openSources(result.History)
+		logTail, err := e.state.ReadLogTail(e.unappliedEntries)
+		if err != nil {
+			e.jobs.fail(fmt.Errorf("decode the unapplied entries: %w", err))
+			return
+		}
+		e.openSources(logTail, result.History)
 	}
 	e.request = nil
 	e.readPage()
 }
 
-func (e *divergedExport) openSources(kept *wire.History) {
-	own := e.state.GetUnboundedHistory()
+func (e *divergedExport) openSources(logTail *shardstate.LogTail, kept *wire.History) {
+	own := logTail.GetHistory()
 	e.timeline, e.common = e.site.Mode.Timeline, incarnation.FindCommonTimestamp(own, kept)
 	e.origin, e.lastVote = incarnation.DescribeBranch(own, e.common), e.state.GetLastVote()
+	// Two running majorities would hand each other's batches back.
+	if e.tail = logTail.ListLostBatches(e.isClosed); !e.hasPrimaryCommits() {
+		return
+	}
 	isUnknown := incarnation.MayShareUnknownCommits(own, kept)
-	commits, prepares := e.state.PackTail(e.common)
-	e.tail = slices.Concat(e.wrapBatches(commits, isUnknown), e.wrapBatches(prepares, true))
+	for _, lost := range slices.Concat(wrapBatches(e.state.PackDelta(e.common)), logTail.PackVotes(e.common)) {
+		lost.OutcomeUnknown = lost.OutcomeUnknown || isUnknown
+		e.queueBatch(lost)
+	}
 	switch {
 	case e.state.CheckpointTimestamp() <= e.common:
 	case isUnknown:
@@ -134,12 +155,16 @@ func (e *divergedExport) openSources(kept *wire.History) {
 	}
 }
 
-func (e *divergedExport) wrapBatches(batches []*wire.ChangeBatch, isOutcomeUnknown bool) (lost []*wire.LostBatch) {
+func wrapBatches(batches []*wire.ChangeBatch) (lost []*wire.LostBatch) {
 	for _, batch := range batches {
-		batch.Timeline = e.state.Mode().Timeline
-		lost = append(lost, &wire.LostBatch{Batch: batch, Origin: e.origin, OutcomeUnknown: isOutcomeUnknown, Diverged: true})
+		lost = append(lost, &wire.LostBatch{Batch: batch})
 	}
 	return lost
+}
+
+func (e *divergedExport) queueBatch(lost *wire.LostBatch) {
+	lost.Batch.Timeline, lost.Origin, lost.Diverged = e.state.Mode().Timeline, e.origin, true
+	e.tail = append(e.tail, lost)
 }
 
 // readPage sets the next request, or finishes.
@@ -192,7 +217,9 @@ func (e *divergedExport) endCommits() {
 }
 
 func (e *divergedExport) queuePage(batches []*wire.ChangeBatch) {
-	e.tail = e.wrapBatches(batches, false)
+	for _, lost := range wrapBatches(batches) {
+		e.queueBatch(lost)
+	}
 	e.readPage()
 }
 
@@ -203,7 +230,7 @@ func (r *replica) tickSplitExport() {
 	switch e := r.exports.diverged; {
 	case r.jobs.count > 0:
 	case e == nil && isSplit:
-		r.exports.diverged = newDivergedExport(r.localShard, func() {})
+		r.exports.diverged = newDivergedExport(r.localShard, nil, func() {})
 	case e == nil:
 	case !isSplit || e.origin != nil && e.lastVote != r.state.GetLastVote():
 		e.close()
@@ -220,9 +247,16 @@ func (s *replicaSet) exportBeforeDeletion(r *replica, done func()) {
 	s.diverged = append(s.diverged, r)
 	s.stopReplica(r, func() {
 		r.exports.close()
-		r.exports.diverged = newDivergedExport(r.localShard, func() {
-			s.diverged = slices.DeleteFunc(slices.Clone(s.diverged), func(other *replica) bool { return other == r })
-			r.jobs.run(r.store.Close, done)
+		r.exports.diverged = nil
+		var unappliedEntries [][]byte
+		r.jobs.run(func() (err error) {
+			unappliedEntries, err = r.raft.ReadUnappliedEntries()
+			return err
+		}, func() {
+			r.exports.diverged = newDivergedExport(r.localShard, unappliedEntries, func() {
+				s.diverged = slices.DeleteFunc(slices.Clone(s.diverged), func(other *replica) bool { return other == r })
+				r.jobs.run(r.store.Close, done)
+			})
 		})
 	})
 }

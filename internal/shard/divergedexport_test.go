@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // rollBackMajority runs loseHistory while the standby is cut off. It then crashes node 1, and restarts nodes 2 and 3 with their earlier disks.
@@ -28,7 +29,7 @@ func (c *testCluster) rollBackMajority(loseHistory func()) {
 	c.advance(5 * time.Second)
 }
 
-// describeLostCommits starts node 1, and returns the keys that its site then exports.
+// describeLostCommits starts node 1, and returns the keys that its site then exports, with the marks of their batches.
 func (c *testCluster) describeLostCommits() (descriptions []string) {
 	intact := c.getNode(1)
 	c.start(intact)
@@ -37,10 +38,30 @@ func (c *testCluster) describeLostCommits() (descriptions []string) {
 	c.send(c.waitForLeader(intact.site), &wire.FetchLost{Timeline: uint64(c.issueTimestamp())})
 	for _, lost := range take[*wire.FetchLostResult](c).GetLost() {
 		for _, key := range c.decodeLostKeys(lost) {
-			descriptions = append(descriptions, key)
+			descriptions = append(descriptions, fmt.Sprintf("%s uncertain=%t", key, lost.Uncertain))
 		}
 	}
 	return descriptions
+}
+
+// The commit index reaches the disk only with the next entry. Node 1 cannot tell the two last commits apart after its crash.
+func TestDivergedReplicaExportsUnappliedCommitAsUncertain(t *testing.T) {
+	t.Parallel()
+	for _, isAcknowledged := range []bool{true, false} {
+		c := newClusterAtVersion3(t)
+		c.rollBackMajority(func() {
+			c.commit(newPut("applied", "1"))
+			if isAcknowledged {
+				c.commit(newPut("last", "1"))
+				return
+			}
+			c.dropReplication()
+			require.Nil(t, c.requestVote(c.newPrepare(newPut("last", "1"))))
+			c.drops = nil
+		})
+		require.Equal(t, []string{"applied uncertain=false", "last uncertain=true"}, c.describeLostCommits(), "isAcknowledged = %t", isAcknowledged)
+		c.waitForVoters(c.primary, 1, 2, 3)
+	}
 }
 
 func TestDivergedReplicaExportsItsCommitsAfterSwitchover(t *testing.T) {
@@ -66,7 +87,47 @@ func TestDivergedReplicaExportsItsCommitsAfterSwitchover(t *testing.T) {
 			c.advance(5 * time.Second)
 			c.failOver()
 			c.updateSite(c.standby, func(state *wire.SiteState) { state.Shards[0].Nodes = finalNodes })
-			require.Equal(t, []string{"order"}, c.describeLostCommits())
+			require.Equal(t, []string{"order uncertain=false"}, c.describeLostCommits())
 		})
 	}
+}
+
+// The fork has moved the commit into a lost batch of node 1. The rolled-back majority repeats the fork without that commit.
+func TestDivergedReplicaExportsItsLostBatches(t *testing.T) {
+	t.Parallel()
+	for name, fork := range map[string]func(*testCluster){
+		"primary": func(c *testCluster) {
+			cut := c.standby.progress.Cut
+			c.forkSite(c.primary, wire.Role_ROLE_PRIMARY, cut)
+			c.forkSite(c.standby, wire.Role_ROLE_STANDBY, cut)
+		},
+		"standby": (*testCluster).failOver,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newClusterAtVersion3(t)
+			c.rollBackMajority(func() {
+				c.commit(newPut("order", "1"))
+				fork(c)
+				// A further entry stores the fork's commit index.
+				c.setRole(c.getNode(1).site, c.getNode(1).site.state.Mode.Role)
+				c.advance(time.Second)
+				c.requireLostKeys(c.getNode(1).site, "order")
+			})
+			c.requireLostKeys(c.getNode(1).site)
+			require.Equal(t, []string{"order uncertain=true"}, c.describeLostCommits())
+		})
+	}
+}
+
+// The rolled-back majority has every entry that node 1 knows to be committed, so Raft overwrites the next one.
+func TestOnlyUnappliedCommitSurvivesRolledBackMajority(t *testing.T) {
+	t.Parallel()
+	c := newClusterAtVersion3(t)
+	c.rollBackMajority(func() { c.commit(newPut("only", "1")) })
+	var err error
+	if exported := c.describeLostCommits(); len(exported) != 1 {
+		err = fmt.Errorf("%d commits were exported, expected 1", len(exported))
+	}
+	knownissue.RequireFailure(t, `^0 commits were exported, expected 1$`, err)
 }

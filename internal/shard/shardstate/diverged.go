@@ -9,19 +9,10 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 )
 
-// GetUnboundedHistory is GetHistory for all commits in the log, including those that are not resolved yet.
-func (s *State) GetUnboundedHistory() *wire.History {
-	return &wire.History{Incarnations: s.incarnations, End: uint64(kv.MaxTimestamp)}
-}
-
-// PackTail returns the commits of the delta above common, and the undecided prepares with their votes as timestamps.
-func (s *State) PackTail(common kv.Timestamp) (commits, prepares []*wire.ChangeBatch) {
-	var votes []kv.Commit
-	for prepare := range s.ListPrepares() {
-		votes = append(votes, prepare.Commit)
-	}
-	after, scratch := max(common, s.CheckpointTimestamp()), s.scratch.Clone()
-	return slices.Collect(s.packCommits(s.ListCommits(after, kv.MaxTimestamp), after, scratch)), slices.Collect(s.packCommits(slices.Values(votes), common, scratch))
+// PackDelta returns the commits of the delta above common.
+func (s *State) PackDelta(common kv.Timestamp) []*wire.ChangeBatch {
+	after := max(common, s.CheckpointTimestamp())
+	return slices.Collect(s.packCommits(s.ListCommits(after, kv.MaxTimestamp), after, s.scratch.Clone()))
 }
 
 // NewPassedFork describes a fork at timestamp that would follow the applied log.

@@ -15,8 +15,34 @@ import (
 type intactReplicaCase struct {
 	standby                             siteShape
 	hasCheckpoint, retainsLog, restarts bool
+	// isUnreplicated means that the commit has reached no follower, so it must have an unknown outcome.
+	isUnreplicated bool
 	// isComplete means that the entry is a whole transaction.
 	isComplete bool
+}
+
+// writeAndCrash puts key through intact, the leader of its shard, and then crashes the primary.
+func (c intactReplicaCase) writeAndCrash(s *simulation, p *process, intact *machine, key []byte) {
+	if c.isUnreplicated {
+		// The histories must differ in a committed entry.
+		s.requirePut(p, intact, s.findKeyOfFirstShard(paddingPrefix+"d"))
+		defer s.dropMessages(func(from, _ *machine, message wire.Message) bool {
+			raft, _ := message.(*wire.Raft)
+			return from == intact && len(raft.GetEntries()) > 0 && raft.Shard == 0
+		})()
+		s.submitUnrecorded(intact, &pb.Request{Commit: &pb.CommitRequest{Mutations: []*pb.Mutation{newPut(key, nil)}}}, func(*pb.Response) {})
+		p.sleep(200 * time.Millisecond)
+	} else {
+		s.requirePut(p, intact, key)
+		for range 4 {
+			if p.sleep(time.Second); c.hasCheckpoint {
+				s.skipped += 6 * time.Minute
+			}
+		}
+	}
+	for _, m := range s.listMachines(east) {
+		m.crash(true)
+	}
 }
 
 func (c intactReplicaCase) checkExport(seed uint64) error {
@@ -35,15 +61,7 @@ func (c intactReplicaCase) checkExport(seed uint64) error {
 		}
 		p.sleep(time.Second)
 		backups := s.copyDisks(p, majority, false)
-		s.requirePut(p, intact, lost)
-		for range 4 {
-			if p.sleep(time.Second); c.hasCheckpoint {
-				s.skipped += 6 * time.Minute
-			}
-		}
-		for _, m := range s.listMachines(east) {
-			m.crash(true)
-		}
+		c.writeAndCrash(s, p, intact, lost)
 		s.recordHistoryLoss(&historyLoss{survivor: east})
 		startFromBackups(majority, diskRolledBack, backups)
 		for _, m := range s.listMachines(east) {
@@ -67,7 +85,7 @@ func (c intactReplicaCase) checkExport(seed uint64) error {
 		healLink()
 		p.sleep(5 * time.Second)
 		final := s.readConvergedState(p)
-		if entries := s.listEntriesOfKeys(final, lost); len(entries) != 1 || entries[0].Complete != c.isComplete || final.hasRow(lost) {
+		if entries := s.listEntriesOfKeys(final, lost); len(entries) != 1 || entries[0].Complete != c.isComplete || entries[0].OutcomeUnknown != c.isUnreplicated || final.hasRow(lost) {
 			s.fail("P8 export", "the row %q has the entries %v, expected one with complete = %t", lost, entries, c.isComplete)
 		}
 		if entries := s.listEntriesOfKeys(final, common, later); len(entries) > 0 || !final.hasRow(common) || !final.hasRow(later) {
@@ -83,6 +101,7 @@ func TestIntactReplicaExportsItsCommitsBeforeItsRebuild(t *testing.T) {
 		{restarts: true, isComplete: true},
 		{hasCheckpoint: true, retainsLog: true, isComplete: true},
 		{hasCheckpoint: true},
+		{isUnreplicated: true},
 		{standby: siteShape{1, 1}, hasCheckpoint: true, isComplete: true},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # Node 3 is down, so nodes 1 and 2 have synced every acknowledged commit. Both crash under load. Node 2's disk is reverted in place,
 # nodes 2 and 3 go on, and node 1 returns intact. CONTROL=1 stops the load 2 s before the crash.
-# expected-failure: ^FAIL: [0-9]+ of [0-9]+ acknowledged commits that node 1 had synced are neither live nor exported
-# intermittent: The crash may find every synced entry applied.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory"/../lib/disk_snapshots.sh || exit 2
 
