@@ -130,6 +130,9 @@ func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) 
 		a.stats.OverloadRefusalCount.Add(1)
 		return convertFailure(wire.Failure_FAILURE_OVERLOADED, nil)
 	}
+	if !isOversized && transactionBytes > 0 {
+		a.oversized.removeCommit(prepares[0].Priority, transactionBytes)
+	}
 	for index := range prepares {
 		a.backlog.addCommit(kv.ShardID(prepares[index].Shard), len(prepares[index].Mutations))
 	}

@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"cmp"
+	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -14,15 +17,38 @@ const (
 	oversizedRetryTimeout = 3 * time.Second
 	// oversizedInterval is the time in which the exceptions add up to one largest transaction. A checkpoint can free none earlier.
 	oversizedInterval = timing.SnapshotLifetime
+	// Beyond maxOversizedCommitCount, the youngest commits are not recorded.
+	maxOversizedCommitCount = 256
 )
 
-// oversizedReservation admits the oldest of the commits above a leader's wire.Leaders.MaxWriteBytes, at a bounded
-// rate. Smaller writes can keep that limit low for good, although the memory above it is free.
+// oversizedReservation admits the commits above a leader's wire.Leaders.MaxWriteBytes at a bounded rate. Smaller writes
+// can keep that limit low for good, although the memory above it is free. Size classes share the rate by start-time fair queueing.
 type oversizedReservation struct {
-	// priority is that of the oldest refused commit, or zero.
+	// commits is in ascending order of priority.
+	commits   []oversizedCommit
+	nextGrant time.Duration
+	// Tags count granted bytes. finishTags is indexed by size class.
+	lastStartTag int64
+	finishTags   [bits.UintSize + 1]int64
+}
+
+// oversizedCommit is a refused commit whose client retries it.
+type oversizedCommit struct {
 	priority                  uint64
+	byteCount                 int
 	firstRefusal, lastRefusal time.Duration
-	nextAdmission             time.Duration
+	// grantedBytes is not zero if the next attempt is admitted. The next grant does not wait for that attempt.
+	grantedBytes int
+}
+
+func (c *oversizedCommit) getSizeClass() int { return bits.Len(uint(c.byteCount)) }
+
+func computeGrantInterval(byteCount int) time.Duration {
+	return oversizedInterval * time.Duration(byteCount) / kv.MaxTransactionBytes
+}
+
+func (r *oversizedReservation) findCommit(priority uint64) (index int, isFound bool) {
+	return slices.BinarySearchFunc(r.commits, priority, func(commit oversizedCommit, priority uint64) int { return cmp.Compare(commit.priority, priority) })
 }
 
 // tryAdmit reports whether the commit with priority may write byteCount bytes now, and otherwise records its refusal.
@@ -31,15 +57,50 @@ func (r *oversizedReservation) tryAdmit(priority uint64, byteCount int, now time
 		// The attempts of such a commit cannot be told from new commits.
 		return false
 	}
-	if r.priority == 0 || priority < r.priority || now-r.lastRefusal > oversizedRetryTimeout {
-		r.priority, r.firstRefusal = priority, now
+	r.commits = slices.DeleteFunc(r.commits, func(commit oversizedCommit) bool { return now-commit.lastRefusal > oversizedRetryTimeout })
+	index, isFound := r.findCommit(priority)
+	if !isFound {
+		r.commits = slices.Insert(r.commits, index, oversizedCommit{priority: priority, firstRefusal: now})
 	}
-	if priority != r.priority {
+	commit := &r.commits[index]
+	commit.byteCount, commit.lastRefusal = byteCount, now
+	r.grantNext(now)
+	if commit.grantedBytes == 0 {
+		r.commits = r.commits[:min(len(r.commits), maxOversizedCommitCount)]
 		return false
 	}
-	if r.lastRefusal = now; now < max(r.firstRefusal+oversizedWait, r.nextAdmission) {
-		return false
-	}
-	r.priority, r.nextAdmission = 0, now+oversizedInterval*time.Duration(byteCount)/kv.MaxTransactionBytes
+	// An attempt can be larger than the previous one, and two commits can have the same priority.
+	r.nextGrant += computeGrantInterval(max(byteCount-commit.grantedBytes, 0))
+	r.commits = slices.Delete(r.commits, index, index+1)
 	return true
+}
+
+// grantNext selects the size class that has had the fewest bytes, and its oldest commit that has waited for oversizedWait.
+func (r *oversizedReservation) grantNext(now time.Duration) {
+	if now < r.nextGrant {
+		return
+	}
+	var next *oversizedCommit
+	for index := range r.commits {
+		commit := &r.commits[index]
+		if commit.grantedBytes == 0 && now >= commit.firstRefusal+oversizedWait && (next == nil || r.getStartTag(commit) < r.getStartTag(next)) {
+			next = commit
+		}
+	}
+	if next != nil {
+		r.lastStartTag = r.getStartTag(next)
+		r.finishTags[next.getSizeClass()] = r.lastStartTag + int64(next.byteCount)
+		next.grantedBytes, r.nextGrant = next.byteCount, now+computeGrantInterval(next.byteCount)
+	}
+}
+
+func (r *oversizedReservation) getStartTag(commit *oversizedCommit) int64 {
+	return max(r.finishTags[commit.getSizeClass()], r.lastStartTag)
+}
+
+// removeCommit takes a commit that was admitted within the leaders' limits, so that no grant is spent on it.
+func (r *oversizedReservation) removeCommit(priority uint64, byteCount int) {
+	if index, isFound := r.findCommit(priority); isFound && r.commits[index].byteCount == byteCount {
+		r.commits = slices.Delete(r.commits, index, index+1)
+	}
 }

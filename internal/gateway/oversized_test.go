@@ -40,3 +40,28 @@ func TestOversizedCommitsAreAdmittedAtBoundedRate(t *testing.T) {
 	}
 	requireEqual(t, "admitted commits", admittedCount, int(duration/oversizedInterval)-1)
 }
+
+func TestOversizedCommitWaitsOnlyForOlderOnesOfItsSizeClass(t *testing.T) {
+	const olderCount, olderBytes, step, stepsPerRetry = 24, 1 << 20, 100 * time.Millisecond, 10
+	for byteCount, grantCount := range map[int]time.Duration{olderBytes: olderCount, olderBytes / 4: 1, kv.MaxTransactionBytes: 1} {
+		var reservation oversizedReservation
+		// The last client has the commit of byteCount bytes. The others go on with younger commits.
+		var priorities []uint64
+		for client := range olderCount + 1 {
+			priorities = append(priorities, uint64(client+1))
+		}
+		deadline, isAdmitted := oversizedWait+grantCount*(computeGrantInterval(olderBytes)+step)+2*stepsPerRetry*step, false
+		for now := time.Duration(0); now <= deadline && !isAdmitted; now += step {
+			for client := int(now/step) % stepsPerRetry; client <= olderCount; client += stepsPerRetry {
+				if client == olderCount {
+					isAdmitted = reservation.tryAdmit(priorities[client], byteCount, now)
+				} else if reservation.tryAdmit(priorities[client], olderBytes, now) {
+					priorities[client] = uint64(now) + uint64(client)
+				}
+			}
+		}
+		if !isAdmitted {
+			t.Errorf("a commit of %d bytes was refused for %v", byteCount, deadline)
+		}
+	}
+}

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A commit of 15 MiB competes with small writes and 24 callers that commit 3 MiB. CONTROL=1 leaves out those 24.
-# expected-failure: a commit of 15 MiB was refused
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 build_probe
