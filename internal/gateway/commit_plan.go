@@ -18,7 +18,11 @@ const (
 )
 
 func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
-	if err := cmp.Or(p.checkCommit(request), checkRepeatable(request), p.checkJobRows(request)); err != nil {
+	if err := cmp.Or(p.checkCommit(request), checkRepeatable(request)); err != nil {
+		return err
+	}
+	if err := p.checkJobRows(request); err != nil {
+		call.isValidForOlderRelease = true
 		return err
 	}
 	writes := make([]write, 0, 8)
@@ -45,6 +49,7 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 	}
 	copyBytes := measureRangeCopies(ranges)
 	if copyBytes > kv.MaxTransactionBytes {
+		call.isValidForOlderRelease = true
 		return newError(pb.Error_LIMIT_EXCEEDED, "the copies of read_ranges for all shards that they cover take %d bytes, and the limit is %d; "+
 			"read fewer ranges, or ranges within a hash tag", copyBytes, kv.MaxTransactionBytes)
 	}

@@ -133,7 +133,7 @@ func (b *batchStream) run() error {
 			}
 			return err
 		case <-stalled.C:
-			return status.Errorf(codes.ResourceExhausted, "the client has read no response for %s", timing.StreamSendTimeout)
+			return status.Errorf(codes.ResourceExhausted, "the client has read no response for over %s", timing.StreamSendTimeout)
 		}
 		b.isFinishing.Store(true)
 		b.wakeSender()
@@ -166,7 +166,12 @@ func (b *batchStream) isClientBehind() bool {
 func (b *batchStream) computeProgressTimeout() time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return timing.OverloadedSendTimeout + timing.TransferChunkTimeout/transferChunkBytes*time.Duration(b.unsentBytes)
+	return timing.OverloadedSendTimeout + computeTransferTime(b.unsentBytes)
+}
+
+// computeTransferTime returns how long byteCount bytes take at the minimum rate.
+func computeTransferTime(byteCount int) time.Duration {
+	return timing.TransferChunkTimeout / transferChunkBytes * time.Duration(byteCount)
 }
 
 // waitForClient blocks while the client is behind with reading responses. Meanwhile gRPC buffers up to streamWindowBytes
@@ -200,7 +205,7 @@ func (b *batchStream) answerDirectly(request *pb.Request) *pb.Response {
 		return &pb.Response{Id: request.Id, Error: failure}
 	}
 	if b.isFinishing.Load() {
-		return &pb.Response{Id: request.Id, Error: &pb.Error{Code: pb.Error_UNAVAILABLE, Message: "the node is stopping"}}
+		return &pb.Response{Id: request.Id, Error: adaptRefusal(request, &pb.Error{Code: pb.Error_UNAVAILABLE, Message: "the node is stopping"})}
 	}
 	// Clients probe liveness with this request, so it must not wait in the mailbox.
 	if request.GetTopology != nil && request.SizeVT() == (&pb.Request{Id: request.Id, GetTopology: request.GetTopology}).SizeVT() {
@@ -287,8 +292,7 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 		b.frontend.runtime.Stages[stagetime.Reply].Record(b.frontend.runtime.Now()-b.sampleTime, len(taken))
 		b.mutex.Unlock()
 		for remaining := taken; len(remaining) > 0 || b.hasProgress.Load() || b.termProbes.isAnswerDue() || message.TopologyVersion != b.frontend.gateway.GetTopologyVersion(); {
-			stalled.Reset(timing.StreamSendTimeout)
-			sentCount, err := b.sendMessage(message, remaining)
+			sentCount, err := b.sendMessage(message, remaining, stalled)
 			stalled.Stop()
 			if err != nil {
 				return err
@@ -299,8 +303,8 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 	return nil
 }
 
-// sendMessage sends a prefix of responses in message, which it reuses, and returns the prefix's length.
-func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedResponse) (int, error) {
+// sendMessage sends a prefix of responses in message, which it reuses, and returns the prefix's length. It starts stalled.
+func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedResponse, stalled *time.Timer) (int, error) {
 	message.Epoch = uint64(b.frontend.gateway.GetEpoch())
 	message.TopologyVersion = b.frontend.gateway.GetTopologyVersion()
 	message.FlushIntervalNanoseconds = uint32(max(b.frontend.runtime.GetFlushIntervals().Write, 1))
@@ -312,6 +316,7 @@ func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedRe
 		byteCount += responses[count].byteCount
 	}
 	clear(responses[:count])
+	stalled.Reset(timing.StreamSendTimeout + computeTransferTime(byteCount))
 	err := b.sendAndClear(message, byteCount > count*messageOverheadBytes+socketBufferBytes)
 
 	b.unansweredCount.Add(-int64(count))

@@ -1,6 +1,9 @@
 package server
 
 import (
+	"bufio"
+	"bytes"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -107,9 +110,13 @@ func (b *batchStream) addRequest(group *callGroup, encoded []byte, messageReserv
 	}
 	var response *pb.Response
 	request, failure := b.decodeRequest(encoded, &reservation)
-	if failure != nil {
+	switch {
+	case failure.GetCode() == pb.Error_THROTTLED:
+		// Counting the request's elements has already parsed its fields.
+		response, _ = refuseRequest(bufio.NewReader(bytes.NewReader(encoded)), len(encoded), failure)
+	case failure != nil:
 		response = &pb.Response{Id: findRequestID(encoded), Error: failure}
-	} else {
+	default:
 		response = b.answerDirectly(request)
 	}
 	if response != nil {

@@ -38,7 +38,7 @@ func (b *batchStream) reserveMessage(length int) (requestReservation, error) {
 	return budget.reserve(ctx, int64(length))
 }
 
-// refuseLargeRequests reads a BatchRequest of length bytes without holding it in memory. It serves the small requests, and answers the others with THROTTLED.
+// refuseLargeRequests reads a BatchRequest of length bytes without holding it in memory. It serves the small requests, and refuses the others.
 func (b *batchStream) refuseLargeRequests(length int) error {
 	body := b.stream.openBody(length)
 	defer body.close()
@@ -56,10 +56,10 @@ func (b *batchStream) refuseLargeRequests(length int) error {
 		case field.number != batchRequestsField:
 			err = errMalformedBatch
 		default:
-			var id uint64
-			if id, err = skipRequest(reader, field.payloadBytes); err == nil {
+			var refusal *pb.Response
+			if refusal, err = refuseRequest(reader, field.payloadBytes, errTooManyLargeRequests); err == nil {
 				b.unansweredCount.Add(1)
-				b.publishRefusal(&pb.Response{Id: id, Error: errTooManyLargeRequests}, field.payloadBytes)
+				b.publishRefusal(refusal, field.payloadBytes)
 			}
 		}
 		if err != nil {
@@ -104,18 +104,28 @@ func readFieldHeader(reader *bufio.Reader, maxBytes int) (field fieldHeader, err
 	return field, err
 }
 
-// skipRequest discards a Request of byteCount bytes, and returns its id.
-func skipRequest(reader *bufio.Reader, byteCount int) (id uint64, err error) {
-	for byteCount > 0 && err == nil {
-		var field fieldHeader
-		if field, err = readFieldHeader(reader, byteCount); err == nil {
-			_, err = reader.Discard(field.payloadBytes)
+// refuseRequest discards a Request of byteCount bytes, and returns the response that refuses it with failure.
+func refuseRequest(reader *bufio.Reader, byteCount int, failure *pb.Error) (*pb.Response, error) {
+	response := &pb.Response{Error: failure}
+	for byteCount > 0 {
+		field, err := readFieldHeader(reader, byteCount)
+		isRepeatable, unreadBytes := false, field.payloadBytes
+		if err == nil && field.number == requestCommitField {
+			isRepeatable, unreadBytes, err = findField(reader, field.payloadBytes, commitRepeatableField)
+		}
+		if err == nil {
+			_, err = reader.Discard(unreadBytes)
+		}
+		if err != nil {
+			return response, err
 		}
 		if byteCount -= len(field.encoded) + field.payloadBytes; field.number == requestIDField {
-			id = field.value
+			response.Id = field.value
+		} else if isRepeatable {
+			response.Error = convertRefusal(failure)
 		}
 	}
-	return id, err
+	return response, nil
 }
 
 // publishRefusal answers a request of byteCount bytes late, so that its retries take at most refusedBytesPerSecond.

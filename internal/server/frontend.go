@@ -133,7 +133,7 @@ func (f *frontend) callGateway(ctx context.Context, request *pb.Request, interna
 	})
 	call := f.newCall(request, sink, gateway.CallOptions{Internal: internal, ArrivalTime: f.runtime.Now()})
 	if err := f.submitCalls(ctx, call.GetByteCount()+messageOverheadBytes, call); err != nil {
-		return nil, convertError(&pb.Error{Code: pb.Error_THROTTLED, Message: "the request was not started: " + err.Error()})
+		return nil, convertError(adaptRefusal(request, &pb.Error{Code: pb.Error_THROTTLED, Message: "the request was not started: " + err.Error()}))
 	}
 	response, err := receiveResult(ctx, f.runtime, responses)
 	if failure := response.GetError(); failure != nil {

@@ -56,8 +56,12 @@ func convertInterruption(err error, code pb.Error_Code) error {
 
 // newJSONHandler ignores the Content-Type, because curl -d declares a form by default.
 func (service grpcService) newJSONHandler(method grpc.MethodDesc) http.HandlerFunc {
-	interruptionCode := pb.Error_OUTCOME_UNKNOWN
-	if slices.Contains(readOnlyMethods, "/"+service.description.ServiceName+"/"+method.MethodName) {
+	name, interruptionCode := "/"+service.description.ServiceName+"/"+method.MethodName, pb.Error_OUTCOME_UNKNOWN
+	readRequest := readJSONBody
+	if name == pb.KeyValue_Commit_FullMethodName {
+		readRequest = readJSONCommit
+	}
+	if slices.Contains(readOnlyMethods, name) {
 		interruptionCode = pb.Error_UNAVAILABLE
 	}
 	return func(writer http.ResponseWriter, request *http.Request) {
@@ -65,7 +69,7 @@ func (service grpcService) newJSONHandler(method grpc.MethodDesc) http.HandlerFu
 			return
 		}
 		decode := func(message any) error {
-			body, err := readJSONBody(writer, request)
+			body, err := readRequest(writer, request)
 			if err != nil || len(body) == 0 {
 				return err
 			}

@@ -40,7 +40,7 @@ type registrar struct {
 	*grpc.Server
 	server *server
 
-	connections, calls, feeds, reflections, largeMetadataCalls *quota
+	connections, calls, feeds, reflections, commitScans, largeMetadataCalls *quota
 }
 
 func newRegistrar(grpcServer *grpc.Server, s *server) registrar {
@@ -50,6 +50,7 @@ func newRegistrar(grpcServer *grpc.Server, s *server) registrar {
 		calls:       newQuota("open calls", s.connectionLimits.callCount, defaultShareFactor),
 		feeds:       newQuota("change feeds", s.node.Feeds.GetFeedCountLimit(), feedShareFactor),
 		reflections: newQuota("reflection streams", maxReflectionCount, defaultShareFactor),
+		commitScans: newQuota("scans of refused commits", maxCommitScanCount, defaultShareFactor),
 
 		largeMetadataCalls: newQuota("health calls with large metadata", maxLargeMetadataCallCount, defaultShareFactor),
 	}
@@ -149,17 +150,21 @@ func (r registrar) limitMethod(name string, method grpc.StreamDesc) grpc.StreamH
 				return convertError(&pb.Error{Code: pb.Error_THROTTLED, Message: fmt.Sprintf("the limit of %d open calls is reached", maxAnonymousCallsPerConnection)})
 			}
 		}
-		holder := quotaHolder{getCaller(ctx).getIdentity(), isAdminService}
-		for _, limited := range quotas {
-			if !limited.tryAcquire(holder) {
-				return convertError(&pb.Error{Code: pb.Error_THROTTLED, Message: fmt.Sprintf("the caller has reached its share of the node's limit of %d %s", limited.limit, limited.resource)})
-			}
-			defer limited.release(holder)
-		}
 		stream := &limitedStream{
 			ServerStream: inner, ctx: ctx, conn: origin.conn, reader: transportStream.(messageReader), requests: s.frontend.requests,
 			maxMessageBytes: getMaxMessageBytes(role), hasOneRequest: !method.ClientStreams, awaitsAllResponses: role <= security.RoleMonitor,
-			sendQueue: s.frontend.sends.getQueue(origin.conn), hasOneResponse: !method.ServerStreams,
+			sendQueue: s.frontend.sends.getQueue(origin.conn), hasOneResponse: !method.ServerStreams, isCommit: name == pb.KeyValue_Commit_FullMethodName,
+		}
+		holder := quotaHolder{getCaller(ctx).getIdentity(), isAdminService}
+		for _, limited := range quotas {
+			if !limited.tryAcquire(holder) {
+				refusal := convertError(&pb.Error{Code: pb.Error_THROTTLED, Message: fmt.Sprintf("the caller has reached its share of the node's limit of %d %s", limited.limit, limited.resource)})
+				if stream.isCommit {
+					return r.refuseCommitCall(stream, holder, transportStream.(statusWriter).WriteStatus, refusal)
+				}
+				return refusal
+			}
+			defer limited.release(holder)
 		}
 		defer stream.requests.release(&stream.reservation)
 		return method.Handler(service, stream)

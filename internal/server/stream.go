@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -47,6 +48,8 @@ type limitedStream struct {
 	maxMessageBytes int
 	hasOneRequest   bool
 	hasOneResponse  bool
+	// isCommit means that the method is the unary Commit.
+	isCommit bool
 	// awaitsAllResponses makes a call count toward its limits until the client has read even a small response.
 	awaitsAllResponses bool
 	// reservation is that of the last message from RecvMsg.
@@ -75,6 +78,9 @@ func (s *limitedStream) RecvMsg(message any) (err error) {
 		return err
 	}
 	if failure := s.requests.decode(s.ctx, encoded, message.(proto.Message), &s.reservation); failure != nil {
+		if s.isCommit {
+			return refuseUnaryCommit(bytes.NewReader(encoded), len(encoded), convertError(failure))
+		}
 		return convertError(failure)
 	}
 	return nil
@@ -100,7 +106,9 @@ func (s *limitedStream) readLength() (int, error) {
 func (s *limitedStream) readMessage() (encoded []byte, reservation requestReservation, err error) {
 	length, err := s.readLength()
 	if err == nil && length > maxSmallMessageBytes {
-		reservation, err = s.requests.reserve(s.ctx, int64(length))
+		if reservation, err = s.requests.reserve(s.ctx, int64(length)); err != nil && s.isCommit {
+			err = s.refuseUnreadCommit(length, err)
+		}
 	}
 	if err == nil {
 		encoded, err = s.readBody(length, reservation)

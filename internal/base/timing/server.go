@@ -6,7 +6,9 @@ import "time"
 const (
 	// ClientHandshakeTimeout covers TLS, and the HTTP/2 preface or a request's HTTP/1 headers.
 	ClientHandshakeTimeout = 10 * time.Second
-	// A stream whose client accepts no message for StreamSendTimeout is closed.
+	// CommitScanTimeout bounds the search for transaction_id in a commit that has no call slot.
+	CommitScanTimeout = 5 * time.Second
+	// A stream whose client accepts no message for StreamSendTimeout, beyond the message's transfer time at the minimum rate, is closed.
 	StreamSendTimeout = 30 * time.Second
 	// OverloadedSendTimeout replaces it, also for a connection, while unread responses exceed the node's budget.
 	OverloadedSendTimeout = 2 * time.Second

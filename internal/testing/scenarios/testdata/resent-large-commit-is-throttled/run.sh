@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A unary commit of 100 kB with an ID succeeds, and is sent again beside 100 uploaders of 4 MB. CONTROL=1 has no uploaders.
-# expected-failure: ^FAIL: .*THROTTLED
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 build_probe
 run_step run_cli local up --memory 1GiB --shards 4 --primary-nodes 1 --no-standby
