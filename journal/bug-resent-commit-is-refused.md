@@ -10,7 +10,7 @@
 
 In a `Batch` stream, the absent flag stays the caller's declaration of a first transmission. Only the caller can repeat one request of a stream, and the released Go clients never do. For them the new default would have turned each shed request into an unknown outcome and a replicated abort record. Without an ID, a resent request is identical to a new one, so no server can tell them apart.
 
-**Open.** A tester showed that a node which refuses a request unread, for lack of memory or call slots, still answers `THROTTLED`. It cannot know then whether the request has an ID, and `OUTCOME_UNKNOWN` would leave a caller without one no way to resolve it. Reading only the first field has not been tried. A caller that tests `aborted` is safe. The expected failure is `resent-large-commit-is-throttled`.
+Refusals of unread requests needed [a second fix](bug-resent-large-commit-is-throttled.md).
 
 **Cost.** A refused unary commit takes a resolution, and gets `OUTCOME_UNKNOWN` from an overloaded node or the wrong site.
 
