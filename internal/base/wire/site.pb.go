@@ -711,7 +711,7 @@ type SiteState struct {
 	PastProcedures []*plimsollv1.Procedure `protobuf:"bytes,210,rep,name=past_procedures,json=pastProcedures,proto3" json:"past_procedures,omitempty"`
 	// Set exactly while membership_procedure is running.
 	MembershipTarget *MembershipTarget `protobuf:"bytes,19,opt,name=membership_target,json=membershipTarget,proto3" json:"membership_target,omitempty"`
-	// The nodes that the running rejoin has been told are lost. Empty from the fork on.
+	// The nodes that the running rejoin has been told are lost. Earlier releases clear it at the fork.
 	LostNodes []uint32 `protobuf:"varint,21,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	// With LIMIT_SUSPENDED, if the operator has named nodes.
 	Maintenance *Maintenance `protobuf:"bytes,60,opt,name=maintenance,proto3" json:"maintenance,omitempty"`

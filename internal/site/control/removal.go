@@ -51,9 +51,13 @@ func (l *leader) listShardsWithUnexportedCommits(lostNodes []uint32) (shards []u
 	// The shards that `rejoin --lost` has given up never report.
 	awaitsDestroyedShards := mode.ExportsPrepares && isRunning(l.state.SiteProcedure)
 	isLost := func(voters []uint32) bool { return len(placement.Subtract(voters, lostNodes)) == 0 }
+	mayLoseIntactDisk := func(voters []uint32) bool {
+		return isLost(voters) && len(placement.Subtract(voters, l.state.LostNodes)) > 0
+	}
 	for shard, group := range l.state.Shards {
 		entry := &l.monitor.table[shard]
-		mayHoldCommits := mayBeExporting && !awaitsDestroyedShards
+		isDestroyed := awaitsDestroyedShards && !slices.ContainsFunc(group.ListPossibleVoters(), mayLoseIntactDisk)
+		mayHoldCommits := mayBeExporting && !isDestroyed
 		if entry.hasApplied(mode) {
 			// A stale base exports its rows during its refill.
 			mayHoldCommits = entry.LostBatchCount > 0 || entry.BaseStale && mayHoldCommits

@@ -66,3 +66,17 @@ func TestRemovalGivesUpUnexportedCommitsOnlyWithForce(t *testing.T) {
 	s.advance(time.Second)
 	require.Equal(t, []uint32{uint32(host.id)}, s.listLostNodes())
 }
+
+func TestRemovalDuringRejoinExemptsOnlyShardsOfLostNodes(t *testing.T) {
+	l := newSite(t, config.Standby, 4).getLeader().agent.leader
+	// No shard has reported the new mode.
+	l.state = l.state.CloneVT()
+	l.state.Mode.Version++
+	l.state.Mode.ForkTimestamp, l.state.Mode.ExportsPrepares = 10, true
+	l.state.Remote = &wire.SiteSummary{Timelines: []*wire.Timeline{{Tombstones: wire.Timeline_RECORDING}}}
+	l.state.SiteProcedure = &pb.Procedure{Kind: pb.ProcedureKind_REJOIN, State: pb.Procedure_RUNNING}
+	l.state.Shards = []*wire.Placement{{Nodes: []uint32{3}}, {Nodes: []uint32{4}}}
+	l.state.LostNodes = []uint32{4}
+	require.Empty(t, l.listShardsWithUnexportedCommits([]uint32{4}))
+	require.Equal(t, []uint32{0}, l.listShardsWithUnexportedCommits([]uint32{3, 4}))
+}

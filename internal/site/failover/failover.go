@@ -320,7 +320,8 @@ func (t *transition) enterTimeline(role wire.Role, timelines []*wire.Timeline, f
 	state.Mode.Timeline, state.Mode.ForkTimestamp = timelines[len(timelines)-1].Id, uint64(forkTimestamp)
 	state.Mode.ExportsPrepares = len(state.DestroyedShards) > 0 || fence.GetHasRecoveredShards()
 	state.Mode.KeepsPartialTransactions = role.IsPrimary() && fence.GetKeepsPartialTransactions()
-	state.LostNodes, state.DestroyedShards = nil, nil
+	// LostNodes stays until the procedure ends, so that a removal can distinguish destroyed shards from unreported ones.
+	state.DestroyedShards = nil
 	state.SiteProcedure.Timeline, state.SiteProcedure.ForkTimestamp = state.Mode.Timeline, state.Mode.ForkTimestamp
 }
 
