@@ -36,6 +36,9 @@ type Transaction struct {
 	// Time is the primary's wall time shortly after Timestamp was issued. It is advisory, and never decreases within a Watch.
 	Time      time.Time
 	Mutations []Mutation
+
+	// nextFingerprint is kv.FeedPosition.NextFingerprint. It is not in ChangeBatch, whose Transactions a consumer may reslice.
+	nextFingerprint kv.Fingerprint
 }
 
 // ChangeBatch is a part of a change feed. The consumer may retain it. Retaining a key or a value retains all of them.
@@ -52,9 +55,6 @@ type ChangeBatch struct {
 	Token ResumeToken
 	// FromStandby means that the standby site has served this batch.
 	FromStandby bool
-
-	// nextFingerprints has kv.FeedPosition.NextFingerprint by the index of a transaction, unless it is zero.
-	nextFingerprints map[int]kv.Fingerprint
 }
 
 // TokenAfter returns the token that resumes the feed after Transactions[index].
@@ -62,7 +62,7 @@ func (batch *ChangeBatch) TokenAfter(index int) ResumeToken {
 	position, _ := kv.DecodeResumeToken(batch.Token) // A node has written it.
 	position.Timestamp = kv.Timestamp(batch.Transactions[index].Timestamp)
 	position.ID, _ = kv.DecodeTxnID(batch.Transactions[index].ID[:])
-	position.NextFingerprint = batch.nextFingerprints[index]
+	position.NextFingerprint = batch.Transactions[index].nextFingerprint
 	return position.EncodeToken()
 }
 
@@ -119,12 +119,7 @@ func convertWatchResponse(response *pb.WatchResponse, minWallTime int64) *Change
 		converted.Timestamp, converted.Time = Timestamp(transaction.Timestamp), time.Unix(0, max(transaction.WallTime, minWallTime))
 		converted.Mutations = mutations[first:len(mutations):len(mutations)]
 		copy(converted.ID[:], transaction.Id)
-		if transaction.NextFingerprint != 0 {
-			if batch.nextFingerprints == nil {
-				batch.nextFingerprints = map[int]kv.Fingerprint{}
-			}
-			batch.nextFingerprints[index] = kv.Fingerprint(transaction.NextFingerprint)
-		}
+		converted.nextFingerprint = kv.Fingerprint(transaction.NextFingerprint)
 	}
 	return batch
 }

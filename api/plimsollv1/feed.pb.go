@@ -257,7 +257,8 @@ type WatchResponse struct {
 	// The timeline on which the timestamps of this response were issued. No response spans a fork.
 	Timeline uint64 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// Resumes after this response. To resume after one of its transactions,
-	// replace the last 24 bytes by that transaction's big-endian timestamp and its id.
+	// replace the last 24 bytes by that transaction's big-endian timestamp and its id. If its
+	// next_fingerprint is not zero, also append that, big-endian, and set the first byte to 2.
 	ResumeToken []byte `protobuf:"bytes,5,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	// This node has had nothing that it may deliver for 2 s. Another node or the other site may be ahead.
 	Stalled bool `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`

@@ -24,6 +24,8 @@ type pinOperation struct {
 	holder                 *wire.PinHolder
 	// awaitsStandby is set until the standby has a new snapshot. No checkpoint passes it meanwhile, so it needs no pin yet.
 	awaitsStandby bool
+	// sendTime is when the pin was first sent, so no replica's TTL starts earlier.
+	sendTime time.Duration
 }
 
 func (p planner) planPin(call *Call, request *pb.PinSnapshotRequest) *pb.Error {
@@ -63,7 +65,8 @@ func (pin *pinOperation) resume(s *services, call *Call) {
 		s.lagWaiters.pushBack(&call.waitLink, call)
 		return
 	}
-	s.calls.pins.schedule(&call.timeoutLink, call, s.env.Now())
+	pin.sendTime = s.env.Now()
+	s.calls.pins.schedule(&call.timeoutLink, call, pin.sendTime)
 	for index := range call.requests {
 		request := &call.requests[index]
 		request.includesFollowers = true
@@ -96,9 +99,18 @@ func (pin *pinOperation) handleResult(s *services, request *shardRequest, result
 		s.calls.finishCall(request.call, failure)
 	case result.Failure != wire.Failure_FAILURE_NONE:
 		s.calls.finishCall(request.call, convertFailure(result.Failure, nil))
-	case request.call.pendingCount == 0:
+	case request.call.pendingCount > 0:
+	case !request.call.readPoint.GetPinned() && pin.mayExpireBeforeRenewal(s.env.Now()):
+		s.calls.finishCall(request.call, newError(pb.Error_UNAVAILABLE, "shard %d answered after more than half of ttl_ms; repeat the request", request.shard))
+	default:
 		pin.finish(s, request.call)
 	}
+}
+
+// mayExpireBeforeRenewal reports whether a new snapshot has used half of its TTL on the replicas that answered first.
+// A TTL below timing.MinSnapshotTTL may be too short for any attempt, so it counts as that.
+func (pin *pinOperation) mayExpireBeforeRenewal(now time.Duration) bool {
+	return now-pin.sendTime > max(time.Duration(pin.ttlMilliseconds)*time.Millisecond, timing.MinSnapshotTTL)/2
 }
 
 // expireRenewals fails the renewals that have waited for a shard for a part of their TTL.

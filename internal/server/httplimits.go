@@ -49,6 +49,10 @@ func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int64)
 		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBodyBytes)
 		return nil, cause
 	}
+	// net/http presents the body of such a request as empty.
+	if !request.ProtoAtLeast(1, 1) && request.Header.Get("Content-Length") == "" {
+		return nil, convertError(&pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: "an HTTP/1.0 PUT or POST needs the header Content-Length"})
+	}
 	if length > maxBytes {
 		return refuse(newBodyLimitError(maxBytes))
 	} else if length < 0 {
