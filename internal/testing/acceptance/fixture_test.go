@@ -40,13 +40,7 @@ type fixtureContents struct {
 
 // TestGenerateFixture records the formats of this commit. The earlier fixtures must stay.
 func TestGenerateFixture(t *testing.T) {
-	if *newFixtureName == "" {
-		t.Skip("needs -new-fixture NAME")
-	}
-	path := filepath.Join("testdata", *newFixtureName+".tar.zst")
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		t.Fatalf("%s already exists", path)
-	}
+	path := getNewFixturePath(t, "testdata")
 	o := operator{t, localclustertest.Start(t, fixtureCluster)}
 	database := localclustertest.OpenClient(t, o.cluster)
 	o.createLostEntries(database)
@@ -56,8 +50,25 @@ func TestGenerateFixture(t *testing.T) {
 
 	staging := t.TempDir()
 	o.requireNoError(o.runCommand(nil, "backup", filepath.Join(staging, fixtureBackupName)))
-	contents, err := json.Marshal(fixtureContents{database.DeploymentID(), o.readAllRows(database, false), o.exportEntries()})
-	o.requireNoError(errors.Join(err, os.WriteFile(filepath.Join(staging, fixtureContentsName), contents, 0o600)))
+	o.writeFixture(path, staging, fixtureContents{database.DeploymentID(), o.readAllRows(database, false), o.exportEntries()})
+}
+
+// getNewFixturePath skips the test unless -new-fixture is set.
+func getNewFixturePath(t *testing.T, directory string) string {
+	if *newFixtureName == "" {
+		t.Skip("needs -new-fixture NAME")
+	}
+	path := filepath.Join(directory, *newFixtureName+".tar.zst")
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("%s already exists", path)
+	}
+	return path
+}
+
+// writeFixture kills all nodes, adds their files and contents to the directory staging, and archives that as path.
+func (o operator) writeFixture(path, staging string, contents fixtureContents) {
+	encoded, err := json.Marshal(contents)
+	o.requireNoError(errors.Join(err, os.WriteFile(filepath.Join(staging, fixtureContentsName), encoded, 0o600)))
 	o.requireNoError(o.cluster.Kill(o.cluster.NodeIDs()...))
 	for _, node := range o.cluster.NodeIDs() {
 		// This file is only allocated space.
@@ -67,7 +78,7 @@ func TestGenerateFixture(t *testing.T) {
 	configuration, err := os.ReadFile(o.cluster.ConfigPath())
 	configuration = bytes.ReplaceAll(configuration, []byte(o.cluster.Directory()+"/"), nil)
 	o.requireNoError(errors.Join(err, os.WriteFile(filepath.Join(staging, fixtureConfigName), configuration, 0o600)))
-	o.requireNoError(errors.Join(os.MkdirAll("testdata", 0o755), writeArchive(path, staging)))
+	o.requireNoError(errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), writeArchive(path, staging)))
 }
 
 func (o operator) runTransaction(statements ...string) {

@@ -17,11 +17,11 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/testing/acceptance/history"
 )
 
-// runOnFixtures runs test on an extracted copy of each fixture.
-func runOnFixtures(t *testing.T, test func(t *testing.T, directory string, expected fixtureContents)) {
-	paths, _ := filepath.Glob(filepath.Join("testdata", "*.tar.zst")) // The pattern is valid.
+// runOnFixtures runs test on an extracted copy of each fixture in fixtureDirectory.
+func runOnFixtures(t *testing.T, fixtureDirectory string, test func(t *testing.T, directory string, expected fixtureContents)) {
+	paths, _ := filepath.Glob(filepath.Join(fixtureDirectory, "*.tar.zst")) // The pattern is valid.
 	if len(paths) == 0 {
-		t.Fatal("testdata has no fixture")
+		t.Fatalf("%s has no fixture", fixtureDirectory)
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
@@ -40,9 +40,10 @@ func runOnFixtures(t *testing.T, test func(t *testing.T, directory string, expec
 }
 
 func TestFrozenDataDirectoriesOpen(t *testing.T) {
-	runOnFixtures(t, func(t *testing.T, directory string, expected fixtureContents) {
+	runOnFixtures(t, "testdata", func(t *testing.T, directory string, expected fixtureContents) {
 		localclustertest.MustRunCommand(t, "config", "check", "--config", filepath.Join(directory, fixtureConfigName))
 		o := startOnDataOf(t, directory, expected.DeploymentID)
+		o.requireNoError(o.cluster.WaitUntilAvailable(t.Context()))
 		o.waitForRole(localcluster.West, "PRIMARY")
 		o.waitUntilHealthy()
 		database := localclustertest.OpenClient(t, o.cluster)
@@ -86,7 +87,7 @@ func startOnDataOf(t *testing.T, directory, deploymentID string) operator {
 		os.RemoveAll(dataDirectory),
 		os.Rename(filepath.Join(directory, fixtureDataName), dataDirectory),
 	))
-	o.requireNoError(o.cluster.Up(t.Context()))
+	o.requireNoError(o.cluster.StartNodes(t.Context(), o.cluster.NodeIDs()...))
 	// A node repairs what it takes for damage from its peers, which would hide a misread format.
 	t.Cleanup(func() {
 		for _, node := range o.cluster.NodeIDs() {
@@ -100,7 +101,7 @@ func startOnDataOf(t *testing.T, directory, deploymentID string) operator {
 }
 
 func TestFrozenBackupsRestore(t *testing.T) {
-	runOnFixtures(t, func(t *testing.T, directory string, expected fixtureContents) {
+	runOnFixtures(t, "testdata", func(t *testing.T, directory string, expected fixtureContents) {
 		o := operator{t, localclustertest.Start(t, localcluster.Options{ShardCount: 3, PrimaryNodeCount: 1, OmitStandby: true})}
 		o.requireNoError(o.runCommand(nil, "restore", filepath.Join(directory, fixtureBackupName)))
 		rows, entries := o.readAllRows(localclustertest.OpenClient(t, o.cluster), false), o.exportEntries()
