@@ -11,7 +11,7 @@
 **Rejected designs.** The standby cannot match a row to the hashes of the inherited commits: a row has no transaction ID, and outcomes are kept for 30 s.
 Matching timestamps alone could drop a lost row, because commits can share one.
 
-**What remains.** A deletion, or a row that a client overwrites before the merge, still gets an incomplete entry although its commit was kept. The expected failure is `live-deletion-exported-as-row`.
+**What remains.** A deletion, or a row that a client overwrites before the merge, still gets an incomplete entry although its commit was kept. The expected failure is `live-deletion-exported-as-row`. At 46411d89 it passed three times in a row, although no fix had been aimed at it. The reason is unknown, so the bug counts as open.
 
 **Cost.** One read per exported row of a diverged base.
 
