@@ -59,6 +59,7 @@ type receivedRequest struct {
 
 type fakeNode struct {
 	pb.UnimplementedKeyValueServer
+	pb.UnimplementedFeedServer
 	cluster  *fakeCluster
 	server   *grpc.Server
 	address  string
@@ -72,6 +73,7 @@ type fakeNode struct {
 	// terms, unless it is nil, answers the term probes.
 	terms         *pb.ReplicaTerms
 	acceptsFanOut bool
+	watchErrors   []pb.Error_Code
 }
 
 // startFakeCluster starts primary nodes 1 and 2, which lead shards 0 and 1, and standby node 3.
@@ -88,6 +90,7 @@ func startFakeCluster(t testing.TB, options ...grpc.ServerOption) *fakeCluster {
 		}
 		node.server = grpc.NewServer(append(options, grpc.ForceServerCodecV2(grpccodec.Codec{}), grpc.MaxRecvMsgSize(kv.MaxMessageBytes))...)
 		pb.RegisterKeyValueServer(node.server, node)
+		pb.RegisterFeedServer(node.server, node)
 		go func() { _ = node.server.Serve(listener) }()
 		t.Cleanup(node.server.Stop)
 		cluster.nodes = append(cluster.nodes, node)

@@ -92,6 +92,9 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[*Cha
 	}
 }
 
+// maxFallbackRetryCount bounds the retries on an unavailable site after the other has refused the position.
+const maxFallbackRetryCount = 2
+
 // watcher is one iteration over a feed, through any number of streams.
 type watcher struct {
 	client *Client
@@ -106,6 +109,8 @@ type watcher struct {
 	lastWallTime int64
 	// wasRefused means that one site has refused the current position.
 	wasRefused bool
+	// fallbackRetryCount is the number of attempts that the other site has left after that.
+	fallbackRetryCount int
 	// failingSince is the first failure since a node delivered a batch or had none to deliver, or zero.
 	failingSince time.Time
 	failureCount int
@@ -136,15 +141,28 @@ func (w *watcher) run(ctx context.Context) *Error {
 			return newContextError(ctx)
 		case (failure.is(ErrHistoryExpired) || failure.is(ErrHistoryDiverged) && target.standby) && !w.wasRefused && w.mayFallBack:
 			// The sites may not reach each other, and a standby may be about to roll back.
-			w.wasRefused, target.standby = true, !target.standby
+			w.wasRefused, w.fallbackRetryCount, target.standby = true, maxFallbackRetryCount, !target.standby
 			continue
 		case !failure.is(ErrUnavailable) && !failure.is(ErrThrottled) || time.Since(w.failingSince) >= w.client.config.RetryTimeout:
 			return failure
 		}
-		// The preferred site gets two attempts of every three.
-		target.standby, target.excluded = w.prefersStandby != (w.mayFallBack && w.failureCount%3 == 1), selected.conn
+		target.standby, target.excluded = w.selectSite(target.standby), selected.conn
 		sleep(ctx, computeBackoff(timing.MinClientRedialDelay, timing.MaxClientRedialDelay, w.failureCount))
 	}
+}
+
+// selectSite reports whether the standby gets the attempt after one that was throttled or unavailable.
+// A second refusal is final, so the site that has refused is asked again only if the other cannot answer.
+func (w *watcher) selectSite(wasStandby bool) (isStandby bool) {
+	switch {
+	case w.wasRefused && w.wasThrottled:
+		return wasStandby
+	case w.wasRefused && w.fallbackRetryCount > 0:
+		w.fallbackRetryCount--
+		return wasStandby
+	}
+	// The preferred site gets two attempts of every three.
+	return w.prefersStandby != (w.mayFallBack && w.failureCount%3 == 1)
 }
 
 // selectRoute changes the site of target if no node of it is connected.
