@@ -224,7 +224,7 @@ func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) erro
 			conn.sendProbe()
 		}
 		conn.flushNanoseconds.Store(message.FlushIntervalNanoseconds)
-		conn.acceptsCompression.Store(message.AcceptsCompression)
+		conn.acceptsCompression.Store(message.AcceptsChecksum)
 		conn.recordTerms(message)
 		completed = conn.confirmer.filterCalls(conn, conn.claimCalls(message.Responses, completed[:0]))
 		conn.completer.completeCalls(completed)

@@ -331,11 +331,13 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [An apply with an unknown outcome was reported as refused](bug-unknown-apply-reported-as-refusal.md)
 - [After its volume was unmounted for 5 s, a continuous backup reported times as restorable that were not](bug-unmounted-volume-leaves-log-hole.md)
 - [Small responses that clients did not read were outside the memory budget](bug-unread-responses-exceed-memory.md)
+- [Compressed client batches were neither verified nor checksummed](bug-unverified-batch-compression.md)
 - [A base that 148423d had left unfinished was reported as damage](bug-upgrade-leaves-damaged-archive.md)
 - [`verify` reported two primaries on different timelines as equal](bug-verify-across-timelines.md)
 - [A voter whose log had diverged under an equal term refused every row diff, and was never rebuilt](bug-voter-diverged-under-equal-term.md)
 - [`WaitForStandby` did not report a lost commit until the old primary had rejoined](bug-wait-for-standby-after-promotion.md)
 - [A large `Put` that waited for request memory blocked its whole connection](bug-waiting-put-blocks-connection.md)
 - [Appending to a key from `Client.Watch` overwrote the mutation's value](bug-watch-append.md)
+- [`Watch` returned a final error although the other site had the position](bug-watch-final-after-one-refusal.md)
 - [After a short outage, a `Watch` with `StreamCount` never resumed beside other feeds](bug-watch-streams-stay-throttled.md)
 - [`watch --resume` skipped the second of two requests with one ID](bug-watch-token-skips-transaction.md)

@@ -262,10 +262,12 @@ type WatchResponse struct {
 	ResumeToken []byte `protobuf:"bytes,5,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	// This node has had nothing that it may deliver for 2 s. Another node or the other site may be ahead.
 	Stalled bool `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	// In place of all other fields: an encoded WatchResponse in Snappy's block format.
-	Compressed    []byte `protobuf:"bytes,7,opt,name=compressed,proto3" json:"compressed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In place of the fields above: an encoded WatchResponse in Snappy's block format.
+	Compressed []byte `protobuf:"bytes,7,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	// The CRC-32C of the bytes that compressed expands to, or zero if unknown.
+	UncompressedChecksum uint32 `protobuf:"varint,8,opt,name=uncompressed_checksum,json=uncompressedChecksum,proto3" json:"uncompressed_checksum,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *WatchResponse) Reset() {
@@ -347,6 +349,13 @@ func (x *WatchResponse) GetCompressed() []byte {
 	return nil
 }
 
+func (x *WatchResponse) GetUncompressedChecksum() uint32 {
+	if x != nil {
+		return x.UncompressedChecksum
+	}
+	return 0
+}
+
 var File_api_plimsollv1_feed_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_feed_proto_rawDesc = "" +
@@ -371,7 +380,7 @@ const file_api_plimsollv1_feed_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1b\n" +
 	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x123\n" +
 	"\tmutations\x18\x04 \x03(\v2\x15.plimsoll.v1.MutationR\tmutations\x12)\n" +
-	"\x10next_fingerprint\x18\x05 \x01(\x06R\x0fnextFingerprint\"\xa3\x02\n" +
+	"\x10next_fingerprint\x18\x05 \x01(\x06R\x0fnextFingerprint\"\xd8\x02\n" +
 	"\rWatchResponse\x12<\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x18.plimsoll.v1.TransactionR\ftransactions\x12-\n" +
 	"\x12resolved_timestamp\x18\x02 \x01(\x04R\x11resolvedTimestamp\x12,\n" +
@@ -381,7 +390,8 @@ const file_api_plimsollv1_feed_proto_rawDesc = "" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\x1e\n" +
 	"\n" +
 	"compressed\x18\a \x01(\fR\n" +
-	"compressed2H\n" +
+	"compressed\x123\n" +
+	"\x15uncompressed_checksum\x18\b \x01(\rR\x14uncompressedChecksum2H\n" +
 	"\x04Feed\x12@\n" +
 	"\x05Watch\x12\x19.plimsoll.v1.WatchRequest\x1a\x1a.plimsoll.v1.WatchResponse0\x01B3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 

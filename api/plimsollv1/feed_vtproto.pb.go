@@ -96,6 +96,7 @@ func (m *WatchResponse) CloneVT() *WatchResponse {
 	r.ResolvedWallTime = m.ResolvedWallTime
 	r.Timeline = m.Timeline
 	r.Stalled = m.Stalled
+	r.UncompressedChecksum = m.UncompressedChecksum
 	if rhs := m.Transactions; rhs != nil {
 		tmpContainer := make([]*Transaction, len(rhs))
 		for k, v := range rhs {
@@ -335,6 +336,11 @@ func (m *WatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UncompressedChecksum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncompressedChecksum))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Compressed) > 0 {
 		i -= len(m.Compressed)
 		copy(dAtA[i:], m.Compressed)
@@ -498,6 +504,9 @@ func (m *WatchResponse) SizeVT() (n int) {
 	l = len(m.Compressed)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UncompressedChecksum != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncompressedChecksum))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1172,6 +1181,25 @@ func (m *WatchResponse) UnmarshalVT(dAtA []byte) error {
 				m.Compressed = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncompressedChecksum", wireType)
+			}
+			m.UncompressedChecksum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncompressedChecksum |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1848,6 +1876,25 @@ func (m *WatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Compressed = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncompressedChecksum", wireType)
+			}
+			m.UncompressedChecksum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncompressedChecksum |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2392,11 +2392,14 @@ type BatchRequest struct {
 	// Makes this stream the node's destination for the copies of GetRequest.relay. Use a secret
 	// random value, the same for all nodes. Only the first value of a stream counts.
 	RelayClient uint64 `protobuf:"varint,20,opt,name=relay_client,json=relayClient,proto3" json:"relay_client,omitempty"`
-	// A BatchRequest of at most 512 KiB as one MinLZ block, in place of all other fields.
+	// A BatchRequest of at most 512 KiB as one MinLZ block, in place of the fields above.
 	// Send it only after BatchResponse.accepts_compression.
-	Compressed    []byte `protobuf:"bytes,30,opt,name=compressed,proto3" json:"compressed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Compressed []byte `protobuf:"bytes,30,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	// The CRC-32C of the bytes that compressed expands to, or zero for no check.
+	// Encode it after compressed, and send it only after BatchResponse.accepts_checksum.
+	UncompressedChecksum uint32 `protobuf:"varint,31,opt,name=uncompressed_checksum,json=uncompressedChecksum,proto3" json:"uncompressed_checksum,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *BatchRequest) Reset() {
@@ -2457,6 +2460,13 @@ func (x *BatchRequest) GetCompressed() []byte {
 	return nil
 }
 
+func (x *BatchRequest) GetUncompressedChecksum() uint32 {
+	if x != nil {
+		return x.UncompressedChecksum
+	}
+	return 0
+}
+
 type BatchResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -2475,9 +2485,11 @@ type BatchResponse struct {
 	// The node invites BatchRequest.compressed. It does so unless the client is on loopback.
 	AcceptsCompression bool `protobuf:"varint,30,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
 	// More bytes of an incomplete BatchRequest have arrived. On a slow link, this shows that the node is alive.
-	IsReceiving   bool `protobuf:"varint,31,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReceiving bool `protobuf:"varint,31,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`
+	// The node verifies BatchRequest.uncompressed_checksum. Set only with accepts_compression.
+	AcceptsChecksum bool `protobuf:"varint,32,opt,name=accepts_checksum,json=acceptsChecksum,proto3" json:"accepts_checksum,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BatchResponse) Reset() {
@@ -2569,6 +2581,13 @@ func (x *BatchResponse) GetAcceptsCompression() bool {
 func (x *BatchResponse) GetIsReceiving() bool {
 	if x != nil {
 		return x.IsReceiving
+	}
+	return false
+}
+
+func (x *BatchResponse) GetAcceptsChecksum() bool {
+	if x != nil {
+		return x.AcceptsChecksum
 	}
 	return false
 }
@@ -2842,7 +2861,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\aresolve\x18\x06 \x01(\v2\x1c.plimsoll.v1.ResolveResponseR\aresolve\x12C\n" +
 	"\fpin_snapshot\x18\a \x01(\v2 .plimsoll.v1.PinSnapshotResponseR\vpinSnapshot\x12C\n" +
 	"\fget_topology\x18\b \x01(\v2 .plimsoll.v1.GetTopologyResponseR\vgetTopology\x12(\n" +
-	"\x05error\x18\x0f \x01(\v2\x12.plimsoll.v1.ErrorR\x05error\"\xa2\x01\n" +
+	"\x05error\x18\x0f \x01(\v2\x12.plimsoll.v1.ErrorR\x05error\"\xd7\x01\n" +
 	"\fBatchRequest\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.plimsoll.v1.RequestR\brequests\x12\x1d\n" +
 	"\n" +
@@ -2851,7 +2870,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\frelay_client\x18\x14 \x01(\x04R\vrelayClient\x12\x1e\n" +
 	"\n" +
 	"compressed\x18\x1e \x01(\fR\n" +
-	"compressed\"\x9e\x03\n" +
+	"compressed\x123\n" +
+	"\x15uncompressed_checksum\x18\x1f \x01(\rR\x14uncompressedChecksum\"\xc9\x03\n" +
 	"\rBatchResponse\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.plimsoll.v1.ResponseR\tresponses\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
@@ -2863,7 +2883,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x0faccepts_fan_out\x18\f \x01(\bR\racceptsFanOut\x12<\n" +
 	"\x1aflush_interval_nanoseconds\x18\x0f \x01(\rR\x18flushIntervalNanoseconds\x12/\n" +
 	"\x13accepts_compression\x18\x1e \x01(\bR\x12acceptsCompression\x12!\n" +
-	"\fis_receiving\x18\x1f \x01(\bR\visReceiving\"E\n" +
+	"\fis_receiving\x18\x1f \x01(\bR\visReceiving\x12)\n" +
+	"\x10accepts_checksum\x18  \x01(\bR\x0facceptsChecksum\"E\n" +
 	"\fReplicaTerms\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12\x14\n" +

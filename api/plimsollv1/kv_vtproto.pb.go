@@ -731,6 +731,7 @@ func (m *BatchRequest) CloneVT() *BatchRequest {
 	r := new(BatchRequest)
 	r.TermProbe = m.TermProbe
 	r.RelayClient = m.RelayClient
+	r.UncompressedChecksum = m.UncompressedChecksum
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -767,6 +768,7 @@ func (m *BatchResponse) CloneVT() *BatchResponse {
 	r.FlushIntervalNanoseconds = m.FlushIntervalNanoseconds
 	r.AcceptsCompression = m.AcceptsCompression
 	r.IsReceiving = m.IsReceiving
+	r.AcceptsChecksum = m.AcceptsChecksum
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
 		for k, v := range rhs {
@@ -2791,6 +2793,13 @@ func (m *BatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UncompressedChecksum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncompressedChecksum))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.Compressed) > 0 {
 		i -= len(m.Compressed)
 		copy(dAtA[i:], m.Compressed)
@@ -2856,6 +2865,18 @@ func (m *BatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsChecksum {
+		i--
+		if m.AcceptsChecksum {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IsReceiving {
 		i--
@@ -3779,6 +3800,9 @@ func (m *BatchRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UncompressedChecksum != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncompressedChecksum))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3818,6 +3842,9 @@ func (m *BatchResponse) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsReceiving {
+		n += 3
+	}
+	if m.AcceptsChecksum {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8976,6 +9003,25 @@ func (m *BatchRequest) UnmarshalVT(dAtA []byte) error {
 				m.Compressed = []byte{}
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncompressedChecksum", wireType)
+			}
+			m.UncompressedChecksum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncompressedChecksum |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9233,6 +9279,26 @@ func (m *BatchResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReceiving = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsChecksum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsChecksum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14567,6 +14633,25 @@ func (m *BatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Compressed = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncompressedChecksum", wireType)
+			}
+			m.UncompressedChecksum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncompressedChecksum |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14824,6 +14909,26 @@ func (m *BatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReceiving = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsChecksum", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsChecksum = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -278,6 +278,7 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 		TopologyVersion:    b.frontend.gateway.GetTopologyVersion(),
 		AcceptsCompression: !b.stream.conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback(),
 	}
+	message.AcceptsChecksum = message.AcceptsCompression
 	for !b.isFinishing.Load() || b.unansweredCount.Load() > 0 {
 		select {
 		case <-b.senderWakeup:

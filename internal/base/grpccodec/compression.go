@@ -2,14 +2,16 @@ package grpccodec
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/minio/minlz"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/blockcodec"
 )
 
 const (
 	batchCompressedField = 30
+	batchChecksumField   = 31
 	// A smaller batch is one packet anyway.
 	minCompressedBatchBytes = 1500
 	// MaxCompressedBatchBytes bounds the original size of a compressed BatchRequest.
@@ -17,19 +19,23 @@ const (
 )
 
 // BatchCompressor compresses the BatchRequests of one stream. The zero value is ready for use.
-type BatchCompressor struct{ block []byte }
+type BatchCompressor struct {
+	buffers blockcodec.Buffers
+	// encode, unless it is nil, replaces minlz.Encode.
+	encode func(buffer, data []byte, level int) ([]byte, error)
+}
 
 // Compress overwrites encoded with its compressed form, if that saves at least an eighth.
 func (c *BatchCompressor) Compress(encoded []byte) []byte {
 	if len(encoded) < minCompressedBatchBytes || len(encoded) > MaxCompressedBatchBytes {
 		return encoded
 	}
-	c.block = slices.Grow(c.block[:0], minlz.MaxEncodedLen(len(encoded)))
-	block, err := minlz.Encode(c.block[:cap(c.block)], encoded, minlz.LevelFastest)
-	if err != nil || len(block) > len(encoded)*7/8 {
+	if !c.buffers.EncodeVerified(c.encode, encoded) || len(c.buffers.Encoded) > len(encoded)*7/8 {
 		return encoded
 	}
-	return protowire.AppendBytes(protowire.AppendTag(encoded[:0], batchCompressedField, protowire.BytesType), block)
+	checksum := blockcodec.ComputeChecksum(encoded)
+	encoded = protowire.AppendBytes(protowire.AppendTag(encoded[:0], batchCompressedField, protowire.BytesType), c.buffers.Encoded)
+	return protowire.AppendVarint(protowire.AppendTag(encoded, batchChecksumField, protowire.VarintType), uint64(checksum))
 }
 
 // DecompressBatch returns encoded, a BatchRequest, unless that has been compressed.
@@ -38,6 +44,10 @@ func DecompressBatch(encoded []byte) ([]byte, error) {
 		return encoded, nil
 	}
 	field, rest, err := CutField(encoded)
+	var checksum Field
+	if number, wireType, _ := protowire.ConsumeTag(rest); number == batchChecksumField && wireType == protowire.VarintType {
+		checksum, rest, err = CutField(rest)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -49,5 +59,9 @@ func DecompressBatch(encoded []byte) ([]byte, error) {
 	case length > MaxCompressedBatchBytes:
 		return nil, fmt.Errorf("it expands to %d bytes, and the limit is %d", length, MaxCompressedBatchBytes)
 	}
-	return minlz.Decode(nil, field.Bytes)
+	decoded, err := minlz.Decode(nil, field.Bytes)
+	if err == nil && checksum.Varint != 0 {
+		err = blockcodec.VerifyChecksum(decoded, uint32(checksum.Varint))
+	}
+	return decoded, err
 }

@@ -43,3 +43,32 @@ func TestInvalidCompressedBatchIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// repeatedText is compressible, and its block has literals.
+var repeatedText = bytes.Repeat([]byte("shipment in transit;"), 400)
+
+func TestBatchEncoderFaultChangesNoByte(t *testing.T) {
+	var compressor BatchCompressor
+	compressor.encode = func(buffer, data []byte, level int) ([]byte, error) {
+		return minlz.Encode(buffer, bytes.ToUpper(data), level)
+	}
+	if received, err := DecompressBatch(compressor.Compress(bytes.Clone(repeatedText))); err != nil || !bytes.Equal(received, repeatedText) {
+		t.Errorf("the received bytes differ, error %v", err)
+	}
+}
+
+// To the receiver, a changed literal is the same as a decoder fault.
+func TestDecoderFaultIsAnError(t *testing.T) {
+	changeLiteral := func(encoded []byte) []byte { return bytes.Replace(encoded, []byte("transit"), []byte("transib"), 1) }
+	if _, err := DecompressBatch(changeLiteral(new(BatchCompressor).Compress(bytes.Clone(repeatedText)))); err == nil {
+		t.Error("a changed batch was accepted")
+	}
+	encoder, response := WatchEncoder{Compresses: true}, &pb.WatchResponse{}
+	encoded, err := encoder.Encode(nil, &pb.WatchResponse{ResumeToken: repeatedText})
+	if err != nil || response.UnmarshalVTUnsafe(changeLiteral(encoded)) != nil {
+		t.Fatalf("the response is not valid, error %v", err)
+	}
+	if _, err := DecompressWatchResponse(response); err == nil {
+		t.Error("a changed feed response was accepted")
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/blockcodec"
 )
 
 // Only the responses within these sizes are compressed. The upper one bounds the buffers.
@@ -33,11 +34,11 @@ func (e *WatchEncoder) Encode(buffer []byte, response *pb.WatchResponse) ([]byte
 	if len(e.compressed) > len(plain)*7/8 {
 		return plain, nil
 	}
-	// A block has no checksum, and a backup may become the only copy of what the feed has delivered.
+	// The checksum alone would stop the feed at an encoder fault, and only for consumers that verify it.
 	if e.verified, err = s2.Decode(e.verified, e.compressed); err != nil || !bytes.Equal(e.verified, plain) {
 		return plain, nil
 	}
-	return marshalInto(plain, &pb.WatchResponse{Compressed: e.compressed})
+	return marshalInto(plain, &pb.WatchResponse{Compressed: e.compressed, UncompressedChecksum: blockcodec.ComputeChecksum(plain)})
 }
 
 func marshalInto(buffer []byte, message sizedMarshaler) ([]byte, error) {
@@ -53,6 +54,9 @@ func DecompressWatchResponse(response *pb.WatchResponse) (*pb.WatchResponse, err
 		return response, nil
 	}
 	plain, err := s2.Decode(nil, response.Compressed)
+	if err == nil && response.UncompressedChecksum != 0 {
+		err = blockcodec.VerifyChecksum(plain, response.UncompressedChecksum)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("decompress a response of %d bytes: %w", len(response.Compressed), err)
 	}

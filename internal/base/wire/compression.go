@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/minio/minlz"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/blockcodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
@@ -31,11 +31,8 @@ const (
 	headerBytes       = 2 + crc32.Size
 )
 
-var (
-	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-	// literalBlockPrefix starts a MinLZ block whose remaining bytes are not compressed.
-	literalBlockPrefix = []byte{0, 0}
-)
+// literalBlockPrefix starts a MinLZ block whose remaining bytes are not compressed.
+var literalBlockPrefix = []byte{0, 0}
 
 // ReuseBuffer returns buffer emptied, or nil if it is too large to keep.
 func ReuseBuffer(buffer []byte) []byte {
@@ -52,7 +49,8 @@ type Scratch struct {
 	// Encoder, unless it is nil, replaces minlz.Encode.
 	Encoder BlockEncoder
 
-	encoded, verified, decoded []byte
+	block   blockcodec.Buffers
+	decoded []byte
 }
 
 // Clone returns a Scratch that writes the same format and shares no memory with s.
@@ -69,27 +67,19 @@ func (s *Scratch) Compress(prefix, data []byte) []byte {
 		block := s.encodeBlock(chunk)
 		result = slices.Grow(result, headerBytes+maxLengthBytes+len(block))
 		if len(result) == len(prefix) && s.Version >= version.V2 {
-			result = binary.LittleEndian.AppendUint32(append(result, headerMarker, headerFormat), crc32.Checksum(data, castagnoliTable))
+			result = binary.LittleEndian.AppendUint32(append(result, headerMarker, headerFormat), blockcodec.ComputeChecksum(data))
 		}
 		result = kv.AppendField(result, block)
 	}
 	return result
 }
 
-// encodeBlock returns a block that is known to decode to chunk. The checksum alone would
-// reveal an encoder fault only after the block has become the only copy of a commit.
+// encodeBlock returns a block that is known to decode to chunk.
 func (s *Scratch) encodeBlock(chunk []byte) []byte {
-	encode := s.Encoder
-	if encode == nil {
-		encode = minlz.Encode
-	}
-	block, err := encode(s.encoded[:cap(s.encoded)], chunk, minlz.LevelFastest)
-	var decoded []byte
-	if err == nil {
-		decoded, err = minlz.Decode(s.verified, block)
-	}
-	s.encoded, s.verified = ReuseBuffer(block), ReuseBuffer(decoded)
-	if err != nil || !bytes.Equal(decoded, chunk) {
+	isValid := s.block.EncodeVerified(s.Encoder, chunk)
+	block := s.block.Encoded
+	s.block.Encoded, s.block.Decoded = ReuseBuffer(block), ReuseBuffer(s.block.Decoded)
+	if !isValid {
 		return slices.Concat(literalBlockPrefix, chunk)
 	}
 	return block
@@ -109,9 +99,8 @@ func (s *Scratch) Decompress(compressed []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	expected := binary.LittleEndian.Uint32(compressed[headerBytes-crc32.Size:])
-	if actual := crc32.Checksum(data, castagnoliTable); actual != expected {
-		return nil, fmt.Errorf("%d decompressed bytes have checksum %08x, expected %08x", len(data), actual, expected)
+	if err := blockcodec.VerifyChecksum(data, binary.LittleEndian.Uint32(compressed[headerBytes-crc32.Size:])); err != nil {
+		return nil, err
 	}
 	return data, nil
 }

@@ -547,8 +547,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P1 the encoder is trusted", test: "TestSeeds",
-		original:    `err != nil || !bytes.Equal(decoded, chunk)`,
-		replacement: `err != nil && !bytes.Equal(decoded, chunk)`,
+		original:    `err == nil && bytes.Equal(b.Decoded, data)`,
+		replacement: `err == nil || bytes.Equal(b.Decoded, data)`,
 	},
 	{
 		name: "T2 reads do not raise max_ts", test: "TestSeeds",
@@ -742,8 +742,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P1 a compressed block is not verified", test: "TestEncoderFaultLosesNoData",
-		original:    `|| !bytes.Equal(decoded, chunk)`,
-		replacement: `&& !bytes.Equal(decoded, chunk)`,
+		original:    `err == nil && bytes.Equal(b.Decoded, data)`,
+		replacement: `err == nil || bytes.Equal(b.Decoded, data)`,
 	},
 	{
 		name: "Backup: a block is not compared with its input", test: "TestEncoderFaultFailsTheBackup",
