@@ -2,29 +2,14 @@
 # A node of a rejoined site stops before its lost commits have been exported, and `node remove` names it. No disk is lost.
 # CONTROL=1 lets the export finish first.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
-cli_timeout_seconds=60 commit_count=60
+source "$(dirname "$0")/../lib/unexported_commits.sh" || exit 2
+cli_timeout_seconds=60
 
-is_east_standby() { run_cli status | grep -q 'Site east: standby'; }
 has_all_entries() { [ "$(get_pending_count)" = $commit_count ]; }
 
 run_step run_cli local up --shards 6 --memory 512MiB --primary-nodes 3 --primary-replicas 1 --standby-nodes 1 --lag-limit 2m
-run_step run_cli put marker value
-wait_until has_value marker value --standby
-run_step run_cli local link --cut
-for index in $(seq $commit_count); do
-	head -c 300000 /dev/urandom >"$directory/value"
-	run_step send_http_request 1 "/v1/keys/row/%7B$index%7D" --fail -X PUT --data-binary "@$directory/value"
-done
-run_step run_cli local kill east
-wait_until start_promotion
-# The bandwidth stands for a larger volume of lost commits.
-run_step run_cli local link --heal --bandwidth 500kB
-run_step run_cli local restart east
-wait_until run_cli promote --force --site west
-wait_until run_cli rejoin --site east --dry-run
-"$binary" --dir "$cluster" rejoin --site east >"$directory/rejoin.log" 2>&1 &
-background_pid=$!
-wait_until is_east_standby
+commit_behind_cut_link
+start_slow_rejoin 500kB east
 if is_control_run; then
 	run_step run_cli local link --bandwidth 0
 	wait_until has_all_entries

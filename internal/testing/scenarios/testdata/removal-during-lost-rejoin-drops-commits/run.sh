@@ -2,20 +2,14 @@
 # During `rejoin --lost 4`, the rejoining site's control leader stops with an intact disk before its lost commits have been exported, and `node remove` names it without --force.
 # CONTROL=1 keeps node 4, and rejoins without --lost.
 source internal/testing/scenarios/testdata/lib/common.sh || exit 2
-cli_timeout_seconds=40 commit_count=60
+source internal/testing/scenarios/testdata/lib/unexported_commits.sh || exit 2
+cli_timeout_seconds=40
 
-is_east_standby() { run_cli status | grep -q 'Site east: standby'; }
 get_control_leader() { run_cli status | awk '$1 ~ /^[1-4]$/ && /control leader/ { print $1 }'; }
 has_all_entries() { [ "$(get_pending_count)" -ge $expected_count ]; }
 
 run_step run_cli local up --shards 8 --memory 512MiB --primary-nodes 4 --primary-replicas 1 --standby-nodes 1 --lag-limit 15s
-run_step run_cli put marker value
-wait_until has_value marker value --standby
-run_step run_cli local link --cut
-for index in $(seq $commit_count); do
-	head -c 300000 /dev/urandom >"$directory/value"
-	run_step send_http_request 1 "/v1/keys/row/%7B$index%7D" --fail -X PUT --data-binary "@$directory/value"
-done
+commit_behind_cut_link
 expected_count=$commit_count lost_flags= surviving_nodes="1 2 3 4"
 if ! is_control_run; then
 	run_step run_cli local wipe 4
@@ -26,16 +20,7 @@ if ! is_control_run; then
 		send_http_request 1 "/v1/keys/row/%7B$index%7D" --fail --max-time 4 -o /dev/null 2>/dev/null && echo "$index" &
 	done | wc -l)
 fi
-run_step run_cli local kill east
-wait_until start_promotion
-# The bandwidth stands for a larger volume of lost commits.
-run_step run_cli local link --heal --bandwidth 200kB
-run_step run_cli local restart $surviving_nodes
-wait_until run_cli promote --force --site west
-wait_until run_cli rejoin --site east $lost_flags --dry-run
-"$binary" --dir "$cluster" rejoin --site east $lost_flags >"$directory/rejoin.log" 2>&1 &
-background_pid=$!
-wait_until is_east_standby
+start_slow_rejoin 200kB "$surviving_nodes" $lost_flags
 sleep 1
 node=$(get_control_leader)
 run_step run_cli local kill "$node"
