@@ -11,13 +11,16 @@ func (s *localShard) newIncarnation() *wire.Incarnation {
 	checkpoint := uint64(s.state.GetUnloggedCheckpoint())
 	return &wire.Incarnation{
 		Id: s.env.Random() | 1, Site: s.site.Site, IsAlwaysRecorded: s.site.Allows(version.V2), CheckpointTimestamp: checkpoint,
-		LeaderNode: uint32(s.site.self), LastVote: uint64(s.state.GetLastVote()),
+		LeaderNode: uint32(s.site.self), LastVote: uint64(s.state.GetLastVote()), AwaitsRestoreCheck: s.site.awaitsRestoreCheck(),
 	}
 }
 
-// maybeBeginIncarnation appends a primary leader's first record, and another when the deployment version rises (H1).
+// maybeBeginIncarnation appends a primary leader's first record, and another when the deployment version rises (H1),
+// or the wait for the check of restored disks begins or ends (H10).
 func (l *primaryLeader) maybeBeginIncarnation() {
-	if !l.isForking() && (l.incarnation == nil || l.site.Allows(version.V2) && !l.incarnation.IsAlwaysRecorded) {
+	isDue := l.incarnation == nil || l.site.Allows(version.V2) && !l.incarnation.IsAlwaysRecorded ||
+		l.incarnation.AwaitsRestoreCheck != l.site.awaitsRestoreCheck()
+	if isDue && !l.isForking() {
 		l.incarnation = l.newIncarnation()
 		l.appendRecords().AddIncarnation(l.incarnation, l.state.DescribeHistory(0, kv.MaxTimestamp).Incarnations)
 	}

@@ -53,8 +53,9 @@ type primaryLeader struct {
 	direct        directReads
 	relayed       relayedReads
 
-	shipper     shipper
-	incarnation *wire.Incarnation
+	shipper         shipper
+	incarnation     *wire.Incarnation
+	restoreChecksum restoreChecksum
 }
 
 func newPrimaryLeader(local *localShard, shared *resources, reads *readServer) *primaryLeader {

@@ -205,6 +205,9 @@ func (r *replica) findDueCheckpoint() (kv.Timestamp, bool) {
 }
 
 func (r *replica) getCheckpointLimit() kv.Timestamp {
+	if _, awaitsRestoreCheck := r.state.FindRestorePoint(); awaitsRestoreCheck {
+		return 0
+	}
 	if r.site.GetFence().MayNeedRollback() || r.exports.diverged != nil {
 		return 0
 	}

@@ -109,6 +109,7 @@ func (r *replica) buildReport() *wire.ShardReport {
 	}
 	if r.primary != nil {
 		report.CommonHistory, report.ChallengeRequest = r.primary.shipper.commonHistory, r.votes.challengeRequest
+		report.Restore = r.primary.buildRestoreReport()
 	}
 	members := r.raft.ListMembers()
 	report.Voters, report.Learners, report.Synchronized = members.Voters, members.Learners, members.CurrentVoters

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -29,4 +31,31 @@ func isClientRequest(message wire.Message) bool {
 func (r *replica) isAtUnconfirmedFork() bool {
 	mode := r.state.Mode()
 	return mode.Role.IsStandby() && mode.ForkTimestamp != 0 && uint64(r.state.ResolvedTimestamp()) == mode.ForkTimestamp
+}
+
+// awaitsRestoreCheck returns wire.Incarnation.AwaitsRestoreCheck for a leader on this node.
+func (s *siteView) awaitsRestoreCheck() bool { return s.hasUncheckedRestore && s.Allows(version.V3) }
+
+// restoreChecksum caches the checksum of the commits in (after, lastCommit], which takes a pass over the delta.
+type restoreChecksum struct {
+	after, lastCommit kv.Timestamp
+	value             uint64
+}
+
+// buildRestoreReport returns nil unless the shard awaits the check of restored disks (H10).
+func (l *primaryLeader) buildRestoreReport() *wire.RestoreReport {
+	completeUpTo, isAwaited := l.state.FindRestorePoint()
+	if !isAwaited {
+		return nil
+	}
+	report, progress := &wire.RestoreReport{CompleteUpTo: uint64(completeUpTo)}, l.getProgress()
+	if progress == nil || progress.RestoredUpTo == nil || l.state.InDoubtCount() > 0 || l.state.IsStale() {
+		return report
+	}
+	after, lastCommit := kv.Timestamp(*progress.RestoredUpTo), l.state.LastCommit()
+	if l.restoreChecksum.after != after || l.restoreChecksum.lastCommit != lastCommit {
+		l.restoreChecksum = restoreChecksum{after, lastCommit, l.state.ComputeCrossShardChecksum(l.shard, after)}
+	}
+	report.CheckedAfter, report.Checksum, report.HasMergedCommits = progress.RestoredUpTo, l.restoreChecksum.value, l.state.GetRollbackFloor() > after
+	return report
 }

@@ -16,6 +16,8 @@ type siteView struct {
 	progress *wire.SiteProgress
 	// isDead returns the failure detector's verdict.
 	isDead func(kv.NodeID) bool
+	// hasUncheckedRestore is as in wire.Liveness.
+	hasUncheckedRestore bool
 	// remoteNodes and isRecordingDeletions are derived from SiteState.
 	remoteNodes          []kv.NodeID
 	isRecordingDeletions bool

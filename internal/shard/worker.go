@@ -197,8 +197,10 @@ func (w *Worker) setLiveness(liveness *wire.Liveness) {
 	w.reporter.announceLeaders(w.replicas.running, returned)
 	w.host.SetLiveness(liveness)
 	w.pins.isWithdrawn = liveness.Withdrawn
+	w.site.hasUncheckedRestore = liveness.HasUncheckedRestore
 	for _, r := range w.replicas.running {
 		if r.primary != nil {
+			r.primary.maybeBeginIncarnation()
 			r.primary.transactions.reportOrphans()
 		}
 	}

@@ -113,9 +113,11 @@ type Incarnation struct {
 	// The leader's node. Zero from earlier releases, and if follows_recovery is set.
 	LeaderNode uint32 `protobuf:"varint,9,opt,name=leader_node,json=leaderNode,proto3" json:"leader_node,omitempty"`
 	// With leader_node: the highest vote or commit timestamp that was already in the log or the base.
-	LastVote      uint64 `protobuf:"varint,10,opt,name=last_vote,json=lastVote,proto3" json:"last_vote,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastVote uint64 `protobuf:"varint,10,opt,name=last_vote,json=lastVote,proto3" json:"last_vote,omitempty"`
+	// The leader refused clients because restored disks were unchecked. It needs deployment version 3.
+	AwaitsRestoreCheck bool `protobuf:"varint,20,opt,name=awaits_restore_check,json=awaitsRestoreCheck,proto3" json:"awaits_restore_check,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -216,6 +218,13 @@ func (x *Incarnation) GetLastVote() uint64 {
 		return x.LastVote
 	}
 	return 0
+}
+
+func (x *Incarnation) GetAwaitsRestoreCheck() bool {
+	if x != nil {
+		return x.AwaitsRestoreCheck
+	}
+	return false
 }
 
 // History identifies a replica's commits up to end.
@@ -626,6 +635,79 @@ func (x *CommonHistory) GetLastKeptVote() uint64 {
 	return 0
 }
 
+// RestoreReport is from a primary shard whose leader awaits the check of restored disks (H10).
+type RestoreReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The disks had every commit up to this timestamp.
+	CompleteUpTo uint64 `protobuf:"varint,1,opt,name=complete_up_to,json=completeUpTo,proto3" json:"complete_up_to,omitempty"`
+	// The SiteProgress.restored_up_to that the fields below answer. Unset while a prepare is undecided.
+	CheckedAfter *uint64 `protobuf:"varint,2,opt,name=checked_after,json=checkedAfter,proto3,oneof" json:"checked_after,omitempty"`
+	// The shard's term of a sum over all shards, which is zero if every later commit is on all of its participants.
+	Checksum uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The tables have later commits, which checksum does not cover.
+	HasMergedCommits bool `protobuf:"varint,4,opt,name=has_merged_commits,json=hasMergedCommits,proto3" json:"has_merged_commits,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RestoreReport) Reset() {
+	*x = RestoreReport{}
+	mi := &file_internal_base_wire_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreReport) ProtoMessage() {}
+
+func (x *RestoreReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreReport.ProtoReflect.Descriptor instead.
+func (*RestoreReport) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RestoreReport) GetCompleteUpTo() uint64 {
+	if x != nil {
+		return x.CompleteUpTo
+	}
+	return 0
+}
+
+func (x *RestoreReport) GetCheckedAfter() uint64 {
+	if x != nil && x.CheckedAfter != nil {
+		return *x.CheckedAfter
+	}
+	return 0
+}
+
+func (x *RestoreReport) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *RestoreReport) GetHasMergedCommits() bool {
+	if x != nil {
+		return x.HasMergedCommits
+	}
+	return false
+}
+
 // RollbackFloors goes from a worker to its agent and, while the fence needs them, to those of the site's other nodes.
 type RollbackFloors struct {
 	state    protoimpl.MessageState    `protogen:"open.v1"`
@@ -638,7 +720,7 @@ type RollbackFloors struct {
 
 func (x *RollbackFloors) Reset() {
 	*x = RollbackFloors{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[7]
+	mi := &file_internal_base_wire_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +732,7 @@ func (x *RollbackFloors) String() string {
 func (*RollbackFloors) ProtoMessage() {}
 
 func (x *RollbackFloors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[7]
+	mi := &file_internal_base_wire_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +745,7 @@ func (x *RollbackFloors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackFloors.ProtoReflect.Descriptor instead.
 func (*RollbackFloors) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RollbackFloors) GetReplicas() []*RollbackFloors_Replica {
@@ -696,7 +778,7 @@ type RollbackFloors_Replica struct {
 
 func (x *RollbackFloors_Replica) Reset() {
 	*x = RollbackFloors_Replica{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[8]
+	mi := &file_internal_base_wire_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +790,7 @@ func (x *RollbackFloors_Replica) String() string {
 func (*RollbackFloors_Replica) ProtoMessage() {}
 
 func (x *RollbackFloors_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[8]
+	mi := &file_internal_base_wire_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +803,7 @@ func (x *RollbackFloors_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackFloors_Replica.ProtoReflect.Descriptor instead.
 func (*RollbackFloors_Replica) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *RollbackFloors_Replica) GetShard() uint32 {
@@ -763,7 +845,7 @@ var File_internal_base_wire_history_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/history.proto\x12\rplimsoll.wire\"\xe6\x02\n" +
+	" internal/base/wire/history.proto\x12\rplimsoll.wire\"\x98\x03\n" +
 	"\vIncarnation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12,\n" +
@@ -776,7 +858,8 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\vleader_node\x18\t \x01(\rR\n" +
 	"leaderNode\x12\x1b\n" +
 	"\tlast_vote\x18\n" +
-	" \x01(\x04R\blastVote\"[\n" +
+	" \x01(\x04R\blastVote\x120\n" +
+	"\x14awaits_restore_check\x18\x14 \x01(\bR\x12awaitsRestoreCheck\"[\n" +
 	"\aHistory\x12>\n" +
 	"\fincarnations\x18\x01 \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"u\n" +
@@ -805,7 +888,13 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\x13last_committed_vote\x18\x05 \x01(\x04R\x11lastCommittedVote\"G\n" +
 	"\rCommonHistory\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12$\n" +
-	"\x0elast_kept_vote\x18\x02 \x01(\x04R\flastKeptVote\"\xa2\x02\n" +
+	"\x0elast_kept_vote\x18\x02 \x01(\x04R\flastKeptVote\"\xbb\x01\n" +
+	"\rRestoreReport\x12$\n" +
+	"\x0ecomplete_up_to\x18\x01 \x01(\x04R\fcompleteUpTo\x12(\n" +
+	"\rchecked_after\x18\x02 \x01(\x04H\x00R\fcheckedAfter\x88\x01\x01\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12,\n" +
+	"\x12has_merged_commits\x18\x04 \x01(\bR\x10hasMergedCommitsB\x10\n" +
+	"\x0e_checked_after\"\xa2\x02\n" +
 	"\x0eRollbackFloors\x12A\n" +
 	"\breplicas\x18\x01 \x03(\v2%.plimsoll.wire.RollbackFloors.ReplicaR\breplicas\x12\x19\n" +
 	"\bfence_id\x18\x02 \x01(\x04R\afenceId\x1a\xb1\x01\n" +
@@ -837,7 +926,7 @@ func file_internal_base_wire_history_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_base_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_base_wire_history_proto_goTypes = []any{
 	(HistoryCheck)(0),              // 0: plimsoll.wire.HistoryCheck
 	(*Incarnation)(nil),            // 1: plimsoll.wire.Incarnation
@@ -847,18 +936,19 @@ var file_internal_base_wire_history_proto_goTypes = []any{
 	(*Rollback)(nil),               // 5: plimsoll.wire.Rollback
 	(*Recovery)(nil),               // 6: plimsoll.wire.Recovery
 	(*CommonHistory)(nil),          // 7: plimsoll.wire.CommonHistory
-	(*RollbackFloors)(nil),         // 8: plimsoll.wire.RollbackFloors
-	(*RollbackFloors_Replica)(nil), // 9: plimsoll.wire.RollbackFloors.Replica
+	(*RestoreReport)(nil),          // 8: plimsoll.wire.RestoreReport
+	(*RollbackFloors)(nil),         // 9: plimsoll.wire.RollbackFloors
+	(*RollbackFloors_Replica)(nil), // 10: plimsoll.wire.RollbackFloors.Replica
 }
 var file_internal_base_wire_history_proto_depIdxs = []int32{
-	1, // 0: plimsoll.wire.History.incarnations:type_name -> plimsoll.wire.Incarnation
-	2, // 1: plimsoll.wire.HistoryMismatch.history:type_name -> plimsoll.wire.History
-	9, // 2: plimsoll.wire.RollbackFloors.replicas:type_name -> plimsoll.wire.RollbackFloors.Replica
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1,  // 0: plimsoll.wire.History.incarnations:type_name -> plimsoll.wire.Incarnation
+	2,  // 1: plimsoll.wire.HistoryMismatch.history:type_name -> plimsoll.wire.History
+	10, // 2: plimsoll.wire.RollbackFloors.replicas:type_name -> plimsoll.wire.RollbackFloors.Replica
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_history_proto_init() }
@@ -866,13 +956,14 @@ func file_internal_base_wire_history_proto_init() {
 	if File_internal_base_wire_history_proto != nil {
 		return
 	}
+	file_internal_base_wire_history_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_history_proto_rawDesc), len(file_internal_base_wire_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1896,8 +1896,10 @@ type SiteProgress struct {
 	FullArchiveNode uint32 `protobuf:"varint,220,opt,name=full_archive_node,json=fullArchiveNode,proto3" json:"full_archive_node,omitempty"`
 	// On a primary: the ShardReport.challenge_request values since which every shard has accepted its standby's history.
 	AnsweredRequests []uint64 `protobuf:"fixed64,104,rep,packed,name=answered_requests,json=answeredRequests,proto3" json:"answered_requests,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// On a primary with unchecked restored shards: the lowest RestoreReport.complete_up_to, once all shards have reported one.
+	RestoredUpTo  *uint64 `protobuf:"varint,110,opt,name=restored_up_to,json=restoredUpTo,proto3,oneof" json:"restored_up_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteProgress) Reset() {
@@ -2047,6 +2049,13 @@ func (x *SiteProgress) GetAnsweredRequests() []uint64 {
 		return x.AnsweredRequests
 	}
 	return nil
+}
+
+func (x *SiteProgress) GetRestoredUpTo() uint64 {
+	if x != nil && x.RestoredUpTo != nil {
+		return *x.RestoredUpTo
+	}
+	return 0
 }
 
 // RefillPacing divides the link among a standby's row diffs.
@@ -2684,7 +2693,8 @@ type ShardReport struct {
 	// Set once the standby has sent StreamAck.full_history.
 	CommonHistory *CommonHistory `protobuf:"bytes,104,opt,name=common_history,json=commonHistory,proto3" json:"common_history,omitempty"`
 	// On a primary: a nonce if the shard has an unchecked decision, and ships nothing until a later challenge has been answered (H8).
-	ChallengeRequest uint64 `protobuf:"fixed64,105,opt,name=challenge_request,json=challengeRequest,proto3" json:"challenge_request,omitempty"`
+	ChallengeRequest uint64         `protobuf:"fixed64,105,opt,name=challenge_request,json=challengeRequest,proto3" json:"challenge_request,omitempty"`
+	Restore          *RestoreReport `protobuf:"bytes,110,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2927,6 +2937,13 @@ func (x *ShardReport) GetChallengeRequest() uint64 {
 		return x.ChallengeRequest
 	}
 	return 0
+}
+
+func (x *ShardReport) GetRestore() *RestoreReport {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
 }
 
 // ShardReports goes from a worker to the local agent, with the shards that it
@@ -3211,7 +3228,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\rR\aleaving\x126\n" +
 	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\x12\x13\n" +
-	"\x04lost\x18\x82\x01 \x03(\rR\x04lost\"\xc7\x05\n" +
+	"\x04lost\x18\x82\x01 \x03(\rR\x04lost\"\x85\x06\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +
@@ -3231,7 +3248,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\vlease_epoch\x18\xc8\x01 \x01(\x04R\n" +
 	"leaseEpoch\x12+\n" +
 	"\x11full_archive_node\x18\xdc\x01 \x01(\rR\x0ffullArchiveNode\x12+\n" +
-	"\x11answered_requests\x18h \x03(\x06R\x10answeredRequests\"\x82\x01\n" +
+	"\x11answered_requests\x18h \x03(\x06R\x10answeredRequests\x12)\n" +
+	"\x0erestored_up_to\x18n \x01(\x04H\x00R\frestoredUpTo\x88\x01\x01B\x11\n" +
+	"\x0f_restored_up_to\"\x82\x01\n" +
 	"\fRefillPacing\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x04R\x0ebytesPerSecond\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -3275,7 +3294,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\x12/\n" +
-	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\"\x82\n" +
+	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\"\xba\n" +
 	"\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
@@ -3309,7 +3328,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0frecovered_up_to\x18f \x01(\x04H\x00R\rrecoveredUpTo\x88\x01\x01\x12.\n" +
 	"\x13recovered_wall_time\x18g \x01(\x03R\x11recoveredWallTime\x12C\n" +
 	"\x0ecommon_history\x18h \x01(\v2\x1c.plimsoll.wire.CommonHistoryR\rcommonHistory\x12+\n" +
-	"\x11challenge_request\x18i \x01(\x06R\x10challengeRequestB\x12\n" +
+	"\x11challenge_request\x18i \x01(\x06R\x10challengeRequest\x126\n" +
+	"\arestore\x18n \x01(\v2\x1c.plimsoll.wire.RestoreReportR\arestoreB\x12\n" +
 	"\x10_recovered_up_to\"D\n" +
 	"\fShardReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports*r\n" +
@@ -3380,6 +3400,7 @@ var file_internal_base_wire_site_proto_goTypes = []any{
 	(*plimsollv1.Procedure)(nil), // 30: plimsoll.v1.Procedure
 	(HistoryCheck)(0),            // 31: plimsoll.wire.HistoryCheck
 	(*CommonHistory)(nil),        // 32: plimsoll.wire.CommonHistory
+	(*RestoreReport)(nil),        // 33: plimsoll.wire.RestoreReport
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -3418,12 +3439,13 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	2,  // 33: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
 	31, // 34: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
 	32, // 35: plimsoll.wire.ShardReport.common_history:type_name -> plimsoll.wire.CommonHistory
-	27, // 36: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	33, // 36: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
+	27, // 37: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }
@@ -3432,6 +3454,7 @@ func file_internal_base_wire_site_proto_init() {
 		return
 	}
 	file_internal_base_wire_history_proto_init()
+	file_internal_base_wire_site_proto_msgTypes[13].OneofWrappers = []any{}
 	file_internal_base_wire_site_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -526,6 +526,10 @@ func (m *SiteProgress) CloneVT() *SiteProgress {
 		copy(tmpContainer, rhs)
 		r.AnsweredRequests = tmpContainer
 	}
+	if rhs := m.RestoredUpTo; rhs != nil {
+		tmpVal := *rhs
+		r.RestoredUpTo = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -749,6 +753,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.RecoveredWallTime = m.RecoveredWallTime
 	r.CommonHistory = m.CommonHistory.CloneVT()
 	r.ChallengeRequest = m.ChallengeRequest
+	r.Restore = m.Restore.CloneVT()
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2500,6 +2505,13 @@ func (m *SiteProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.RestoredUpTo != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RestoredUpTo))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.AnsweredRequests) > 0 {
 		for iNdEx := len(m.AnsweredRequests) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3241,6 +3253,18 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Restore != nil {
+		size, err := m.Restore.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.ChallengeRequest != 0 {
 		i -= 8
@@ -4213,6 +4237,9 @@ func (m *SiteProgress) SizeVT() (n int) {
 	if len(m.AnsweredRequests) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.AnsweredRequests)*8)) + len(m.AnsweredRequests)*8
 	}
+	if m.RestoredUpTo != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RestoredUpTo))
+	}
 	if m.LeaseEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseEpoch))
 	}
@@ -4523,6 +4550,10 @@ func (m *ShardReport) SizeVT() (n int) {
 	}
 	if m.ChallengeRequest != 0 {
 		n += 10
+	}
+	if m.Restore != nil {
+		l = m.Restore.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RefillTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefillTimestamp))
@@ -9185,6 +9216,26 @@ func (m *SiteProgress) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredRequests", wireType)
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredUpTo", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestoredUpTo = &v
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaseEpoch", wireType)
@@ -11252,6 +11303,42 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ChallengeRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Restore == nil {
+				m.Restore = &RestoreReport{}
+			}
+			if err := m.Restore.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefillTimestamp", wireType)
@@ -16048,6 +16135,26 @@ func (m *SiteProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredRequests", wireType)
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredUpTo", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestoredUpTo = &v
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaseEpoch", wireType)
@@ -18115,6 +18222,42 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ChallengeRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Restore == nil {
+				m.Restore = &RestoreReport{}
+			}
+			if err := m.Restore.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefillTimestamp", wireType)

@@ -51,6 +51,18 @@ func (chain Chain) IsSkippedByRecovery(timestamp kv.Timestamp) bool {
 	})
 }
 
+// FindRestorePoint returns how far the shard had every commit when its leaders began to await
+// the check of restored disks. isAwaited is false unless the newest one still does.
+func (chain Chain) FindRestorePoint() (completeUpTo kv.Timestamp, isAwaited bool) {
+	for _, element := range slices.Backward(chain) {
+		if !element.AwaitsRestoreCheck {
+			break
+		}
+		completeUpTo, isAwaited = kv.Timestamp(max(element.Start, element.CheckpointTimestamp)), true
+	}
+	return completeUpTo, isAwaited
+}
+
 // Truncate returns the incarnations that cover the timestamps up to end.
 func (chain Chain) Truncate(end kv.Timestamp) Chain { return chain[:chain.countBelow(end)] }
 
@@ -148,7 +160,7 @@ func replaceInherited(element *wire.Incarnation, hashes []uint64) *wire.Incarnat
 	return &wire.Incarnation{
 		Id: element.Id, Start: element.Start, Site: element.Site, InheritedUpTo: element.InheritedUpTo, CheckpointTimestamp: element.CheckpointTimestamp,
 		IsAlwaysRecorded: element.IsAlwaysRecorded, FollowsRecovery: element.FollowsRecovery, InheritedCommits: hashes,
-		LeaderNode: element.LeaderNode, LastVote: element.LastVote,
+		LeaderNode: element.LeaderNode, LastVote: element.LastVote, AwaitsRestoreCheck: element.AwaitsRestoreCheck,
 	}
 }
 

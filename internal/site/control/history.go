@@ -58,7 +58,11 @@ func (n *nodeView) hasUncheckedProcess() bool {
 }
 
 // hasCommonHistory reports whether, since the last challenge, the standby was reachable and every shard has accepted its history.
+// A standby that is behind all restored disks accepts them even if they differ in age, so the shards must also match each other (H10).
 func (m *shardMonitor) hasCommonHistory() bool {
+	if !m.shards.Restore.IsWhole() {
+		return false
+	}
 	return m.link.heardAt > m.challengedAt && m.shards.Histories.IsCommon()
 }
 

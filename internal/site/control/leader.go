@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -134,6 +135,10 @@ func (l *leader) flush() {
 		l.maybeOutrankLostState()
 		if !l.isProposingState {
 			l.proposeState(failover.Advance(l.state, l.observe()))
+			// Advance has had its chance to fence the site for an epoch that the standby has and the sequencer has not issued.
+			if l.monitor.shards.RestoredCount > 0 && l.state.Mode.Role.IsPrimary() && l.monitor.hasCommonHistory() {
+				l.skipRestoredEpochs()
+			}
 		}
 	}
 	l.maybeSendUpdates()
@@ -163,6 +168,7 @@ func (l *leader) updateProgress() {
 	} else {
 		progress.Watermark, progress.LagCause = uint64(l.monitor.shards.GetCompleteTimestamp()), l.lagCause
 		progress.LeaseEpoch = l.leases.grantedEpoch
+		progress.RestoredUpTo = l.monitor.shards.Restore.CompleteUpTo
 		progress.FullArchiveNode = uint32(l.fullArchiveNode)
 		l.monitor.adoptStandbyProgress(progress)
 	}
@@ -208,6 +214,9 @@ func (l *leader) proposeState(next *wire.SiteState) {
 		next.InstanceId = l.env.Random() | 1
 	}
 	next.RemovedNodes = l.listRemovedNodes(next.ListMembers(true), l.state.RemovedNodes, listMemberIDs(l.state.ListMembers(true)))
+	if next.Mode.Timeline == l.state.Mode.Timeline && !slices.Equal(next.WaivedProcessIds, l.state.WaivedProcessIds) {
+		l.skipRestoredEpochs()
+	}
 	recordReplacedProcedures(l.state, next)
 	failover.StampSummary(l.state, next)
 	l.isProposingState = l.group.propose(&wire.ControlRecord{State: next, MinStateVersion: getMinStateVersion(l.state, next)})

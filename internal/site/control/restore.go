@@ -128,3 +128,50 @@ func (n *nodeView) listRestoredProcessIDs() (ids []uint64) {
 	}
 	return ids
 }
+
+// compareRestoredShards aggregates the restore reports of a primary's shards under mode (H10).
+func (table shardTable) compareRestoredShards(mode *wire.Mode) (comparison failover.RestoreComparison) {
+	completeUpTo := uint64(kv.MaxTimestamp)
+	for index := range table {
+		if entry := &table[index]; entry.hasApplied(mode) && entry.Restore != nil {
+			completeUpTo = min(completeUpTo, entry.Restore.CompleteUpTo)
+		} else {
+			comparison.PendingCount++
+		}
+	}
+	if comparison.PendingCount > 0 {
+		return comparison
+	}
+	comparison.CompleteUpTo = &completeUpTo
+	var checksum uint64
+	for index := range table {
+		if report := table[index].Restore; isSameTimestamp(report.CheckedAfter, &completeUpTo) {
+			checksum += report.Checksum
+			comparison.HasMismatch = comparison.HasMismatch || report.HasMergedCommits
+		} else {
+			comparison.PendingCount++
+		}
+	}
+	comparison.HasMismatch = comparison.HasMismatch || comparison.PendingCount == 0 && checksum != 0
+	return comparison
+}
+
+// isSameTimestamp compares two optional fields.
+func isSameTimestamp(left, right *uint64) bool {
+	return left == right || left != nil && right != nil && *left == *right
+}
+
+// skipRestoredEpochs precedes the first request to restored disks. The copy of the control
+// group may be older than that of a shard, and reads at its epochs would miss that shard's commits.
+func (l *leader) skipRestoredEpochs() {
+	var highest kv.Epoch
+	for index := range l.monitor.table {
+		entry := &l.monitor.table[index]
+		highest = max(highest, kv.Timestamp(max(entry.GetResolvedTimestamp(), entry.GetLastCommitTimestamp())).Epoch())
+	}
+	if highest >= l.sequencer.next {
+		// The sequencer that issued highest may have used the rest of its range.
+		l.sequencer.raiseFloor(highest + epochRangeSize)
+		l.sequencer.maybeReserve(l.group)
+	}
+}

@@ -85,7 +85,9 @@ func (entry *shardEntry) hasApplied(mode *wire.Mode) bool {
 func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.Duration) failover.Shards {
 	mode := state.Mode
 	shards := failover.Shards{ResolvedTimestamp: kv.MaxTimestamp, Applied: kv.MaxTimestamp}
-	shards.RestoredCount = d.countRestoredShards(state)
+	if shards.RestoredCount = d.countRestoredShards(state); shards.RestoredCount > 0 && failover.NeedsRestoreComparison(state) {
+		shards.Restore = table.compareRestoredShards(mode)
+	}
 	for index := range table {
 		entry, shard := &table[index], kv.ShardID(index)
 		if entry.getLeader(d, now) == 0 {

@@ -59,6 +59,8 @@ type Shards struct {
 	HasStaleBase bool
 	// RestoredCount shards have most of their replicas on restored disks that nothing has checked.
 	RestoredCount int
+	// Restore is set if RestoredCount is not zero and NeedsRestoreComparison holds.
+	Restore RestoreComparison
 	// Histories and Recovered are set on a primary.
 	Histories HistoryChecks
 	Recovered Recovered

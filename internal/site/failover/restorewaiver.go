@@ -1,9 +1,11 @@
 package failover
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -34,14 +36,30 @@ func (t *transition) isLimitKnownLifted() bool {
 }
 
 // NeedsRestoreWaiver reports whether restored disks wait for wire.SiteState.WaivedProcessIds although the lag limit is lifted.
-// Without a standby, that applies only if a restore can affect some shards and not others.
 func NeedsRestoreWaiver(state *wire.SiteState) bool {
-	isOnOtherNodes := func(shard *wire.Placement) bool {
-		first := state.Shards[0].Nodes
-		return len(shard.Nodes) != len(first) || slices.ContainsFunc(shard.Nodes, func(node uint32) bool { return !slices.Contains(first, node) })
-	}
-	return state.Allows(version.V3) && (state.LimitState != wire.LimitState_LIMIT_NO_STANDBY || slices.ContainsFunc(state.Shards, isOnOtherNodes))
+	return state.Allows(version.V3) && state.LimitState != wire.LimitState_LIMIT_NO_STANDBY || NeedsRestoreComparison(state)
 }
+
+// NeedsRestoreComparison reports whether a restore can give a primary's shards different ages. That is possible even if
+// all are on the same nodes, because the newest disk may have been behind the others in one shard.
+func NeedsRestoreComparison(state *wire.SiteState) bool {
+	hasOtherNode := func(shard *wire.Placement) bool {
+		return len(shard.Nodes) > 1 || !slices.Equal(shard.Nodes, state.Shards[0].Nodes)
+	}
+	return state.Allows(version.V3) && state.Mode.Role.IsPrimary() && len(state.Shards) > 1 && slices.ContainsFunc(state.Shards, hasOtherNode)
+}
+
+// RestoreComparison says whether the shards of a primary with restored disks have the same cross-shard commits (H10).
+type RestoreComparison struct {
+	// CompleteUpTo is wire.SiteProgress.RestoredUpTo. PendingCount shards have not answered it.
+	CompleteUpTo *uint64
+	PendingCount int
+	// HasMismatch means that a later commit is missing from a participant, or is in tables, where it cannot be compared.
+	HasMismatch bool
+}
+
+// IsWhole reports whether the restore has left no partial transaction.
+func (c RestoreComparison) IsWhole() bool { return c.PendingCount == 0 && !c.HasMismatch }
 
 // isPartlyRestored reports whether some shards await the check of restored disks, and others may have later parts of their transactions.
 func (t *transition) isPartlyRestored() bool {
@@ -50,21 +68,54 @@ func (t *transition) isPartlyRestored() bool {
 
 // requireWholeRestore refuses a waiver that can leave partial transactions.
 func (t *transition) requireWholeRestore() error {
-	if !t.state.Allows(version.V3) || !t.isPartlyRestored() {
+	if !t.state.Allows(version.V3) || !t.hasUnwaivedRestore() {
 		return nil
 	}
-	alternative := "start the standby, which checks them"
-	if t.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY {
-		alternative = "restore a backup"
+	switch comparison := t.Shards.Restore; {
+	case comparison.HasMismatch:
+		return newWaiverError(restoreMismatchCause, "restore copies that were taken while all nodes were stopped, promote any standby, or restore a backup")
+	case t.isPartlyRestored():
+		alternative := "start the standby, which checks them"
+		if t.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY {
+			alternative = "restore a backup"
+		}
+		return newWaiverError(fmt.Sprintf("%d of the %d shards of site %q are on copied or restored disks", t.Shards.RestoredCount, len(t.state.Shards), t.state.Site), alternative)
+	case comparison.PendingCount > 0:
+		return TransientError{newWaiverError(restorePendingCause, "start all nodes and repeat the command")}
 	}
-	return fmt.Errorf("%d of the %d shards of site %q are on copied or restored disks. To keep transactions whole, %s. "+
+	return nil
+}
+
+const (
+	restoreMismatchCause = "copied or restored disks have left the shards at different ages"
+	restorePendingCause  = "the shards on copied or restored disks have not compared their commits yet"
+)
+
+func newWaiverError(cause, alternative string) error {
+	return fmt.Errorf("%s. To keep transactions whole, %s. "+
 		"Otherwise run `plimsoll standby suspend --allow-partial-transactions`: if those disks are older than a cross-shard transaction, it then stays on its other shards",
-		t.Shards.RestoredCount, len(t.state.Shards), t.state.Site, alternative)
+		cause, alternative)
+}
+
+// findRestoredCut is findWholeCut for the commits that restored disks may lack. A new timeline waives their check.
+func (t *transition) findRestoredCut() (kv.Timestamp, error) {
+	switch comparison := t.Shards.Restore; {
+	case comparison.IsWhole() || !t.hasUnwaivedRestore():
+		return kv.MaxTimestamp, nil
+	case comparison.CompleteUpTo == nil:
+		return 0, TransientError{errors.New(restorePendingCause)}
+	case t.state.Fence.MayNeedRollback():
+		return kv.Timestamp(*comparison.CompleteUpTo), nil
+	case comparison.HasMismatch:
+		return 0, errors.New(restoreMismatchCause)
+	default:
+		return 0, TransientError{errors.New(restorePendingCause)}
+	}
 }
 
 // maybeWaiveRestoreWithoutStandby needs a leader of every shard, because only then does RestoredCount cover a majority of each.
 func (t *transition) maybeWaiveRestoreWithoutStandby() {
-	if NeedsRestoreWaiver(t.state) && t.Shards.PendingCount == 0 && len(t.Shards.Leaderless) == 0 && !t.isPartlyRestored() {
+	if NeedsRestoreWaiver(t.state) && t.Shards.PendingCount == 0 && len(t.Shards.Leaderless) == 0 && t.requireWholeRestore() == nil {
 		t.waiveRestoreChecks()
 	}
 }

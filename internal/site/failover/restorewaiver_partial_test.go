@@ -40,3 +40,33 @@ func TestOnlyTheFlagWaivesTheRestoreOfSomeShards(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []uint64{7}, next.WaivedProcessIds)
 }
+
+func TestWhollyRestoredSiteIsWaivedOnlyIfItsShardsMatch(t *testing.T) {
+	// All shards are on the same nodes.
+	placed := &wire.Placement{Nodes: []uint32{1, 2, 3}}
+	state := &wire.SiteState{
+		Version: 1, Site: "east", Mode: &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1}, Timelines: []*wire.Timeline{{Id: 1}},
+		Shards: []*wire.Placement{placed, placed}, ReplicaCount: 3, DeploymentVersion: uint32(version.V3),
+		LimitState: wire.LimitState_LIMIT_NO_STANDBY, LimitLiftedReason: "no standby", HasStartedShards: true,
+	}
+	require.True(t, NeedsRestoreWaiver(state))
+	fenced := state.CloneVT()
+	fenced.Mode.Role, fenced.Fence = wire.Role_ROLE_FENCED_PRIMARY, &wire.Fence{Cause: wire.Fence_PROMOTION}
+	for _, comparison := range []RestoreComparison{{}, {PendingCount: 1}, {CompleteUpTo: new(uint64(5)), HasMismatch: true}} {
+		observation := Observation{LinkSilence: time.Hour, Shards: Shards{RestoredCount: 2, Restore: comparison}}
+		observation.Nodes.RestoredProcessIDs = []uint64{7}
+		_, _, err := Start(state, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, observation)
+		require.Equal(t, comparison.IsWhole(), err == nil, "suspension with %+v: %v", comparison, err)
+		_, _, err = Start(fenced, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowUnreportedLoss: true}, observation)
+		require.Equal(t, comparison.IsWhole(), err == nil, "promotion with %+v: %v", comparison, err)
+	}
+}
+
+func TestRecoveryOfRestoredSiteGoesBackToTheOldestCopy(t *testing.T) {
+	state := &wire.SiteState{Shards: []*wire.Placement{{}, {}}, Fence: &wire.Fence{Cause: wire.Fence_LOST_HISTORY, HasRecoveredShards: true}}
+	observation := Observation{Shards: Shards{ResolvedTimestamp: 9, RestoredCount: 2, Restore: RestoreComparison{CompleteUpTo: new(uint64(5)), HasMismatch: true}}}
+	observation.Nodes.RestoredProcessIDs = []uint64{7}
+	cut, err := (&transition{Observation: observation, state: state}).findWholeCut()
+	require.NoError(t, err)
+	require.EqualValues(t, 5, cut)
+}

@@ -97,15 +97,16 @@ func (t *transition) findWholeCut() (kv.Timestamp, error) {
 	if index := slices.IndexFunc(fence.GetSplitShards(), isShard); index >= 0 && len(t.state.Shards) > 1 {
 		return 0, fmt.Errorf("shard %d has had two majorities, and the other shards may have committed with either", fence.SplitShards[index])
 	}
-	if !fence.MayNeedRollback() {
-		return kv.MaxTimestamp, nil
+	restoredCut, err := t.findRestoredCut()
+	if err != nil || !fence.MayNeedRollback() {
+		return restoredCut, err
 	}
-	cut := t.Shards.GetCompleteTimestamp()
+	cut := min(t.Shards.GetCompleteTimestamp(), restoredCut)
 	if fence.DiffersFromStandby {
 		if rollback.UncomparedCount > 0 {
 			return 0, TransientError{fmt.Errorf("%d shards have not compared their history with the standby's", rollback.UncomparedCount)}
 		}
-		if !fence.HasRecoveredShards && rollback.LastKeptVote <= rollback.CommonEnd {
+		if !fence.HasRecoveredShards && rollback.LastKeptVote <= rollback.CommonEnd && !t.Shards.Restore.HasMismatch {
 			// All later commits were made after the loss.
 			return kv.MaxTimestamp, nil
 		}

@@ -1,26 +1,33 @@
 #!/usr/bin/env bash
 # The disks of a site without a standby are copied one after the other, with a cross-shard commit in between. All copies are restored.
 # CONTROL=1 takes all copies after the commit.
-# expected-failure: ^FAIL: [0-9]+ of the 64 rows of one transaction exist
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 cli_timeout_seconds=90
 
+is_primary_replicated() { run_cli status --output json | jq --exit-status '.sites[] | select(.site == "east") | .available and all(.shards[]; .synchronized | length == 3)'; }
 copy_disks() {
 	local node
 	run_step run_cli local kill "$@"
 	for node; do run_step cp -a "$cluster/data/node-$node" "$directory/saved-node-$node"; done
 	run_step run_cli local restart "$@"
-	poll_until 60 run_cli verify || report_setup_error "verify fails after the restart"
+	poll_until 60 is_primary_replicated || report_setup_error "some replicas are behind after the restart"
 }
 count_rows() { run_cli scan order/ --timeout 5s >"$directory/rows" && awk '/accepted/ { count++ } END { print count + 0 }' "$directory/rows"; }
-has_partial_transaction() { count_rows | grep --invert-match --line-regexp -e 0 -e 64; }
+is_waiver_refused() { run_cli standby suspend --dry-run 2>&1 | grep 'different ages.*--allow-partial-transactions'; }
+is_served_or_refused() { count_rows || is_waiver_refused; }
 
+standby_flag=--no-standby
+! "${has_standby:=false}" || standby_flag=--standby-nodes=1
 # Shard 0 is on the nodes 1, 2 and 3.
-run_step run_cli local up --memory 512MiB --shards 5 --primary-nodes 5 --no-standby
+run_step run_cli local up --memory 512MiB --shards 5 --primary-nodes 5 "$standby_flag"
+if "$has_standby"; then
+	wait_until run_cli standby suspend
+	run_step run_cli local kill west
+fi
 is_control_run || copy_disks 1 2 3
 seq --format 'put order/%g accepted' 64 >"$directory/statements"
 run_step run_cli txn --timeout 60s <"$directory/statements"
-wait_until run_cli verify
+wait_until is_primary_replicated
 ! is_control_run || copy_disks 1 2 3
 copy_disks 4 5
 
@@ -30,7 +37,16 @@ for node in 1 2 3 4 5; do
 	run_step cp -a "$directory/saved-node-$node" "$cluster/data/node-$node"
 done
 run_step run_cli local restart east
-poll_until 60 count_rows || report_setup_error "the site serves no scan"
-# The first reads can get a timestamp below the commit from the restored control group.
-! poll_until 20 has_partial_transaction || report_failure "$(get_last_line) of the 64 rows of one transaction exist"
-report_success "the transaction is whole"
+! "$has_standby" || run_step run_cli local restart west
+poll_until 60 is_served_or_refused || report_failure "the site neither serves a scan nor says why"
+if is_control_run; then
+	[ "$(get_last_line)" = 64 ] || report_failure "the first scan of whole copies does not return the 64 rows: $(get_last_line)"
+	report_success "the transaction is whole"
+fi
+! poll_until 20 count_rows || report_failure "$(get_last_line) of the 64 rows of one transaction exist"
+is_status_failing || report_failure "status --check passes"
+check_step "standby suspend fails with the flag" run_cli standby suspend --allow-partial-transactions
+poll_until 60 count_rows || report_failure "the site serves no scan after the waiver"
+# The copy of the control group predates the epoch of the commit.
+[ "$(get_last_line)" != 0 ] || report_failure "the first scan misses the rows that the newer copies have"
+report_success "the site serves only after --allow-partial-transactions"
