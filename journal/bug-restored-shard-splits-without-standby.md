@@ -10,8 +10,7 @@ the site served 51 of the rows, and `status --check` passed.
 **Fix.** If only some shards are on restored disks, the site serves nothing, `standby attach` refuses, and `standby suspend` needs `--allow-partial-transactions`.
 Without a standby, the control leader waives the check by itself once every shard has a leader, and none or all of them are restored.
 
-**What remains.** If all shards are restored, the copies may still differ in age (`restored-site-splits-without-standby`, an expected failure). The site cannot tell that from moved disks,
-because no shard records where its log ended at the restore. A fix needs that record, and then the rollback of `node recover`. It has not been attempted.
+Copies of all shards that differ in age are [a bug of their own](bug-restored-site-splits.md).
 
 **Cost.** Copying the current disks of only some shards' majorities needs the flag too, unless a standby checks them. Without a standby, restored nodes may wait for a leader of every shard. Below deployment version 3 nothing changes.
 
