@@ -323,6 +323,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [`plimsoll txn` dropped an argument's statements after a comment line](bug-txn-comment-drops-statements.md)
 - [`plimsoll txn` replaced quoted bytes that are not UTF-8, so distinct keys overwrote each other](bug-txn-quoted-bytes.md)
 - [A diverged replica was deleted with acknowledged commits that it had synced but not applied](bug-unapplied-tail-not-exported.md)
+- [A diverged replica's cross-shard commit was exported as several incomplete entries](bug-diverged-commit-splits-entry.md)
 - [After a node named by `rejoin --lost` had returned, `reconcile apply` applied the last commits first](bug-undecided-entry-applied-first.md)
 - [After a disk rollback whose change history had expired, `undo` wrote a row of the lost history](bug-undo-after-expired-rollback.md)
 - [`undo --prefix ""` reverted every key](bug-undo-empty-prefix.md)

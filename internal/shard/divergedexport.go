@@ -143,7 +143,8 @@ func (e *divergedExport) openSources(logTail *shardstate.LogTail, kept *wire.His
 	}
 	isUnknown := incarnation.MayShareUnknownCommits(own, kept)
 	for _, lost := range slices.Concat(wrapBatches(e.state.PackDelta(e.common)), logTail.PackVotes(e.common)) {
-		lost.OutcomeUnknown = lost.OutcomeUnknown || isUnknown
+		// In a diverged batch, OutcomeUnknown means that the commits may be live. An undecided prepare only lacks the proof of its commit.
+		lost.OutcomeUnknown, lost.Uncertain = isUnknown, lost.Uncertain || lost.OutcomeUnknown
 		e.queueBatch(lost)
 	}
 	switch {

@@ -131,3 +131,14 @@ func TestOnlyUnappliedCommitSurvivesRolledBackMajority(t *testing.T) {
 	}
 	knownissue.RequireFailure(t, `^0 commits were exported, expected 1$`, err)
 }
+
+// With OutcomeUnknown, the collector would take the prepare for possibly live, and no other shard's decision could complete its entry.
+func TestDivergedReplicaExportsUndecidedPrepareAsUncertain(t *testing.T) {
+	t.Parallel()
+	c := newClusterAtVersion3(t)
+	c.rollBackMajority(func() {
+		c.requireVote(c.requestVote(c.newCrossShardPrepare(newPut("in-doubt", "1"))), prepared, noFailure)
+		c.advance(time.Second)
+	})
+	require.Equal(t, []string{"in-doubt uncertain=true"}, c.describeLostCommits())
+}

@@ -95,7 +95,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 			dependencies = append(dependencies, participants.Dependency())
 		}
 	}
-	entry.Complete = len(completeShards) > 0 && (hasDecidedPart || !hasUncertainPart)
+	entry.Complete = len(completeShards) > 0 && (hasDecidedPart || !hasUncertainPart) && !slices.ContainsFunc(chunks, mayBeLive)
 	for shard := range participants.All() {
 		if !slices.Contains(completeShards, shard) {
 			entry.Complete = false
@@ -113,6 +113,11 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	entry.OutcomeUnknown = entry.OutcomeUnknown && !entry.Complete
 	entry.Conditional = combineDependencies(dependencies, entry.Complete)
 	return entry, nil
+}
+
+// mayBeLive reports whether appendRows has marked chunk as a part that the primary may have too.
+func mayBeLive(chunk *wire.LostChunk) bool {
+	return chunk.OutcomeUnknown && bytes.HasPrefix(chunk.Participants, kv.ShardList(nil).Append(kv.ControlGroup))
 }
 
 func writesJobProgress(mutations kv.Mutations) bool {

@@ -11,15 +11,19 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// splitEntry is a transaction of which some shards have exported undecided prepares, and others the commit.
-// The first do not know the commit timestamp, so the parts are merged under two IDs.
-type splitEntry struct{ undecided, decided entryID }
+// splitEntry is a transaction of which some shards have exported undecided prepares. They do not know the
+// commit timestamp, so the parts are merged under several IDs. source has such parts, and precedes target.
+type splitEntry struct {
+	source, target entryID
+	// isDecided means that target proves the commit.
+	isDecided bool
+}
 
-// splitFinder finds the split entries among consecutive entries of the log. Its memory is bounded by the prepares that were in doubt.
+// splitFinder finds the split entries among consecutive entries of the log. Its memory is bounded by the cross-shard entries with an unknown outcome.
 type splitFinder struct {
-	// undecided maps a request to the timestamp in the ID of its pending entry.
-	undecided map[lostRequest]kv.Timestamp
-	found     []splitEntry
+	// undecided maps a request to the IDs of its pending entries that no decided one has followed, in ascending order.
+	undecided map[lostRequest][]entryID
+	decided   []splitEntry
 }
 
 type lostRequest struct {
@@ -32,13 +36,30 @@ func (f *splitFinder) addEntry(entry *pb.LostTransaction) {
 	id, _ := parseEntryID(entry.Id)
 	request := lostRequest{entry.Timeline, id.transaction, id.fingerprint}
 	isDecided := !entry.OutcomeUnknown && entry.CommitTimestamp == uint64(id.timestamp)
-	switch timestamp, hasUndecided := f.undecided[request]; {
-	case isDecided && hasUndecided:
-		f.found = append(f.found, splitEntry{entryID{timestamp, id.transaction, id.fingerprint}, id})
+	mayHaveOtherParts := len(entry.MissingShards) > 0 || uint64(id.timestamp) == entry.ForkTimestamp+1 || len(f.undecided[request]) > 0
+	switch {
+	case isDecided:
+		for _, source := range f.undecided[request] {
+			f.decided = append(f.decided, splitEntry{source, id, true})
+		}
 		delete(f.undecided, request)
-	case !isDecided && entry.State == pb.LostTransaction_PENDING && uint64(id.timestamp) == entry.ForkTimestamp+1:
-		f.undecided[request] = id.timestamp
+	case entry.State == pb.LostTransaction_PENDING && mayHaveOtherParts:
+		f.undecided[request] = append(f.undecided[request], id)
 	}
+}
+
+// listSplits returns the splits in the order of their sources. Without a decided entry, the target has the highest vote.
+func (f *splitFinder) listSplits() []splitEntry {
+	splits := slices.Clone(f.decided)
+	for _, ids := range f.undecided {
+		for _, source := range ids[:len(ids)-1] {
+			splits = append(splits, splitEntry{source: source, target: ids[len(ids)-1]})
+		}
+	}
+	slices.SortFunc(splits, func(left, right splitEntry) int {
+		return bytes.Compare(left.source.getPrefix(), right.source.getPrefix())
+	})
+	return splits
 }
 
 // joinEntries returns the first error of joinEntry for splits.
@@ -56,29 +77,31 @@ func (log Log) joinEntries(ctx context.Context, splits []splitEntry) error {
 	return nil
 }
 
-// joinEntry moves the undecided parts of split to the entry that proves their commit, in one transaction.
+// joinEntry moves the parts of split.source to split.target, in one transaction.
 func (log Log) joinEntry(ctx context.Context, split splitEntry) error {
-	undecided, _, err := log.readEntryRows(ctx, kv.PrefixRange(split.undecided.getPrefix()), 1)
+	source, _, err := log.readEntryRows(ctx, kv.PrefixRange(split.source.getPrefix()), 1)
 	if err != nil {
 		return err
 	}
-	decided, _, err := log.readEntryRows(ctx, kv.PrefixRange(split.decided.getPrefix()), 1)
-	if err != nil || len(undecided) == 0 || slices.ContainsFunc(undecided, isMark) || len(decided) == 0 || isMark(decided[0]) {
+	target, _, err := log.readEntryRows(ctx, kv.PrefixRange(split.target.getPrefix()), 1)
+	if err != nil || len(source) == 0 || slices.ContainsFunc(source, isMark) || len(target) == 0 || isMark(target[0]) {
 		return err
 	}
 	// The conditions keep a concurrent dismissal or purge in force.
 	commit := &pb.CommitRequest{Conditions: []*pb.Condition{
-		{Kind: pb.Condition_ABSENT, Key: split.undecided.getMarkKey()}, {Kind: pb.Condition_PRESENT, Key: decided[0].Key},
+		{Kind: pb.Condition_ABSENT, Key: split.source.getMarkKey()}, {Kind: pb.Condition_PRESENT, Key: target[0].Key},
 	}}
-	for _, row := range undecided {
+	for _, row := range source {
 		chunk, err := decodeChunk(row)
 		if err != nil {
 			return err
 		}
-		chunk.OutcomeUnknown, chunk.VoteTimestamp = false, 0
-		key := append(split.decided.getPrefix(), row.Key[entryPrefixBytes:]...)
+		if split.isDecided && !mayBeLive(chunk) {
+			chunk.OutcomeUnknown, chunk.VoteTimestamp = false, 0
+		}
+		key := append(split.target.getPrefix(), row.Key[entryPrefixBytes:]...)
 		commit.Mutations = append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_DELETE, Key: row.Key})
-		if !slices.ContainsFunc(decided, func(existing *pb.Row) bool { return bytes.Equal(existing.Key, key) }) {
+		if !slices.ContainsFunc(target, func(existing *pb.Row) bool { return bytes.Equal(existing.Key, key) }) {
 			commit.Mutations = append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: wire.Marshal(chunk)})
 		}
 	}

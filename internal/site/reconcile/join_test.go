@@ -81,3 +81,45 @@ func TestUncertainCommitKeepsItsCertainCopy(t *testing.T) {
 		s.requireValue("a", "1")
 	}
 }
+
+// mergeDivergedPart merges one shard's part of a transaction on shards 0 to 2, with the marks of lost.
+func (s *memorySite) mergeDivergedPart(shard uint32, lost *wire.LostBatch, part kv.Commit) string {
+	part.ID, part.Participants = kv.TxnID{High: 7}, kv.ShardList(nil).Append(0).Append(1).Append(2)
+	lost.ForkTimestamp, lost.Diverged = firstFork+uint64(shard), true
+	return s.mergeBatch(shard, lost, 1, part)
+}
+
+func TestDivergedVotesShareOneEntry(t *testing.T) {
+	s := newMemorySite(t)
+	s.mergeDivergedPart(0, &wire.LostBatch{Uncertain: true}, newWrite(150, "add a 1"))
+	undecided := s.mergeDivergedPart(1, &wire.LostBatch{Uncertain: true}, newWrite(155, "add b 1"))
+	s.requirePendingCount(1, 1)
+	s.requireApply("incomplete", true, undecided)
+
+	decided := s.mergeDivergedPart(2, &wire.LostBatch{}, newWrite(160, "add c 1"))
+	s.requirePendingCount(1, 0)
+	s.requireApply("", true, decided)
+	for _, key := range []string{"a", "b", "c"} {
+		s.requireValue(key, "1")
+	}
+}
+
+func TestJoinOfDivergedVotesProvesNoCommit(t *testing.T) {
+	s, id := newMemorySite(t), ""
+	for shard := range uint32(3) {
+		id = s.mergeDivergedPart(shard, &wire.LostBatch{Uncertain: true}, newWrite(150+kv.Timestamp(shard), "add a 1"))
+	}
+	s.requirePendingCount(1, 1)
+	s.requireApply("incomplete", true, id)
+}
+
+func TestEntryWithPossiblyLivePartIsNeverComplete(t *testing.T) {
+	for _, unknownTimestamp := range []kv.Timestamp{150, 160} {
+		s := newMemorySite(t)
+		s.mergeDivergedPart(0, &wire.LostBatch{OutcomeUnknown: true}, newWrite(unknownTimestamp, "add a 1"))
+		s.mergeDivergedPart(1, &wire.LostBatch{}, newWrite(160, "add b 1"))
+		id := s.mergeDivergedPart(2, &wire.LostBatch{}, newWrite(160, "add c 1"))
+		s.requirePendingCount(1, 1)
+		s.requireApply("incomplete", true, id)
+	}
+}

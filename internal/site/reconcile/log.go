@@ -87,14 +87,15 @@ func getRangeAfter(id string) (kv.Range, error) {
 
 // Summarize counts all entries. As a read repair, it joins those that are parts of one transaction.
 func (log Log) Summarize(ctx context.Context) (*pb.LostTransactionSummary, error) {
-	finder := splitFinder{undecided: map[lostRequest]kv.Timestamp{}}
+	finder := splitFinder{undecided: map[lostRequest][]entryID{}}
 	summary, err := log.countEntries(ctx, finder.addEntry)
+	splits := finder.listSplits()
 	// A dismissal that is merged after a join would name an ID that no longer exists.
-	if err != nil || len(finder.found) == 0 || log.MayLackDismissals {
+	if err != nil || len(splits) == 0 || log.MayLackDismissals {
 		return summary, err
 	}
 	// The log stays readable on a primary that refuses writes, and the next call repeats the repair.
-	_ = log.joinEntries(ctx, finder.found)
+	_ = log.joinEntries(ctx, splits)
 	return log.countEntries(ctx, func(*pb.LostTransaction) {})
 }
 

@@ -532,8 +532,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P8 a transaction stays two entries", test: "TestUndecidedPartJoinsTheEntryOfItsCommit",
-		original:    `case isDecided && hasUndecided:`,
-		replacement: `case false && hasUndecided:`,
+		original:    `case isDecided:`,
+		replacement: `case false && isDecided:`,
 	},
 	{
 		name: "P8 an entry names the last abandoned timeline", test: "TestEntryNamesItsOwnOfSeveralAbandonedTimelines",
