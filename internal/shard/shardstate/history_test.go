@@ -113,8 +113,13 @@ func TestRollbackOmitsCommitsOfACheckpointWithoutItsLog(t *testing.T) {
 
 func requireExported(t *testing.T, standby *shardstate.State, expected ...kv.Timestamp) {
 	t.Helper()
+	requireLostTimestamps(t, standby.LostBatches(), expected...)
+}
+
+func requireLostTimestamps(t *testing.T, batches []*wire.LostBatch, expected ...kv.Timestamp) {
+	t.Helper()
 	var exported []kv.Timestamp
-	for _, lost := range standby.LostBatches() {
+	for _, lost := range batches {
 		commits, err := lost.Batch.DecodeCommits()
 		if err != nil {
 			t.Fatal(err)
@@ -146,4 +151,37 @@ func TestRollbackOmitsAPrepareThatBothHistoriesCommitted(t *testing.T) {
 		b.AddRollback(incarnation.PlanRollback("east", restored.GetHistory(), &wire.History{Incarnations: shipped, End: 30}))
 	})
 	requireExported(t, restored, 16)
+}
+
+func TestRollbackKeepsExportOfInheritedCommitAboveFork(t *testing.T) {
+	state, store := openStateAndStore(t, membase.NewEngine())
+	apply(t, state, addPrimaryMode)
+	apply(t, state, func(b *shardstate.EntryBuilder) {
+		b.AddIncarnation(&wire.Incarnation{Id: 1}, nil)
+		b.AddClose(10, 0, 0)
+		b.AddCommit(newCommitAt(11))
+		b.AddCommit(newCommitAt(13))
+		b.AddIncarnation(&wire.Incarnation{Id: 2, Site: "east"}, nil)
+		b.AddClose(20, 0, 0)
+	})
+	archived := state.PackDelta(10)
+	state.AddMark(&wire.LogPosition{Index: 1})
+	checkpoint, _ := state.BeginCheckpoint(20, shardstate.Retention{After: kv.MaxTimestamp})
+	if err := checkpoint.Run(); err != nil {
+		t.Fatal(err)
+	}
+	store.FinishCheckpoint(checkpoint)
+	// Both histories had the commits 11 and 13, but the promotion has kept only 11.
+	primary := &wire.History{Incarnations: []*wire.Incarnation{{Id: 1}, {Id: 3, Site: "west", Start: 12}}, End: 30}
+	apply(t, state, func(b *shardstate.EntryBuilder) {
+		b.AddMode(&wire.Mode{Version: 2, Role: wire.Role_ROLE_STANDBY, Timeline: 2, ForkTimestamp: 12})
+	})
+	apply(t, state, func(b *shardstate.EntryBuilder) {
+		b.AddRollback(incarnation.PlanRollback("east", state.GetHistory(), primary))
+	})
+	selected, err := state.GetStaleness().Fork.SelectLostBatches(archived, 1, &wire.Scratch{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	requireLostTimestamps(t, selected, 13)
 }

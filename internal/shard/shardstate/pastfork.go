@@ -15,6 +15,8 @@ type PassedFork struct {
 	Timestamp kv.Timestamp
 	// Rollback is nil unless that record, and no other since, has set Timestamp.
 	Rollback *wire.Rollback
+	// rollbackEnd is the timestamp of an earlier fork, or kv.MaxTimestamp. That fork has lost every later commit, even one that Rollback lists as shared.
+	rollbackEnd kv.Timestamp
 	// modeVersion is that of the last Mode before the fork, and logIndex describes the log up to it.
 	modeVersion uint64
 	logIndex    logIndex
@@ -39,7 +41,9 @@ func (fork *PassedFork) SelectLostBatches(batches []*wire.ChangeBatch, timeline 
 		if err != nil {
 			return nil, err
 		}
-		unknown, lost := selectRolledBackCommits(fork.Rollback, commits)
+		count := sort.Search(len(commits), func(index int) bool { return commits[index].Timestamp > fork.rollbackEnd })
+		unknown, lost := selectRolledBackCommits(fork.Rollback, commits[:count])
+		lost = append(lost, commits[count:]...)
 		for index, part := range [][]kv.Commit{unknown, lost} {
 			var encoded []byte
 			for _, commit := range part {

@@ -21,6 +21,12 @@ func buildEntry(build func(*shardstate.EntryBuilder)) []byte {
 
 func openState(t *testing.T, engine *membase.Engine) *shardstate.State {
 	t.Helper()
+	state, _ := openStateAndStore(t, engine)
+	return state
+}
+
+func openStateAndStore(t *testing.T, engine *membase.Engine) (*shardstate.State, *storage.Store) {
+	t.Helper()
 	base, err := engine.OpenBase(0)
 	if err != nil {
 		t.Fatal(err)
@@ -33,7 +39,7 @@ func openState(t *testing.T, engine *membase.Engine) *shardstate.State {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return state
+	return state, store
 }
 
 func addPrimaryMode(b *shardstate.EntryBuilder) {
