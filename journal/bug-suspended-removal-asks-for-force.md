@@ -4,8 +4,12 @@
 
 **Symptom.** After a finished rejoin, one of the standby's two nodes dies. After `standby suspend`, `node remove` declares it lost, and then fails with "may hold lost commits". Every lost commit has its entry.
 
-**Cause.** `acceptIfAllExported` does not set `Force` while the lag limit is lifted. The standby's new control leader has no report of the dead node's shards, and refuses while the primary records tombstones.
+**Cause.** `acceptIfAllExported` did not set `Force` while the lag limit was lifted. The standby's new control leader has no report of the dead node's shards, and refuses while the primary records tombstones.
 
-**Fix.** None yet: the bug is open. Setting `Force` under every lifted limit could lose commits, because the primary also counts none before it has heard of the rejoin.
+**Fix.** Under a lifted limit, the command also sets `Force` if the primary has a visible cut on its timeline. The standby has then rejoined, and has sent its counts.
 
-**Tests.** Scenario `suspended-removal-asks-for-force`, an expected failure.
+**Rejected design.** Setting `Force` under every lifted limit could lose commits, because the primary also counts none before it has heard of the rejoin.
+
+**Cost.** None. A primary that has no current counts of the standby, as after its own restart, still refuses.
+
+**Tests.** Scenario `suspended-removal-asks-for-force`.

@@ -179,7 +179,9 @@ func acceptIfAllExported(primary *plimsollv1.SiteStatus, request *plimsollv1.Pro
 	if primary.LostBatchCount > 0 || primary.UnreportedShardCount > 0 {
 		return false
 	}
-	request.Force = primary.Available && primary.GetStandby().GetLimitLiftedReason() == ""
+	// A primary that has not heard of the rejoin counts none either. A visible cut shows that it has, because each timeline starts without one.
+	standby := primary.GetStandby()
+	request.Force = primary.Available && (standby.GetLimitLiftedReason() == "" || standby.GetVisibleCut() != 0)
 	return true
 }
 

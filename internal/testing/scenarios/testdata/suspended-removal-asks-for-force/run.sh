@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # After a failover and a finished rejoin, one entry is pending. A standby node dies, and the operator runs `standby suspend` and `node remove`.
 # CONTROL=1 leaves out the suspension.
-# expected-failure: may hold lost commits
 source internal/testing/scenarios/testdata/lib/common.sh || exit 2
 cli_timeout_seconds=60
 
