@@ -11,8 +11,12 @@
 **Rejected designs.** The standby cannot match a row to the hashes of the inherited commits: a row has no transaction ID, and outcomes are kept for 30 s.
 Matching timestamps alone could drop a lost row, because commits can share one.
 
-**What remains.** A deletion, or a row that a client overwrites before the merge, still gets an incomplete entry although its commit was kept. The expected failure is `live-deletion-exported-as-row`. At 46411d89 it passed three times in a row, although no fix had been aimed at it. The reason is unknown, so the bug counts as open.
+**Deletions and overwritten rows.** That comparison misses them. `live-deletion-exported-as-row` began to pass when [a rollback learned to export whole commits](bug-rollback-ignores-commit-archive.md), which also replays a standby's log
+and omits the shared commits. No export is missing: a run had an entry for each of the 66 lost commits, with all 13 of its writes to the shard. Both scenarios now count the entries.
+
+**What remains.** If neither the log nor an archive has the commits, rows are exported, and a kept deletion or an overwritten row still gets an incomplete entry. Dropping the deletion of every key that the primary lacks
+would hide lost deletions. The expected failure is `TestKeptDeletionIsNotExportedWithoutLogOrArchive`.
 
 **Cost.** One read per exported row of a diverged base.
 
-**Tests.** `live-commit-exported-as-row` and `TestDivergedRowGetsNoEntryOnlyIfThePrimaryHasItsVersionAndValue`.
+**Tests.** `live-commit-exported-as-row`, `live-deletion-exported-as-row` and `TestDivergedRowGetsNoEntryOnlyIfThePrimaryHasItsVersionAndValue`.

@@ -1,22 +1,29 @@
 package shard_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
-// The restored primary merges its commits into its tables, and then rolls back to the standby's history. An export of rows would have one write of "twice".
-func TestRollbackExportsArchivedCommitsWhole(t *testing.T) {
-	t.Parallel()
+// exportAfterRollback returns the keys that a restored primary exports, after it has merged its commits into its tables
+// and rolled back to the standby's history. Both histories have the commit of shared.
+func exportAfterRollback(t *testing.T, shared kv.Mutation, hasArchive bool) []string {
 	c := newClusterAtVersion3(t)
+	if !hasArchive {
+		c.updateSite(c.primary, func(state *wire.SiteState) { state.DiscardedArchiveTimeline = state.Mode.Timeline })
+	}
 	c.commit(newPut("kept", "1"))
 	c.advance(time.Second)
 	// The restored history inherits this commit, which the standby gets too.
-	c.commit(newPut("shared", "1"))
+	c.commit(shared)
 	var restores []func(bool)
 	for _, n := range c.primary.nodes {
 		restores = append(restores, c.saveDisk(n))
@@ -44,5 +51,24 @@ func TestRollbackExportsArchivedCommitsWhole(t *testing.T) {
 	c.advance(20 * time.Second)
 	c.inbox = nil
 	keys, _ := c.collectLostRows()
-	require.Equal(t, []string{"twice", "once", "twice"}, keys)
+	return keys
+}
+
+// An export of rows would have one write of "twice".
+func TestRollbackExportsArchivedCommitsWhole(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, []string{"twice", "once", "twice"}, exportAfterRollback(t, newPut("shared", "1"), true))
+}
+
+// The collector compares only puts with the primary's rows, so each exported deletion gets an entry.
+func TestKeptDeletionIsNotExportedWithoutLogOrArchive(t *testing.T) {
+	t.Parallel()
+	checkExport := func(hasArchive bool) error {
+		if keys := exportAfterRollback(t, newDelete("kept"), hasArchive); slices.Contains(keys, "kept") {
+			return fmt.Errorf("the export %q has a deletion that both histories have", keys)
+		}
+		return nil
+	}
+	require.NoError(t, checkExport(true))
+	knownissue.RequireFailure(t, `has a deletion that both histories have$`, checkExport(false))
 }

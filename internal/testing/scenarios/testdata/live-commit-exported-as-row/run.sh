@@ -8,6 +8,7 @@ cli_timeout_seconds=90 key=kept/4
 
 commit_statements() { run_cli txn <"$directory/statements"; }
 is_recovery_refused() { run_cli node recover --lost 2,3 --dry-run 2>&1 | grep 'cannot go back'; }
+has_all_entries() { (($(get_pending_count) >= lost_count)); }
 
 run_step run_cli local up --memory 512MiB --shards 5 --primary-nodes 5 --standby-nodes 1
 statement="put $key accepted"
@@ -32,7 +33,8 @@ fi
 sleep 3
 wait_until commit_statements
 # Both sites merge the commits into their tables.
-for _ in {1..65}; do run_cli txn <"$directory/statements" >/dev/null 2>&1; sleep 1; done
+lost_count=1
+for _ in {1..65}; do commit_statements >/dev/null 2>&1 && ((lost_count++)); sleep 1; done
 
 run_step run_cli local wipe 2 3
 run_step run_cli local restart 1
@@ -46,6 +48,7 @@ if "${deletes_key:-false}"; then
 else
 	wait_until has_value "$key" accepted
 fi
+poll_until 60 has_all_entries || report_failure "$lost_count commits have lost their part in shard 0, and $(get_pending_count) have an entry"
 run_step run_cli reconcile export
 entry=$(grep --fixed-strings "\"$key\"" "$directory/step.log") && report_failure "the commit of $key is live, and has the entry $entry"
 report_success "the commit of $key is live, and has no entry"
