@@ -258,6 +258,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [Idle streams of a revoked token stayed open, and locked out all clients and administrators](bug-revoked-token-keeps-call-slots.md)
 - [A revoked token could still run requests on calls that it had opened earlier](bug-revoked-token-open-calls.md)
 - [Keeping a primary that was restored from an earlier timeline dropped pending reconciliation entries](bug-rollback-drops-pending-entries.md)
+- [A rollback after an unfinished fork export dropped a lost commit](bug-rollback-drops-commit-above-fork.md)
 - [A rollback exported rows although the commit archive had the whole transactions](bug-rollback-ignores-commit-archive.md)
 - [A rollback of the primary's disks brought the keys and values of purged entries back](bug-rollback-revives-purged-entry.md)
 - [A rolled-back control group could commit no state, not even its own fence, once another node had a newer one](bug-rolled-back-control-group.md)
