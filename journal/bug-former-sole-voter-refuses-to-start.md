@@ -6,7 +6,7 @@
 
 **Cause.** Only the voters at its last checkpoint decided whether the log was the only copy.
 
-**Fix.** The node starts without that replica, and keeps its log. A heartbeat from another leader, in at least the term of the log, proves that there is another copy, and the replica is rebuilt. The placement alone is no proof, because its other nodes may still be empty. Nor does a placement without other nodes prove the opposite, because it comes from the same old disk. The control group still decides by its snapshot.
+**Fix.** The node starts without that replica, and keeps its log. A heartbeat from another leader, in at least the term of the log, proves that there is another copy, and the replica is rebuilt. The placement alone is no proof, because its other nodes may still be empty. Nor does a placement without other nodes prove the opposite, because it comes from the same old disk. The control group got [the same fix](bug-former-sole-control-voter-refuses-to-start.md) later.
 
 **Cost.** Without such a leader, the node stops after 30 s instead of at once, unless its disk knows no other node of the site.
 

@@ -39,12 +39,28 @@ type lifecycle struct {
 func (c *lifecycle) restoreGroup() error {
 	err := c.openGroup()
 	unusable, isUnusable := errors.AsType[multiraft.UnusableLogError](err)
-	if !isUnusable || unusable.IsSoleVoter && !isStandby(c.state) || len(c.state.Control.Nodes) == 1 {
+	switch isPlacedOnOneNode := len(c.state.Control.Nodes) == 1; {
+	case !isUnusable || isPlacedOnOneNode && len(c.state.ListMembers(true)) <= 1:
 		return err
+	case isPlacedOnOneNode || unusable.IsSoleVoter && !isStandby(c.state):
+		// The group may have grown since the snapshot. isChanging keeps createGroup from replacing the log.
+		c.env.Logger().Warn("the control group's log is unusable; it is kept until another node leads the group", "error", err)
+		c.isChanging = true
+		c.host.WaitForOtherLeader(kv.ControlGroup, func(isFound bool) { c.dropUnusableLog(err, isFound) })
+	default:
+		c.dropUnusableLog(err, true)
 	}
-	c.env.Logger().Error("the control group's log is unusable; it will be repaired from the other replicas", "error", err)
-	c.deleteGroup()
 	return nil
+}
+
+// dropUnusableLog stops the node unless hasOtherCopy.
+func (c *lifecycle) dropUnusableLog(cause error, hasOtherCopy bool) {
+	if !hasOtherCopy {
+		c.env.Fail(fmt.Errorf("open the control group, which has no other replica: %w", cause))
+		return
+	}
+	c.env.Logger().Error("the control group's log is unusable; it will be repaired from the other replicas", "error", cause)
+	c.deleteGroup()
 }
 
 func (c *lifecycle) followPlacement() {
