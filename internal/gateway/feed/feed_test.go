@@ -110,7 +110,8 @@ func TestTokenMustBelongToSitesHistory(t *testing.T) {
 	f := newFixture(t)
 	f.site.Timelines = []*wire.Timeline{{Id: switched}, {Id: promoted, ForkTimestamp: 20, Lossless: true}, {Id: testTimeline, ForkTimestamp: 60}}
 	f.requireNext(f.open(newResumeRequest(switched, 2*testIncarnation, 10)), 20, 0)
-	f.requireNext(f.open(newResumeRequest(switched, 1, 70)), 60, 0)
+	f.requireNext(f.open(newResumeRequest(switched, 2*testIncarnation, 70)), 60, 0)
+	f.requireNext(f.open(newResumeRequest(switched, 1, 70)), 0, pb.Error_HISTORY_DIVERGED)
 	f.requireNext(f.open(newResumeRequest(promoted, 2*testIncarnation, 60)), 100, 0)
 	f.requireNext(f.open(newResumeRequest(promoted, 2*testIncarnation, 61)), 0, pb.Error_HISTORY_DIVERGED)
 	f.requireNext(f.open(newResumeRequest(testTimeline, 1, 70)), 0, pb.Error_HISTORY_DIVERGED)

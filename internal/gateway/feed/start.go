@@ -62,8 +62,9 @@ func (s start) followForks(descendants []*wire.Timeline) (start, *pb.Error) {
 			failure.ForkTimestamp = uint64(fork)
 			return s, failure
 		}
-		// The old timeline has no commit above the fork of a switchover, and its incarnations end there.
-		s.Timestamp, s.hasProof = fork, false
+		// The old timeline has no commit above the fork of a switchover. The proof must hold
+		// at the fork, because the token may be from before a rollback of the disks.
+		s.Timestamp = fork
 	}
 	return s, nil
 }

@@ -15,3 +15,5 @@ revert_disks() {
 		run_step cp -a "$directory/saved-node-$node/." "$cluster/data/node-$node"
 	done
 }
+kill_sites() { run_step run_cli local kill east; run_step run_cli local kill west; }
+start_sites() { run_step run_cli local up; wait_until run_cli put start-marker value; }

@@ -4,8 +4,9 @@ location=$directory/backup cli_timeout_seconds=60
 get_time() { date --utc +%FT%T.%NZ; }
 is_time_covered() { run_cli restore "$location" --dry-run --to "$1"; }
 has_two_periods() { [ "$(run_cli restore "$location" --list | wc -l)" = 2 ]; }
+# start_backup [SEGMENT_INTERVAL]
 start_backup() {
-	"$binary" --dir "$cluster" backup --continuous "$location" --segment-interval 1s 2>>"$directory/backup.log" &
+	"$binary" --dir "$cluster" backup --continuous "$location" --segment-interval "${1:-1s}" 2>>"$directory/backup.log" &
 	background_pid=$!
 }
 stop_backup() {
