@@ -11,6 +11,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 	"github.com/jinhai-freight/plimsoll/internal/admin/job"
 	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
@@ -32,7 +33,7 @@ failover, run it again: it resumes.` + locationHelp,
 				return a.listWindows(command.Context(), store)
 			case dryRun:
 				return a.runBackupTransfer("verified", func(progress *bulk.Progress) (backup.Result, error) {
-					return backup.Verify(command.Context(), store, options.To, progress)
+					return backup.Verify(command.Context(), store, options, progress)
 				})
 			}
 			return a.withJobTarget(command.Context(), func(ctx context.Context, target job.Target) error {
@@ -82,7 +83,11 @@ func (a *app) listWindows(ctx context.Context, store objectstore.Store) error {
 	}
 	return a.print(windows, func(w io.Writer) {
 		for _, window := range windows {
-			fmt.Fprintln(w, window)
+			if window.LostAfter == 0 {
+				fmt.Fprintln(w, window)
+			} else {
+				fmt.Fprintf(w, "%s (a state after %s needs --include-lost-commits)\n", window, changelog.Point{Timestamp: window.LostAfter})
+			}
 		}
 	})
 }

@@ -169,10 +169,15 @@ func (a *Archive) Refresh(ctx context.Context) error {
 		a.listStart = 1
 		return a.Refresh(ctx)
 	}
-	if len(runs) > 0 {
-		a.Last, err = a.Log.FindLastReadable(ctx, a.runs[len(a.runs)-1])
+	if len(runs) == 0 {
+		return nil
 	}
-	return err
+	if a.Last, err = a.Log.FindLastReadable(ctx, a.runs, a.GetLastSequence()); err != nil || a.Last.Sequence != 0 || a.listStart == 1 {
+		return err
+	}
+	// All segments of the newest base are damaged, and an earlier one has the LostChains.
+	a.runs, a.listStart = nil, 1
+	return a.Refresh(ctx)
 }
 
 // FindLogEnd returns the last segment that continues base without a gap or a missing segment. It is zero if the log does not reach base.

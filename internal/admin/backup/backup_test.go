@@ -36,7 +36,7 @@ func openLocation(t *testing.T, location string) objectstore.Store {
 }
 
 func verifyLocation(t *testing.T, location string) error {
-	_, err := Verify(t.Context(), openLocation(t, location), changelog.Point{}, new(bulk.Progress))
+	_, err := Verify(t.Context(), openLocation(t, location), RestoreOptions{}, new(bulk.Progress))
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // maxLostChainCount bounds changelog.Header.LostChains, which keeps the newest.
@@ -32,7 +33,7 @@ func probeLoss(ctx context.Context, db *client.Client, position client.WatchOpti
 }
 
 // Divergence is where the deployment's history leaves a chain. It has the commits
-// up to KeptUpTo, and none above LostAbove. The two are equal at a promotion's fork.
+// up to KeptUpTo, and none above LostAbove. Those in between are in one segment, and may be kept or lost.
 type Divergence struct {
 	KeptUpTo, LostAbove client.Timestamp
 	// KeptEnd starts a feed after the chain's last kept commit. It is zero if KeptUpTo is.
@@ -65,13 +66,39 @@ func FindDivergence(ctx context.Context, db *client.Client, log changelog.Log, f
 	if err != nil {
 		return Divergence{}, err
 	}
-	// Without a fork, only the ends of segments have the tokens that tell the histories apart.
+	// Only the ends of segments have the tokens that tell the histories apart.
 	result := Divergence{previous.End.Timestamp, lost.End.Timestamp, client.WatchOptions{Resume: previous.Token}, lost.Sequence == first}
 	if loss != nil && loss.Fork >= max(result.KeptUpTo, 1) {
-		result.KeptUpTo, result.LostAbove = loss.Fork, loss.Fork
-		result.KeptEnd = client.WatchOptions{After: client.ReadPoint{Timeline: lost.End.Timeline, Timestamp: loss.Fork}}
+		return result.narrowToFork(ctx, db, lost, loss.Fork)
+	}
+	if previous.Token != nil && previous.End.Timeline != lost.End.Timeline {
+		// This position has no proof, and is below every fork. So it is lost only if its whole timeline was abandoned.
+		isAbandoned, err := IsPositionLost(ctx, db, client.WatchOptions{After: client.ReadPoint{Timeline: lost.End.Timeline, Timestamp: result.KeptUpTo}})
+		if isAbandoned {
+			result.LostAbove = result.KeptUpTo
+		}
+		return result, err
 	}
 	return result, nil
+}
+
+// narrowToFork takes a fork below the end of lost, the first lost segment. The feed reports a fork without checking the
+// token's proof, although restored disks may have lost commits below it. They are kept if that proof also holds at the fork.
+func (d Divergence) narrowToFork(ctx context.Context, db *client.Client, lost changelog.Header, fork client.Timestamp) (Divergence, error) {
+	end, err := kv.DecodeResumeToken(lost.Token)
+	if err != nil {
+		return Divergence{}, err
+	}
+	position := kv.FeedPosition{Timeline: end.Timeline, Proof: end.Proof, Timestamp: kv.Timestamp(fork), ID: kv.MaxTxnID}
+	atFork := client.WatchOptions{Resume: position.EncodeToken()}
+	isUnproven, err := IsPositionLost(ctx, db, atFork)
+	if err != nil {
+		return Divergence{}, err
+	}
+	if d.LostAbove = fork; !isUnproven {
+		d.KeptUpTo, d.KeptEnd = fork, atFork
+	}
+	return d, nil
 }
 
 // findFirstLostSegment returns the first segment up to last that isLost, and its predecessor unless that is below first.
@@ -93,42 +120,55 @@ func ListLostChains(ctx context.Context, db *client.Client, log changelog.Log, l
 	if err != nil {
 		return nil, err
 	}
-	index := slices.IndexFunc(runs, func(run changelog.Run) bool { return run.Contains(last.Sequence) })
-	if index < 0 {
+	if !slices.ContainsFunc(runs, func(run changelog.Run) bool { return run.Contains(last.Sequence) }) {
 		return nil, fmt.Errorf("segment %d is not stored yet", last.Sequence)
 	}
-	for run := runs[index]; last.Token != nil; {
+	// Each round examines consecutive segments of one chain, from the end of the log back to a kept segment.
+	var found []changelog.LostChain
+	for last.Token != nil {
+		run := runs[slices.IndexFunc(runs, func(run changelog.Run) bool { return run.Contains(last.Sequence) })]
 		first := max(last.Chain, run.First)
 		divergence, err := FindDivergence(ctx, db, log, first, last)
 		if changelog.IsDamage(err) {
-			// The whole chain counts as lost, because damage must not stop the backup.
-			divergence = Divergence{}
+			// All these segments count as lost, because damage must not stop the backup.
+			divergence = Divergence{IsFirstLost: true}
 		} else if err != nil {
 			return nil, err
 		}
-		if divergence.KeptUpTo < last.End.Timestamp {
-			lostChains = append(lostChains, changelog.LostChain{Chain: last.Chain, KeptUpTo: divergence.KeptUpTo})
+		if count := len(found); count > 0 && found[count-1].Chain == last.Chain {
+			found[count-1].KeptUpTo = max(found[count-1].KeptUpTo, min(divergence.KeptUpTo, last.End.Timestamp))
+		} else if divergence.KeptUpTo < last.End.Timestamp {
+			found = append(found, changelog.LostChain{Chain: last.Chain, KeptUpTo: divergence.KeptUpTo})
 		}
-		if run.Last = first - 1; !divergence.IsFirstLost || run.Last < run.First {
+		if !divergence.IsFirstLost {
 			break
 		}
-		if last, err = log.FindLastReadable(ctx, run); err != nil {
+		if last, err = log.FindLastReadable(ctx, runs, first-1); err != nil {
 			return nil, err
 		}
 	}
+	lostChains = append(lostChains, found...)
 	return lostChains[max(len(lostChains)-maxLostChainCount, 0):], nil
 }
 
-// checkNotLost returns an error if the log records that the deployment has lost a part of s.
-func (s *State) checkNotLost() error {
-	if s.archive == nil {
+// findLossBoundary returns the timestamp above which the log records the commits of chain as lost, or zero if none up to end is.
+func (a *Archive) findLossBoundary(chain uint64, end client.Timestamp) (boundary client.Timestamp) {
+	for _, lost := range a.Last.LostChains {
+		if lost.Chain == chain && lost.KeptUpTo < end {
+			end, boundary = lost.KeptUpTo, max(lost.KeptUpTo, 1)
+		}
+	}
+	return boundary
+}
+
+// checkNotLost returns an error if the log records that the deployment has lost a part of s, unless options permit that.
+func (s *State) checkNotLost(options RestoreOptions) error {
+	if s.archive == nil || options.IncludesLostCommits {
 		return nil
 	}
-	for _, lost := range s.archive.Last.LostChains {
-		if lost.Chain == s.Base.LogStart.Chain && s.Position.Timestamp > lost.KeptUpTo {
-			return fmt.Errorf("a promotion or restored disks have lost the commits after %s, and the state at %s may include some: pass an earlier --to, or --include-lost-commits",
-				changelog.Point{Timestamp: max(lost.KeptUpTo, 1)}, changelog.Point{Time: s.Position.Time})
-		}
+	if boundary := s.archive.findLossBoundary(s.Base.LogStart.Chain, s.Position.Timestamp); boundary != 0 {
+		return fmt.Errorf("a promotion or restored disks have lost the commits after %s, and the state at %s may include some: pass an earlier --to, or --include-lost-commits",
+			changelog.Point{Timestamp: boundary}, changelog.Point{Time: s.Position.Time})
 	}
 	return nil
 }

@@ -36,10 +36,9 @@ func Restore(ctx context.Context, target job.Target, store objectstore.Store, op
 	if err != nil {
 		return Result{}, err
 	}
-	if unfinished == nil && !options.IncludesLostCommits {
-		if err := state.checkNotLost(); err != nil {
-			return Result{}, err
-		}
+	// The log may have recorded the loss only after an unfinished restore had started.
+	if err := state.checkNotLost(options); err != nil {
+		return Result{}, err
 	}
 	if options.Part != (Part{}) && options.To.IsZero() && state.hasLog() {
 		return Result{}, fmt.Errorf("the parts of a restore must agree on its end: pass --to, at most %s", changelog.Point{Time: state.Position.Time})

@@ -13,9 +13,12 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
 )
 
-// Verify reads and checks all that a restore to point would load. With a zero point, it also checks all that a restore to any other would.
-func Verify(ctx context.Context, store objectstore.Store, point changelog.Point, progress *bulk.Progress) (Result, error) {
-	state, err := findState(ctx, store, point, "")
+// Verify reads and checks all that a restore with options would load. Without options.To, it also checks all that a restore to any other point would.
+func Verify(ctx context.Context, store objectstore.Store, options RestoreOptions, progress *bulk.Progress) (Result, error) {
+	state, err := findState(ctx, store, options.To, "")
+	if err == nil {
+		err = state.checkNotLost(options)
+	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -23,7 +26,7 @@ func Verify(ctx context.Context, store objectstore.Store, point changelog.Point,
 	if state == nil {
 		return Result{}, damage
 	}
-	if point.IsZero() && state.archive != nil {
+	if options.To.IsZero() && state.archive != nil {
 		if err := errors.Join(damage, state.archive.verifyOlderFiles(ctx, progress)); err != nil {
 			return Result{}, fmt.Errorf("the latest state is intact, but the backup is damaged: %w", err)
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -17,6 +18,8 @@ import (
 type Window struct {
 	Start changelog.Position `json:"start"`
 	End   changelog.Position `json:"end"`
+	// LostAfter is zero unless the deployment has lost the window's commits above that timestamp.
+	LostAfter client.Timestamp `json:"lost_after,string,omitzero"`
 
 	// bases are those in the window, oldest first, and last is its last segment.
 	bases []*Snapshot
@@ -72,7 +75,7 @@ func (a *Archive) ListWindows(ctx context.Context) (windows []Window, err error)
 		if previous != nil && isInFuture(previous.End.Time) && base.SnapshotTime.Before(previous.End.Time) {
 			previous.End.Time = slices.MaxFunc([]time.Time{previous.Start.Time, base.SnapshotTime}, time.Time.Compare)
 		}
-		windows = append(windows, Window{base.getPosition(), last.End, []*Snapshot{base}, last})
+		windows = append(windows, Window{base.getPosition(), last.End, a.findLossBoundary(last.Chain, last.End.Timestamp), []*Snapshot{base}, last})
 	}
 	if len(windows) == 0 {
 		return nil, a.newIncompleteError()

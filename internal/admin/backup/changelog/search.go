@@ -61,11 +61,13 @@ func (log Log) ListRuns(ctx context.Context, first uint64) (runs []Run, err erro
 	return runs, nil
 }
 
-// FindLastReadable returns the header of the last segment of run that is not damaged, or the zero Header.
-func (log Log) FindLastReadable(ctx context.Context, run Run) (Header, error) {
-	for sequence := run.Last; sequence >= run.First; sequence-- {
-		if header, err := log.ReadHeader(ctx, sequence); !IsDamage(err) {
-			return header, err
+// FindLastReadable returns the header of the last segment of runs up to last that is not damaged, or the zero Header.
+func (log Log) FindLastReadable(ctx context.Context, runs []Run, last uint64) (Header, error) {
+	for _, run := range slices.Backward(runs) {
+		for sequence := min(run.Last, last); sequence >= run.First; sequence-- {
+			if header, err := log.ReadHeader(ctx, sequence); !IsDamage(err) {
+				return header, err
+			}
 		}
 	}
 	return Header{}, nil

@@ -26,6 +26,8 @@ type Header struct {
 	PreviousDigest string `json:"previous_digest,omitempty"`
 	// LostChains has the earlier chains of which the deployment has lost commits.
 	LostChains []LostChain `json:"lost_chains,omitempty"`
+	// SegmentInterval is how long the writer collects commits for a segment. It is zero if 148423d wrote this one.
+	SegmentInterval time.Duration `json:"segment_interval_ns,omitempty"`
 	// FromStandby means that the standby site has served the feed at End. It is not stored.
 	FromStandby bool `json:"-"`
 	// TimeIndex has the first commit with each wall time.

@@ -348,7 +348,7 @@ func TestRetentionKeepsOnlyWhatItsPeriodNeeds(t *testing.T) {
 	})
 	stop()
 	verify := func(instant time.Time) error {
-		_, err := backup.Verify(t.Context(), source.store, changelog.Point{Time: instant}, new(bulk.Progress))
+		_, err := backup.Verify(t.Context(), source.store, backup.RestoreOptions{To: changelog.Point{Time: instant}}, new(bulk.Progress))
 		return err
 	}
 	require.ErrorContains(t, verify(firstBase.SnapshotTime), "does not cover")

@@ -27,7 +27,7 @@ func mountVolume(t *testing.T, mountPoint, volume string) {
 }
 
 func (f *fixture) verifyBackup(point changelog.Point) error {
-	_, err := backup.Verify(f.t.Context(), f.store, point, new(bulk.Progress))
+	_, err := backup.Verify(f.t.Context(), f.store, backup.RestoreOptions{To: point}, new(bulk.Progress))
 	return err
 }
 
@@ -230,4 +230,49 @@ func TestTwoBackupsOfOneNodeGetBases(t *testing.T) {
 	require.NoError(t, err)
 	second.store.Store = store
 	second.startBackup()
+}
+
+func TestLostCommitsAreRecordedDespiteDamagedSegments(t *testing.T) {
+	t.Parallel()
+	original := t.TempDir()
+	source := startFixture(t, original, localcluster.Options{StandbyNodeCount: 1})
+	stop := source.startBackup()
+	keptPoint := source.waitForBackup()
+	source.waitForBackup()
+	source.runCommand("verify")
+	source.runCommand("standby", "suspend")
+	source.runCommand("local", "link", "--cut")
+	source.runCommand("put", "lost", "value")
+	lostPoint := source.waitForBackup()
+	for range 4 {
+		source.waitForBackup()
+	}
+	stop()
+	location, gapSequence := original, source.openArchive().Last.Sequence
+	getSegmentPath := func(sequence uint64) string { return filepath.Join(location, "log", changelog.FormatName(sequence)) }
+	// A second chain follows the damaged segment.
+	require.NoError(t, os.Truncate(getSegmentPath(gapSequence), 20))
+	source.startBackup()()
+	archive := source.openArchive()
+	require.NoError(t, source.cluster.Kill(source.cluster.NodeIDsOf(localcluster.East)...))
+	source.runCommand("promote", "--force", "--site", localcluster.West)
+
+	for name, damage := range map[string]func() error{
+		"a missing segment between the chains": func() error { return os.Remove(getSegmentPath(gapSequence)) },
+		"a missing segment in the first chain": func() error { return os.Remove(getSegmentPath(gapSequence - 2)) },
+		"damage to all segments of the newest base": func() (err error) {
+			for sequence := archive.GetNewestBase().LogStart.Sequence; sequence <= archive.Last.Sequence; sequence++ {
+				err = errors.Join(err, os.Truncate(getSegmentPath(sequence), 20))
+			}
+			return err
+		},
+	} {
+		location = t.TempDir()
+		store, err := objectstore.Open(location)
+		require.NoError(t, errors.Join(err, os.CopyFS(location, os.DirFS(original)), damage()))
+		source.store.Store = store
+		source.startBackup()()
+		require.NoError(t, source.verifyBackup(keptPoint), name)
+		require.ErrorContains(t, source.verifyBackup(lostPoint), "--include-lost-commits", name)
+	}
 }

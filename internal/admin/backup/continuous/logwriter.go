@@ -134,18 +134,17 @@ func (w *logWriter) probeClock(ctx context.Context) {
 
 // startChain begins at the primary's present. That of the standby can be older than any history, or belong to an abandoned one.
 func (w *logWriter) startChain(ctx context.Context, builder *changelog.Builder) error {
-	if err := w.recordLostCommits(ctx, builder); err != nil {
-		return err
-	}
 	builder.StartChain()
 	w.clock.reset()
 	for batch, err := range w.db.Watch(ctx, client.WatchOptions{}) {
-		if err == nil {
-			builder.Add(batch)
+		if err != nil {
+			return err
 		}
-		return err
+		builder.Add(batch)
+		break
 	}
-	return ctx.Err()
+	// In the opposite order, a promotion between the two steps would never be recorded.
+	return cmp.Or(ctx.Err(), w.recordLostCommits(ctx, builder))
 }
 
 // recordLostCommits tells a restore which parts of the earlier chains the deployment has lost.
@@ -211,6 +210,10 @@ func (w *logWriter) readStream(ctx context.Context) error {
 			if feedContext.Err() == nil {
 				builder.Add(batch)
 				w.status.throttle.recordFeedLag(w.clock.observe(batch.ResolvedTime))
+				if w.previous.Sequence > 0 && w.previous.SegmentInterval < w.options.SegmentInterval {
+					// An undo takes the backup for stopped if the interval of the last segment passes without another.
+					w.queueSegment(ctx, builder)
+				}
 			}
 		}
 	}
@@ -240,6 +243,7 @@ func (w *logWriter) queueSegment(ctx context.Context, builder *changelog.Builder
 		return
 	}
 	segment := builder.Cut()
+	segment.SegmentInterval = w.options.SegmentInterval
 	encoded := &encodedSegment{header: segment.Header, done: make(chan struct{})}
 	w.previous, w.hasGap = segment.Header, false
 	select {

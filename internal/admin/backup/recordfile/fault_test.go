@@ -14,7 +14,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup"
-	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/continuous"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
@@ -38,7 +37,7 @@ func TestEncoderFaultFailsTheBackup(t *testing.T) {
 		if !strings.Contains(fmt.Sprint(err), "does not decode to its input") {
 			t.Errorf("the backup to %s returned %v, expected the encoder fault", store, err)
 		}
-		if _, err := backup.Verify(t.Context(), store, changelog.Point{}, new(bulk.Progress)); err == nil {
+		if _, err := backup.Verify(t.Context(), store, backup.RestoreOptions{}, new(bulk.Progress)); err == nil {
 			t.Errorf("the failed backup in %s is restorable", store)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // findLaterSpans sets gapStart and laterSpans, with one element per chain, because the timestamps of two
 // chains cannot be compared. last ends the window's chain. A window with lost commits is an error.
-func (w *window) findLaterSpans(ctx context.Context, db *client.Client, last changelog.Header) error {
+func (w *window) findLaterSpans(ctx context.Context, db *client.Client, last changelog.Header, ignoresGaps bool) error {
 	span := w.span
 	span.First, span.After, span.UpTo = w.span.Last, w.span.UpTo, math.MaxUint64
 	for first := w.before.Span.First; last.Chain != w.archive.Last.Chain; first = span.First {
@@ -27,7 +27,10 @@ func (w *window) findLaterSpans(ctx context.Context, db *client.Client, last cha
 		if w.gapStart == nil {
 			w.gapStart = &end.KeptEnd
 		}
-		span.Last, span.UpTo = last.Sequence, end.LostAbove
+		// The feed from gapStart has those commits above KeptUpTo that were kept. Without it, all that may be kept must count.
+		if span.Last, span.UpTo = last.Sequence, end.KeptUpTo; ignoresGaps {
+			span.UpTo = end.LostAbove
+		}
 		w.laterSpans = append(w.laterSpans, span)
 		span = changelog.Span{First: last.Sequence + 1, UpTo: math.MaxUint64}
 		next, err := w.archive.Log.ReadHeader(ctx, span.First)

@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	// backupTimeout is how long the log may stand still before it has reached the start of the command.
+	// backupTimeout is how long the log may stand still, beyond its segment interval, before it has reached the start of the command.
 	backupTimeout      = 30 * time.Second
 	backupPollInterval = 250 * time.Millisecond
 )
@@ -128,7 +128,7 @@ func openWindow(ctx context.Context, db *client.Client, store objectstore.Store,
 	}
 	w := &window{archive: archive, before: before, span: before.Span}
 	w.span.First, w.span.Last, w.span.After, w.span.UpTo = before.Span.Last, sequence, before.Position.Timestamp, end.Timestamp
-	return w, w.findLaterSpans(ctx, db, last)
+	return w, w.findLaterSpans(ctx, db, last, options.IgnoresGaps)
 }
 
 // waitUntilCurrent returns once the log has every commit so far.
@@ -148,7 +148,7 @@ func waitUntilCurrent(ctx context.Context, db *client.Client, archive *backup.Ar
 				return err
 			}
 		}
-		if time.Since(progressTime) > backupTimeout {
+		if time.Since(progressTime) > backupTimeout+archive.Last.SegmentInterval {
 			return fmt.Errorf("the backup ends at %s and lacks the later changes: start `plimsoll backup --continuous`", changelog.Point{Time: archive.Last.End.Time})
 		}
 		time.Sleep(backupPollInterval)
