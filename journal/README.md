@@ -100,6 +100,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [While release 4d6bfe6 takes part, a started node ships on a history check from before its start](bug-first-release-verdict.md)
 - [With five replicas, two dead nodes stopped the whole primary site](bug-five-replicas-two-failures.md)
 - [A node that heard its peers only every half second kept its leaderships, and transactions stayed in doubt](bug-flapping-node-keeps-leaderships.md)
+- [The former sole voter of the control group refused to start with an unusable log](bug-former-sole-control-voter-refuses-to-start.md)
 - [A former sole voter with an unusable log refused to start, although its shard had grown](bug-former-sole-voter-refuses-to-start.md)
 - [`examples/freight` corrupted its index and charged another account if a name was not UTF-8](bug-freight-example-encoding.md)
 - [A full commit archive filled the old primary's disk during its rejoin](bug-full-archive-blocks-rejoin.md)
@@ -235,6 +236,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A response to a stream that was reset during the send stayed in the send budget](bug-reset-stream-leaks-send-budget.md)
 - [A node that kept restarting held a promoted site read-only](bug-restarting-node-blocks-writes.md)
 - [`restore` and `--dry-run` accepted a log segment of another backup, and commits were silently missing](bug-restore-accepts-foreign-segment.md)
+- [`restore` loaded lost commits without `--include-lost-commits`](bug-restore-loads-known-lost-commits.md)
 - [A restore that was resumed from a second backup of the deployment succeeded with missing rows](bug-restore-resumed-from-other-backup.md)
 - [`restore --to` loaded commits that a promotion had lost, without saying so](bug-restore-revives-lost-commit.md)
 - [`restore --to timestamp:N` of a lost commit succeeded without that commit if the log had no gap](bug-restore-timestamp-above-fork.md)
@@ -308,6 +310,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [`node remove` after `standby suspend` asks for `--force` while a reconciliation entry is pending](bug-suspended-removal-asks-for-force.md)
 - [A promotion reported a loss window that was too short after `standby suspend`, restored disks or a second promotion](bug-suspension-outside-loss-window.md)
 - [A switchover that directly followed another exited with 0 and exchanged nothing](bug-switch-back-false-success.md)
+- [After restored disks and a switchover, the feed accepted a token of the lost history](bug-switchover-accepts-token-of-lost-history.md)
 - [After a switchover, the replica with the last copy of an acknowledged commit was deleted without an export](bug-switchover-deletes-diverged-replica.md)
 - [A plain switchover ended a promoted site's wait for replicas](bug-switchover-ends-replica-wait.md)
 - [A resent procedure request ran a second time once a later procedure had replaced the first](bug-switchover-runs-twice.md)
@@ -327,8 +330,11 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A diverged replica's cross-shard commit was exported as several incomplete entries](bug-diverged-commit-splits-entry.md)
 - [After a node named by `rejoin --lost` had returned, `reconcile apply` applied the last commits first](bug-undecided-entry-applied-first.md)
 - [After a disk rollback whose change history had expired, `undo` wrote a row of the lost history](bug-undo-after-expired-rollback.md)
+- [`undo` skipped a row because of a commit on an abandoned timeline](bug-undo-counts-abandoned-timeline.md)
 - [`undo --prefix ""` reverted every key](bug-undo-empty-prefix.md)
+- [`undo` failed if the backup's `--segment-interval` exceeded 30 s](bug-undo-fails-with-long-segment-interval.md)
 - [`undo` restored a row that had been written and deleted again during the undo, or in a gap of the log](bug-undo-revives-deleted-row.md)
+- [After restored disks and a promotion, `undo` wrote a row of the lost history](bug-undo-revives-row-lost-below-fork.md)
 - [After a promotion had lost an undo, repeating it skipped every row and succeeded](bug-undo-trusts-lost-commits.md)
 - [After a rollback of a majority, a running node that heard only one of its nodes shipped half of a transaction](bug-unheard-rollback-splits-standby.md)
 - [An apply with an unknown outcome was reported as refused](bug-unknown-apply-reported-as-refusal.md)
