@@ -837,7 +837,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "Backup: lost commits count as later changes", test: "TestUndoIgnoresCommitsThatAPromotionHasLost",
-		original:    `last.Sequence, end.LostAbove`,
+		original:    `last.Sequence, end.KeptUpTo`,
 		replacement: `last.Sequence, math.MaxUint64`,
 	},
 	{
