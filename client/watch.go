@@ -60,7 +60,7 @@ func (options WatchOptions) toProto() (*pb.WatchRequest, *Error) {
 		ResumeToken: bytes.Clone(options.Resume), Timeline: uint64(options.After.Timeline), AfterTimestamp: uint64(options.After.Timestamp),
 		StartWallTime: toWallTime(options.StartTime), EndTimestamp: uint64(options.EndTimestamp), EndWallTime: toWallTime(options.EndTime),
 		Prefix: bytes.Clone(options.Prefix), Partition: uint32(options.Partition), PartitionCount: uint32(options.PartitionCount),
-		IncludeSystemKeys: options.IncludeSystemKeys, Unconfirmed: options.Unconfirmed, AcceptsCompression: true,
+		IncludeSystemKeys: options.IncludeSystemKeys, Unconfirmed: options.Unconfirmed, AcceptsCompression: true, AcceptsFingerprints: true,
 	}, nil
 }
 

@@ -6,8 +6,13 @@
 
 **Cause.** The instructions predated token format 2, so they left out the fingerprint.
 
-**Fix.** `feed.proto` says how `next_fingerprint` goes into a token. A node cannot correct the old token, because it is the same after either request.
+**Fix.** A node separates such requests only if `WatchRequest.accepts_fingerprints` is set, as the Go client does. Other consumers get them as one transaction with all mutations, as in 148423d, so their tokens skip nothing. That includes `TokenAfter` of the released Go client.
 
-**Cost.** A consumer that builds tokens must change if writers reuse transaction IDs. The changelog has that step.
+**Failed attempt.** New instructions in `feed.proto` did not help the consumers that follow the released ones.
 
-**Tests.** The scenario `grpc-token-recipe-skips-transaction`. It is the tester's, with the new instructions, and fails with the old ones.
+**Open.** Those consumers cannot get separate transactions. Their token is the same after either request, so a node would have to skip or repeat one. Two alternatives were rejected on paper:
+
+- One response per request, with the position as an offset in the token's proof. The released Go client refuses to merge streams whose proofs differ, so it would never pass the pair.
+- Votes that are distinct between shards, so that no such pair exists. That divides a shard's timestamps per epoch by the shard count, and does not help with existing history.
+
+**Tests.** The scenario `grpc-token-recipe-skips-transaction` follows both instructions. `TestConsumerWithoutFingerprintsGetsSeparateRequests` is an expected failure.

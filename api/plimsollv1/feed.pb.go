@@ -46,8 +46,11 @@ type WatchRequest struct {
 	Unconfirmed bool `protobuf:"varint,11,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// Permits WatchResponse.compressed.
 	AcceptsCompression bool `protobuf:"varint,12,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Permits Transaction.next_fingerprint. Otherwise, requests that share a timestamp and an id
+	// arrive as one transaction, because a token without a fingerprint cannot resume between them.
+	AcceptsFingerprints bool `protobuf:"varint,13,opt,name=accepts_fingerprints,json=acceptsFingerprints,proto3" json:"accepts_fingerprints,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -160,6 +163,13 @@ func (x *WatchRequest) GetUnconfirmed() bool {
 func (x *WatchRequest) GetAcceptsCompression() bool {
 	if x != nil {
 		return x.AcceptsCompression
+	}
+	return false
+}
+
+func (x *WatchRequest) GetAcceptsFingerprints() bool {
+	if x != nil {
+		return x.AcceptsFingerprints
 	}
 	return false
 }
@@ -360,7 +370,7 @@ var File_api_plimsollv1_feed_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/plimsollv1/feed.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xc9\x03\n" +
+	"\x19api/plimsollv1/feed.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xfc\x03\n" +
 	"\fWatchRequest\x12!\n" +
 	"\fresume_token\x18\x01 \x01(\fR\vresumeToken\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12'\n" +
@@ -374,7 +384,8 @@ const file_api_plimsollv1_feed_proto_rawDesc = "" +
 	"\x13include_system_keys\x18\n" +
 	" \x01(\bR\x11includeSystemKeys\x12 \n" +
 	"\vunconfirmed\x18\v \x01(\bR\vunconfirmed\x12/\n" +
-	"\x13accepts_compression\x18\f \x01(\bR\x12acceptsCompression\"\xb8\x01\n" +
+	"\x13accepts_compression\x18\f \x01(\bR\x12acceptsCompression\x121\n" +
+	"\x14accepts_fingerprints\x18\r \x01(\bR\x13acceptsFingerprints\"\xb8\x01\n" +
 	"\vTransaction\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1b\n" +

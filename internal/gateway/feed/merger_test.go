@@ -9,6 +9,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // newWindow has two transactions on both of two shards at each of the timestamps 10, 20 and 30.
@@ -87,19 +88,38 @@ func TestTokenWithinTimestampResumesAtNextTransaction(t *testing.T) {
 	}
 }
 
-func TestRequestsWithOneIDAndTimestampAreSeparateAndResumable(t *testing.T) {
-	window, id := newWindow(1), kv.TxnID{Low: 1}
+// newReusedIDWindow returns three requests with id and timestamp 10, which have four mutations.
+func newReusedIDWindow(id kv.TxnID) *Window {
+	window := newWindow(1)
 	window.Replies, window.SeparatesReusedIDs = nil, true
 	for shard, fingerprint := range []kv.Fingerprint{9, 7, 8, 7} {
 		mutations := kv.Mutations{}.Append(kv.Mutation{Kind: kv.Put, Key: fmt.Append(nil, shard)})
 		commit := kv.Commit{Timestamp: 10, ID: id, Fingerprint: fingerprint, Mutations: mutations}
 		window.Replies = append(window.Replies, &wire.Changes{Shard: uint32(shard), Commits: kv.AppendCommit(nil, commit)})
 	}
+	return window
+}
+
+func TestConsumerWithoutFingerprintsGetsSeparateRequests(t *testing.T) {
+	transactionCount := 0
+	_, failure := NewMerger(&pb.WatchRequest{}).Merge(newReusedIDWindow(kv.TxnID{Low: 1}), func(response *pb.WatchResponse) error {
+		transactionCount += len(response.Transactions)
+		return nil
+	})
+	if transactionCount != 3 {
+		failure = fmt.Errorf("the transaction count is %d, expected 3", transactionCount)
+	}
+	knownissue.RequireFailure(t, "count is 1,", failure)
+}
+
+func TestRequestsWithOneIDAndTimestampAreSeparateAndResumable(t *testing.T) {
+	id := kv.TxnID{Low: 1}
+	window := newReusedIDWindow(id)
 	// Each element has a transaction's keys and its next fingerprint.
 	for expected := []string{"13 8", "2 9", "0 0"}; ; expected = expected[1:] {
 		var actual []string
 		var next kv.Fingerprint
-		if _, err := NewMerger(&pb.WatchRequest{}).Merge(window, func(response *pb.WatchResponse) error {
+		if _, err := NewMerger(&pb.WatchRequest{AcceptsFingerprints: true}).Merge(window, func(response *pb.WatchResponse) error {
 			for _, transaction := range response.Transactions {
 				var keys []byte
 				for _, mutation := range transaction.Mutations {

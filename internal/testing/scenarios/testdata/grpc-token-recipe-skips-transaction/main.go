@@ -13,50 +13,12 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
-// commitPair returns the timestamp of both commits, or zero if they differ or one has failed.
-func commitPair(ctx context.Context, store pb.KeyValueClient, keys [][]byte) (timeline, timestamp uint64) {
-	var requests []*pb.Request
-	var begin *pb.BeginResponse
-	var err error
-	for index, key := range keys {
-		if index == 0 || isControlRun {
-			begin, err = store.Begin(ctx, &pb.BeginRequest{})
-			requireNoError(err)
-		}
-		commit := &pb.CommitRequest{TransactionId: begin.TransactionId, Mutations: []*pb.Mutation{{Kind: pb.Mutation_PUT, Key: key}}}
-		requests = append(requests, &pb.Request{Id: uint64(index + 1), Commit: commit})
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := store.Batch(ctx)
-	requireNoError(err)
-	requireNoError(stream.Send(&pb.BatchRequest{Requests: requests}))
-	var responses []*pb.Response
-	for len(responses) < len(requests) {
-		batch, err := stream.Recv()
-		requireNoError(err)
-		responses = append(responses, batch.Responses...)
-	}
-	if timestamp = responses[0].Commit.GetCommitTimestamp(); timestamp != responses[1].Commit.GetCommitTimestamp() {
-		return 0, 0
-	}
-	return begin.ReadPoint.Timeline, timestamp
-}
-
 func main() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	target := loadNodes()[0]
 	db, store := openClient(ctx, target), pb.NewKeyValueClient(dialNode(target))
-	keys := make([][]byte, db.ShardCount())
-	for index := range 64 {
-		key := fmt.Append(nil, "order/", index)
-		keys[db.ShardOfKey(key)] = key
-	}
-	var timeline, timestamp uint64
-	for timestamp == 0 {
-		timeline, timestamp = commitPair(ctx, store, keys)
-	}
+	timeline, timestamp := commitPairAtOneTimestamp(ctx, store, findShardKeys(db))
 	readFeed := func(request *pb.WatchRequest) (transactions []*pb.Transaction, token []byte) {
 		request.EndTimestamp = timestamp
 		stream, err := pb.NewFeedClient(dialNode(target)).Watch(ctx, request)
@@ -72,17 +34,25 @@ func main() {
 			}
 		}
 	}
-	transactions, token := readFeed(&pb.WatchRequest{Timeline: timeline, AfterTimestamp: timestamp - 1})
-	if len(transactions) != 2 {
-		requireNoError(fmt.Errorf("the feed has %d transactions, expected 2", len(transactions)))
+	// Without accepts_fingerprints, the consumer builds its token as the feed.proto of 148423d describes.
+	for _, acceptsFingerprints := range []bool{false, true} {
+		transactions, token := readFeed(&pb.WatchRequest{Timeline: timeline, AfterTimestamp: timestamp - 1, AcceptsFingerprints: acceptsFingerprints})
+		if len(transactions) == 0 || acceptsFingerprints && len(transactions) != 2 {
+			reportFailure("the feed has %d transactions, expected 2", len(transactions))
+		}
+		token = slices.Concat(token[:len(token)-24], binary.BigEndian.AppendUint64(nil, timestamp), transactions[0].Id)
+		if fingerprint := transactions[0].NextFingerprint; acceptsFingerprints && fingerprint != 0 {
+			token[0] = 2
+			token = binary.BigEndian.AppendUint64(token, fingerprint)
+		}
+		mutations := transactions[0].Mutations
+		remaining, _ := readFeed(&pb.WatchRequest{ResumeToken: token, AcceptsFingerprints: acceptsFingerprints})
+		for _, transaction := range remaining {
+			mutations = append(mutations, transaction.Mutations...)
+		}
+		if len(mutations) != 2 || slices.Equal(mutations[0].Key, mutations[1].Key) {
+			reportFailure("with accepts_fingerprints %t, a consumer that resumed after its first transaction got %v, expected 2 distinct mutations", acceptsFingerprints, mutations)
+		}
 	}
-	token = slices.Concat(token[:len(token)-24], binary.BigEndian.AppendUint64(nil, timestamp), transactions[0].Id)
-	if fingerprint := transactions[0].NextFingerprint; fingerprint != 0 {
-		token[0] = 2
-		token = binary.BigEndian.AppendUint64(token, fingerprint)
-	}
-	if remaining, _ := readFeed(&pb.WatchRequest{ResumeToken: token}); len(remaining) != 1 {
-		reportFailure("after the first of 2 transactions, the feed delivered %d, expected 1", len(remaining))
-	}
-	fmt.Println("the feed delivered the second transaction")
+	fmt.Println("both consumers got each mutation once")
 }

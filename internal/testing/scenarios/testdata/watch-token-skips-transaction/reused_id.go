@@ -1,0 +1,1 @@
+../lib/probe_reused_id.go
