@@ -56,6 +56,9 @@ type Call struct {
 	priority    callPriority
 	byteCount   int
 	arrivalTime time.Duration
+	keyBuckets  keyBuckets
+	// hasHotKey means that one of keyBuckets was hot when the call started.
+	hasHotKey bool
 
 	// timestamp is the read or start timestamp in use.
 	timestamp kv.Timestamp
@@ -86,7 +89,7 @@ type Call struct {
 // Any goroutine may call NewCall, which keeps its cost off the loop.
 func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *Call {
 	call := &Call{sink: sink, byteCount: measureRequest(request), arrivalTime: options.ArrivalTime, ignoresLag: options.IgnoresLag}
-	call.response.Id = request.GetId()
+	call.response.Id, call.keyBuckets = request.GetId(), computeKeyBuckets(request)
 	planner := planner{shardCount: g.config.ShardCount, isInternal: options.Internal}
 	switch count := countOperations(request); {
 	case count != 1:

@@ -50,6 +50,7 @@ type overloadLimiter struct {
 	maxCallCount, maxByteCount int
 	callCount, byteCount       int
 	callLimit                  int
+	hotKeys                    hotKeyTable
 
 	intervalStart                          time.Duration
 	completedCount, sampleCount, slowCount int
@@ -61,17 +62,19 @@ type overloadLimiter struct {
 }
 
 func newOverloadLimiter(config Config) overloadLimiter {
-	return overloadLimiter{maxCallCount: config.MaxInFlightCalls, maxByteCount: config.MaxInFlightBytes, callLimit: config.MaxInFlightCalls}
+	return overloadLimiter{maxCallCount: config.MaxInFlightCalls, maxByteCount: config.MaxInFlightBytes, callLimit: config.MaxInFlightCalls, hotKeys: newHotKeyTable()}
 }
 
 func (l *overloadLimiter) addCall(call *Call) {
 	l.callCount++
+	l.hotKeys.addCall(call)
 	l.byteCount += call.byteCount
 }
 
 // removeCall does not count a refusal as a completion, or more load would raise the limit.
 func (l *overloadLimiter) removeCall(call *Call, err *pb.Error) {
 	l.callCount--
+	l.hotKeys.removeCall(call)
 	l.byteCount -= call.byteCount
 	if err.GetCode() != pb.Error_THROTTLED {
 		l.completedCount++
@@ -134,6 +137,16 @@ func (l *overloadLimiter) getLimits(priority callPriority) (callLimit, byteLimit
 	}
 }
 
+// hasReservedSlot reports whether call may start beyond callLimit. The calls with a hot key and those
+// without one are each guaranteed half of it, so that the waiters of a lock cannot exclude other keys.
+func (l *overloadLimiter) hasReservedSlot(call *Call, callLimit int) bool {
+	classCallCount := l.hotKeys.hotCallCount
+	if !l.hotKeys.hasHotKey(call) {
+		classCallCount = l.callCount - classCallCount
+	}
+	return classCallCount < callLimit/2 && l.callCount < l.maxCallCount
+}
+
 // checkCall returns a THROTTLED error if call must not start.
 func (l *overloadLimiter) checkCall(call *Call, now time.Duration) *pb.Error {
 	callLimit, byteLimit := l.getLimits(call.priority)
@@ -141,7 +154,7 @@ func (l *overloadLimiter) checkCall(call *Call, now time.Duration) *pb.Error {
 		byteLimit *= 2
 	}
 	switch {
-	case l.callCount >= callLimit:
+	case l.callCount >= callLimit && !l.hasReservedSlot(call, callLimit):
 		return errTooManyCalls
 	case l.byteCount >= byteLimit:
 		return errTooManyBytes

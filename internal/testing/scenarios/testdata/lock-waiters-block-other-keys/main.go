@@ -8,7 +8,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,7 +48,7 @@ func main() {
 	exitOnError(db.Put(ctx, other, nil))
 	var isDone atomic.Bool
 	var group sync.WaitGroup
-	var successCount, throttledCount, nodeThrottledCount int
+	var successCount, throttledCount int
 	start := time.Now()
 	group.Go(func() {
 		for ; !isDone.Load(); time.Sleep(10 * time.Millisecond) {
@@ -57,9 +56,6 @@ func main() {
 			if err == nil {
 				successCount++
 			} else if errors.Is(err, client.ErrThrottled) {
-				if strings.Contains(err.Error(), "the node is overloaded") {
-					nodeThrottledCount++
-				}
 				if throttledCount++; throttledCount == 1 {
 					fmt.Println("after", time.Since(start), err)
 				}
@@ -94,9 +90,6 @@ func main() {
 	group.Wait()
 	fmt.Printf("%d reads of another key were throttled, and %d succeeded\n", throttledCount, successCount)
 	if throttledCount > 0 {
-		if nodeThrottledCount == throttledCount {
-			fmt.Printf("the node, but not the shard, throttled %d reads of another key\n", throttledCount)
-		}
 		os.Exit(1)
 	}
 }

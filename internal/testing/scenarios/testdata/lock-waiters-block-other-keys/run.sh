@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # Writes that wait for one advisory lock must not make their shard refuse other keys. No fault is injected.
 # With CONTROL=1, the Update does not lock the row of those writes.
-# expected-failure: ^FAIL: the node, but not the shard, throttled
-# intermittent: the node rarely reaches its limit of requests.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 build_probe

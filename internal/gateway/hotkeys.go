@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+const (
+	keyBucketCount = 1 << 14
+	// maxTrackedKeyCount keeps large transactions from filling all buckets.
+	maxTrackedKeyCount = 16
+	// A key is hot while minHotCallCount calls in flight write or lock it.
+	minHotCallCount = 32
+)
+
+// keyBuckets has the hash buckets of the first keys that a request writes or locks.
+type keyBuckets struct {
+	indexes [maxTrackedKeyCount]uint16
+	count   uint8
+}
+
+func computeKeyBuckets(request *pb.Request) (buckets keyBuckets) {
+	for _, mutation := range request.GetCommit().GetMutations() {
+		buckets.addKey(mutation.GetKey())
+	}
+	if request.GetGet().GetLockOwner() != 0 {
+		for _, key := range request.Get.Keys {
+			buckets.addKey(key)
+		}
+	}
+	return buckets
+}
+
+func (b *keyBuckets) addKey(key []byte) {
+	if b.count < maxTrackedKeyCount {
+		b.indexes[b.count] = uint16(xxhash.Sum64(key) % keyBucketCount)
+		b.count++
+	}
+}
+
+func (b *keyBuckets) listIndexes() []uint16 { return b.indexes[:b.count] }
+
+// hotKeyTable counts the calls in flight per key bucket. Those on a hot key may wait for its lock instead of for capacity.
+type hotKeyTable struct {
+	bucketCallCounts []int32
+	// hotCallCount is the number of calls with Call.hasHotKey.
+	hotCallCount int
+}
+
+func newHotKeyTable() hotKeyTable {
+	return hotKeyTable{bucketCallCounts: make([]int32, keyBucketCount)}
+}
+
+func (t *hotKeyTable) hasHotKey(call *Call) bool {
+	for _, index := range call.keyBuckets.listIndexes() {
+		if t.bucketCallCounts[index] >= minHotCallCount {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *hotKeyTable) addCall(call *Call) {
+	call.hasHotKey = t.hasHotKey(call)
+	t.adjustCounts(call, 1)
+}
+
+func (t *hotKeyTable) removeCall(call *Call) { t.adjustCounts(call, -1) }
+
+func (t *hotKeyTable) adjustCounts(call *Call, delta int32) {
+	for _, index := range call.keyBuckets.listIndexes() {
+		t.bucketCallCounts[index] += delta
+	}
+	if call.hasHotKey {
+		t.hotCallCount += int(delta)
+	}
+}
