@@ -174,11 +174,10 @@ func (s *lockService) tick() {
 }
 
 // findBlockingLock returns the name of a lock that holds back request's write of key.
-// A transaction with locks of its own yields only to an older owner. Without a priority of its own it ignores
-// the locks on single keys, because two such transactions would yield to each other in every attempt.
+// A transaction with locks of its own yields only to an older owner.
 func (s *lockService) findBlockingLock(request *wire.Prepare, key []byte) (name []byte, found bool) {
 	switch {
-	case request.LockOwner != 0 && !request.HasDefaultPriority && s.isHeldByOlder(key, request):
+	case request.LockOwner != 0 && s.isHeldByOlder(key, request) && !s.winsTieBreak(key, request):
 		return key, true
 	case request.LockOwner != 0:
 		return s.FindRangeLock(key, request.LockOwner, max(request.Priority, 1)-1)
@@ -187,6 +186,13 @@ func (s *lockService) findBlockingLock(request *wire.Prepare, key []byte) (name 
 	default:
 		return s.FindRangeLock(key, 0, math.MaxUint64)
 	}
+}
+
+// winsTieBreak reports whether request goes ahead of the older owner of key. A commit with the default priority is
+// younger in each attempt, so two such owners would always yield to each other. Their tokens order them instead.
+func (s *lockService) winsTieBreak(key []byte, request *wire.Prepare) bool {
+	owner := s.GetOwner(key)
+	return request.HasDefaultPriority && !s.HasExplicitPriority(owner) && request.LockOwner < owner.Token
 }
 
 // isHeldByOlder reports whether the lock with name belongs to a transaction that is older than request.

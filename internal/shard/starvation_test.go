@@ -53,11 +53,36 @@ func TestRetriedOwnerMeetsOtherOwnersWithPriorityOfItsCommit(t *testing.T) {
 	c.requireVote(c.requestVote(older), committed, noFailure)
 }
 
-func TestOwnerWithoutPriorityDoesNotYieldToOtherOwner(t *testing.T) {
-	c, _ := startWithQueue(t, 1)
-	write := c.newOwnerPrepare(7, newPut("key", "1"))
+// requestDefaultPriorityVote returns the vote on a write of "key" by owner, whose client has set no priority.
+func (c *testCluster) requestDefaultPriorityVote(owner uint64) *wire.Vote {
+	write := c.newOwnerPrepare(owner, newPut("key", "1"))
 	write.HasDefaultPriority = true
-	c.requireVote(c.requestVote(write), committed, noFailure)
+	return c.requestVote(write)
+}
+
+func TestTokensOrderOwnersWithoutPriority(t *testing.T) {
+	c, leader := startWithRow(t)
+	c.lockKey(leader, &wire.Lock{Owner: 8, Priority: 10})
+	c.requireLockAnswer(8, noFailure)
+	c.requireVote(c.requestDefaultPriorityVote(9), aborted, conflict)
+	c.requireVote(c.requestDefaultPriorityVote(7), committed, noFailure)
+}
+
+func TestOwnerWithoutPriorityYieldsToRetryWithPriority(t *testing.T) {
+	for _, hasDefaultPriority := range []bool{false, true} {
+		c, leader := startWithQueue(t, 1)
+		failed := c.newCrossShardPrepare(newPut("key", "1"))
+		failed.LockOwner, failed.Priority, failed.HasDefaultPriority = 1, 30, hasDefaultPriority
+		c.requireVote(c.requestVote(failed), prepared, noFailure)
+		c.decide(failed, 0)
+		c.lockKey(leader, &wire.Lock{Owner: 8, Priority: 10})
+		c.requireLockAnswer(8, noFailure)
+		if vote := c.requestDefaultPriorityVote(7); hasDefaultPriority {
+			c.requireVote(vote, committed, noFailure)
+		} else {
+			c.requireVote(vote, aborted, conflict)
+		}
+	}
 }
 
 func TestOwnerKeepsItsAgeAfterItsLockHasExpired(t *testing.T) {

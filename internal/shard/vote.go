@@ -42,8 +42,8 @@ func (l *primaryLeader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 	}
 	l.transactions.byID.Put(id, t)
 	l.epochs.recordActivity()
-	if request.LockOwner != 0 && !request.HasDefaultPriority {
-		l.advisory.RecordCommitPriority(request.LockOwner, request.Priority)
+	if request.LockOwner != 0 {
+		l.advisory.RecordCommitPriority(request.LockOwner, request.Priority, !request.HasDefaultPriority)
 	}
 	l.tryVote(t, nil)
 	t.isRecyclable = t.vote != 0

@@ -38,13 +38,19 @@ func (f *formerOwners) removeExpired(now time.Duration) {
 
 // GetCommitPriority returns the priority with which a commit by token, whose own is priority, meets the locks of others.
 func (a *Advisory) GetCommitPriority(token, priority uint64) uint64 {
-	if keys := a.owners[token]; len(keys) > 0 {
-		return min(priority, a.keys[keys[0]].owner.Priority)
-	}
-	if former, found := a.former.byToken[token]; found {
-		return min(priority, former.priority)
+	if lockPriority, found := a.findLockPriority(token); found {
+		return min(priority, lockPriority)
 	}
 	return priority
+}
+
+// findLockPriority returns the priority of the locks that token holds or has lost.
+func (a *Advisory) findLockPriority(token uint64) (priority uint64, found bool) {
+	if keys := a.owners[token]; len(keys) > 0 {
+		return a.keys[keys[0]].owner.Priority, true
+	}
+	former, found := a.former.byToken[token]
+	return former.priority, found
 }
 
 // Renew extends all locks of token, as a request for them does.
