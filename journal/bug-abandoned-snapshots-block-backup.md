@@ -10,6 +10,6 @@
 
 The client first detached all retries from the caller's context. That hid `ErrThrottled` behind the context's error, which the drill `pinned-snapshots` noticed, so only one attempt is detached.
 
-**Cost.** A released Go client does not do that, so while it runs, its abandoned snapshots last for their TTL once the link returns.
+**Cost.** A released Go client does not do that, and needs [another fix](bug-released-client-leaks-snapshots.md).
 
 **Tests.** Scenarios `abandoned-snapshots-block-backup` and `exited-client-leaves-snapshots`.

@@ -33,6 +33,7 @@ type admissionControl struct {
 	backlog                           backlogLimiter
 
 	oversized oversizedReservation
+	cutStalls cutStallDetector
 }
 
 func newAdmissionControl(env actor.Env, config Config, stats *Stats) *admissionControl {
@@ -45,10 +46,14 @@ func newAdmissionControl(env actor.Env, config Config, stats *Stats) *admissionC
 func (a *admissionControl) reset() {
 	a.lag = lagMeter{limit: a.lag.limit, isEnforced: a.lag.isEnforced}
 	a.backlog = newBacklogLimiter(a.config.ShardCount, a.lag.limit)
+	a.cutStalls = cutStallDetector{}
 }
 
 func (a *admissionControl) setSite(site *wire.SiteState) {
 	a.site = site
+	if a.lag.isEnforced && site.LimitLiftedReason != "" {
+		a.cutStalls.endStall(a.env.Now())
+	}
 	a.lag.isEnforced = site.LimitLiftedReason == "" && len(site.ListRemoteNodes()) > 0
 	if limit := site.GetEnforcedLagLimit(a.config.LagLimit); limit != a.lag.limit {
 		a.lag.limit, a.backlog = limit, newBacklogLimiter(a.config.ShardCount, limit)
@@ -58,6 +63,7 @@ func (a *admissionControl) setSite(site *wire.SiteState) {
 // setProgress takes nil, or the progress of the site's timeline.
 func (a *admissionControl) setProgress(progress *wire.SiteProgress) {
 	a.progress = progress
+	a.cutStalls.recordCut(progress.GetCut(), a.env.Now())
 	a.lag.advanceCut(kv.Timestamp(progress.GetVisibleCut()))
 }
 

@@ -2,16 +2,9 @@
 # Eight workers open and close snapshots with a timeout of 1 s. The link between the sites fails for 5 s, which is below the lag limit.
 # The workers close the client and exit before the link returns. CONTROL=1 does not cut the link.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
-build_probe
-run_step run_cli local up --shards 4 --memory 512MiB
-run_step run_cli put order/1 accepted
-wait_until has_value order/1 accepted --standby
-"$directory/probe" -endpoint "$(get_address 1 client_address)" >"$directory/probe.log" 2>&1 &
-background_pid=$!
-wait_for_probe_ready
-sleep 1
-is_control_run || run_step run_cli local link --cut
-sleep 5
+source "$script_directory/../lib/snapshot_workers.sh" || exit 2
+build_snapshot_workers
+cut_link_beside_snapshot_workers
 kill "$background_pid"
 wait_for_probe_exit
 get_last_line

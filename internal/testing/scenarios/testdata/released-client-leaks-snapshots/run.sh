@@ -1,22 +1,14 @@
 #!/usr/bin/env bash
 # Eight workers with the Go client of RELEASE (default 148423d) open and close snapshots with a timeout of 1 s. They finish during a link failure, and their Client stays open.
 # The link between the sites fails for 6 s, which is below the lag limit. CONTROL=1 does not cut the link.
-# expected-failure: ^FAIL: [0-9]+ of the site's 32 snapshots are open
 source "$(dirname "$0")/../lib/common.sh" || exit 2
+source "$script_directory/../lib/snapshot_workers.sh" || exit 2
 run_step mkdir "$directory/release"
 git archive "${RELEASE:-148423d}" | tar -x -C "$directory/release" || report_setup_error "git archive failed"
 run_step pushd "$directory/release"
-build_probe
+build_snapshot_workers
 run_step popd
-run_step run_cli local up --shards 4 --memory 512MiB
-run_step run_cli put order/1 accepted
-wait_until has_value order/1 accepted --standby
-"$directory/probe" -endpoint "$(get_address 1 client_address)" >"$directory/probe.log" 2>&1 &
-background_pid=$!
-wait_for_probe_ready
-sleep 1
-is_control_run || run_step run_cli local link --cut
-sleep 5
+cut_link_beside_snapshot_workers -close-delay 1m
 kill "$background_pid"
 sleep 1.2
 run_step run_cli local link --heal
