@@ -13,7 +13,7 @@
 //   - A shard discards a lost batch only after both sites hold its rows. It replaces
 //     a base with lost rows only by one that makes its site's next cut include them.
 //   - An entry's mutations and its mark are written in one transaction, on the
-//     condition that there is no mark.
+//     condition that neither it nor its request has a mark.
 //   - The entries that write one key are applied in commit order, unless the writes are Adds.
 //     Each apply is conditional on the key's receipt, which names the last applied position.
 //   - A fork that loses a merge merges its rows again, because their batches may have been discarded.

@@ -17,13 +17,22 @@ type splitEntry struct {
 	source, target entryID
 	// isDecided means that target proves the commit.
 	isDecided bool
+	// isSettled means that the request has a mark, which covers both entries.
+	isSettled bool
 }
 
-// splitFinder finds the split entries among consecutive entries of the log. Its memory is bounded by the cross-shard entries with an unknown outcome.
+// splitFinder finds the split entries among consecutive entries of the log. Its memory is bounded by the undecided entries.
 type splitFinder struct {
-	// undecided maps a request to the IDs of its pending entries that no decided one has followed, in ascending order.
+	// undecided maps a request to the IDs of its entries that no decided one has followed, in ascending order.
 	undecided map[lostRequest][]entryID
 	decided   []splitEntry
+	// requestStates has the marks of request IDs, and unmarked the pending entries that they cover.
+	requestStates map[entryID]pb.LostTransaction_State
+	unmarked      []entryID
+}
+
+func newSplitFinder() *splitFinder {
+	return &splitFinder{undecided: map[lostRequest][]entryID{}, requestStates: map[entryID]pb.LostTransaction_State{}}
 }
 
 type lostRequest struct {
@@ -35,17 +44,29 @@ type lostRequest struct {
 func (f *splitFinder) addEntry(entry *pb.LostTransaction) {
 	id, _ := parseEntryID(entry.Id)
 	request := lostRequest{entry.Timeline, id.transaction, id.fingerprint}
-	isDecided := !entry.OutcomeUnknown && entry.CommitTimestamp == uint64(id.timestamp)
+	isPending, isSettled := entry.State == pb.LostTransaction_PENDING, f.isSettled(id)
+	if isPending && isSettled {
+		f.unmarked = append(f.unmarked, id)
+	}
 	mayHaveOtherParts := len(entry.MissingShards) > 0 || uint64(id.timestamp) == entry.ForkTimestamp+1 || len(f.undecided[request]) > 0
 	switch {
-	case isDecided:
+	case isPurged(entry):
+		if id == id.getRequestID() {
+			f.requestStates[id] = entry.State
+		}
+	case isDecided(id, entry):
 		for _, source := range f.undecided[request] {
-			f.decided = append(f.decided, splitEntry{source, id, true})
+			f.decided = append(f.decided, splitEntry{source, id, true, isSettled})
 		}
 		delete(f.undecided, request)
-	case entry.State == pb.LostTransaction_PENDING && mayHaveOtherParts:
+	case (isPending || isSettled) && mayHaveOtherParts:
 		f.undecided[request] = append(f.undecided[request], id)
 	}
+}
+
+func (f *splitFinder) isSettled(id entryID) bool {
+	_, isSettled := f.requestStates[id.getRequestID()]
+	return isSettled
 }
 
 // listSplits returns the splits in the order of their sources. Without a decided entry, the target has the highest vote.
@@ -53,7 +74,7 @@ func (f *splitFinder) listSplits() []splitEntry {
 	splits := slices.Clone(f.decided)
 	for _, ids := range f.undecided {
 		for _, source := range ids[:len(ids)-1] {
-			splits = append(splits, splitEntry{source: source, target: ids[len(ids)-1]})
+			splits = append(splits, splitEntry{source: source, target: ids[len(ids)-1], isSettled: f.isSettled(source)})
 		}
 	}
 	slices.SortFunc(splits, func(left, right splitEntry) int {
@@ -62,12 +83,12 @@ func (f *splitFinder) listSplits() []splitEntry {
 	return splits
 }
 
-// joinEntries returns the first error of joinEntry for splits.
-func (log Log) joinEntries(ctx context.Context, splits []splitEntry) error {
-	for batch := range slices.Chunk(splits, settleConcurrency) {
+// repairAll calls repair concurrently for items, and returns the first error.
+func repairAll[Item entryID | splitEntry](ctx context.Context, log Log, items []Item, repair func(context.Context, Item) error) error {
+	for batch := range slices.Chunk(items, settleConcurrency) {
 		results, tasks := make([]error, len(batch)), make([]func(context.Context), len(batch))
-		for index, split := range batch {
-			tasks[index] = func(ctx context.Context) { results[index] = log.joinEntry(ctx, split) }
+		for index, item := range batch {
+			tasks[index] = func(ctx context.Context) { results[index] = repair(ctx, item) }
 		}
 		log.getScheduler().RunAll(ctx, tasks)
 		if err := cmp.Or(results...); err != nil {
@@ -83,14 +104,20 @@ func (log Log) joinEntry(ctx context.Context, split splitEntry) error {
 	if err != nil {
 		return err
 	}
+	if split.isSettled {
+		source = slices.DeleteFunc(source, isMark)
+	}
 	target, _, err := log.readEntryRows(ctx, kv.PrefixRange(split.target.getPrefix()), 1)
 	if err != nil || len(source) == 0 || slices.ContainsFunc(source, isMark) || len(target) == 0 || isMark(target[0]) {
 		return err
 	}
 	// The conditions keep a concurrent dismissal or purge in force.
 	commit := &pb.CommitRequest{Conditions: []*pb.Condition{
-		{Kind: pb.Condition_ABSENT, Key: split.source.getMarkKey()}, {Kind: pb.Condition_PRESENT, Key: target[0].Key},
+		{Kind: pb.Condition_PRESENT, Key: source[0].Key}, {Kind: pb.Condition_PRESENT, Key: target[0].Key},
 	}}
+	if !split.isSettled {
+		commit.Conditions = append(commit.Conditions, &pb.Condition{Kind: pb.Condition_ABSENT, Key: split.source.getMarkKey()})
+	}
 	for _, row := range source {
 		chunk, err := decodeChunk(row)
 		if err != nil {

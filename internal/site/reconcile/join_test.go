@@ -123,3 +123,38 @@ func TestEntryWithPossiblyLivePartIsNeverComplete(t *testing.T) {
 		s.requireApply("incomplete", true, id)
 	}
 }
+
+// mergeBothParts merges both parts of one transaction, as votes or as a commit.
+func (s *memorySite) mergeBothParts(isUndecided bool) string {
+	s.mergePart(0, isUndecided, newWrite(160, "add a 1"))
+	return s.mergePart(1, isUndecided, newWrite(160, "add b 1"))
+}
+
+func TestSettlementOfUndecidedEntryCoversLaterCopy(t *testing.T) {
+	for _, state := range []pb.LostTransaction_State{pb.LostTransaction_DISMISSED, pb.LostTransaction_APPLIED} {
+		for _, isPurged := range []bool{false, true} {
+			s := newMemorySite(t)
+			response, err := s.log.Settle(t.Context(), &pb.SettleLostTransactionsRequest{State: state, Ids: []string{s.mergeBothParts(true)}})
+			require.NoError(t, err)
+			require.Equal(t, []string{""}, response.Errors)
+			_, err = s.log.Purge(t.Context(), &pb.PurgeLostTransactionsRequest{DryRun: !isPurged})
+			require.NoError(t, err)
+
+			s.requireApply("applied or dismissed", true, s.mergeBothParts(false))
+			s.requirePendingCount(0, 0)
+			expected := &pb.LostTransactionSummary{}
+			addToSummary(expected, &pb.LostTransaction{State: state})
+			summary, err := s.log.Summarize(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, expected, summary)
+		}
+	}
+}
+
+func TestEntriesThatAreNotJoinedApplyOnce(t *testing.T) {
+	s := newMemorySite(t)
+	undecided, decided := s.mergeBothParts(true), s.mergeBothParts(false)
+	s.requireApply("", false, decided)
+	s.requireApply("same transaction", true, undecided)
+	s.requireValue("a", "1")
+}

@@ -87,36 +87,42 @@ func getRangeAfter(id string) (kv.Range, error) {
 
 // Summarize counts all entries. As a read repair, it joins those that are parts of one transaction.
 func (log Log) Summarize(ctx context.Context) (*pb.LostTransactionSummary, error) {
-	finder := splitFinder{undecided: map[lostRequest][]entryID{}}
+	finder := newSplitFinder()
 	summary, err := log.countEntries(ctx, finder.addEntry)
-	splits := finder.listSplits()
+	var splits []splitEntry
 	// A dismissal that is merged after a join would name an ID that no longer exists.
-	if err != nil || len(splits) == 0 || log.MayLackDismissals {
+	if !log.MayLackDismissals {
+		splits = finder.listSplits()
+	}
+	if err != nil || len(splits)+len(finder.unmarked) == 0 {
 		return summary, err
 	}
 	// The log stays readable on a primary that refuses writes, and the next call repeats the repair.
-	_ = log.joinEntries(ctx, splits)
+	if repairAll(ctx, log, finder.unmarked, func(ctx context.Context, id entryID) error {
+		return log.copyRequestMark(ctx, id, finder.requestStates[id.getRequestID()])
+	}) == nil {
+		_ = repairAll(ctx, log, splits, log.joinEntry)
+	}
 	return log.countEntries(ctx, func(*pb.LostTransaction) {})
 }
 
-// countEntries also passes each entry to visit.
+// countEntries also passes each entry to visit, even a purged one.
 func (log Log) countEntries(ctx context.Context, visit func(*pb.LostTransaction)) (*pb.LostTransactionSummary, error) {
 	summary := &pb.LostTransactionSummary{}
 	var previous *pb.LostTransaction
-	for request := (&pb.ListLostTransactionsRequest{Limit: MaxPageSize, OmitChangedKeys: true}); ; {
-		page, err := log.List(ctx, request)
-		if err != nil {
-			return nil, err
+	err := log.scanEntries(ctx, KeyRange(), func(page []*pb.LostTransaction) error {
+		for _, entry := range page {
+			if visit(entry); !isPurged(entry) {
+				addToSummary(summary, entry)
+				summary.NeedsSorting, previous = summary.NeedsSorting || previous != nil && getPosition(entry).isBefore(getPosition(previous)), entry
+			}
 		}
-		for _, entry := range page.Transactions {
-			visit(entry)
-			addToSummary(summary, entry)
-			summary.NeedsSorting, previous = summary.NeedsSorting || previous != nil && getPosition(entry).isBefore(getPosition(previous)), entry
-		}
-		if request.After = page.Next; page.Next == "" {
-			return summary, nil
-		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
+	return summary, nil
 }
 
 func addToSummary(summary *pb.LostTransactionSummary, entry *pb.LostTransaction) {

@@ -100,7 +100,15 @@ func (s *memorySite) commit(request *pb.CommitRequest) error {
 	}
 	for _, condition := range request.Conditions {
 		version := s.rows[string(condition.Key)].GetVersion()
-		if isPresence := condition.Kind == pb.Condition_PRESENT; isPresence && version == 0 || !isPresence && version != condition.Version {
+		isSatisfied := version == condition.Version
+		switch condition.Kind {
+		case pb.Condition_PRESENT:
+			isSatisfied = version != 0
+		case pb.Condition_VALUE_EQUALS:
+			isSatisfied = version != 0 && string(s.rows[string(condition.Key)].Value) == string(condition.Value)
+		default:
+		}
+		if !isSatisfied {
 			return newFailure(pb.Error_CONDITION_FAILED, condition.Key)
 		}
 	}

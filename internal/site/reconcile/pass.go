@@ -70,6 +70,8 @@ type settlePass struct {
 	results       []error
 	resultIndexes map[string]int
 	blockers      Blockers
+	// decidedCopies maps the ID of an undecided entry that has not been joined to the entry of its commit.
+	decidedCopies map[string]entryID
 	// unconfirmedFork is the fork that may have lost dismissals of the entries of lower forks, or zero.
 	unconfirmedFork uint64
 }
@@ -98,10 +100,12 @@ func (p *settlePass) applyInOrder(ctx context.Context, keys kv.Range) error {
 		indexed = KeyRange()
 	}
 	var index OrderIndex
+	finder := newSplitFinder()
 	var firstPending, lastApplied, lastSelected position
 	err := p.log.scanEntries(ctx, indexed, func(page []*pb.LostTransaction) error {
 		index.AddPage(page)
 		for _, entry := range page {
+			finder.addEntry(entry)
 			current := getPosition(entry)
 			if _, isSelected := p.resultIndexes[entry.Id]; isSelected && lastSelected.isBefore(current) {
 				lastSelected = current
@@ -115,6 +119,10 @@ func (p *settlePass) applyInOrder(ctx context.Context, keys kv.Range) error {
 		}
 		return nil
 	})
+	p.decidedCopies = map[string]entryID{}
+	for _, split := range finder.decided {
+		p.decidedCopies[split.source.String()] = split.target
+	}
 	if err == nil && p.request.CheckedUpTo == "" && firstPending != (position{}) && firstPending.isBefore(lastApplied) {
 		err = p.recordMissingPositions(ctx, index.Groups)
 	}
@@ -230,8 +238,16 @@ func (p *settlePass) admitEntry(entry *pb.LostTransaction) bool {
 	if !isSelected {
 		return false
 	}
-	p.results[index] = cmp.Or(checkEntry(entry, p.request.State), p.checkLostDismissal(entry), p.blockers.Check(entry))
+	p.results[index] = cmp.Or(checkEntry(entry, p.request.State), p.checkDecidedCopy(entry), p.checkLostDismissal(entry), p.blockers.Check(entry))
 	return p.results[index] == nil
+}
+
+// checkDecidedCopy returns an error if applying entry could apply its transaction twice.
+func (p *settlePass) checkDecidedCopy(entry *pb.LostTransaction) error {
+	if decided, isFound := p.decidedCopies[entry.Id]; isFound {
+		return fmt.Errorf("entry %v has the same transaction; they are joined once the other site has exported its lost commits", decided)
+	}
+	return nil
 }
 
 // checkLostDismissal returns an error if the other site may hold a dismissal of entry.

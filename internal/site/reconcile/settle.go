@@ -61,10 +61,9 @@ func (log Log) settleEntry(ctx context.Context, entry *pb.LostTransaction, reque
 	if err != nil {
 		return err
 	}
-	mark := id.getMarkKey()
 	log.priority = new(uint64)
 	for attempt := 1; ; {
-		err := log.retryCommit(ctx, func() error { return log.commitSettlement(ctx, entry, mark, request, attempt > 1) })
+		err := log.retryCommit(ctx, func() error { return log.commitSettlement(ctx, entry, id, request, attempt > 1) })
 		switch failure := getFailure(err); {
 		case failure.GetCode() != pb.Error_CONDITION_FAILED:
 			return err
@@ -130,10 +129,14 @@ func getFailure(err error) *pb.Error {
 	return nil
 }
 
-func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, mark []byte, request *pb.SettleLostTransactionsRequest, isContended bool) error {
+func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, id entryID, request *pb.SettleLostTransactionsRequest, isContended bool) error {
+	mark, requestMark := id.getMarkKey(), id.getRequestID().getMarkKey()
 	commit := &pb.CommitRequest{
-		Conditions: []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: mark}},
+		Conditions: []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: mark}, {Kind: pb.Condition_ABSENT, Key: requestMark}},
 		Mutations:  []*pb.Mutation{{Kind: pb.Mutation_PUT, Key: mark, Value: []byte{byte(request.State)}}},
+	}
+	if !isDecided(id, entry) && log.Gate.Allows(version.V3) {
+		commit.Mutations = append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_PUT, Key: requestMark, Value: []byte{byte(request.State)}})
 	}
 	if request.State != pb.LostTransaction_APPLIED {
 		_, err := log.commit(ctx, commit)

@@ -1,0 +1,29 @@
+package reconcile
+
+import (
+	"context"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// getRequestID returns the ID that all entries of id's request share. It has no timestamp and no chunks, so it precedes them
+// and counts as purged. Its mark is written when an undecided entry is settled, and covers copies that are merged later.
+func (id entryID) getRequestID() entryID {
+	return entryID{transaction: id.transaction, fingerprint: id.fingerprint}
+}
+
+// isDecided reports whether entry, which has id, is filed under its commit timestamp.
+func isDecided(id entryID, entry *pb.LostTransaction) bool {
+	return !entry.OutcomeUnknown && entry.CommitTimestamp == uint64(id.timestamp)
+}
+
+// copyRequestMark gives a pending entry the state with which its request has been settled.
+func (log Log) copyRequestMark(ctx context.Context, id entryID, state pb.LostTransaction_State) error {
+	value := []byte{byte(state)}
+	return log.commitWithRetries(ctx, &pb.CommitRequest{
+		Conditions: []*pb.Condition{
+			{Kind: pb.Condition_ABSENT, Key: id.getMarkKey()}, {Kind: pb.Condition_VALUE_EQUALS, Key: id.getRequestID().getMarkKey(), Value: value},
+		},
+		Mutations: []*pb.Mutation{{Kind: pb.Mutation_PUT, Key: id.getMarkKey(), Value: value}},
+	})
+}
