@@ -74,6 +74,8 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [Deleting rows on a full node started no compaction, so writes stayed refused](bug-deletes-free-no-space.md)
 - [A client that disconnected during a large commit leaked the node's request memory](bug-disconnect-leaks-request-budget.md)
 - [A second forced failover made a dismissed entry pending again, and `apply --all` applied it](bug-dismissed-entry-applied.md)
+- [A dismissed or applied transaction got a second entry after `node recover`, and `apply --all` wrote it](bug-dismissed-undecided-entry-returns.md)
+- [A diverged replica's cross-shard commit was exported as several incomplete entries](bug-diverged-commit-splits-entry.md)
 - [A replica with the last copy of acknowledged commits was deleted without an export](bug-diverged-replica-exports-nothing.md)
 - [`restore --dry-run` reported a damaged continuous backup as verified](bug-dry-run-skips-older-files.md)
 - [A node with an empty disk restarted its site alone, and evicted the intact nodes that had joined through `node add`](bug-empty-node-evicts-added-nodes.md)
@@ -259,8 +261,8 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A disk that is reverted in place, while every node that remembers its newer state is down, loses acknowledged commits](bug-reverted-disk-loses-commit.md)
 - [Idle streams of a revoked token stayed open, and locked out all clients and administrators](bug-revoked-token-keeps-call-slots.md)
 - [A revoked token could still run requests on calls that it had opened earlier](bug-revoked-token-open-calls.md)
-- [Keeping a primary that was restored from an earlier timeline dropped pending reconciliation entries](bug-rollback-drops-pending-entries.md)
 - [A rollback after an unfinished fork export dropped a lost commit](bug-rollback-drops-commit-above-fork.md)
+- [Keeping a primary that was restored from an earlier timeline dropped pending reconciliation entries](bug-rollback-drops-pending-entries.md)
 - [A rollback exported rows although the commit archive had the whole transactions](bug-rollback-ignores-commit-archive.md)
 - [A rollback of the primary's disks brought the keys and values of purged entries back](bug-rollback-revives-purged-entry.md)
 - [A rolled-back control group could commit no state, not even its own fence, once another node had a newer one](bug-rolled-back-control-group.md)
@@ -325,9 +327,9 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [Entries that were restored from two successive deployments were applied in the order of their timestamps](bug-two-restores-reorder.md)
 - [`node recover` turned a primary into a second standby, and `status --check` passed without any primary](bug-two-standbys-pass-status-check.md)
 - [`plimsoll txn` dropped an argument's statements after a comment line](bug-txn-comment-drops-statements.md)
+- [In `txn`, `if-version KEY 0` held for an existing key that the script had written](bug-txn-if-version-after-own-write.md)
 - [`plimsoll txn` replaced quoted bytes that are not UTF-8, so distinct keys overwrote each other](bug-txn-quoted-bytes.md)
 - [A diverged replica was deleted with acknowledged commits that it had synced but not applied](bug-unapplied-tail-not-exported.md)
-- [A diverged replica's cross-shard commit was exported as several incomplete entries](bug-diverged-commit-splits-entry.md)
 - [After a node named by `rejoin --lost` had returned, `reconcile apply` applied the last commits first](bug-undecided-entry-applied-first.md)
 - [After a disk rollback whose change history had expired, `undo` wrote a row of the lost history](bug-undo-after-expired-rollback.md)
 - [`undo` skipped a row because of a commit on an abandoned timeline](bug-undo-counts-abandoned-timeline.md)
@@ -348,5 +350,6 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A large `Put` that waited for request memory blocked its whole connection](bug-waiting-put-blocks-connection.md)
 - [Appending to a key from `Client.Watch` overwrote the mutation's value](bug-watch-append.md)
 - [`Watch` returned a final error although the other site had the position](bug-watch-final-after-one-refusal.md)
+- [`watch --snapshot` printed rows from after its `--until`](bug-watch-snapshot-ignores-until.md)
 - [After a short outage, a `Watch` with `StreamCount` never resumed beside other feeds](bug-watch-streams-stay-throttled.md)
 - [`watch --resume` skipped the second of two requests with one ID](bug-watch-token-skips-transaction.md)

@@ -27,6 +27,8 @@ type watchFlags struct {
 
 func newWatchCommand(a *app) *cobra.Command {
 	var watch watchFlags
+	// This precedes the parsing of --until 0s.
+	startTime := time.Now().Truncate(time.Second)
 	command := &cobra.Command{
 		Use:   "watch",
 		Short: "Print committed transactions as JSON Lines",
@@ -43,6 +45,8 @@ A time has its zone, as in 2027-01-08T09:30:00Z, or is a duration before now, su
 			}
 			if start, end := watch.options.StartTime, watch.options.EndTime; !end.IsZero() && end.Before(start) {
 				return fmt.Errorf("--until is %s, which is before --since at %s", timeFlag{&end}, timeFlag{&start})
+			} else if !end.IsZero() && watch.printsSnapshot && end.Before(startTime) {
+				return fmt.Errorf("--until is %s, but --snapshot prints the current rows; use --until 0s to end after the snapshot", timeFlag{&end})
 			}
 			heap.Start(command.Context(), watchMemoryBytes, func() int64 { return 0 })
 			return a.withClient(command.Context(), func(ctx context.Context, db *client.Client) error {

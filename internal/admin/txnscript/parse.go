@@ -57,14 +57,21 @@ type Script []statement
 // Parse parses one statement per line, and skips blank lines and lines that start with #.
 func Parse(lines []string) (Script, error) {
 	var script Script
+	isWritten := map[string]bool{}
 	for index, line := range lines {
 		if !slices.ContainsFunc(strings.FieldsFunc(line, isLineBreak), isStatement) {
 			continue
 		}
 		line = strings.TrimRight(strings.TrimLeftFunc(line, unicode.IsSpace), separators)
 		parsed, err := parseStatement(line)
+		if err == nil && parsed.verb == verbIfVersion && isWritten[string(parsed.key)] {
+			err = errors.New("an uncommitted write has no version: put if-version before the statement that writes its key")
+		}
 		if err != nil {
 			return nil, fmt.Errorf("statement %d (%.60q): %w", index+1, line, err)
+		}
+		if parsed.verb == verbPut || parsed.verb == verbAdd || parsed.verb == verbDelete {
+			isWritten[string(parsed.key)] = true
 		}
 		script = append(script, parsed)
 	}

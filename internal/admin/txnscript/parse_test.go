@@ -8,12 +8,12 @@ import (
 )
 
 func TestParseAcceptsQuotesCommentsAndBounds(t *testing.T) {
-	script, err := Parse([]string{"# comment", "", "PUT  \"a b\"\t\"\\x00\\n\"\r", `put k {"a":1}`, "add n -5 max 9", "if-version k 7"})
+	script, err := Parse([]string{"# comment", "", "PUT  \"a b\"\t\"\\x00\\n\"\r", `put k {"a":1}`, "add n -5 max 9", "if-version v 7"})
 	expected := Script{
 		{verb: verbPut, key: []byte("a b"), value: []byte("\x00\n")},
 		{verb: verbPut, key: []byte("k"), value: []byte(`{"a":1}`)},
 		{verb: verbAdd, key: []byte("n"), amount: -5, minimum: math.MinInt64, maximum: 9},
-		{verb: verbIfVersion, key: []byte("k"), version: 7},
+		{verb: verbIfVersion, key: []byte("v"), version: 7},
 	}
 	if err != nil || !reflect.DeepEqual(script, expected) {
 		t.Fatalf("got %v and error %v, expected %v", script, err, expected)
