@@ -482,7 +482,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "P8 an entry is applied twice", test: "TestReconciliationApply",
-		original:    `Conditions: []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: mark}},`,
+		original:    `Conditions: []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: mark}, {Kind: pb.Condition_ABSENT, Key: requestMark}},`,
 		replacement: ``,
 	},
 	{
@@ -522,8 +522,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P8 clients starve an apply", test: "TestClientsCannotStarveApplyOfManyKeys",
-		original:    `mark, request, attempt > 1)`,
-		replacement: `mark, request, false)`,
+		original:    `id, request, attempt > 1)`,
+		replacement: `id, request, false)`,
 	},
 	{
 		name: "P8 an apply precedes the merge of a lost dismissal", test: "TestEntryOfEarlierForkNeedsOverwriteWhileDismissalsMayBeMissing",
@@ -532,8 +532,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P8 a transaction stays two entries", test: "TestUndecidedPartJoinsTheEntryOfItsCommit",
-		original:    `case isDecided:`,
-		replacement: `case false && isDecided:`,
+		original:    `case isDecided(id, entry):`,
+		replacement: `case false && isDecided(id, entry):`,
 	},
 	{
 		name: "P8 an entry names the last abandoned timeline", test: "TestEntryNamesItsOwnOfSeveralAbandonedTimelines",
