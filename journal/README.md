@@ -59,6 +59,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A consumer that followed the feed from its own snapshot could hold rows that a promotion then lost](bug-consumer-snapshot-has-lost-rows.md)
 - [A standby node's crash during the installation of a refill left nothing to promote](bug-crash-during-refill.md)
 - [A revoked token stayed valid if the new `tokens.json` had been unreadable for a moment](bug-credentials-file-not-reread.md)
+- [One failed connection between the sites stopped all writes](bug-cross-site-pair-stops-writes.md)
 - [Lock owners that write each other's rows on two shards refuse each other until they time out](bug-crossing-lock-owners-livelock.md)
 - [With damaged archives on two replicas, the intact third never exported](bug-damaged-archives-block-export.md)
 - [One damaged file of the newest base blocked other states, and pruning deleted the only intact base](bug-damaged-base-replaces-intact-one.md)

@@ -43,7 +43,7 @@ var (
 	checkSlowNetworks = newNodeCheck((*pb.NodeStatus).GetSlowNetwork,
 		"has slow round trips to node %s, which hands over its leaderships", newRepairStep("inspect that machine's network and CPU"))
 	checkNodeLinks = newNodeCheck((*pb.NodeStatus).GetLostOtherSite,
-		"has no contact with the other site on node %s, which hands over its leaderships", newRepairStep("inspect that machine's routes and firewall"))
+		"has no contact with all or part of the other site on node %s, which hands over its leaderships", newRepairStep("inspect that machine's routes and firewall"))
 	checkOverload = newNodeCheck(func(node *pb.NodeStatus) bool { return node.GetAdmission().GetOverloaded() },
 		"throttles requests on node %s for lack of capacity",
 		newFixedStep("look for one hot shard with `plimsoll status --shards`; otherwise lower the load, or run `plimsoll node add ID`"))

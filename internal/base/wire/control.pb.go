@@ -313,8 +313,10 @@ type Heartbeat struct {
 	PartitionRole PartitionRole `protobuf:"varint,9,opt,name=partition_role,json=partitionRole,proto3,enum=plimsoll.wire.PartitionRole" json:"partition_role,omitempty"`
 	// The sender has recently had a heartbeat directly from the other site.
 	HearsOtherSite bool `protobuf:"varint,10,opt,name=hears_other_site,json=hearsOtherSite,proto3" json:"hears_other_site,omitempty"`
-	// The sender drains because only its peers hear the other site.
+	// The sender drains because only its peers reach the other site, or one of its nodes.
 	HasLostOtherSite bool `protobuf:"varint,180,opt,name=has_lost_other_site,json=hasLostOtherSite,proto3" json:"has_lost_other_site,omitempty"`
+	// The standby's nodes that have recently returned the sender's LinkProbe, in ascending order.
+	ReachableStandbyNodes []uint32 `protobuf:"varint,460,rep,packed,name=reachable_standby_nodes,json=reachableStandbyNodes,proto3" json:"reachable_standby_nodes,omitempty"`
 	// The pinned snapshots of the sender's replicas. Sent only while nodes are leaving the site.
 	HeldSnapshots []*HeldSnapshot `protobuf:"bytes,181,rep,name=held_snapshots,json=heldSnapshots,proto3" json:"held_snapshots,omitempty"`
 	// The sender drains because its disk is much slower than its peers'.
@@ -471,6 +473,13 @@ func (x *Heartbeat) GetHasLostOtherSite() bool {
 		return x.HasLostOtherSite
 	}
 	return false
+}
+
+func (x *Heartbeat) GetReachableStandbyNodes() []uint32 {
+	if x != nil {
+		return x.ReachableStandbyNodes
+	}
+	return nil
 }
 
 func (x *Heartbeat) GetHeldSnapshots() []*HeldSnapshot {
@@ -1991,7 +2000,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xa0\v\n" +
+	"\x16ControlSnapshotRequest\"\xd9\v\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -2006,7 +2015,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x0epartition_role\x18\t \x01(\x0e2\x1c.plimsoll.wire.PartitionRoleR\rpartitionRole\x12(\n" +
 	"\x10hears_other_site\x18\n" +
 	" \x01(\bR\x0ehearsOtherSite\x12.\n" +
-	"\x13has_lost_other_site\x18\xb4\x01 \x01(\bR\x10hasLostOtherSite\x12C\n" +
+	"\x13has_lost_other_site\x18\xb4\x01 \x01(\bR\x10hasLostOtherSite\x127\n" +
+	"\x17reachable_standby_nodes\x18\xcc\x03 \x03(\rR\x15reachableStandbyNodes\x12C\n" +
 	"\x0eheld_snapshots\x18\xb5\x01 \x03(\v2\x1b.plimsoll.wire.HeldSnapshotR\rheldSnapshots\x12\x1b\n" +
 	"\tslow_disk\x18\x0f \x01(\bR\bslowDisk\x127\n" +
 	"\n" +

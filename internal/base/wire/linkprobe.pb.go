@@ -21,7 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// LinkProbe goes from any node to the other site's control leader, which returns it. It needs deployment version 3 on both sites.
+// LinkProbe goes from any node to the other site's control leader, and from a primary's node to all of the standby's. The receiver returns it.
+// It needs deployment version 3 on both sites.
 type LinkProbe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsReply       bool                   `protobuf:"varint,1,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`

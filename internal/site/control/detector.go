@@ -309,7 +309,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 	a.env.Send(p.node, &wire.Heartbeat{
 		ExtraIntervalMs: uint32(extraInterval.Milliseconds()), Settings: a.settings, Build: a.config.Build, ChangedMember: a.changedMember,
 		HearsReceiver: d.clock < p.heardUntil && !d.isExcluded(p), Draining: d.liveness.Draining, Withdrawn: d.liveness.Withdrawn,
-		Dead: d.liveness.Dead, PartitionRole: p.partitionRole,
+		Dead: d.liveness.Dead, PartitionRole: p.partitionRole, ReachableStandbyNodes: d.otherSite.reachableNodes,
 		HearsOtherSite: d.hearsOtherSite(), HasLostOtherSite: d.otherSite.isLostAlone, DiskUsage: a.diskUsage, ExpiringCertificates: a.expiringCertificates,
 		WriteLatencyMs: uint32(d.disk.getReportedLatency().Milliseconds()), SlowDisk: d.disk.isSlow(d.clock), StateVersion: a.getStateVersion(),
 		CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes, HistoryStartUnixMs: counters.HistoryStartUnixMs,

@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -46,24 +45,4 @@ func (d *detector) findPartitionRole(p *peer, withdrawing []uint32) (role wire.P
 		role = wire.PartitionRole_PARTITION_ROLE_REMAIN
 	}
 	return role
-}
-
-// otherSiteContact detects that this node alone has lost the other site. Its
-// leaders would hold the cut back until the whole primary refused writes, so it drains.
-type otherSiteContact struct {
-	heardUntil time.Duration
-	// unsuspectedAt is when this node last heard the other site, or no peer did.
-	unsuspectedAt time.Duration
-	isLostAlone   bool
-}
-
-func (d *detector) recordOtherSite() { d.otherSite.heardUntil = d.clock + timing.OtherSiteTimeout }
-
-func (d *detector) hearsOtherSite() bool { return d.clock < d.otherSite.heardUntil }
-
-func (d *detector) updateOtherSiteContact() {
-	if d.hearsOtherSite() || !slices.ContainsFunc(d.peers, func(p *peer) bool { return p.isNeighbor && !d.isDead(p.node) && p.last.GetHearsOtherSite() }) {
-		d.otherSite.unsuspectedAt = d.clock
-	}
-	d.otherSite.isLostAlone = d.clock-d.otherSite.unsuspectedAt >= timing.OtherSiteTimeout
 }

@@ -29,3 +29,19 @@ func TestNodeThatCannotSendToOtherSiteHandsOver(t *testing.T) {
 		})
 	}
 }
+
+func TestWritesSurviveAnyFailedConnectionBetweenSites(t *testing.T) {
+	runOnDeployments(t, 1, siteShape{3, 3}, func(s *simulation, p *process) {
+		for _, sender := range s.listMachines(east) {
+			for _, receiver := range s.listMachines(west) {
+				heal := s.dropMessages(func(from, to *machine, _ wire.Message) bool { return from == sender && to == receiver })
+				p.sleep(s.scenario.deployment.LagLimit.Duration + 5*time.Second)
+				if !s.tryPut(p, sender, formatKey(paddingPrefix, 0)) {
+					s.fail("ND9", "while node %d cannot send to node %d, a write fails", sender.settings.ID, receiver.settings.ID)
+				}
+				heal()
+				p.sleep(5 * time.Second)
+			}
+		}
+	})
+}
