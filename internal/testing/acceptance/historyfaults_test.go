@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/server/faults"
 	"github.com/jinhai-freight/plimsoll/internal/testing/acceptance/history"
 )
@@ -28,7 +29,10 @@ func (r *run) restorePrimary() {
 	for _, node := range oldNodes {
 		r.restoreOldDisk(node)
 	}
-	r.startNodes(oldNodes...)
+	// A restored site waits for every node in the file, so the operator deletes the removed ones.
+	changed := *r.cluster.Config()
+	changed.Nodes = slices.DeleteFunc(slices.Clone(changed.Nodes), func(node config.Node) bool { return slices.Contains(r.removedNodes, node.ID) })
+	r.runWithConfig(&changed, func() { r.startNodes(oldNodes...) })
 	r.waitForRole(r.primary, "FENCED")
 	if err := r.runCommand(nil, "status", "--check"); !strings.Contains(fmt.Sprint(err), "has a different history") {
 		r.t.Errorf("status --check returned %v, expected different histories", err)

@@ -59,13 +59,20 @@ func (r *run) waitForAutoSuspension(expected bool) {
 
 // restartWithConfig restarts nodes one at a time with changed, and then restores the file.
 func (r *run) restartWithConfig(changed *config.Config, nodes []kv.NodeID) {
+	r.runWithConfig(changed, func() {
+		for _, node := range nodes {
+			r.requireNoError(r.cluster.Stop(r.t.Context(), node))
+			r.startNodes(node)
+			r.waitUntilHealthy()
+		}
+	})
+}
+
+// runWithConfig calls action while the configuration file is changed.
+func (r *run) runWithConfig(changed *config.Config, action func()) {
 	_, err := changed.Save(r.cluster.ConfigPath())
 	r.requireNoError(err)
-	for _, node := range nodes {
-		r.requireNoError(r.cluster.Stop(r.t.Context(), node))
-		r.startNodes(node)
-		r.waitUntilHealthy()
-	}
+	action()
 	_, err = r.cluster.Config().Save(r.cluster.ConfigPath())
 	r.requireNoError(err)
 }
