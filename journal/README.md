@@ -330,6 +330,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [`plimsoll txn` dropped an argument's statements after a comment line](bug-txn-comment-drops-statements.md)
 - [In `txn`, `if-version KEY 0` held for an existing key that the script had written](bug-txn-if-version-after-own-write.md)
 - [`plimsoll txn` replaced quoted bytes that are not UTF-8, so distinct keys overwrote each other](bug-txn-quoted-bytes.md)
+- [`txn` kept only the last of two equal bounds](bug-txn-repeated-bound.md)
 - [A diverged replica was deleted with acknowledged commits that it had synced but not applied](bug-unapplied-tail-not-exported.md)
 - [After a node named by `rejoin --lost` had returned, `reconcile apply` applied the last commits first](bug-undecided-entry-applied-first.md)
 - [After a disk rollback whose change history had expired, `undo` wrote a row of the lost history](bug-undo-after-expired-rollback.md)

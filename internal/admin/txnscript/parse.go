@@ -126,6 +126,8 @@ func (s *statement) parseAddOperands(amount string, bounds []string) (err error)
 	s.amount, err = parseInteger(amount)
 	for ; err == nil && len(bounds) > 0; bounds = bounds[2:] {
 		switch {
+		case slices.ContainsFunc(bounds[1:], func(token string) bool { return strings.EqualFold(token, bounds[0]) }):
+			return fmt.Errorf("the bound %q occurs twice", bounds[0])
 		case len(bounds) >= 2 && strings.EqualFold(bounds[0], "min"):
 			s.minimum, err = parseInteger(bounds[1])
 		case len(bounds) >= 2 && strings.EqualFold(bounds[0], "max"):

@@ -50,3 +50,11 @@ func TestParseKeepsExactBytes(t *testing.T) {
 		t.Fatalf("got %v and error %v, expected %v", script, err, expected)
 	}
 }
+
+func TestParseRefusesRepeatedBound(t *testing.T) {
+	for _, line := range []string{"add n -100 min 0 MIN -1000", "add n 1 max 1 min 1 max 9"} {
+		if _, err := Parse([]string{line}); err == nil {
+			t.Errorf("%q was accepted", line)
+		}
+	}
+}
