@@ -1319,8 +1319,10 @@ type ReformGroupsRequest struct {
 	DryRun    bool     `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Needed on a primary below deployment version 3, whose shards cannot go back to one cut.
 	AllowPartialTransactions bool `protobuf:"varint,3,opt,name=allow_partial_transactions,json=allowPartialTransactions,proto3" json:"allow_partial_transactions,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Random. Repeats with the same value renew the order, which recovers each group at most once.
+	RequestId     uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReformGroupsRequest) Reset() {
@@ -1372,6 +1374,13 @@ func (x *ReformGroupsRequest) GetAllowPartialTransactions() bool {
 		return x.AllowPartialTransactions
 	}
 	return false
+}
+
+func (x *ReformGroupsRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 type ReformGroupsResponse struct {
@@ -1834,12 +1843,14 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x04R\x0ebytesPerSecond\x12'\n" +
 	"\x0fremaining_bytes\x18\x05 \x01(\x04R\x0eremainingBytes\x12!\n" +
-	"\fremaining_ms\x18\x06 \x01(\x04R\vremainingMs\"\x8b\x01\n" +
+	"\fremaining_ms\x18\x06 \x01(\x04R\vremainingMs\"\xaa\x01\n" +
 	"\x13ReformGroupsRequest\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x01 \x03(\rR\tlostNodes\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12<\n" +
-	"\x1aallow_partial_transactions\x18\x03 \x01(\bR\x18allowPartialTransactions\"\x80\x02\n" +
+	"\x1aallow_partial_transactions\x18\x03 \x01(\bR\x18allowPartialTransactions\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\"\x80\x02\n" +
 	"\x14ReformGroupsResponse\x12'\n" +
 	"\x0fminority_shards\x18\x01 \x03(\rR\x0eminorityShards\x12)\n" +
 	"\x10destroyed_shards\x18\x02 \x03(\rR\x0fdestroyedShards\x12#\n" +

@@ -371,6 +371,7 @@ func (m *ReformGroupsRequest) CloneVT() *ReformGroupsRequest {
 	r := new(ReformGroupsRequest)
 	r.DryRun = m.DryRun
 	r.AllowPartialTransactions = m.AllowPartialTransactions
+	r.RequestId = m.RequestId
 	if rhs := m.LostNodes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1774,6 +1775,12 @@ func (m *ReformGroupsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestId))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.AllowPartialTransactions {
 		i--
 		if m.AllowPartialTransactions {
@@ -2613,6 +2620,9 @@ func (m *ReformGroupsRequest) SizeVT() (n int) {
 	}
 	if m.AllowPartialTransactions {
 		n += 2
+	}
+	if m.RequestId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6143,6 +6153,16 @@ func (m *ReformGroupsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowPartialTransactions = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
+			}
+			m.RequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10381,6 +10401,16 @@ func (m *ReformGroupsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowPartialTransactions = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
+			}
+			m.RequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

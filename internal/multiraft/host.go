@@ -90,7 +90,7 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 			h.env.Send(from, &wire.LogReport{Shard: message.Shard, Nonce: message.Nonce})
 		}
 	case *wire.QuorumRecoveryOrder:
-		if h.env.Now() >= h.site.OrderExpiry {
+		if message.IsNew || h.env.Now() >= h.site.OrderExpiry {
 			h.site.RecoveredGroups = map[kv.ShardID]bool{}
 		}
 		h.site.LostNodes, h.site.OrderExpiry = message.LostNodes, h.env.Now()+timing.QuorumRecoveryOrderLifetime

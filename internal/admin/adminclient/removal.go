@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -63,6 +64,8 @@ func SendQuorumRecoveryOrder(ctx context.Context, config client.Config, endpoint
 
 // RecoverQuorums repeats order, which expires, until isRecovered holds for a survivor.
 func RecoverQuorums(ctx context.Context, config client.Config, order *plimsollv1.ReformGroupsRequest, isRecovered func(Reply) bool) error {
+	order = order.CloneVT()
+	order.RequestId = rand.Uint64() | 1
 	lostNodes := order.LostNodes
 	for deadline := time.Now().Add(timing.NodeRecoveryTimeout); time.Now().Before(deadline); time.Sleep(timing.NodeRecoveryPollInterval) {
 		survivors, err := FindSurvivors(ctx, config, lostNodes)

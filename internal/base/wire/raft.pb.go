@@ -1063,8 +1063,10 @@ func (x *LogTruncated) GetIsForLearner() bool {
 // QuorumRecoveryOrder is an operator's order to a node's actors: for a limited time,
 // recover each group that has no majority outside lost_nodes from its best survivor.
 type QuorumRecoveryOrder struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LostNodes     []uint32               `protobuf:"varint,1,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LostNodes []uint32               `protobuf:"varint,1,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	// The order is not a renewal, so it also applies to the groups that the previous one has recovered.
+	IsNew         bool `protobuf:"varint,2,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,6 +1106,13 @@ func (x *QuorumRecoveryOrder) GetLostNodes() []uint32 {
 		return x.LostNodes
 	}
 	return nil
+}
+
+func (x *QuorumRecoveryOrder) GetIsNew() bool {
+	if x != nil {
+		return x.IsNew
+	}
+	return false
 }
 
 // QuorumRecoveryTermRequest goes from a standby that has to recover a group to the primary's control leader.
@@ -1318,10 +1327,11 @@ const file_internal_base_wire_raft_proto_rawDesc = "" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
 	"firstIndex\x124\n" +
 	"\aapplied\x18\x06 \x01(\v2\x1a.plimsoll.wire.LogPositionR\aapplied\x12$\n" +
-	"\x0eis_for_learner\x18\a \x01(\bR\fisForLearner\"4\n" +
+	"\x0eis_for_learner\x18\a \x01(\bR\fisForLearner\"K\n" +
 	"\x13QuorumRecoveryOrder\x12\x1d\n" +
 	"\n" +
-	"lost_nodes\x18\x01 \x03(\rR\tlostNodes\"G\n" +
+	"lost_nodes\x18\x01 \x03(\rR\tlostNodes\x12\x15\n" +
+	"\x06is_new\x18\x02 \x01(\bR\x05isNew\"G\n" +
 	"\x19QuorumRecoveryTermRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"T\n" +

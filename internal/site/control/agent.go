@@ -80,6 +80,8 @@ type Agent struct {
 	// isStateConfirmed means that wire.StateConfirmed has been sent.
 	isStateConfirmed      bool
 	hasLoggedAwaitedNodes bool
+	// recoveryRequestIDs has the latest distinct values of pb.ReformGroupsRequest.RequestId.
+	recoveryRequestIDs []uint64
 }
 
 var _ actor.Actor = (*Agent)(nil)

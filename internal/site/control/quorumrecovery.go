@@ -39,12 +39,23 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 		}
 		a.env.Logger().Warn("an operator has declared nodes lost", "nodes", request.LostNodes)
 		a.lifecycle.orderExpiry = a.env.Now() + timing.QuorumRecoveryOrderLifetime
-		a.env.Send(a.config.Self, &wire.QuorumRecoveryOrder{LostNodes: request.LostNodes})
+		a.env.Send(a.config.Self, &wire.QuorumRecoveryOrder{LostNodes: request.LostNodes, IsNew: a.recordRecoveryRequest(request.RequestId)})
 		if a.lifecycle.group == nil && len(placement.Subtract(a.state.Control.Nodes, request.LostNodes)) == 0 {
 			a.lifecycle.createGroup()
 		}
 	}
 	return response, nil
+}
+
+// recordRecoveryRequest reports whether requestID is new. Commands can overlap, so their IDs can alternate. Earlier releases send zero.
+func (a *Agent) recordRecoveryRequest(requestID uint64) bool {
+	const maxRequestCount = 16
+	ids := a.recoveryRequestIDs
+	if requestID == 0 || slices.Contains(ids, requestID) {
+		return false
+	}
+	a.recoveryRequestIDs = append(ids[max(len(ids)+1-maxRequestCount, 0):], requestID)
+	return true
 }
 
 // maySplitTransactions reports whether a primary would continue recovered shards without a fork.

@@ -69,6 +69,8 @@ send_http_request() {
 has_value() { [ "$(run_cli get --timeout 5s "${@:3}" "$1")" = "$2" ]; }
 # is_status_failing succeeds if status --check fails continuously for about 3 s, which excludes an election.
 is_status_failing() { ! poll_until 3 run_cli status --check; }
+# is_primary_replicated succeeds if every shard of east has three current replicas.
+is_primary_replicated() { run_cli status --output json | jq --exit-status '.sites[] | select(.site == "east") | .available and all(.shards[]; .synchronized | length == 3)'; }
 get_pending_count() { run_cli reconcile list --output json | jq --exit-status .summary.pending_count; }
 # generate_rows ROW_COUNT prints JSON Lines with incompressible values of 100 bytes.
 generate_rows() { head -c $(($1 * 75)) /dev/urandom | base64 -w 100 | awk '{ printf "{\"key\":\"row/%07d\",\"value\":\"%s\"}\n", NR, $0 }'; }

@@ -4,7 +4,6 @@
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 cli_timeout_seconds=90
 
-is_primary_replicated() { run_cli status --output json | jq --exit-status '.sites[] | select(.site == "east") | .available and all(.shards[]; .synchronized | length == 3)'; }
 copy_disks() {
 	local node
 	run_step run_cli local kill "$@"
