@@ -29,8 +29,13 @@ func (l *leader) startCheckedMembershipChange(request *pb.ProcedureRequest, mayW
 		target.Lost, named = placement.Subtract(target.Lost, restarting), placement.Subtract(named, restarting)
 	}
 	if shards := l.listShardsWithUnexportedCommits(target.Lost); len(named) > 0 && len(shards) > 0 && !request.Force {
-		return nil, nil, fmt.Errorf("nodes %v are down, and shards %v on them may hold lost commits that are not in the reconciliation log yet: "+
+		err := fmt.Errorf("nodes %v are down, and shards %v on them may hold lost commits that are not in the reconciliation log yet: "+
 			"start the nodes and repeat the command, or pass --force to give those commits up", target.Lost, shards)
+		if mayWait && !hasGroupWithoutMajority(l.state, target.Lost) {
+			// The other voters may be electing a leader.
+			err = failover.NewTransientError(err)
+		}
+		return nil, nil, err
 	}
 	return next, procedure, nil
 }
@@ -41,7 +46,7 @@ func hasGroupWithoutMajority(state *wire.SiteState, lostNodes []uint32) bool {
 	})
 }
 
-// listShardsWithUnexportedCommits returns the shards of a standby whose only voters are on lostNodes, and that may hold lost commits.
+// listShardsWithUnexportedCommits returns the shards of a standby that may hold lost commits of which only lostNodes have a copy.
 func (l *leader) listShardsWithUnexportedCommits(lostNodes []uint32) (shards []uint32) {
 	mode := l.state.Mode
 	// The primary records tombstones at least until it has every lost commit.
@@ -56,15 +61,27 @@ func (l *leader) listShardsWithUnexportedCommits(lostNodes []uint32) (shards []u
 	}
 	for shard, group := range l.state.Shards {
 		entry := &l.monitor.table[shard]
-		isDestroyed := awaitsDestroyedShards && !slices.ContainsFunc(group.ListPossibleVoters(), mayLoseIntactDisk)
+		needsIntactDisk := l.mayNeedNodesForMajority(shard, placement.Subtract(lostNodes, l.state.LostNodes))
+		isDestroyed := awaitsDestroyedShards && !needsIntactDisk && !slices.ContainsFunc(group.ListPossibleVoters(), mayLoseIntactDisk)
 		mayHoldCommits := mayBeExporting && !isDestroyed
 		if entry.hasApplied(mode) {
 			// A stale base exports its rows during its refill.
 			mayHoldCommits = entry.LostBatchCount > 0 || entry.BaseStale && mayHoldCommits
 		}
-		if mayHoldCommits && slices.ContainsFunc(group.ListPossibleVoters(), isLost) {
+		if mayHoldCommits && (needsIntactDisk || slices.ContainsFunc(group.ListPossibleVoters(), isLost)) {
 			shards = append(shards, uint32(shard))
 		}
 	}
 	return shards
+}
+
+// mayNeedNodesForMajority reports whether shard has a voter on nodes, and the other voters may lack committed entries. Its quorum recovery would drop those.
+func (l *leader) mayNeedNodesForMajority(shard int, nodes []uint32) bool {
+	isOnNodes := func(node uint32) bool { return slices.Contains(nodes, node) }
+	entry := &l.monitor.table[shard]
+	if entry.getLeader(l.detector, l.env.Now()) != 0 {
+		// A leader has every committed entry, even if it has just lost its majority.
+		return false
+	}
+	return slices.ContainsFunc(l.state.Shards[shard].ListPossibleHosts(), isOnNodes)
 }

@@ -80,3 +80,15 @@ func TestRemovalDuringRejoinExemptsOnlyShardsOfLostNodes(t *testing.T) {
 	require.Empty(t, l.listShardsWithUnexportedCommits([]uint32{4}))
 	require.Equal(t, []uint32{0}, l.listShardsWithUnexportedCommits([]uint32{3, 4}))
 }
+
+func TestRemovalTrustsOnlySurvivorsWithALeader(t *testing.T) {
+	s := newSite(t, config.Standby, 3)
+	s.report(10, 10, func(shards []*wire.ShardReport) { shards[0].LostBatchCount = 1 })
+	l := s.getLeader().agent.leader
+	entry := &l.monitor.table[0]
+	follower := []uint32{uint32(entry.leader)%3 + 1}
+	require.Empty(t, l.listShardsWithUnexportedCommits(follower))
+	// Of the other two voters, one may be outdated and one may have an empty disk.
+	entry.receivedAt -= timing.ShardReportTimeout
+	require.Equal(t, []uint32{0}, l.listShardsWithUnexportedCommits(follower))
+}
