@@ -286,6 +286,16 @@ func convertBatches(shard uint32, batches []*wire.LostBatch, timelines, abandone
 		if err != nil {
 			return nil, fmt.Errorf("lost batch %d: %w", lost.Sequence, err)
 		}
+		// The other site may have been promoted below the fork at which `node recover` has exported the batch.
+		divergence, moved := kv.Timestamp(lost.ForkTimestamp), lost
+		if descendants, isAncestor := wire.ListDescendants(timelines, lost.Batch.Timeline); isAncestor {
+			divergence = min(divergence, wire.FindLowestFork(descendants))
+		}
+		// The fork of an undecided prepare is part of its key.
+		if uint64(divergence) < lost.ForkTimestamp && !lost.OutcomeUnknown {
+			moved = lost.CloneVT()
+			moved.ForkTimestamp = uint64(divergence)
+		}
 		for _, commit := range commits {
 			isLive := commit.Timestamp <= kv.Timestamp(lost.ForkTimestamp) || !lost.Diverged && failover.IsInHistory(timelines, lost.Batch.Timeline, commit.Timestamp)
 			switch isOwn := commit.ID.IsReserved() || writesLog(commit); {
@@ -295,8 +305,8 @@ func convertBatches(shard uint32, batches []*wire.LostBatch, timelines, abandone
 			case lost.Diverged:
 				rows = appendRows(rows, shard, lost, timelines, lost.Batch.Timeline, commit)
 			default:
-				origin := failover.FindOriginTimeline(timelines, abandoned, lost.Batch.Timeline, kv.Timestamp(lost.ForkTimestamp), commit.Timestamp)
-				rows = appendRows(rows, shard, lost, timelines, origin, commit)
+				origin := failover.FindOriginTimeline(timelines, abandoned, lost.Batch.Timeline, divergence, commit.Timestamp)
+				rows = appendRows(rows, shard, moved, timelines, origin, commit)
 			}
 		}
 	}
