@@ -205,6 +205,8 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [Concurrent reads exhausted a low file limit and stopped every node](bug-reads-exhaust-descriptors.md)
 - [`reconcile` commands waited without a timeout if their node became silent](bug-reconcile-hangs-on-silent-node.md)
 - [After `node remove`, `node recover` said that every group had a majority, and left shards unavailable](bug-recover-after-remove.md)
+- [After `node recover` and a promotion of the standby, entries named the wrong timeline and reported false changes](bug-recover-then-promote-mislabels-entries.md)
+- [A second `node recover` soon after the first left the site down](bug-second-recover-is-ignored.md)
 - [`node recover` exports a transaction that was reported as aborted as a complete entry](bug-recover-exports-aborted-transaction.md)
 - [`node recover` marked the standby's last replica as stale, and reported the site as available](bug-recover-invalidates-standby.md)
 - [`node recover`, and keeping the primary's history after a loss, left a cross-shard transaction on only some of its shards](bug-recover-splits-transaction.md)
@@ -223,6 +225,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [`node remove` just after `standby suspend` claimed that a dead standby node may hold lost commits](bug-removal-after-suspension-asks-for-force.md)
 - [A removal through the API gave up a standby node's disk after 400 ms of silence](bug-removal-by-api-gives-up-disk.md)
 - [`node remove` of a stopped standby node dropped its unexported lost commits without saying so](bug-removal-drops-unexported-commits.md)
+- [`node remove` without `--force` dropped lost commits if a shard's survivor was outdated](bug-removal-trusts-outdated-replica.md)
 - [During `rejoin --lost`, `node remove` gave up an intact disk's unexported commits without `--force`](bug-removal-during-lost-rejoin-drops-commits.md)
 - [`node remove` of a running and a dead standby node waited without end for a lost snapshot, with the lag limit lifted](bug-removal-waits-for-lost-snapshot.md)
 - [With `--endpoints`, `node remove` gave up the disk of a running node, and `node recover` missed survivors](bug-remove-via-endpoints-destroys-cut.md)
