@@ -78,6 +78,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A dismissed or applied transaction got a second entry after `node recover`, and `apply --all` wrote it](bug-dismissed-undecided-entry-returns.md)
 - [A diverged replica's cross-shard commit was exported as several incomplete entries](bug-diverged-commit-splits-entry.md)
 - [A replica with the last copy of acknowledged commits was deleted without an export](bug-diverged-replica-exports-nothing.md)
+- [The node that a rollback had spared answered from the lost history, and split an acknowledged transaction](bug-diverged-replica-serves-reads.md)
 - [`restore --dry-run` reported a damaged continuous backup as verified](bug-dry-run-skips-older-files.md)
 - [A node with an empty disk restarted its site alone, and evicted the intact nodes that had joined through `node add`](bug-empty-node-evicts-added-nodes.md)
 - [A standby whose first machine had been removed never refilled after a disk replacement](bug-empty-standby-awaits-removed-node.md)
@@ -206,6 +207,8 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [`reconcile` commands waited without a timeout if their node became silent](bug-reconcile-hangs-on-silent-node.md)
 - [After `node remove`, `node recover` said that every group had a majority, and left shards unavailable](bug-recover-after-remove.md)
 - [After `node recover` and a promotion of the standby, entries named the wrong timeline and reported false changes](bug-recover-then-promote-mislabels-entries.md)
+- [A prepare had an entry of its own beside that of its commit](bug-recovered-prepare-exported-twice.md)
+- [A commit that is sent again after a restore is both live and exported](bug-repeated-commit-after-restore.md)
 - [A second `node recover` soon after the first left the site down](bug-second-recover-is-ignored.md)
 - [`node recover` exports a transaction that was reported as aborted as a complete entry](bug-recover-exports-aborted-transaction.md)
 - [`node recover` marked the standby's last replica as stale, and reported the site as available](bug-recover-invalidates-standby.md)
@@ -276,6 +279,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [An imported or written row with a reserved prefix was taken for an unfinished restore](bug-rows-taken-for-jobs.md)
 - [An S3 location with `;` in a parameter selected the AWS endpoint](bug-s3-location-ignores-endpoint.md)
 - [A rolled-back second majority aborted an acknowledged commit of the majority that was kept](bug-second-majority-aborts-commit.md)
+- [After a rollback of the control group, acknowledged commits were invisible to later transactions](bug-sequencer-behind-shard.md)
 - [After both sites had been promoted, the abandoned timeline's entries were ordered after later commits](bug-sibling-entry-applied-last.md)
 - [The sites gave one commit different times, so adjacent `watch` windows skipped or repeated commits](bug-sites-date-commits-differently.md)
 - [With one of two name servers down, neither the Go client nor the commands could connect](bug-slow-dns-blocks-clients.md)

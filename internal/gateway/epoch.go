@@ -83,6 +83,8 @@ type epochFetcher struct {
 
 	// newest is the highest epoch seen in the site's timeline.
 	newest kv.Epoch
+	// used covers newest and the local shard leaders' timestamps.
+	used kv.UsedEpoch
 	// history has about one sample per second, with the time of its receipt.
 	history []epochSample
 	// expired is an epoch that was issued at least timing.TransactionIDLifetime ago.
@@ -151,6 +153,7 @@ func (f *epochFetcher) isWorkerDue(request *wire.FreshEpochRequest) bool {
 }
 
 func (f *epochFetcher) addWorkerRequest(request *wire.FreshEpochRequest) {
+	f.used.RecordEpoch(request.Timeline, kv.Epoch(request.UsedEpoch))
 	f.waitingWorkers = slices.DeleteFunc(f.waitingWorkers, func(older *wire.FreshEpochRequest) bool {
 		if older.Worker == request.Worker {
 			request.NotBefore = min(request.NotBefore, older.NotBefore)
@@ -257,6 +260,9 @@ func (f *epochFetcher) isFetchDue(callCount int) bool {
 func (f *epochFetcher) sendRequest(usesDataLane bool) {
 	f.sendTime = f.env.Now()
 	request := &wire.EpochRequest{Sequence: f.getSequence(f.started), UsesDataLane: usesDataLane, SendWallTime: f.initialOrigin + int64(f.sendTime)}
+	if f.site.Allows(version.V3) {
+		request.UsedEpoch, request.Timeline = uint64(f.used.Epoch), f.used.Timeline
+	}
 	placed := f.site.GetControl().GetNodes()
 	for _, node := range placed {
 		f.env.Send(kv.NodeID(node), request)
@@ -318,6 +324,7 @@ func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSampl
 		return epochSample{}, false
 	}
 	f.served = number
+	f.used.RecordEpoch(leader.Timeline, kv.Epoch(leader.Epoch))
 	f.recordEpoch(kv.Epoch(leader.Epoch), f.env.Now())
 	return epochSample{kv.Epoch(leader.Epoch), answered.startTime}, true
 }

@@ -139,6 +139,7 @@ func (h *Host) Tick() {
 	h.expireLeaderWaits()
 	for _, r := range h.replicas {
 		r.applyEffects(r.recovery.Tick(new(r.getView())))
+		r.applyEffects(r.recovery.TickHistoryLease(new(r.getView()), r.hasLiveLeader()))
 		if r.isRaftLeader() {
 			r.tickLeader()
 		} else {

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -103,6 +104,11 @@ func (s *replicaState) IsSplit() bool { return s.recovery.IsSplit(s.env.Now()) }
 
 // MayHoldOtherHistory reports whether a leader that has removed the replica may lack entries that it has committed.
 func (s *replicaState) MayHoldOtherHistory() bool { return s.recovery.MayHoldOtherHistory() }
+
+// GetHistoryLease is recovery.Machine.GetHistoryLease.
+func (s *replicaState) GetHistoryLease() (isValid bool, renewedAt time.Duration) {
+	return s.recovery.GetHistoryLease(s.env.Now())
+}
 
 // AbandonReplica makes the host report that group has no replica here, while a closed one awaits its deletion. Elections and quorum recovery would wait for its answer.
 func (h *Host) AbandonReplica(group kv.ShardID) { h.abandoned[group] = true }

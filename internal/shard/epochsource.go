@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -18,6 +19,7 @@ type epochSource struct {
 	// lastClose is when the latest fetch for close records is or was due.
 	lastClose    time.Duration
 	lastActivity time.Duration
+	used         kv.UsedEpoch
 }
 
 func (s *epochSource) recordActivity() { s.lastActivity = s.env.Now() }
@@ -28,7 +30,9 @@ func (s *epochSource) requestFreshEpoch() uint64 { return s.requestEpochAt(0) }
 
 func (s *epochSource) requestEpochAt(notBefore time.Duration) uint64 {
 	s.sequence++
-	s.env.Send(s.site.self, &wire.FreshEpochRequest{Worker: uint32(s.worker), Sequence: s.sequence, NotBefore: int64(notBefore)})
+	s.env.Send(s.site.self, &wire.FreshEpochRequest{
+		Worker: uint32(s.worker), Sequence: s.sequence, NotBefore: int64(notBefore), UsedEpoch: uint64(s.used.Epoch), Timeline: s.used.Timeline,
+	})
 	return s.sequence
 }
 

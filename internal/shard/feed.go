@@ -22,7 +22,7 @@ func (w *Worker) serveChanges(from kv.NodeID, request *wire.FetchChanges) {
 		w.replicas.receiveWithoutReplica(from, request)
 		return
 	}
-	if w.replicas.isUncheckedPrimary(r) || r.isAtUnconfirmedFork() {
+	if w.replicas.isUncheckedPrimary(r) || r.isAtUnconfirmedFork() || r.mayAnswerFromLostHistory(request) {
 		w.env.Send(from, request.NewReply(wire.Changes_UNAVAILABLE))
 		return
 	}

@@ -49,7 +49,7 @@ func (s *replicaSet) setRunning(replicas []*replica) {
 func (s *replicaSet) receive(from kv.NodeID, message wire.Message) {
 	if r := s.byShard[wire.GetShard(message)]; r == nil {
 		s.receiveWithoutReplica(from, message)
-	} else if s.isUncheckedPrimary(r) && isClientRequest(message) || !r.receive(from, message) {
+	} else if s.isUncheckedPrimary(r) && isClientRequest(message) || r.mayAnswerFromLostHistory(message) || !r.receive(from, message) {
 		s.responder.reject(from, message, wire.Failure_FAILURE_NOT_LEADER)
 	}
 }
@@ -242,6 +242,7 @@ func (s *replicaSet) deleteRemovedReplicas() {
 		// The role and the commits of a replica that has just started are still in its log.
 		r.raft.ApplyPostponedEntries()
 		if r.raft.MayHoldOtherHistory() && r.mayExportDiverged() {
+			r.removeHeldPins()
 			s.exportBeforeDeletion(r, deleteFiles)
 			continue
 		}

@@ -73,6 +73,7 @@ func (s *pinServer) updatePinTable(request *wire.Pin) wire.Failure {
 	if !s.pins.add(record, s.env.Now()) {
 		return wire.Failure_FAILURE_OVERLOADED
 	}
+	s.pins.find(record.Id, record.Timestamp).receivedAt = s.env.Now()
 	return wire.Failure_FAILURE_NONE
 }
 

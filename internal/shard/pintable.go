@@ -25,6 +25,8 @@ type pin struct {
 	name      string
 	expiry    time.Duration
 	isRemoved bool
+	// receivedAt is zero for a pin from before the start of the process.
+	receivedAt time.Duration
 }
 
 // isSuperseded reports whether history has a successor of the pin's timeline. Gateways refuse to read, renew or release such a pin.

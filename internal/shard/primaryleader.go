@@ -87,6 +87,7 @@ func (l *primaryLeader) start() {
 	l.transactions.reportInDoubt()
 	l.maybeProposeMode()
 	if l.mode.Role.IsPrimary() {
+		l.epochs.used.RecordEpoch(l.timeline, l.maxTimestamp.Epoch())
 		l.firstEpochSequence = l.epochs.requestFreshEpoch()
 	}
 }
@@ -111,6 +112,7 @@ func (l *primaryLeader) receive(from kv.NodeID, message wire.Message) {
 }
 
 func (l *primaryLeader) tick() {
+	l.epochs.used.RecordEpoch(l.timeline, l.maxTimestamp.Epoch())
 	l.transactions.reportInDoubt()
 	l.advisory.tick()
 	l.lockWaits, l.grantWaits = l.expireLockWaits(l.lockWaits, l.endLockWait), l.expireLockWaits(l.grantWaits, l.endGrantWait)

@@ -45,6 +45,8 @@ const (
 	LogReportTimeout = 300 * time.Millisecond
 	// StartupCheckTimeout is when an unfinished check discards its reports. Their disks may have been replaced since.
 	StartupCheckTimeout = 2 * time.Second
+	// HistoryLeaseDuration is less than it takes to stop a majority, revert its disks, start it and elect a leader.
+	HistoryLeaseDuration = time.Second
 
 	// EmptySiteDelay is how long a site with empty disks waits for a node that still has its state.
 	EmptySiteDelay           = 2 * time.Second

@@ -2464,7 +2464,10 @@ type EpochRequest struct {
 	// Selects the lane of the request and its response. The first release ignores it.
 	UsesDataLane bool `protobuf:"varint,2,opt,name=uses_data_lane,json=usesDataLane,proto3" json:"uses_data_lane,omitempty"`
 	// The sender's wall time at its start plus its monotonic time since then, in Unix nanoseconds.
-	SendWallTime  int64 `protobuf:"fixed64,3,opt,name=send_wall_time,json=sendWallTime,proto3" json:"send_wall_time,omitempty"`
+	SendWallTime int64 `protobuf:"fixed64,3,opt,name=send_wall_time,json=sendWallTime,proto3" json:"send_wall_time,omitempty"`
+	// The highest epoch of timeline that the sender's node has used, from deployment version 3. The sequencer issues a higher one (T7).
+	UsedEpoch     uint64 `protobuf:"varint,4,opt,name=used_epoch,json=usedEpoch,proto3" json:"used_epoch,omitempty"`
+	Timeline      uint64 `protobuf:"fixed64,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2516,6 +2519,20 @@ func (x *EpochRequest) GetUsesDataLane() bool {
 func (x *EpochRequest) GetSendWallTime() int64 {
 	if x != nil {
 		return x.SendWallTime
+	}
+	return 0
+}
+
+func (x *EpochRequest) GetUsedEpoch() uint64 {
+	if x != nil {
+		return x.UsedEpoch
+	}
+	return 0
+}
+
+func (x *EpochRequest) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
 	}
 	return 0
 }
@@ -3278,11 +3295,14 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0eStateConfirmed\"H\n" +
 	"\x0eConnectionLost\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\ris_data_stall\x18\x02 \x01(\bR\visDataStall\"v\n" +
+	"\ris_data_stall\x18\x02 \x01(\bR\visDataStall\"\xb1\x01\n" +
 	"\fEpochRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
 	"\x0euses_data_lane\x18\x02 \x01(\bR\fusesDataLane\x12$\n" +
-	"\x0esend_wall_time\x18\x03 \x01(\x10R\fsendWallTime\"\xc8\x02\n" +
+	"\x0esend_wall_time\x18\x03 \x01(\x10R\fsendWallTime\x12\x1d\n" +
+	"\n" +
+	"used_epoch\x18\x04 \x01(\x04R\tusedEpoch\x12\x1a\n" +
+	"\btimeline\x18\x05 \x01(\x06R\btimeline\"\xc8\x02\n" +
 	"\rEpochResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +

@@ -1848,7 +1848,10 @@ type FreshEpochRequest struct {
 	Worker   uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The earliest start of the fetch, in nanoseconds on the node's clock.
-	NotBefore     int64 `protobuf:"varint,3,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	NotBefore int64 `protobuf:"varint,3,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	// The highest epoch that the worker's leaders have used on timeline.
+	UsedEpoch     uint64 `protobuf:"varint,4,opt,name=used_epoch,json=usedEpoch,proto3" json:"used_epoch,omitempty"`
+	Timeline      uint64 `protobuf:"fixed64,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1900,6 +1903,20 @@ func (x *FreshEpochRequest) GetSequence() uint64 {
 func (x *FreshEpochRequest) GetNotBefore() int64 {
 	if x != nil {
 		return x.NotBefore
+	}
+	return 0
+}
+
+func (x *FreshEpochRequest) GetUsedEpoch() uint64 {
+	if x != nil {
+		return x.UsedEpoch
+	}
+	return 0
+}
+
+func (x *FreshEpochRequest) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
 	}
 	return 0
 }
@@ -2174,12 +2191,15 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\rwrite_failure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\fwriteFailure\x12E\n" +
 	"\x12validation_failure\x18\x04 \x01(\x0e2\x16.plimsoll.wire.FailureR\x11validationFailure\x12'\n" +
 	"\x0faccepts_deletes\x18\x05 \x01(\bR\x0eacceptsDeletes\x12&\n" +
-	"\x0fmax_write_bytes\x18\x06 \x01(\rR\rmaxWriteBytes\"f\n" +
+	"\x0fmax_write_bytes\x18\x06 \x01(\rR\rmaxWriteBytes\"\xa1\x01\n" +
 	"\x11FreshEpochRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
-	"not_before\x18\x03 \x01(\x03R\tnotBefore\"\xee\x01\n" +
+	"not_before\x18\x03 \x01(\x03R\tnotBefore\x12\x1d\n" +
+	"\n" +
+	"used_epoch\x18\x04 \x01(\x04R\tusedEpoch\x12\x1a\n" +
+	"\btimeline\x18\x05 \x01(\x06R\btimeline\"\xee\x01\n" +
 	"\n" +
 	"FreshEpoch\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1a\n" +

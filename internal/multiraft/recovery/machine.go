@@ -36,6 +36,7 @@ type Machine struct {
 	conflict    logConflict
 	hasDiverged bool
 	discard     discardPoll
+	lease       historyLease
 	// mayHoldOtherHistory means that MayDiscard has seen a position without the last committed entry.
 	mayHoldOtherHistory bool
 	// hasKeptHistory means that Effects.KeepsHistory has been returned.
@@ -133,6 +134,7 @@ func (m *Machine) ReceiveLogReport(v *View, from kv.NodeID, report *wire.LogRepo
 	m.recordClaimantReport(v, report, &effects)
 	m.recordConflictReport(v, from, report, &effects)
 	m.recordDiscardReport(v, from, report, &effects)
+	m.lease.recordReport(v, from, report)
 	if v.IsLeading && report.IsLeader && report.Term > v.Term && v.isSeparateFrom(report) {
 		// That leader has no reason to query this node.
 		effects.addMessage(m.BuildLogReport(v, nil), from)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -19,6 +20,7 @@ type epochRequest struct {
 	sequence     uint64
 	usesDataLane bool
 	sendWallTime int64
+	used         kv.UsedEpoch
 }
 
 // sequencer issues the epochs in [next, limit], which its leader has reserved.
@@ -42,11 +44,12 @@ func (a *Agent) queueEpochRequest(from kv.NodeID, request *wire.EpochRequest) {
 		a.answerEpochRequests()
 		a.epochRequests = a.epochRequests[:0]
 	}
-	a.epochRequests = append(a.epochRequests, epochRequest{from, request.Sequence, request.UsesDataLane, request.SendWallTime})
+	used := kv.UsedEpoch{Timeline: request.Timeline, Epoch: kv.Epoch(request.UsedEpoch)}
+	a.epochRequests = append(a.epochRequests, epochRequest{from, request.Sequence, request.UsesDataLane, request.SendWallTime, used})
 }
 
 // answerEpochRequests reports this replica's term and, on a primary's leader, a
-// new epoch. Requests stay queued while the leader has no range.
+// new epoch. Requests stay queued while the leader has no range or no history lease (H11).
 func (a *Agent) answerEpochRequests() {
 	if len(a.epochRequests) == 0 || a.lifecycle.group == nil || !a.lifecycle.group.replica.MayAnswer() {
 		a.epochRequests = a.epochRequests[:0]
@@ -54,6 +57,8 @@ func (a *Agent) answerEpochRequests() {
 	}
 	replica, mode := a.lifecycle.group.replica, a.lifecycle.group.machine.State.Mode
 	isIssuing := a.leader != nil && replica.IsLeading() && mode.Role.IsPrimary()
+	hasLease, _ := replica.GetHistoryLease()
+	mayHaveLostHistory := !hasLease && a.state.Allows(version.V3)
 	voters, wallTime := replica.AppliedPosition().Voters, a.env.WallTime().UnixNano()
 	a.epochRequests = slices.DeleteFunc(a.epochRequests, func(request epochRequest) bool {
 		response := &wire.EpochResponse{
@@ -62,7 +67,11 @@ func (a *Agent) answerEpochRequests() {
 		}
 		if isIssuing {
 			s := &a.leader.sequencer
-			if s.next > s.limit {
+			if request.used.Timeline == mode.Timeline {
+				// A shard can have kept timestamps that a rollback of the control group has lost (T7).
+				s.raiseFloor(request.used.Epoch)
+			}
+			if s.next > s.limit || mayHaveLostHistory {
 				return false
 			}
 			response.Epoch, response.Voters, response.Timeline = uint64(s.next), voters, mode.Timeline

@@ -406,6 +406,16 @@ var mutants = []mutant{
 		replacement: ``,
 	},
 	{
+		name: "T7 the sequencer ignores the epochs of the shards", test: "TestRolledBackSequencerSkipsTimestampsOfShards",
+		original:    `s.raiseFloor(request.used.Epoch)`,
+		replacement: ``,
+	},
+	{
+		name: "H11 a replica answers without its history lease", test: "TestDivergedReplicaAnswersNothingFromLostHistory",
+		original:    `return now < m.lease.expiry && !m.hasDiverged,`,
+		replacement: `return true,`,
+	},
+	{
 		name: "H9 a diverged replica is deleted at once", test: "TestIntactReplicaExportsItsCommitsBeforeItsRebuild",
 		original:    `r.raft.MayHoldOtherHistory() && r.mayExportDiverged()`,
 		replacement: `false`,

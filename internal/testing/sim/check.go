@@ -14,11 +14,7 @@ import (
 // reconciliation log, and then replays each timeline in the order that the commit
 // timestamps claim.
 func (s *simulation) checkHistory(final finalState) {
-	live := map[string]kv.Timestamp{}
-	for _, row := range final.rows {
-		live[string(row.Key)] = kv.Timestamp(row.Version)
-	}
-	exported := s.indexExportedMarkers(final)
+	live, exported := indexVersions(final), s.indexExportedMarkers(final)
 	for _, t := range s.history.transactionOrder {
 		s.checkOutcome(t, final.timeline, live, exported)
 	}
@@ -28,8 +24,17 @@ func (s *simulation) checkHistory(final finalState) {
 			// Nothing shows which unacknowledged transactions the destroyed shards committed above the fork.
 			limit, _ = final.timeline.getSharedLimit(t)
 		}
-		s.replayTimeline(t, limit)
+		s.replayTimeline(t, limit, s.history.transactionOrder, s.history.reads)
 	}
+}
+
+// indexVersions returns the version of each live key.
+func indexVersions(final finalState) map[string]kv.Timestamp {
+	versions := map[string]kv.Timestamp{}
+	for _, row := range final.rows {
+		versions[string(row.Key)] = kv.Timestamp(row.Version)
+	}
+	return versions
 }
 
 // checkOutcome requires a committed transaction to be wholly in the final state if
@@ -100,10 +105,10 @@ func (s *simulation) checkLossWindow(t *transaction, successor *timeline) {
 }
 
 // replayTimeline checks the commits, reads and failed conditions of line, up to end, against a model.
-func (s *simulation) replayTimeline(line *timeline, end kv.Timestamp) {
+func (s *simulation) replayTimeline(line *timeline, end kv.Timestamp, transactions []*transaction, reads []*call) {
 	m := &model{versions: map[string][]rowVersion{}}
 	var commits []*transaction
-	for _, t := range s.history.transactionOrder {
+	for _, t := range transactions {
 		if limit, _ := line.getSharedLimit(t.timeline); t.commitTimestamp != 0 && t.commitTimestamp <= min(limit, end) {
 			commits = append(commits, t)
 			m.addKeys(t.request)
@@ -113,12 +118,12 @@ func (s *simulation) replayTimeline(line *timeline, end kv.Timestamp) {
 		return cmp.Or(cmp.Compare(a.commitTimestamp, b.commitTimestamp), a.id.Compare(b.id))
 	})
 	for _, t := range commits {
-		if t.timeline == line {
+		if t.timeline == line && !t.isPart {
 			s.checkCommit(m, t)
 		}
 		m.applyMutations(t.request, t.commitTimestamp)
 	}
-	for _, c := range s.history.reads {
+	for _, c := range reads {
 		// Every read is checked, whatever became of its transaction. Only one that
 		// asked for pending writes and got some promises nothing unless that commits.
 		switch _, point := c.getReadPoints(); {
@@ -134,7 +139,7 @@ func (s *simulation) replayTimeline(line *timeline, end kv.Timestamp) {
 			s.checkRead(m, c, point)
 		}
 	}
-	for _, t := range s.history.transactionOrder {
+	for _, t := range transactions {
 		if t.timeline == line && t.abortLimit <= end && t.abortReason.GetError().GetCode() == pb.Error_CONDITION_FAILED {
 			s.checkFailedCondition(m, t)
 		}

@@ -84,7 +84,7 @@ func (s *simulation) submit(m *machine, request *pb.Request, reply func(*pb.Resp
 		return
 	}
 	gatewayLoop.Post(func() {
-		if request.Commit == nil || !s.history.isClosed && !s.precedesHistoryLoss(request.Commit) {
+		if request.Commit == nil || !s.history.isClosed {
 			request, sink := s.recordCall(m, request, reply)
 			g.Submit(g.NewCall(request, sink, gateway.CallOptions{}))
 		}

@@ -153,7 +153,7 @@ func (s *simulation) readFinalState(p *process) (final finalState) {
 	// A request that is still in flight would commit after the final state was read.
 	s.waitUntil(p, "progress of resolution", func() error { return s.resolveUnknownOutcomes(c) })
 	s.waitUntil(p, "progress of the export", func() error { return s.checkExportFinished(p) })
-	if loss := s.faults.historyLoss; loss != nil && loss.isRecovery {
+	if s.faults.historyLoss != nil {
 		// Like `reconcile list`, this moves the prepares that the survivors have exported to the standby's copies of their commits.
 		s.waitUntil(p, "progress of the summary", func() error {
 			_, err := s.listMembers(s.waitForRoles(p))[0].instance.openReconciliationLog().Summarize(newProcessContext(context.Background(), p))

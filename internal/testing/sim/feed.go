@@ -26,10 +26,18 @@ type feedConsumer struct {
 	refusals   []refusal
 }
 
-// refusal is a HISTORY_DIVERGED for the token of a delivery, from a node on timeline.
+// refusal is a HISTORY_DIVERGED for the token of a delivery, from the node that origin describes.
 type refusal struct {
 	*delivery
+	origin
+}
+
+// origin describes the node that has answered a consumer.
+type origin struct {
+	site     string
 	timeline *timeline
+	// followsLoss means that the primary had lost history by then.
+	followsLoss bool
 }
 
 // delivery is a response, or its part up to one transaction.
@@ -40,6 +48,7 @@ type delivery struct {
 	transactions []*pb.Transaction
 	// wasLimitLifted means that the serving node had a lifted lag limit between the start of the stream and the response.
 	wasLimitLifted bool
+	origin
 }
 
 func (s *simulation) drawLogRetention() {
@@ -88,6 +97,12 @@ func (c *feedConsumer) receiveStream(i *instance, request *pb.WatchRequest) {
 	}
 	s, loop, merger := c.sim, i.loops[actor.Gateway], feed.NewMerger(request)
 	wasLimitLifted, liftedStateCount := i.gatewayState.GetLimitLiftedReason() != "", i.liftedStateCount
+	describeOrigin := func(state *wire.SiteState) origin {
+		return origin{
+			site: i.machine.settings.Site, timeline: s.monitor.timelines[state.GetMode().GetTimeline()],
+			followsLoss: s.faults.historyLoss != nil,
+		}
+	}
 	var opened *feed.Feed
 	var openFailure *pb.Error
 	loop.Post(func() { opened, openFailure = i.node.Feeds.Open(request) })
@@ -96,7 +111,7 @@ func (c *feedConsumer) receiveStream(i *instance, request *pb.WatchRequest) {
 			opened.Close()
 		}
 	})
-	for end := s.now + s.drawDuration(0, time.Second); s.now <= end; {
+	for end, isFirst := s.now+s.drawDuration(0, time.Second), true; s.now <= end; isFirst = false {
 		timeout, isWaiting := drawElement(s, time.Second, 2*timing.FeedSourceTimeout), true
 		if c.waitsUntilStalled {
 			timeout = recoveryTimeout
@@ -123,15 +138,19 @@ func (c *feedConsumer) receiveStream(i *instance, request *pb.WatchRequest) {
 		})
 		isWaiting = false
 		if next.window == nil {
-			c.recordFailure(i.machine, next.state, next.failure)
+			c.recordFailure(i.machine, describeOrigin(next.state), next.failure)
 			return
+		}
+		// The third node may not have heard that the second history, whose replicas serve it, has lifted the limit.
+		if loss, line := s.faults.historyLoss, describeOrigin(next.state).timeline; isFirst && loss.isAmbiguous(line) && i == loss.thirdInstance {
+			wasLimitLifted = wasLimitLifted || line.wasLimitLifted
 		}
 		firstIndex := len(c.deliveries)
 		if _, err := merger.Merge(next.window, func(response *pb.WatchResponse) error { return c.recordResponse(request, response) }); err != nil {
 			s.fail("F1 feed", "node %d: %v", i.machine.settings.ID, err)
 		}
 		for _, d := range c.deliveries[firstIndex:] {
-			d.wasLimitLifted = wasLimitLifted || i.liftedStateCount > liftedStateCount
+			d.wasLimitLifted, d.origin = wasLimitLifted || i.liftedStateCount > liftedStateCount, describeOrigin(next.state)
 		}
 	}
 }
@@ -159,13 +178,13 @@ func (c *feedConsumer) addDelivery(position kv.FeedPosition, transactions []*pb.
 	c.deliveries = append(c.deliveries, c.last)
 }
 
-func (c *feedConsumer) recordFailure(m *machine, state *wire.SiteState, failure *pb.Error) {
+func (c *feedConsumer) recordFailure(m *machine, from origin, failure *pb.Error) {
 	s := c.sim
 	m.logger.Debug("a feed ended", "error", failure)
 	switch failure.GetCode() {
 	case pb.Error_HISTORY_DIVERGED:
 		s.counts[divergedFeedCountName]++
-		c.refusals, c.last = append(c.refusals, refusal{c.last, s.monitor.timelines[state.Mode.Timeline]}), nil
+		c.refusals, c.last = append(c.refusals, refusal{c.last, from}), nil
 	case pb.Error_HISTORY_EXPIRED:
 		s.counts[expiredFeedCountName]++
 		s.checkExpiry(m, failure)

@@ -45,9 +45,7 @@ func (s *simulation) checkFeeds(p *process, consumers []*feedConsumer, final fin
 		})
 		c.process.stop()
 		c.checkAgainstFinalState(final, last)
-		if s.faults.historyLoss == nil {
-			c.checkAgainstHistory(final, last)
-		}
+		c.checkAgainstHistory(final, last)
 	}
 }
 
@@ -75,21 +73,41 @@ func (c *feedConsumer) checkAgainstFinalState(final finalState, last kv.Timestam
 	}
 }
 
-func (c *feedConsumer) checkAgainstHistory(final finalState, last kv.Timestamp) {
-	s := c.sim
-	commits := slices.DeleteFunc(slices.Clone(s.history.transactionOrder), func(t *transaction) bool { return t.commitTimestamp == 0 })
-	compare := func(t *transaction, position kv.FeedPosition) int {
-		return cmp.Or(cmp.Compare(t.commitTimestamp, position.Timestamp), t.id.Compare(position.ID), -1)
-	}
+// sortCommits returns the committed ones of transactions in commit order.
+func sortCommits(transactions []*transaction) []*transaction {
+	commits := slices.DeleteFunc(slices.Clone(transactions), func(t *transaction) bool { return t.commitTimestamp == 0 })
 	slices.SortStableFunc(commits, func(a, b *transaction) int {
 		return cmp.Or(cmp.Compare(a.commitTimestamp, b.commitTimestamp), a.id.Compare(b.id))
 	})
+	return commits
+}
+
+func (c *feedConsumer) checkAgainstHistory(final finalState, last kv.Timestamp) {
+	s, loss := c.sim, c.sim.faults.historyLoss
+	keptCommits, originalCommits := sortCommits(s.history.transactionOrder), []*transaction(nil)
+	if loss != nil && !loss.isRecovery {
+		keptCommits, originalCommits = sortCommits(loss.keptTransactions), sortCommits(loss.originalTransactions)
+	}
+	compare := func(t *transaction, position kv.FeedPosition) int {
+		return cmp.Or(cmp.Compare(t.commitTimestamp, position.Timestamp), t.id.Compare(position.ID), -1)
+	}
 	for _, d := range c.deliveries {
 		line := s.monitor.timelines[d.position.Timeline]
 		// A delayed request can start a timeline after the final state was read.
 		_, laterFork := line.getSharedLimit(final.timeline)
-		if limit, fork := final.timeline.getSharedLimit(line); laterFork == nil && d.position.Timestamp > limit && !fork.GetLossless() && !d.wasLimitLifted && !s.wasUnprotectedSince(line) {
+		limit, fork := final.timeline.getSharedLimit(line)
+		isOriginal := loss.isAmbiguous(line) && loss.isOriginal(d)
+		// An operator who keeps the primary's history gives up what only the standby has.
+		isGivenUp := isOriginal && loss.survivor == east && !loss.isStandbyPrefix
+		if laterFork == nil && d.position.Timestamp > limit && !fork.GetLossless() && !d.wasLimitLifted && !s.wasUnprotectedSince(line) && !isGivenUp {
 			s.fail("F2 retraction", "a feed reached %+v, above the fork at %v", d.position, limit)
+		}
+		commits := keptCommits
+		if isOriginal {
+			commits = originalCommits
+		} else if loss.isAmbiguous(line) && (!loss.isSecondHistoryKept() || d.position.Timestamp > limit) {
+			// Nothing shows which commits the restored disks had in a history that was given up.
+			continue
 		}
 		if d = d.joinReusedID(); d.previous == nil || d.position.NextFingerprint != 0 || line == final.timeline && d.position.Timestamp > last {
 			continue
@@ -122,6 +140,9 @@ func (s *simulation) checkRefusal(r refusal) {
 		s.fail("F3 token", "a feed without a token got HISTORY_DIVERGED")
 	}
 	line := s.monitor.timelines[r.position.Timeline]
+	if s.faults.historyLoss.isOnOtherHistory(r, line) {
+		return
+	}
 	limit, fork := r.timeline.getSharedLimit(line)
 	reverseLimit, _ := line.getSharedLimit(r.timeline)
 	if isSibling := limit == 0 && fork == nil && reverseLimit == 0; !isSibling && (fork == nil || fork.Lossless || r.position.Timestamp <= limit) {

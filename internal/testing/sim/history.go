@@ -82,6 +82,8 @@ type transaction struct {
 	wasFailureChecked bool
 	// isFinal means that a Resolve has excluded a later commit.
 	isFinal bool
+	// isPart means that request has only the mutations that one history has kept of a transaction.
+	isPart bool
 }
 
 func newHistory() history {
@@ -147,10 +149,9 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 	}
 	s.checkReadLease(c)
 	switch t := c.transaction; {
-	case s.faults.historyLoss != nil:
-		if response.Commit != nil {
-			t.commitTimestamp = kv.Timestamp(response.Commit.CommitTimestamp)
-		}
+	case s.faults.historyLoss.isEarlier(t):
+		s.recordRepeatedCall(c)
+	case s.isRefusedForLostEpoch(c):
 	case code == pb.Error_INVALID_ARGUMENT && t != nil && s.history.requestCounts[t.id] > 1:
 		s.counts["request refused for a reused ID"]++
 		s.recordAbort(t, response)
@@ -238,6 +239,11 @@ func (s *simulation) recordCompletion(t *timeline, timestamp kv.Timestamp) {
 
 func (s *simulation) recordAcknowledgment(c *call, commitTimestamp kv.Timestamp) {
 	t := c.transaction
+	if s.faults.historyLoss.isEarlier(t) {
+		c.response = &pb.Response{Commit: &pb.CommitResponse{CommitTimestamp: uint64(commitTimestamp)}}
+		s.recordRepeatedCall(c)
+		return
+	}
 	s.recordCommit(t, commitTimestamp, "a response")
 	s.checkLag(c.machine, t.timeline, commitTimestamp)
 	s.recordCompletion(t.timeline, commitTimestamp)
@@ -275,6 +281,10 @@ func (s *simulation) recordRejection(c *call, response *pb.Response) {
 	t.wasFailureChecked = c.machine.instance.gatewayState.Allows(version.V3)
 	if epochs := t.timeline.epochs; len(epochs) > 0 {
 		t.abortLimit = (epochs[len(epochs)-1].epoch + 1).Timestamp()
+	}
+	// A shard that was not rolled back has the timestamps of the original history.
+	if loss := s.faults.historyLoss; loss.isAmbiguous(t.timeline) && loss.thirdNode != nil && len(loss.epochs) > 0 {
+		t.abortLimit = max(t.abortLimit, (loss.epochs[len(loss.epochs)-1].epoch + 1).Timestamp())
 	}
 	s.recordAbort(t, response)
 }

@@ -20,8 +20,27 @@ const maxDetectionTime = 5 * time.Second
 // historyLoss is a fault after which the primary lacks commits that its standby has. The primary then issues
 // timestamps again, so the replay of the history does not apply, and checkHistoryLoss takes its place.
 type historyLoss struct {
-	// earlier has the transactions that were submitted before the loss.
-	earlier map[*transaction]bool
+	// earlier maps the transactions that were submitted before the loss to their state at that time.
+	earlier map[*transaction]*transaction
+	// timelines existed at the loss, and readCount reads had been answered.
+	timelines []*timeline
+	readCount int
+	// pinnedPoints are the snapshots that were opened before the loss.
+	pinnedPoints []*pb.ReadPoint
+	// shipped is nil unless the script has recorded the original history.
+	shipped *shippedHistory
+	// isStandbyPrefix means that the standby has no epoch from after the copy, and no fence has shown another difference.
+	// With hasShippedSinceCopy, it may have a timestamp that the copies had not resolved yet.
+	isStandbyPrefix, hasShippedSinceCopy bool
+	// commonEnd is a timestamp up to which both histories have the same commits.
+	commonEnd     kv.Timestamp
+	repeatedCalls []repeatedCall
+	// epochAtCopy is the highest that the replaced disks can have.
+	epochAtCopy kv.Epoch
+	// preparedIDs are those of the prepares that were sent after the loss.
+	preparedIDs map[kv.TxnID]bool
+	// checkHistoryLoss sets the transactions of the original history, and of the one that the final timeline continues.
+	originalTransactions, keptTransactions []*transaction
 	// cut is the standby's at the loss.
 	cut kv.Timestamp
 	// sequencerTerm is the last that issued epochs before the loss.
@@ -37,11 +56,11 @@ type historyLoss struct {
 	isSplit bool
 	// isRecovery means that `node recover` follows a loss of disks, and no timestamp is issued again. The history is then replayed.
 	isRecovery bool
-	// deposedSurvivorShards continue from a replica that has led them, as has another one.
-	deposedSurvivorShards []kv.ShardID
 	// thirdNode keeps its disk while a majority is rolled back. endAbsence is nil unless it is absent.
 	thirdNode  *machine
 	endAbsence func()
+	// thirdInstance is its process, if that has kept running.
+	thirdInstance *instance
 }
 
 // historyLossKind replaces the disks of the primary, whose nodes are down, and starts enough of them.
@@ -52,8 +71,9 @@ type historyLossKind struct {
 }
 
 const (
-	recoveryKindName = "recovery from a minority"
-	majorityKindName = "rolled-back majority"
+	recoveryKindName         = "recovery from a minority"
+	reinitializationKindName = "reinitialized site"
+	majorityKindName         = "rolled-back majority"
 	// stoppedCopySuffix marks the kinds in which both histories have an election right after the copy.
 	stoppedCopySuffix = " from a stopped copy"
 )
@@ -66,7 +86,7 @@ var historyLossKinds = []historyLossKind{
 	}},
 	{majorityKindName, (*simulation).rollBackMajority},
 	{majorityKindName + stoppedCopySuffix, (*simulation).rollBackMajority},
-	{"reinitialized site", (*simulation).reinitializeSite},
+	{reinitializationKindName, (*simulation).reinitializeSite},
 	{recoveryKindName, (*simulation).recoverFromMinority},
 }
 
@@ -154,16 +174,17 @@ func (s *simulation) orderRecovery(machines []*machine, request *pb.ReformGroups
 // loseHistory is a first phase in which the primary loses commits that the standby has. An operator
 // then keeps the history of either site, amid other faults, and possibly before the sites have met.
 func (s *simulation) loseHistory(p *process, kind historyLossKind) {
+	shipped := s.recordChangeBatches()
 	p.sleep(2 * time.Second)
 	isStoppedCopy := strings.HasSuffix(kind.name, stoppedCopySuffix)
-	hasRestart := isStoppedCopy
-	resumeStream := s.maybeStopLastStream(p, &hasRestart)
+	resumeStream := s.maybeStopLastStream(p)
 	machines := s.listMachines(east)
+	first := s.monitor.timelineOrder[0]
+	cutAtCopy, epochAtCopy, shippedAtCopy := first.cut, first.epochs[len(first.epochs)-1].epoch, maps.Clone(shipped.upTo)
 	backups := s.copyDisks(p, machines, isStoppedCopy)
 	hasThirdNode := strings.HasPrefix(kind.name, majorityKindName)
 	var wiped *machine
 	if hasThirdNode && s.drawChance(0.4) {
-		hasRestart = true
 		wiped = s.replaceReplicaIDs(p)
 	}
 	s.runWithCheckpoints(p)
@@ -171,6 +192,17 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	// After a few seconds, the leaders pause their close records.
 	p.sleep(drawElement(s, 0, 0, 4*time.Second))
 	loss := s.stopPrimary(p, hasThirdNode)
+	loss.shipped, loss.isStandbyPrefix = shipped, true
+	for shard, received := range shipped.received {
+		loss.isStandbyPrefix = loss.isStandbyPrefix && received.Epoch() <= epochAtCopy
+		loss.hasShippedSinceCopy = loss.hasShippedSinceCopy || received > shippedAtCopy[shard]
+	}
+	if kind.name != reinitializationKindName && kind.name != recoveryKindName {
+		loss.commonEnd = cutAtCopy
+	}
+	if kind.name != reinitializationKindName {
+		loss.epochAtCopy = epochAtCopy
+	}
 	resumeStream()
 	s.logger.Info("losing history", "kind", kind.name, "survivor", loss.survivor)
 	kind.inject(s, p, machines, backups)
@@ -195,6 +227,11 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 			p.sleep(s.drawDuration(0, 3*s.scenario.linkLatency))
 			loss.endAbsence()
 		}
+		if loss.isStandbyPrefix && s.continuesWithoutFence(p) {
+			s.counts["standby with a prefix of both histories"]++
+			loss.survivor = east
+			return
+		}
 		s.requireFence(p)
 	}
 	s.returnThirdNode(p)
@@ -202,13 +239,14 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 }
 
 // maybeStopLastStream may leave one standby shard with a prefix of both histories.
-// A restart needs passesEmptyBatches, because the other shards may then ship nothing until all have answered the history challenge.
-func (s *simulation) maybeStopLastStream(p *process, passesEmptyBatches *bool) (resume func()) {
-	isStopped := s.drawChance(0.4)
+// After a restart, no shard ships until that one has answered the history challenge, which takes an empty batch.
+// So half of the stopped streams pass those, and the other shards' streams then get ahead.
+func (s *simulation) maybeStopLastStream(p *process) (resume func()) {
+	isStopped, passesEmptyBatches := s.drawChance(0.5), s.drawChance(0.5)
 	defer p.sleep(pollInterval)
 	return s.network.addRule(&networkRule{lossChance: 1, matches: func(_, _ *machine, message wire.Message) bool {
 		batch, isBatch := message.(*wire.ChangeBatch)
-		return isStopped && isBatch && (batch.UpTo > batch.After || !*passesEmptyBatches) && int(batch.Shard) == s.scenario.deployment.ShardCount-1
+		return isStopped && isBatch && (batch.UpTo > batch.After || !passesEmptyBatches) && int(batch.Shard) == s.scenario.deployment.ShardCount-1
 	}})
 }
 
@@ -245,6 +283,7 @@ func (s *simulation) stopPrimary(p *process, sparesThirdNode bool) *historyLoss 
 	for _, m := range s.listMachines(east) {
 		if sparesThirdNode && uint32(m.settings.ID) == s.monitor.siteStates[east].Shards[0].Nodes[0] {
 			loss.thirdNode, loss.endAbsence = m, sync.OnceFunc(s.startAbsence(m))
+			loss.thirdInstance = m.instance
 		} else {
 			m.crash(true)
 		}
@@ -256,18 +295,28 @@ func (s *simulation) stopPrimary(p *process, sparesThirdNode bool) *historyLoss 
 }
 
 func (s *simulation) recordHistoryLoss(loss *historyLoss) {
-	loss.earlier = map[*transaction]bool{}
+	loss.earlier, loss.timelines, loss.readCount = map[*transaction]*transaction{}, slices.Clone(s.monitor.timelineOrder), len(s.history.reads)
 	for _, t := range s.history.transactionOrder {
-		loss.earlier[t], t.isFinal = true, true
+		loss.earlier[t], t.isFinal = new(*t), true
+	}
+	loss.pinnedPoints, loss.preparedIDs = slices.Clone(s.history.pinnedPoints), map[kv.TxnID]bool{}
+	for _, line := range loss.timelines {
+		line.completed, line.isSuperseded, line.isReplaced = 0, false, false
 	}
 	s.faults.historyLoss, s.faults.hasChangedRoles = loss, true
 	loss.epochs, s.monitor.timelineOrder[0].epochs = s.monitor.timelineOrder[0].epochs, nil
 	maps.DeleteFunc(s.monitor.seenVersions, func(seen siteVersion, _ bool) bool { return seen.site == east })
 }
 
-// precedesHistoryLoss reports whether request could commit a second time, because the primary has lost its outcome.
-func (s *simulation) precedesHistoryLoss(request *pb.CommitRequest) bool {
-	return s.faults.historyLoss != nil && s.faults.historyLoss.earlier[s.history.transactions[request]]
+// continuesWithoutFence returns the third node, and reports whether the primary then regains its replicas without a fence.
+func (s *simulation) continuesWithoutFence(p *process) bool {
+	loss := s.faults.historyLoss
+	s.returnThirdNode(p)
+	p.sleep(maxDetectionTime)
+	for deadline := s.now + recoveryTimeout; !loss.isFenced && s.now < deadline && s.checkReplicas(east) != nil; {
+		p.sleep(pollInterval)
+	}
+	return !loss.isFenced
 }
 
 func (s *simulation) requireFence(p *process) {
@@ -312,71 +361,12 @@ func (s *simulation) promoteSurvivor(p *process) {
 
 // observeDivergence is called for a fence or a rollback because of different histories.
 func (s *simulation) observeDivergence(m *machine, evidence wire.Message) {
-	if s.faults.historyLoss == nil {
-		s.fail("false divergence", "no history has been lost, but node %d has sent {%v}", m.settings.ID, evidence)
+	loss := s.faults.historyLoss
+	state, _ := evidence.(*wire.SiteState)
+	// `node recover` fences the site whatever the standby has.
+	contradictsPrefix := loss != nil && loss.isStandbyPrefix && !loss.isFenced && len(s.monitor.timelineOrder) == 1 && !state.GetFence().GetIsRecovery()
+	if loss == nil || contradictsPrefix && !loss.hasShippedSinceCopy {
+		s.fail("false divergence", "the standby has no lost history, but node %d has sent {%v}", m.settings.ID, evidence)
 	}
-	s.faults.historyLoss.isFenced = true
-}
-
-// checkHistoryLoss requires that each commit that either site had after the loss is live or exported, and never both.
-func (s *simulation) checkHistoryLoss(final finalState) {
-	if s.faults.historyLoss.isRecovery {
-		s.forgetAbortsOfSurvivingVotes(final)
-		s.checkHistory(final)
-		return
-	}
-	loss, isLive := s.faults.historyLoss, map[string]bool{}
-	for _, row := range final.rows {
-		isLive[string(row.Key)] = true
-	}
-	isExported := s.indexExportedKeys(final, isLive)
-	for _, t := range s.history.transactionOrder {
-		markerCount, liveCount := 0, 0
-		for _, mutation := range t.request.Mutations {
-			if !isMarker(mutation.Key) {
-				continue
-			}
-			markerCount++
-			if isLive[string(mutation.Key)] {
-				liveCount++
-			} else if t.commitTimestamp != 0 && (!loss.earlier[t] || t.commitTimestamp <= loss.cut) && !isExported[string(mutation.Key)] {
-				s.fail("P8 export", "transaction %v committed at %v, and its marker %q is neither live nor exported", t.id, t.commitTimestamp, mutation.Key)
-			}
-		}
-		if liveCount != 0 && liveCount != markerCount && (!loss.allowsPartialTransactions || !loss.earlier[t]) {
-			s.fail("P2 atomicity", "%d of the %d markers of transaction %v are live", liveCount, markerCount, t.id)
-		}
-	}
-}
-
-// forgetAbortsOfSurvivingVotes excepts the open bug of TestRecoveryExportsNoAbortedTransactionAsCommitted: a survivor that had led
-// exports a vote that a later leader had aborted. Such a transaction must still not be live.
-func (s *simulation) forgetAbortsOfSurvivingVotes(final finalState) {
-	exported := s.indexExportedKeys(final, nil)
-	for _, t := range s.history.transactionOrder {
-		if slices.ContainsFunc(t.request.Mutations, func(mutation *pb.Mutation) bool {
-			shard := kv.ShardOfKey(mutation.Key, s.scenario.deployment.ShardCount)
-			return isMarker(mutation.Key) && exported[string(mutation.Key)] && slices.Contains(s.faults.historyLoss.deposedSurvivorShards, shard)
-		}) {
-			t.abortReason = nil
-		}
-	}
-}
-
-// indexExportedKeys returns the keys in the reconciliation log. No exported transaction may have a live marker.
-func (s *simulation) indexExportedKeys(final finalState, isLive map[string]bool) map[string]bool {
-	isExported := map[string]bool{}
-	for _, entry := range s.decodeEntries(final) {
-		id, _ := kv.DecodeTxnID(entry.TransactionId)
-		isRow := s.history.requestCounts[id] == 0
-		if s.counts["exported entry"]++; isRow {
-			s.counts["exported row"]++
-		}
-		for _, mutation := range entry.Mutations {
-			if isExported[string(mutation.Key)] = true; isMarker(mutation.Key) && isLive[string(mutation.Key)] && !isRow {
-				s.fail("P8 export", "the marker %q is live, and in the entry {%v}", mutation.Key, entry)
-			}
-		}
-	}
-	return isExported
+	loss.isFenced, loss.isStandbyPrefix = true, loss.isStandbyPrefix && !contradictsPrefix
 }

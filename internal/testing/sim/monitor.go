@@ -62,6 +62,7 @@ type siteVersion struct {
 }
 
 type issuedEpoch struct {
+	node  kv.NodeID
 	epoch kv.Epoch
 	clock time.Duration
 }
@@ -92,12 +93,13 @@ func (t *timeline) getSharedLimit(ancestor *timeline) (limit kv.Timestamp, fork 
 	return limit, fork
 }
 
-// countEpochsUpTo returns how many issued epochs are at or below epoch.
-func (t *timeline) countEpochsUpTo(epoch kv.Epoch) int {
-	return sort.Search(len(t.epochs), func(index int) bool { return t.epochs[index].epoch > epoch })
+// countEpochsUpTo returns how many of the ascending epochs are at or below epoch.
+func countEpochsUpTo(epochs []issuedEpoch, epoch kv.Epoch) int {
+	return sort.Search(len(epochs), func(index int) bool { return epochs[index].epoch > epoch })
 }
 
 func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
+	s.faults.historyLoss.observePrepare(message)
 	switch message := message.(type) {
 	case *wire.Changes:
 		s.observeChanges(from, to, message)
@@ -177,16 +179,25 @@ func (s *simulation) addTimeline(state *wire.SiteState) {
 // observeEpoch also sees the epochs of deposed leaders, which may be out of order but never repeat.
 func (s *simulation) observeEpoch(response *wire.EpochResponse) {
 	t, epoch := s.monitor.timelines[response.Timeline], kv.Epoch(response.Epoch)
-	// A leader that was paused during the rollback of its majority continues the epochs of the lost history.
-	if loss := s.faults.historyLoss; epoch == 0 || loss != nil && (loss.isThirdNodeTerm(response) || loss.isSplit && len(t.lineage) == 1) {
+	if epoch == 0 {
 		return
 	}
-	t.sequencerTerm = max(t.sequencerTerm, response.Term)
-	count := t.countEpochsUpTo(epoch)
-	if count > 0 && t.epochs[count-1].epoch == epoch {
+	epochs := &t.epochs
+	if loss := s.faults.historyLoss; loss.isAmbiguous(t) && loss.isThirdNodeTerm(response) {
+		// A leader that was paused during the rollback of its majority continues the epochs of the lost history.
+		epochs = &loss.epochs
+	} else {
+		t.sequencerTerm = max(t.sequencerTerm, response.Term)
+	}
+	count := countEpochsUpTo(*epochs, epoch)
+	node, loss := kv.NodeOfReplica(response.ReplicaId), s.faults.historyLoss
+	repeated := (*epochs)[countEpochsUpTo(*epochs, epoch-1):count]
+	// Each control group of a split site has its own history, and may issue an epoch once.
+	isFromOtherGroup := len(repeated) == 1 && loss.isAmbiguous(t) && loss.isSplit && repeated[0].node != node
+	if len(repeated) > 0 && !isFromOtherGroup {
 		s.fail("repeated epoch", "epoch %d of timeline %x was issued twice", epoch, t.getID())
 	}
-	t.epochs = slices.Insert(t.epochs, count, issuedEpoch{epoch, s.getClock()})
+	*epochs = slices.Insert(*epochs, count, issuedEpoch{node, epoch, s.getClock()})
 }
 
 func (s *simulation) observeInDoubt(key requestKey) {
@@ -202,17 +213,23 @@ func (s *simulation) observeInDoubt(key requestKey) {
 // checkLag runs when m acknowledges a commit of t.
 func (s *simulation) checkLag(m *machine, t *timeline, commitTimestamp kv.Timestamp) {
 	state := m.instance.gatewayState
-	if !s.hasStandby() || state.LimitLiftedReason != "" || state.Mode.Timeline != t.getID() || commitTimestamp <= t.cut {
+	if !s.hasStandby() || state.LimitLiftedReason != "" || state.Mode.Timeline != t.getID() {
+		return
+	}
+	epochs := t.epochs
+	if loss := s.faults.historyLoss; loss.isAmbiguous(t) && loss.hasDivergedStandby() {
+		if m == loss.thirdNode && t.wasLimitLifted {
+			// The third node may not have heard that the second history has lifted the limit.
+			return
+		}
+		// The standby's cut is one of the original history. It confirms no later commit, and has the age of that history's epochs.
+		epochs = loss.epochs
+	} else if commitTimestamp <= t.cut {
 		return
 	}
 	oldest := s.getClock() - m.instance.settings.lagLimit
-	visible := t.epochs[:t.countEpochsUpTo(t.visibleCut.Epoch())]
-	if loss := s.faults.historyLoss; loss != nil && m == loss.thirdNode && len(t.lineage) == 1 {
-		// That node may still measure the lag from an epoch of the lost history.
-		visible = slices.Concat(loss.epochs, visible)
-	}
-	for _, issued := range slices.Backward(visible) {
-		if issued.clock >= oldest && issued.epoch <= t.visibleCut.Epoch() {
+	for _, issued := range slices.Backward(epochs[:countEpochsUpTo(epochs, t.visibleCut.Epoch())]) {
+		if issued.clock >= oldest {
 			return
 		}
 	}

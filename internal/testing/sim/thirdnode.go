@@ -33,9 +33,14 @@ func (s *simulation) replaceReplicaIDs(p *process) *machine {
 	return m
 }
 
+var absenceKinds = []string{"crashed", "paused", "isolated"}
+
 // startAbsence crashes, pauses or isolates m.
 func (s *simulation) startAbsence(m *machine) (endAbsence func()) {
-	kind := drawElement(s, "crashed", "paused", "isolated")
+	return s.startAbsenceOfKind(m, drawElement(s, absenceKinds...))
+}
+
+func (s *simulation) startAbsenceOfKind(m *machine, kind string) (endAbsence func()) {
 	m.logger.Info("starting an absence", "kind", kind)
 	s.counts[kind+" third node"]++
 	switch kind {
