@@ -47,6 +47,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A backup of 540 MB to S3 failed after 120 s on a steady uplink of 30 Mbit/s](bug-backup-upload-timeout.md)
 - [A refused large message ended a `Batch` stream with `THROTTLED`, although its unanswered commits took effect](bug-batch-status-denies-commits.md)
 - [A node whose stderr was blocked looked healthy, and hung as soon as another node failed](bug-blocked-log-pipe-hangs-node.md)
+- [If both control leaders lost the other site, reads and writes stopped](bug-both-control-leaders-lose-link.md)
 - [A row diff within a site read both whole copies instead of the changed keys](bug-catch-up-reads-all-rows.md)
 - [`restore` reported an intact backup as damaged if S3 responses had no `Content-Length`](bug-chunked-response-reads-empty.md)
 - [Clients that wrote its keys starved the apply of a large entry](bug-clients-starve-apply.md)
@@ -206,13 +207,11 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [Concurrent reads exhausted a low file limit and stopped every node](bug-reads-exhaust-descriptors.md)
 - [`reconcile` commands waited without a timeout if their node became silent](bug-reconcile-hangs-on-silent-node.md)
 - [After `node remove`, `node recover` said that every group had a majority, and left shards unavailable](bug-recover-after-remove.md)
-- [After `node recover` and a promotion of the standby, entries named the wrong timeline and reported false changes](bug-recover-then-promote-mislabels-entries.md)
-- [A prepare had an entry of its own beside that of its commit](bug-recovered-prepare-exported-twice.md)
-- [A commit that is sent again after a restore is both live and exported](bug-repeated-commit-after-restore.md)
-- [A second `node recover` soon after the first left the site down](bug-second-recover-is-ignored.md)
 - [`node recover` exports a transaction that was reported as aborted as a complete entry](bug-recover-exports-aborted-transaction.md)
 - [`node recover` marked the standby's last replica as stale, and reported the site as available](bug-recover-invalidates-standby.md)
 - [`node recover`, and keeping the primary's history after a loss, left a cross-shard transaction on only some of its shards](bug-recover-splits-transaction.md)
+- [After `node recover` and a promotion of the standby, entries named the wrong timeline and reported false changes](bug-recover-then-promote-mislabels-entries.md)
+- [A prepare had an entry of its own beside that of its commit](bug-recovered-prepare-exported-twice.md)
 - [A refill of the standby ended its open snapshots](bug-refill-drops-snapshot.md)
 - [A refill installed rows of different timestamps, which left the standby without a cut](bug-refill-mixes-timestamps.md)
 - [With the lag limit lifted, a refill stopped the primary's large writes](bug-refill-starves-large-writes.md)
@@ -228,8 +227,8 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [`node remove` just after `standby suspend` claimed that a dead standby node may hold lost commits](bug-removal-after-suspension-asks-for-force.md)
 - [A removal through the API gave up a standby node's disk after 400 ms of silence](bug-removal-by-api-gives-up-disk.md)
 - [`node remove` of a stopped standby node dropped its unexported lost commits without saying so](bug-removal-drops-unexported-commits.md)
-- [`node remove` without `--force` dropped lost commits if a shard's survivor was outdated](bug-removal-trusts-outdated-replica.md)
 - [During `rejoin --lost`, `node remove` gave up an intact disk's unexported commits without `--force`](bug-removal-during-lost-rejoin-drops-commits.md)
+- [`node remove` without `--force` dropped lost commits if a shard's survivor was outdated](bug-removal-trusts-outdated-replica.md)
 - [`node remove` of a running and a dead standby node waited without end for a lost snapshot, with the lag limit lifted](bug-removal-waits-for-lost-snapshot.md)
 - [With `--endpoints`, `node remove` gave up the disk of a running node, and `node recover` missed survivors](bug-remove-via-endpoints-destroys-cut.md)
 - [A removed node that was initialized again kept the old primary from rejoining](bug-removed-node-blocks-rejoin.md)
@@ -237,6 +236,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [Two removed standby nodes that booted again took over the control group, and turned the primary back into a standby](bug-removed-nodes-override-primary.md)
 - [A power failure undid a successful `token revoke`, and removed a finished `export`](bug-rename-not-synced.md)
 - [One `repeatable` commit committed twice if both sites had been promoted](bug-repeatable-commit-on-both-timelines.md)
+- [A commit that is sent again after a restore is both live and exported](bug-repeated-commit-after-restore.md)
 - [A successful procedure was reported and audited as failed once a later one had replaced it](bug-replaced-procedure-audited-as-failed.md)
 - [A standby that `standby attach` had replaced still confirmed commits, and took the change stream from the attached one](bug-replaced-standby-stays-attached.md)
 - [A commit that was sent again without `repeatable` could get an error that advises a retry](bug-resent-commit-is-refused.md)
@@ -279,6 +279,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [An imported or written row with a reserved prefix was taken for an unfinished restore](bug-rows-taken-for-jobs.md)
 - [An S3 location with `;` in a parameter selected the AWS endpoint](bug-s3-location-ignores-endpoint.md)
 - [A rolled-back second majority aborted an acknowledged commit of the majority that was kept](bug-second-majority-aborts-commit.md)
+- [A second `node recover` soon after the first left the site down](bug-second-recover-is-ignored.md)
 - [After a rollback of the control group, acknowledged commits were invisible to later transactions](bug-sequencer-behind-shard.md)
 - [After both sites had been promoted, the abandoned timeline's entries were ordered after later commits](bug-sibling-entry-applied-last.md)
 - [The sites gave one commit different times, so adjacent `watch` windows skipped or repeated commits](bug-sites-date-commits-differently.md)

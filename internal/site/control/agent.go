@@ -199,6 +199,7 @@ func (a *Agent) Tick() {
 	a.ensureStarted()
 	if a.detector.tick() {
 		a.sendHeartbeats(false)
+		a.maybeProbeStandbyNodes()
 	}
 	a.publishLiveness()
 	a.host.Tick()

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -10,24 +12,29 @@ import (
 // checkContact follows a heartbeat from the other site's control leader. That proves only one direction, and a node
 // that cannot send must drain too. So from version.V3 on, only the reply to a probe counts as contact.
 func (a *Agent) checkContact(leader kv.NodeID, heartbeat *wire.CrossSiteHeartbeat) {
-	if !a.state.Allows(version.V3) || wire.ToDeploymentVersion(heartbeat.Summary.GetDeploymentVersion()) < version.V3 {
+	if !a.allowsLinkProbes(heartbeat.Summary) {
 		a.detector.recordOtherSite()
-	} else if now := a.env.Now(); now >= a.link.nextLinkProbe {
+	} else if now := a.env.Now(); now >= a.link.nextLinkProbe && a.state.Mode.Role.IsStandby() {
 		// Half of the interval skips none of the heartbeats that a node outside the control group gets.
 		a.link.nextLinkProbe = now + timing.CrossSiteProbeInterval/2
 		a.env.Send(leader, &wire.LinkProbe{})
-		if !a.state.Mode.Role.IsStandby() {
-			a.probeStandbyNodes(leader)
-		}
 	}
 }
 
-// probeStandbyNodes probes all nodes except leader, because each may have to receive a stream from this node.
-func (a *Agent) probeStandbyNodes(leader kv.NodeID) {
+func (a *Agent) allowsLinkProbes(remote *wire.SiteSummary) bool {
+	return a.state.Allows(version.V3) && wire.ToDeploymentVersion(remote.GetDeploymentVersion()) >= version.V3
+}
+
+// maybeProbeStandbyNodes probes all of the standby's nodes, because each may have to receive a stream from this node.
+// It waits for no heartbeat, because none arrives while both control leaders have lost the other site.
+func (a *Agent) maybeProbeStandbyNodes() {
+	now := a.env.Now()
+	if now < a.link.nextLinkProbe || !a.hasState || a.state.Mode.Role.IsStandby() || !a.allowsLinkProbes(cmp.Or(a.link.heartbeat.GetSummary(), a.state.Remote)) {
+		return
+	}
+	a.link.nextLinkProbe = now + timing.CrossSiteProbeInterval/2
 	for _, node := range a.state.ListRemoteNodes() {
-		if node != leader {
-			a.env.Send(node, &wire.LinkProbe{})
-		}
+		a.env.Send(node, &wire.LinkProbe{})
 	}
 }
 
