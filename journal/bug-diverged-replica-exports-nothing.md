@@ -16,7 +16,7 @@ the standby may have the same commits, and an operator may keep it.
 - A stopped replica ignored requests for row diffs. A stale leader waited for it as a source, while it waited for that leader (`TestLostHistory`, seed 4 of the rolled-back majority).
 - A rejoined shard served the batches once it had passed its own fork. That can be below the site's, and a live commit was exported (seed 15, from a stopped copy).
 
-**What remains.** A fenced site merges nothing, so a second majority can hand over only 16 MiB per shard (`TestChoiceBetweenTwoMajoritiesExportsLargeHistory`). More would need lost batches on disk. The rest is exported only if the given-up directories return after the promotion.
+**What remains.** A second majority could hand over only 16 MiB per shard, until [the spool](bug-second-majority-export-limit.md).
 If the two histories have no common incarnation within the last 1,024, nothing says which rows differ. Only the delta is exported then, with unknown outcomes.
 An operator who empties a majority's disks before its export has ended destroys the last copy.
 

@@ -80,7 +80,7 @@ func (e *divergedExport) close() {
 }
 
 func (e *divergedExport) setRequest(batches []*wire.LostBatch) {
-	e.request, e.nextSend = &wire.DivergedExport{Shard: uint32(e.shard), RequestId: e.env.Random(), Batches: batches}, 0
+	e.request, e.nextSend = &wire.DivergedExport{Shard: uint32(e.shard), RequestId: e.env.Random(), Batches: batches, AllowsSpool: !e.isClosed}, 0
 }
 
 // tick accepts a nil export.
@@ -103,7 +103,7 @@ func (e *divergedExport) tick() {
 	e.nextSend = e.env.Now() + timing.DivergedLeaderSearchInterval
 	for _, node := range e.site.ListLocalNodes() {
 		if node != e.site.self && (e.isClosed || node != e.raft.Leader()) {
-			e.env.Send(node, &wire.DivergedExport{Shard: e.request.Shard, RequestId: e.request.RequestId})
+			e.env.Send(node, &wire.DivergedExport{Shard: e.request.Shard, RequestId: e.request.RequestId, AllowsSpool: e.request.AllowsSpool})
 		}
 	}
 }
@@ -113,8 +113,7 @@ func (e *divergedExport) receiveResult(from kv.NodeID, result *wire.DivergedExpo
 	if e == nil || e.request == nil || result.RequestId != e.request.RequestId {
 		return
 	}
-	// A new leader of a running replica's own majority answers too.
-	if !e.isClosed && incarnation.HasLastIncarnation(result.History, e.state.GetHistory()) {
+	if !e.isClosed && e.mayBeFromOwnMajority(result) {
 		return
 	}
 	e.leader, e.answeredAt = from, e.env.Now()
@@ -131,6 +130,13 @@ func (e *divergedExport) receiveResult(from kv.NodeID, result *wire.DivergedExpo
 	}
 	e.request = nil
 	e.readPage()
+	e.tick()
+}
+
+func (e *divergedExport) mayBeFromOwnMajority(result *wire.DivergedExportResult) bool {
+	own := e.state.GetHistory()
+	isBehind := incarnation.GetLastID(result.History) == 0 || incarnation.HasLastIncarnation(own, result.History)
+	return incarnation.HasLastIncarnation(result.History, own) || result.IsFromFollower && isBehind
 }
 
 func (e *divergedExport) openSources(logTail *shardstate.LogTail, kept *wire.History) {
@@ -168,14 +174,27 @@ func (e *divergedExport) queueBatch(lost *wire.LostBatch) {
 	e.tail = append(e.tail, lost)
 }
 
+// countPageBatches returns how many of batches, which must not be empty, form the next page.
+func countPageBatches(batches []*wire.LostBatch) int {
+	const maxPageBytes = 1 << 20
+	byteCount := 0
+	for index, lost := range batches {
+		if byteCount += lost.SizeVT(); byteCount > maxPageBytes {
+			return max(index, 1)
+		}
+	}
+	return len(batches)
+}
+
 // readPage sets the next request, or finishes.
 func (e *divergedExport) readPage() {
 	var batches []*wire.ChangeBatch
 	var hasMore bool
 	switch {
 	case len(e.tail) > 0:
-		e.setRequest(e.tail[:1])
-		e.tail = e.tail[1:]
+		batchCount := countPageBatches(e.tail)
+		e.setRequest(e.tail[:batchCount])
+		e.tail = e.tail[batchCount:]
 	case e.commits != nil:
 		e.jobs.run(func() (err error) {
 			batches, hasMore, err = e.commits.ReadPage()
@@ -222,12 +241,13 @@ func (e *divergedExport) queuePage(batches []*wire.ChangeBatch) {
 		e.queueBatch(lost)
 	}
 	e.readPage()
+	e.tick()
 }
 
 // tickSplitExport runs the export on every replica of a split site. An operator may give up either majority, the
 // one that the placement does not list may have no stable leader, and the fence need not name every split shard.
 func (r *replica) tickSplitExport() {
-	isSplit := len(r.site.GetFence().GetSplitShards()) > 0 && r.mayExportDiverged()
+	isSplit := r.site.isSplit() && r.mayExportDiverged()
 	switch e := r.exports.diverged; {
 	case r.jobs.count > 0:
 	case e == nil && isSplit:
@@ -269,9 +289,13 @@ func (s *replicaSet) tickDivergedExports() {
 	for _, r := range s.listStoppedDiverged() {
 		r.exports.diverged.tick()
 	}
+	s.tickSpool()
 }
 
 func (s *replicaSet) receiveExportResult(from kv.NodeID, result *wire.DivergedExportResult) {
+	for _, q := range s.spool.queues {
+		q.receiveResult(result)
+	}
 	for _, r := range slices.Concat(s.running, s.listStoppedDiverged()) {
 		if r.shard == kv.ShardID(result.Shard) {
 			r.exports.diverged.receiveResult(from, result)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -14,8 +15,11 @@ type divergedPage struct{ requestID, index uint64 }
 
 // receiveDivergedExport answers a page once a repeat of it finds it applied.
 func (l *leader) receiveDivergedExport(from kv.NodeID, request *wire.DivergedExport) {
-	if !l.site.Allows(version.V3) || l.state.IsStale() || l.isForking() || l.site.FindMember(uint32(from)).GetSite() != l.site.Site {
+	if !l.acceptsDivergedExport(from) || l.isForking() {
 		return
+	}
+	if len(request.Batches) > 0 {
+		l.nextPageDeadline = l.env.Now() + timing.DivergedExportTimeout
 	}
 	result := &wire.DivergedExportResult{Shard: request.Shard, RequestId: request.RequestId}
 	switch page := l.divergedPages[from]; {
@@ -32,6 +36,28 @@ func (l *leader) receiveDivergedExport(from kv.NodeID, request *wire.DivergedExp
 		}
 		l.divergedPages[from] = divergedPage{request.RequestId, l.AppendBarrier()}
 	}
+}
+
+// spoolDivergedExport takes the pages of a second majority, and returns false if request is for the leader's log.
+// A split site has no collector, so the log could take only maxDivergedBytes, and a majority outside the placement has no stable leader.
+func (r *replica) spoolDivergedExport(from kv.NodeID, request *wire.DivergedExport) bool {
+	if !request.AllowsSpool || !r.site.isSplit() {
+		return false
+	}
+	result := &wire.DivergedExportResult{Shard: request.Shard, RequestId: request.RequestId}
+	switch {
+	case !r.acceptsDivergedExport(from) || r.shared.budgets.isDiskSpaceLow:
+	case len(request.Batches) == 0:
+		result.History, result.IsFromFollower = r.state.GetHistory(), !r.raft.IsLeading()
+		r.env.Send(from, result)
+	default:
+		r.shared.spool.getQueue(r.shard).tryAppend(from, request, func() { r.env.Send(from, result) })
+	}
+	return true
+}
+
+func (s *localShard) acceptsDivergedExport(from kv.NodeID) bool {
+	return s.site.Allows(version.V3) && !s.state.IsStale() && s.site.FindMember(uint32(from)).GetSite() == s.site.Site
 }
 
 // resolveDivergedBatch returns what the collector gets for lost, which has an Origin. It returns nil

@@ -42,6 +42,8 @@ type leader struct {
 	// lostRows is set while those rows are exported.
 	lostRows      *lostRows
 	divergedPages map[kv.NodeID]divergedPage
+	// nextPageDeadline is when the leader stops expecting a further page of diverged commits.
+	nextPageDeadline time.Duration
 
 	lastReport *wire.ShardReport
 	nextReport time.Duration

@@ -146,6 +146,10 @@ func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 	case *wire.StreamAck:
 		r.receiveStreamAck(from, request)
 		return true
+	case *wire.DivergedExport:
+		if r.spoolDivergedExport(from, request) {
+			return true
+		}
 	case *wire.Relay:
 		r.relays.add(request, r.env.Now())
 		return true

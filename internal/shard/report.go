@@ -100,6 +100,7 @@ func (r *replica) buildReport() *wire.ShardReport {
 		InDoubtCount: role.inDoubtCount, BacklogBytes: uint64(state.BacklogBytes()),
 		LostBatchCount: uint32(l.countLostBatches()), ClosingPaused: r.primary != nil && r.primary.closing.isPaused(), HistoryCheck: role.historyCheck,
 		Refill: role.refill, BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()), HistoryChallenge: role.historyChallenge,
+		AwaitsLostBatches: l.env.Now() < l.nextPageDeadline,
 	}
 	if r.standby != nil {
 		r.standby.describeRefill(report, r.imports.catchUp)

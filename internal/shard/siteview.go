@@ -30,6 +30,9 @@ func (s *siteView) setState(state *wire.SiteState) {
 
 func (s *siteView) isMember() bool { return s.FindMember(uint32(s.self)) != nil }
 
+// isSplit reports whether the site is fenced because some groups have two majorities.
+func (s *siteView) isSplit() bool { return len(s.GetFence().GetSplitShards()) > 0 }
+
 func (s *siteView) isPlacedHere(shard kv.ShardID) bool {
 	return int(shard) < len(s.Shards) && slices.Contains(s.Shards[shard].Nodes, uint32(s.self))
 }

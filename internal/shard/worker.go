@@ -127,7 +127,7 @@ func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config)
 		// The memory of the replay would otherwise count as the rest of the process.
 		w.measureUsage()
 	}
-	if err := w.replicas.restorePins(); err != nil {
+	if err := errors.Join(w.replicas.restorePins(), w.spool.restore(engine, w.replicas.isResponsibleFor)); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
 	// The node's first heartbeat can precede the first maintenance.

@@ -2712,8 +2712,10 @@ type ShardReport struct {
 	// On a primary: a nonce if the shard has an unchecked decision, and ships nothing until a later challenge has been answered (H8).
 	ChallengeRequest uint64         `protobuf:"fixed64,105,opt,name=challenge_request,json=challengeRequest,proto3" json:"challenge_request,omitempty"`
 	Restore          *RestoreReport `protobuf:"bytes,110,opt,name=restore,proto3" json:"restore,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A diverged replica or a spool is sending further lost batches (H9). Earlier releases ignore it.
+	AwaitsLostBatches bool `protobuf:"varint,141,opt,name=awaits_lost_batches,json=awaitsLostBatches,proto3" json:"awaits_lost_batches,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -2961,6 +2963,13 @@ func (x *ShardReport) GetRestore() *RestoreReport {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *ShardReport) GetAwaitsLostBatches() bool {
+	if x != nil {
+		return x.AwaitsLostBatches
+	}
+	return false
 }
 
 // ShardReports goes from a worker to the local agent, with the shards that it
@@ -3314,7 +3323,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\x12/\n" +
-	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\"\xba\n" +
+	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\"\xeb\n" +
 	"\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
@@ -3349,7 +3358,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x13recovered_wall_time\x18g \x01(\x03R\x11recoveredWallTime\x12C\n" +
 	"\x0ecommon_history\x18h \x01(\v2\x1c.plimsoll.wire.CommonHistoryR\rcommonHistory\x12+\n" +
 	"\x11challenge_request\x18i \x01(\x06R\x10challengeRequest\x126\n" +
-	"\arestore\x18n \x01(\v2\x1c.plimsoll.wire.RestoreReportR\arestoreB\x12\n" +
+	"\arestore\x18n \x01(\v2\x1c.plimsoll.wire.RestoreReportR\arestore\x12/\n" +
+	"\x13awaits_lost_batches\x18\x8d\x01 \x01(\bR\x11awaitsLostBatchesB\x12\n" +
 	"\x10_recovered_up_to\"D\n" +
 	"\fShardReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports*r\n" +

@@ -756,6 +756,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.CommonHistory = m.CommonHistory.CloneVT()
 	r.ChallengeRequest = m.ChallengeRequest
 	r.Restore = m.Restore.CloneVT()
+	r.AwaitsLostBatches = m.AwaitsLostBatches
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3260,6 +3261,18 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsLostBatches {
+		i--
+		if m.AwaitsLostBatches {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.RefillTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefillTimestamp))
 		i--
@@ -4576,6 +4589,9 @@ func (m *ShardReport) SizeVT() (n int) {
 	}
 	if m.RefillTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefillTimestamp))
+	}
+	if m.AwaitsLostBatches {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11406,6 +11422,26 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsLostBatches", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsLostBatches = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18354,6 +18390,26 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsLostBatches", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsLostBatches = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -595,7 +595,9 @@ type DivergedExport struct {
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	RequestId uint64                 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The leader logs them before it answers. Without any, the request asks for its history.
-	Batches       []*LostBatch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
+	Batches []*LostBatch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
+	// The sender belongs to one of two majorities. While the site is split, any replica then answers, and spools the batches.
+	AllowsSpool   bool `protobuf:"varint,4,opt,name=allows_spool,json=allowsSpool,proto3" json:"allows_spool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,15 +653,24 @@ func (x *DivergedExport) GetBatches() []*LostBatch {
 	return nil
 }
 
+func (x *DivergedExport) GetAllowsSpool() bool {
+	if x != nil {
+		return x.AllowsSpool
+	}
+	return false
+}
+
 // DivergedExportResult answers a DivergedExport.
 type DivergedExportResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	RequestId uint64                 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The leader's, if the request has no batches.
-	History       *History `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	History *History `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	// The history is that of a follower, which may be behind.
+	IsFromFollower bool `protobuf:"varint,4,opt,name=is_from_follower,json=isFromFollower,proto3" json:"is_from_follower,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DivergedExportResult) Reset() {
@@ -711,6 +722,13 @@ func (x *DivergedExportResult) GetHistory() *History {
 		return x.History
 	}
 	return nil
+}
+
+func (x *DivergedExportResult) GetIsFromFollower() bool {
+	if x != nil {
+		return x.IsFromFollower
+	}
+	return false
 }
 
 var File_internal_base_wire_standby_proto protoreflect.FileDescriptor
@@ -772,17 +790,19 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12,\n" +
-	"\x04lost\x18\x03 \x03(\v2\x18.plimsoll.wire.LostBatchR\x04lost\"y\n" +
+	"\x04lost\x18\x03 \x03(\v2\x18.plimsoll.wire.LostBatchR\x04lost\"\x9c\x01\n" +
 	"\x0eDivergedExport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x06R\trequestId\x122\n" +
-	"\abatches\x18\x03 \x03(\v2\x18.plimsoll.wire.LostBatchR\abatches\"}\n" +
+	"\abatches\x18\x03 \x03(\v2\x18.plimsoll.wire.LostBatchR\abatches\x12!\n" +
+	"\fallows_spool\x18\x04 \x01(\bR\vallowsSpool\"\xa7\x01\n" +
 	"\x14DivergedExportResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x06R\trequestId\x120\n" +
-	"\ahistory\x18\x03 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistoryB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
+	"\ahistory\x18\x03 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12(\n" +
+	"\x10is_from_follower\x18\x04 \x01(\bR\x0eisFromFollowerB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_standby_proto_rawDescOnce sync.Once

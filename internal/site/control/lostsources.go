@@ -91,7 +91,16 @@ func (s *mergeSupervisor) sendLostSources() {
 func (m *shardMonitor) isReconciliationLogComplete() bool {
 	hasCaughtUp := m.state.LimitState == wire.LimitState_LIMIT_ENFORCED && m.link.getStandbyProgress(m.state.Mode.Timeline) != nil
 	return (hasCaughtUp || m.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY) &&
-		m.countAllUnreportedShards() == 0 && len(m.listLostSources()) == 0
+		m.countAllUnreportedShards() == 0 && len(m.listLostSources()) == 0 && m.countShardsAwaitingLostBatches() == 0
+}
+
+func (m *shardMonitor) countShardsAwaitingLostBatches() (shardCount uint64) {
+	for index := range m.table {
+		if m.table[index].GetAwaitsLostBatches() {
+			shardCount++
+		}
+	}
+	return shardCount
 }
 
 func (s *mergeSupervisor) getFinishedTombstones() wire.Timeline_TombstoneState {
@@ -113,7 +122,9 @@ func (s *mergeSupervisor) countLostBatches() (totalCount, unmergedCount uint64) 
 		totalCount += uint64(source.BatchCount)
 		unmergedCount += uint64(source.BatchCount - min(source.BatchCount, mergedCounts[source.ID()]))
 	}
-	return totalCount, unmergedCount
+	// The batches that a shard has yet to receive count as one.
+	awaitedCount := s.monitor.countShardsAwaitingLostBatches()
+	return totalCount + awaitedCount, unmergedCount + awaitedCount
 }
 
 func (s *mergeSupervisor) getPendingEntryCount() uint64 {

@@ -111,7 +111,8 @@ func DescribeFence(state *wire.SiteState) string {
 		return "the site has been initialized again, and the standby holds its earlier commits; run `plimsoll promote --force` there, then `plimsoll rejoin` here"
 	}
 	if shards := state.Fence.GetSplitShards(); len(shards) > 0 {
-		return fmt.Sprintf("rolled-back disks have left the Raft groups %v with two majorities that hold different commits; stop the rolled-back nodes, "+
+		return fmt.Sprintf("rolled-back disks have left the Raft groups %v with two majorities that hold different commits; "+
+			"once the rolled-back nodes have logged that their commits have been handed to the shard's leader, stop them, "+
 			"move their data directories away and start them; then run `plimsoll node recover --force` and `plimsoll promote --force`", shards)
 	}
 	if state.Fence != nil && HasPrimaryLostHistory(state) {

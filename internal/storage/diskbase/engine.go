@@ -150,14 +150,14 @@ func Open(directory string, options Options) (*Engine, error) {
 	return engine, nil
 }
 
-// prepareEngineDirectory creates directory and finishes interrupted deletions.
+// prepareEngineDirectory creates directory, finishes interrupted deletions and removes unfinished spool pages.
 func prepareEngineDirectory(fs vfs.FS, directory string) error {
 	if err := fsutil.CreateDirectory(fs, directory); err != nil {
 		return err
 	}
 	names, err := fs.List(directory)
 	for _, name := range names {
-		if hasExtension(name, destroyedSuffix) {
+		if hasExtension(name, destroyedSuffix) || hasExtension(name, temporaryExtension) {
 			err = errors.Join(err, fs.RemoveAll(fs.PathJoin(directory, name)))
 		}
 	}

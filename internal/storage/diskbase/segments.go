@@ -14,6 +14,20 @@ import (
 // segmentExtension marks a segment of the archive: its data, followed by a CRC-32C.
 const segmentExtension = ".commits"
 
+// appendChecksum returns a copy of data, followed by its CRC-32C.
+func appendChecksum(data []byte) []byte {
+	return binary.LittleEndian.AppendUint32(slices.Clip(data), computeChecksum(data))
+}
+
+// cutChecksum is the inverse of appendChecksum.
+func cutChecksum(contents []byte) (data []byte, isValid bool) {
+	length := len(contents) - checksumBytes
+	if length < 0 {
+		return nil, false
+	}
+	return contents[:length], computeChecksum(contents[:length]) == binary.LittleEndian.Uint32(contents[length:])
+}
+
 // WriteSegment implements storage.SegmentStore.
 func (b *base) WriteSegment(name string, data []byte) error {
 	file, path, err := b.createTemporaryFile()
@@ -21,7 +35,7 @@ func (b *base) WriteSegment(name string, data []byte) error {
 		return err
 	}
 	// A vfs.File may overwrite the slice that it is given.
-	if _, err = file.Write(binary.LittleEndian.AppendUint32(slices.Clip(data), computeChecksum(data))); err == nil {
+	if _, err = file.Write(appendChecksum(data)); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
@@ -51,14 +65,14 @@ func (b *base) TryReadSegment(name string) (data []byte, err error) {
 		data, err = readFile(b.fs, path)
 		return err
 	})
-	length := len(data) - checksumBytes
+	data, isValid := cutChecksum(data)
 	switch {
 	case isNotExist(err):
 		return nil, storage.ErrNoSegment
-	case err == nil && (length < 0 || computeChecksum(data[:length]) != binary.LittleEndian.Uint32(data[length:])):
+	case err == nil && !isValid:
 		err = fmt.Errorf("%s is corrupt: %w", path, storage.ErrDamagedSegment)
 	case err == nil:
-		return data[:length], nil
+		return data, nil
 	}
 	return nil, err
 }

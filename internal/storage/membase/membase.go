@@ -27,18 +27,19 @@ type Engine struct {
 
 	mutex  sync.Mutex
 	states map[kv.ShardID]*state
+	spool  map[storage.SpoolPageID][]byte
 }
 
 // NewEngine returns an engine without any bases.
 func NewEngine() *Engine {
-	return &Engine{KeyListLimit: DefaultKeyListLimit, states: map[kv.ShardID]*state{}}
+	return &Engine{KeyListLimit: DefaultKeyListLimit, states: map[kv.ShardID]*state{}, spool: map[storage.SpoolPageID][]byte{}}
 }
 
 // Clone returns an independent engine with the committed state of every base.
 func (engine *Engine) Clone() *Engine {
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()
-	return &Engine{KeyListLimit: engine.KeyListLimit, states: maps.Clone(engine.states)}
+	return &Engine{KeyListLimit: engine.KeyListLimit, states: maps.Clone(engine.states), spool: maps.Clone(engine.spool)}
 }
 
 // OpenBase implements storage.Engine.

@@ -253,8 +253,7 @@ func TestConsumerWithShortTimeoutLearnsOfDivergedHistory(t *testing.T) {
 	require.NoError(t, checkRefusal(1500*time.Millisecond))
 }
 
-// A fenced site merges nothing, so the kept leader holds all that the other majority hands over in memory, up to a limit.
-// The rest is exported only if the given-up disks return after the promotion.
+// A fenced site merges nothing, so the kept leader must spool what the other majority hands over above 16 MiB.
 func TestChoiceBetweenTwoMajoritiesExportsLargeHistory(t *testing.T) {
 	t.Parallel()
 	const valueBytes = 256 << 10
@@ -276,5 +275,5 @@ func TestChoiceBetweenTwoMajoritiesExportsLargeHistory(t *testing.T) {
 	}
 	require.NoError(t, checkExport(2, false))
 	require.NoError(t, checkExport(70, true))
-	knownissue.RequireFailure(t, `^P8 export at .*: the acknowledged row .* is neither live nor exported$`, checkExport(70, false))
+	require.NoError(t, checkExport(70, false))
 }
