@@ -12,6 +12,7 @@ func (s *localShard) newIncarnation() *wire.Incarnation {
 	return &wire.Incarnation{
 		Id: s.env.Random() | 1, Site: s.site.Site, IsAlwaysRecorded: s.site.Allows(version.V2), CheckpointTimestamp: checkpoint,
 		LeaderNode: uint32(s.site.self), LastVote: uint64(s.state.GetLastVote()), AwaitsRestoreCheck: s.site.awaitsRestoreCheck(),
+		HasDigest: s.site.Allows(version.V3),
 	}
 }
 
@@ -19,7 +20,7 @@ func (s *localShard) newIncarnation() *wire.Incarnation {
 // or the wait for the check of restored disks begins or ends (H10).
 func (l *primaryLeader) maybeBeginIncarnation() {
 	isDue := l.incarnation == nil || l.site.Allows(version.V2) && !l.incarnation.IsAlwaysRecorded ||
-		l.incarnation.AwaitsRestoreCheck != l.site.awaitsRestoreCheck()
+		l.incarnation.AwaitsRestoreCheck != l.site.awaitsRestoreCheck() || l.site.Allows(version.V3) && !l.incarnation.HasDigest
 	if isDue && !l.isForking() {
 		l.incarnation = l.newIncarnation()
 		l.appendRecords().AddIncarnation(l.incarnation, l.state.DescribeHistory(0, kv.MaxTimestamp).Incarnations)

@@ -60,17 +60,30 @@ func TestVoterThatDivergedUnderEqualTermIsRebuilt(t *testing.T) {
 	require.NoError(t, checkVoterOfOtherHistory(t, 10))
 }
 
-// checkResumedPrimary lets a primary continue from a memory snapshot that lacks a commit of its standby. It runs for isolationTime before they meet.
-func checkResumedPrimary(t *testing.T, isolationTime time.Duration) error {
-	original, resumed := newCluster(t, 1), newCluster(t, 1)
+// newResumedCluster lets a primary continue from a memory snapshot that lacks a commit of its standby, which is left isolated.
+// runIsolated precedes the primary's own commit.
+func newResumedCluster(t *testing.T, runIsolated func(*testCluster)) (resumed *testCluster, standbyCut uint64) {
+	original, resumed := newClusterAtVersion3(t), newClusterAtVersion3(t)
 	original.advance(time.Second)
 	original.commit(newPut("order", "accepted"))
 	original.advance(time.Second)
 	resumed.setIsolated(resumed.getNode(4), true)
 	resumed.isCutFrozen = true
-	resumed.advance(isolationTime)
+	runIsolated(resumed)
 	resumed.commit(newPut("invoice", "paid"))
 	resumed.adoptNode(original, 4)
+	resumed.setIsolated(resumed.getNode(4), true)
+	return resumed, original.standby.progress.Cut
+}
+
+// checkResumedPrimary runs a resumed primary for isolationTime before it meets its standby.
+func checkResumedPrimary(t *testing.T, isolationTime time.Duration, isLimitLifted bool) error {
+	resumed, _ := newResumedCluster(t, func(c *testCluster) {
+		if isLimitLifted {
+			c.liftLimit()
+		}
+		c.advance(isolationTime)
+	})
 	resumed.setIsolated(resumed.getNode(4), false)
 	resumed.advance(5 * time.Second)
 	if verdict := resumed.waitForLeader(resumed.primary).report.HistoryCheck; verdict != wire.HistoryCheck_HISTORY_LOST {
@@ -80,8 +93,55 @@ func checkResumedPrimary(t *testing.T, isolationTime time.Duration) error {
 }
 
 func TestPrimaryResumedFromMemorySnapshotDetectsLostHistory(t *testing.T) {
-	require.NoError(t, checkResumedPrimary(t, 0))
-	knownissue.RequireFailure(t, `the verdict is HISTORY_PROVEN$`, checkResumedPrimary(t, 3*time.Second))
+	require.NoError(t, checkResumedPrimary(t, 0, false))
+	require.NoError(t, checkResumedPrimary(t, 3*time.Second, false))
+}
+
+// The primary has no digest below its checkpoint.
+func TestResumedPrimaryWithLiftedLimitDetectsLostHistory(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkResumedPrimary(t, 2*timing.LiftedRetention+time.Minute, false))
+	knownissue.RequireFailure(t, `the verdict is HISTORY_PROVEN$`, checkResumedPrimary(t, 2*timing.LiftedRetention+time.Minute, true))
+}
+
+func TestResumedPrimaryExportsItsCommitBelowTheFork(t *testing.T) {
+	t.Parallel()
+	for _, meetsBeforePromotion := range []bool{true, false} {
+		c, cut := newResumedCluster(t, func(c *testCluster) {
+			c.commit(newPut("below-fork", "1"))
+			c.advance(3 * time.Second)
+		})
+		c.setIsolated(c.getNode(4), !meetsBeforePromotion)
+		c.advance(2 * time.Second)
+		c.standby.progress.Cut = cut
+		c.failOver()
+		c.setIsolated(c.getNode(4), false)
+		c.advance(5 * time.Second)
+		c.requireLostKeys(c.standby, "invoice", "below-fork")
+		c.requireEqualReplicas(1, 4, 1, 2, 3)
+	}
+}
+
+// The standby's acknowledgments are lost, and the primary still streams.
+func TestStandbyRefusesBatchOfResumedPrimary(t *testing.T) {
+	t.Parallel()
+	original, resumed := newClusterAtVersion3(t), newClusterAtVersion3(t)
+	original.advance(time.Second)
+	resumed.advance(time.Second)
+	original.commit(newPut("order", "accepted"))
+	resumed.commit(newPut("invoice", "paid"))
+	resumed.commit(newPut("invoice", "sent"))
+	original.advance(time.Second)
+	resumed.advance(time.Second - 100*time.Millisecond)
+	resumed.adoptNode(original, 4)
+	resumed.drops = func(_ *testNode, message wire.Message) bool {
+		_, isAck := message.(*wire.StreamAck)
+		return isAck
+	}
+	resumed.advance(50 * time.Millisecond)
+	received := resumed.getNode(4).report.ResolvedTimestamp
+	resumed.advance(time.Second)
+	require.Equal(t, received, resumed.getNode(4).report.ResolvedTimestamp)
 }
 
 // checkCommitBesideWaitingReads commits one key while readCount reads wait for another, which is in doubt.

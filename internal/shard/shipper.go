@@ -6,6 +6,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
 // shipper sends a primary leader's commits to a standby that has proven a common history.
@@ -18,14 +19,18 @@ type shipper struct {
 	commonHistory *wire.CommonHistory
 	// predecessorID is the last incarnation before this leader's.
 	predecessorID uint64
+	digests       digestChecker
 }
 
-func newShipper(local *localShard, log changestream.BarrierLog) shipper {
+func newShipper(local *localShard, log *leader) shipper {
 	local.startVoteCheck()
+	sender, cursor := changestream.NewSender(local.env, local.shard, local.state.Mode().Timeline, local.state, local.scratch), &shardstate.DigestPoint{}
+	sender.SetDigestSource(func(timestamp kv.Timestamp) uint64 { return local.state.ComputeCommitDigest(timestamp, cursor) })
 	return shipper{
 		predecessorID:  incarnation.GetLastID(local.state.GetHistory()),
 		localShard:     local,
-		sender:         changestream.NewSender(local.env, local.shard, local.state.Mode().Timeline, local.state, local.scratch),
+		sender:         sender,
+		digests:        digestChecker{leader: log},
 		historyChecker: changestream.NewHistoryChecker(local.raft, local.state.ResolvedTimestamp()),
 		fencingTokens:  changestream.NewTokenHolder(log, local.env.Random),
 	}
@@ -56,8 +61,12 @@ func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 		s.compareWithLaterTimeline(ack)
 		return
 	}
+	history, isComparable := s.digests.checkAck(ack)
+	if !isComparable {
+		return
+	}
 	primary := changestream.Primary{
-		History: s.state.GetHistory(), ForkTimestamp: kv.Timestamp(s.state.Mode().ForkTimestamp),
+		History: history, ForkTimestamp: kv.Timestamp(s.state.Mode().ForkTimestamp),
 		RequiresProof: s.site.requiresHistoryProof(), IsShippingHeld: s.isSiteUnchecked(),
 	}
 	if ack.FullHistory != nil && s.state.Mode().Role == wire.Role_ROLE_FENCED_PRIMARY {

@@ -4,6 +4,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
 // standbyLeader leads a shard that is not primary. It appends the primary's change
@@ -20,8 +21,14 @@ func newStandbyLeader(local *localShard, shared *resources) *standbyLeader {
 	if l.mode.Role.IsStandby() {
 		l.receiver = changestream.NewReceiver(l.env, l.raft, l.shard, l.mode.Timeline, l.state.ResolvedTimestamp(), l.describeHistoryEnd())
 		l.receiver.SetVersion(l.scratch.Version)
+		l.updateReceivedDigest()
 	}
 	return l
+}
+
+func (l *standbyLeader) updateReceivedDigest() {
+	received := l.state.ResolvedTimestamp()
+	l.receiver.SetReceivedDigest(received, l.state.ComputeCommitDigest(received, &shardstate.DigestPoint{}))
 }
 
 func (l *standbyLeader) receive(from kv.NodeID, message wire.Message, c *catchUp) {
@@ -69,6 +76,7 @@ func (l *standbyLeader) tick(c *catchUp) {
 	l.receiver.SetRefillHistory(c.getRefillHistory())
 	l.receiver.SetVersion(l.scratch.Version)
 	l.receiver.SetSendsFullHistory(l.site.Remote.GetFence().GetDiffersFromStandby())
+	l.updateReceivedDigest()
 	l.receiver.Tick(l.state, freeBytes, l.site.remoteNodes)
 }
 

@@ -47,8 +47,10 @@ type ShardCheckpoint struct {
 	LogIndex *LogIndex `protobuf:"bytes,120,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	// The value of the last shipping hold record (H8). It needs deployment version 3.
 	UncheckedEpoch uint64 `protobuf:"varint,101,opt,name=unchecked_epoch,json=uncheckedEpoch,proto3" json:"unchecked_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It needs deployment version 3.
+	CommitDigests *CommitDigests `protobuf:"bytes,110,opt,name=commit_digests,json=commitDigests,proto3" json:"commit_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardCheckpoint) Reset() {
@@ -186,6 +188,13 @@ func (x *ShardCheckpoint) GetUncheckedEpoch() uint64 {
 	return 0
 }
 
+func (x *ShardCheckpoint) GetCommitDigests() *CommitDigests {
+	if x != nil {
+		return x.CommitDigests
+	}
+	return nil
+}
+
 // StagedRefill describes the rows that a standby shard has staged durably beside its base.
 type StagedRefill struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -261,7 +270,7 @@ var File_internal_base_wire_checkpoint_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"#internal/base/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x1dinternal/base/wire/feed.proto\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\x1a internal/base/wire/rowdiff.proto\x1a\x1dinternal/base/wire/site.proto\"\xa8\x05\n" +
+	"#internal/base/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x1dinternal/base/wire/feed.proto\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\x1a internal/base/wire/rowdiff.proto\x1a\x1dinternal/base/wire/site.proto\"\xed\x05\n" +
 	"\x0fShardCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12'\n" +
@@ -278,7 +287,8 @@ const file_internal_base_wire_checkpoint_proto_rawDesc = "" +
 	"\x10refill_wall_time\x18\r \x01(\x03R\x0erefillWallTime\x12>\n" +
 	"\fincarnations\x18d \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x124\n" +
 	"\tlog_index\x18x \x01(\v2\x17.plimsoll.wire.LogIndexR\blogIndex\x12'\n" +
-	"\x0funchecked_epoch\x18e \x01(\x04R\x0euncheckedEpoch\"\xb7\x01\n" +
+	"\x0funchecked_epoch\x18e \x01(\x04R\x0euncheckedEpoch\x12C\n" +
+	"\x0ecommit_digests\x18n \x01(\v2\x1c.plimsoll.wire.CommitDigestsR\rcommitDigests\"\xb7\x01\n" +
 	"\fStagedRefill\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x120\n" +
 	"\ahistory\x18\x02 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12=\n" +
@@ -306,21 +316,23 @@ var file_internal_base_wire_checkpoint_proto_goTypes = []any{
 	(*Mode)(nil),            // 3: plimsoll.wire.Mode
 	(*Incarnation)(nil),     // 4: plimsoll.wire.Incarnation
 	(*LogIndex)(nil),        // 5: plimsoll.wire.LogIndex
-	(*History)(nil),         // 6: plimsoll.wire.History
-	(*RefillWallTimes)(nil), // 7: plimsoll.wire.RefillWallTimes
+	(*CommitDigests)(nil),   // 6: plimsoll.wire.CommitDigests
+	(*History)(nil),         // 7: plimsoll.wire.History
+	(*RefillWallTimes)(nil), // 8: plimsoll.wire.RefillWallTimes
 }
 var file_internal_base_wire_checkpoint_proto_depIdxs = []int32{
 	2, // 0: plimsoll.wire.ShardCheckpoint.position:type_name -> plimsoll.wire.LogPosition
 	3, // 1: plimsoll.wire.ShardCheckpoint.mode:type_name -> plimsoll.wire.Mode
 	4, // 2: plimsoll.wire.ShardCheckpoint.incarnations:type_name -> plimsoll.wire.Incarnation
 	5, // 3: plimsoll.wire.ShardCheckpoint.log_index:type_name -> plimsoll.wire.LogIndex
-	6, // 4: plimsoll.wire.StagedRefill.history:type_name -> plimsoll.wire.History
-	7, // 5: plimsoll.wire.StagedRefill.wall_times:type_name -> plimsoll.wire.RefillWallTimes
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 4: plimsoll.wire.ShardCheckpoint.commit_digests:type_name -> plimsoll.wire.CommitDigests
+	7, // 5: plimsoll.wire.StagedRefill.history:type_name -> plimsoll.wire.History
+	8, // 6: plimsoll.wire.StagedRefill.wall_times:type_name -> plimsoll.wire.RefillWallTimes
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_checkpoint_proto_init() }

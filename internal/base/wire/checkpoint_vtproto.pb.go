@@ -38,6 +38,7 @@ func (m *ShardCheckpoint) CloneVT() *ShardCheckpoint {
 	r.RefillWallTime = m.RefillWallTime
 	r.LogIndex = m.LogIndex.CloneVT()
 	r.UncheckedEpoch = m.UncheckedEpoch
+	r.CommitDigests = m.CommitDigests.CloneVT()
 	if rhs := m.Prepares; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -130,6 +131,18 @@ func (m *ShardCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.CommitDigests != nil {
+		size, err := m.CommitDigests.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.UncheckedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncheckedEpoch))
@@ -350,6 +363,10 @@ func (m *ShardCheckpoint) SizeVT() (n int) {
 	}
 	if m.UncheckedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncheckedEpoch))
+	}
+	if m.CommitDigests != nil {
+		l = m.CommitDigests.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LogIndex != nil {
 		l = m.LogIndex.SizeVT()
@@ -741,6 +758,42 @@ func (m *ShardCheckpoint) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitDigests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CommitDigests == nil {
+				m.CommitDigests = &CommitDigests{}
+			}
+			if err := m.CommitDigests.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogIndex", wireType)
@@ -1322,6 +1375,42 @@ func (m *ShardCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitDigests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CommitDigests == nil {
+				m.CommitDigests = &CommitDigests{}
+			}
+			if err := m.CommitDigests.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogIndex", wireType)

@@ -116,8 +116,12 @@ type Incarnation struct {
 	LastVote uint64 `protobuf:"varint,10,opt,name=last_vote,json=lastVote,proto3" json:"last_vote,omitempty"`
 	// The leader refused clients because restored disks were unchecked. It needs deployment version 3.
 	AwaitsRestoreCheck bool `protobuf:"varint,20,opt,name=awaits_restore_check,json=awaitsRestoreCheck,proto3" json:"awaits_restore_check,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The primary's replicas keep a commit digest from here on. It needs deployment version 3.
+	HasDigest bool `protobuf:"varint,14,opt,name=has_digest,json=hasDigest,proto3" json:"has_digest,omitempty"`
+	// From an IncarnationSplit: a history that continues the predecessor may have the commits up to this timestamp too.
+	UnknownUpTo   uint64 `protobuf:"varint,15,opt,name=unknown_up_to,json=unknownUpTo,proto3" json:"unknown_up_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -227,6 +231,160 @@ func (x *Incarnation) GetAwaitsRestoreCheck() bool {
 	return false
 }
 
+func (x *Incarnation) GetHasDigest() bool {
+	if x != nil {
+		return x.HasDigest
+	}
+	return false
+}
+
+func (x *Incarnation) GetUnknownUpTo() uint64 {
+	if x != nil {
+		return x.UnknownUpTo
+	}
+	return 0
+}
+
+// IncarnationSplit is a record of a primary shard whose incarnation has other commits in the standby,
+// which takes a memory snapshot. It gives the uncompared part a new ID. It needs deployment version 3.
+type IncarnationSplit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	NewId uint64                 `protobuf:"fixed64,2,opt,name=new_id,json=newId,proto3" json:"new_id,omitempty"`
+	// The last timestamp at which the sites had the same commit digest, or zero.
+	Start         uint64 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	UnknownUpTo   uint64 `protobuf:"varint,4,opt,name=unknown_up_to,json=unknownUpTo,proto3" json:"unknown_up_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncarnationSplit) Reset() {
+	*x = IncarnationSplit{}
+	mi := &file_internal_base_wire_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncarnationSplit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncarnationSplit) ProtoMessage() {}
+
+func (x *IncarnationSplit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncarnationSplit.ProtoReflect.Descriptor instead.
+func (*IncarnationSplit) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *IncarnationSplit) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *IncarnationSplit) GetNewId() uint64 {
+	if x != nil {
+		return x.NewId
+	}
+	return 0
+}
+
+func (x *IncarnationSplit) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *IncarnationSplit) GetUnknownUpTo() uint64 {
+	if x != nil {
+		return x.UnknownUpTo
+	}
+	return 0
+}
+
+// CommitDigests is the checkpoint of shardstate.commitDigests.
+type CommitDigests struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Sum            uint64                 `protobuf:"fixed64,1,opt,name=sum,proto3" json:"sum,omitempty"`
+	Start          uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	FixedTimestamp uint64                 `protobuf:"varint,3,opt,name=fixed_timestamp,json=fixedTimestamp,proto3" json:"fixed_timestamp,omitempty"`
+	FixedDigest    uint64                 `protobuf:"fixed64,4,opt,name=fixed_digest,json=fixedDigest,proto3" json:"fixed_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CommitDigests) Reset() {
+	*x = CommitDigests{}
+	mi := &file_internal_base_wire_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitDigests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitDigests) ProtoMessage() {}
+
+func (x *CommitDigests) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitDigests.ProtoReflect.Descriptor instead.
+func (*CommitDigests) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CommitDigests) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *CommitDigests) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *CommitDigests) GetFixedTimestamp() uint64 {
+	if x != nil {
+		return x.FixedTimestamp
+	}
+	return 0
+}
+
+func (x *CommitDigests) GetFixedDigest() uint64 {
+	if x != nil {
+		return x.FixedDigest
+	}
+	return 0
+}
+
 // History identifies a replica's commits up to end.
 type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -239,7 +397,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[1]
+	mi := &file_internal_base_wire_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +409,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[1]
+	mi := &file_internal_base_wire_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +422,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{1}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *History) GetIncarnations() []*Incarnation {
@@ -295,7 +453,7 @@ type CheckpointOrigin struct {
 
 func (x *CheckpointOrigin) Reset() {
 	*x = CheckpointOrigin{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[2]
+	mi := &file_internal_base_wire_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +465,7 @@ func (x *CheckpointOrigin) String() string {
 func (*CheckpointOrigin) ProtoMessage() {}
 
 func (x *CheckpointOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[2]
+	mi := &file_internal_base_wire_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +478,7 @@ func (x *CheckpointOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointOrigin.ProtoReflect.Descriptor instead.
 func (*CheckpointOrigin) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CheckpointOrigin) GetTimestamp() uint64 {
@@ -357,7 +515,7 @@ type HistoryMismatch struct {
 
 func (x *HistoryMismatch) Reset() {
 	*x = HistoryMismatch{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[3]
+	mi := &file_internal_base_wire_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +527,7 @@ func (x *HistoryMismatch) String() string {
 func (*HistoryMismatch) ProtoMessage() {}
 
 func (x *HistoryMismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[3]
+	mi := &file_internal_base_wire_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +540,7 @@ func (x *HistoryMismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryMismatch.ProtoReflect.Descriptor instead.
 func (*HistoryMismatch) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HistoryMismatch) GetShard() uint32 {
@@ -427,7 +585,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[4]
+	mi := &file_internal_base_wire_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +597,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[4]
+	mi := &file_internal_base_wire_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +610,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Rollback) GetCommonTimestamp() uint64 {
@@ -517,7 +675,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[5]
+	mi := &file_internal_base_wire_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +687,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[5]
+	mi := &file_internal_base_wire_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +700,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Recovery) GetTimeline() uint64 {
@@ -593,7 +751,7 @@ type CommonHistory struct {
 
 func (x *CommonHistory) Reset() {
 	*x = CommonHistory{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[6]
+	mi := &file_internal_base_wire_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +763,7 @@ func (x *CommonHistory) String() string {
 func (*CommonHistory) ProtoMessage() {}
 
 func (x *CommonHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[6]
+	mi := &file_internal_base_wire_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +776,7 @@ func (x *CommonHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommonHistory.ProtoReflect.Descriptor instead.
 func (*CommonHistory) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommonHistory) GetEnd() uint64 {
@@ -652,7 +810,7 @@ type RestoreReport struct {
 
 func (x *RestoreReport) Reset() {
 	*x = RestoreReport{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[7]
+	mi := &file_internal_base_wire_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +822,7 @@ func (x *RestoreReport) String() string {
 func (*RestoreReport) ProtoMessage() {}
 
 func (x *RestoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[7]
+	mi := &file_internal_base_wire_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +835,7 @@ func (x *RestoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReport.ProtoReflect.Descriptor instead.
 func (*RestoreReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestoreReport) GetCompleteUpTo() uint64 {
@@ -720,7 +878,7 @@ type RollbackFloors struct {
 
 func (x *RollbackFloors) Reset() {
 	*x = RollbackFloors{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[8]
+	mi := &file_internal_base_wire_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +890,7 @@ func (x *RollbackFloors) String() string {
 func (*RollbackFloors) ProtoMessage() {}
 
 func (x *RollbackFloors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[8]
+	mi := &file_internal_base_wire_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +903,7 @@ func (x *RollbackFloors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackFloors.ProtoReflect.Descriptor instead.
 func (*RollbackFloors) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RollbackFloors) GetReplicas() []*RollbackFloors_Replica {
@@ -778,7 +936,7 @@ type RollbackFloors_Replica struct {
 
 func (x *RollbackFloors_Replica) Reset() {
 	*x = RollbackFloors_Replica{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[9]
+	mi := &file_internal_base_wire_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +948,7 @@ func (x *RollbackFloors_Replica) String() string {
 func (*RollbackFloors_Replica) ProtoMessage() {}
 
 func (x *RollbackFloors_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[9]
+	mi := &file_internal_base_wire_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +961,7 @@ func (x *RollbackFloors_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackFloors_Replica.ProtoReflect.Descriptor instead.
 func (*RollbackFloors_Replica) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *RollbackFloors_Replica) GetShard() uint32 {
@@ -845,7 +1003,7 @@ var File_internal_base_wire_history_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/history.proto\x12\rplimsoll.wire\"\x98\x03\n" +
+	" internal/base/wire/history.proto\x12\rplimsoll.wire\"\xdb\x03\n" +
 	"\vIncarnation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12,\n" +
@@ -859,7 +1017,20 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"leaderNode\x12\x1b\n" +
 	"\tlast_vote\x18\n" +
 	" \x01(\x04R\blastVote\x120\n" +
-	"\x14awaits_restore_check\x18\x14 \x01(\bR\x12awaitsRestoreCheck\"[\n" +
+	"\x14awaits_restore_check\x18\x14 \x01(\bR\x12awaitsRestoreCheck\x12\x1d\n" +
+	"\n" +
+	"has_digest\x18\x0e \x01(\bR\thasDigest\x12\"\n" +
+	"\runknown_up_to\x18\x0f \x01(\x04R\vunknownUpTo\"s\n" +
+	"\x10IncarnationSplit\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x15\n" +
+	"\x06new_id\x18\x02 \x01(\x06R\x05newId\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x04R\x05start\x12\"\n" +
+	"\runknown_up_to\x18\x04 \x01(\x04R\vunknownUpTo\"\x83\x01\n" +
+	"\rCommitDigests\x12\x10\n" +
+	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x04R\x05start\x12'\n" +
+	"\x0ffixed_timestamp\x18\x03 \x01(\x04R\x0efixedTimestamp\x12!\n" +
+	"\ffixed_digest\x18\x04 \x01(\x06R\vfixedDigest\"[\n" +
 	"\aHistory\x12>\n" +
 	"\fincarnations\x18\x01 \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"u\n" +
@@ -926,24 +1097,26 @@ func file_internal_base_wire_history_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_base_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_base_wire_history_proto_goTypes = []any{
 	(HistoryCheck)(0),              // 0: plimsoll.wire.HistoryCheck
 	(*Incarnation)(nil),            // 1: plimsoll.wire.Incarnation
-	(*History)(nil),                // 2: plimsoll.wire.History
-	(*CheckpointOrigin)(nil),       // 3: plimsoll.wire.CheckpointOrigin
-	(*HistoryMismatch)(nil),        // 4: plimsoll.wire.HistoryMismatch
-	(*Rollback)(nil),               // 5: plimsoll.wire.Rollback
-	(*Recovery)(nil),               // 6: plimsoll.wire.Recovery
-	(*CommonHistory)(nil),          // 7: plimsoll.wire.CommonHistory
-	(*RestoreReport)(nil),          // 8: plimsoll.wire.RestoreReport
-	(*RollbackFloors)(nil),         // 9: plimsoll.wire.RollbackFloors
-	(*RollbackFloors_Replica)(nil), // 10: plimsoll.wire.RollbackFloors.Replica
+	(*IncarnationSplit)(nil),       // 2: plimsoll.wire.IncarnationSplit
+	(*CommitDigests)(nil),          // 3: plimsoll.wire.CommitDigests
+	(*History)(nil),                // 4: plimsoll.wire.History
+	(*CheckpointOrigin)(nil),       // 5: plimsoll.wire.CheckpointOrigin
+	(*HistoryMismatch)(nil),        // 6: plimsoll.wire.HistoryMismatch
+	(*Rollback)(nil),               // 7: plimsoll.wire.Rollback
+	(*Recovery)(nil),               // 8: plimsoll.wire.Recovery
+	(*CommonHistory)(nil),          // 9: plimsoll.wire.CommonHistory
+	(*RestoreReport)(nil),          // 10: plimsoll.wire.RestoreReport
+	(*RollbackFloors)(nil),         // 11: plimsoll.wire.RollbackFloors
+	(*RollbackFloors_Replica)(nil), // 12: plimsoll.wire.RollbackFloors.Replica
 }
 var file_internal_base_wire_history_proto_depIdxs = []int32{
 	1,  // 0: plimsoll.wire.History.incarnations:type_name -> plimsoll.wire.Incarnation
-	2,  // 1: plimsoll.wire.HistoryMismatch.history:type_name -> plimsoll.wire.History
-	10, // 2: plimsoll.wire.RollbackFloors.replicas:type_name -> plimsoll.wire.RollbackFloors.Replica
+	4,  // 1: plimsoll.wire.HistoryMismatch.history:type_name -> plimsoll.wire.History
+	12, // 2: plimsoll.wire.RollbackFloors.replicas:type_name -> plimsoll.wire.RollbackFloors.Replica
 	3,  // [3:3] is the sub-list for method output_type
 	3,  // [3:3] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
@@ -956,14 +1129,14 @@ func file_internal_base_wire_history_proto_init() {
 	if File_internal_base_wire_history_proto != nil {
 		return
 	}
-	file_internal_base_wire_history_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_base_wire_history_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_history_proto_rawDesc), len(file_internal_base_wire_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,8 +51,11 @@ type ChangeBatch struct {
 	// those. Each is a distance below up_to or wall_time. Earlier releases ignore them, and date those timestamps by wall_time.
 	SampleTimestampOffsets []uint64 `protobuf:"varint,111,rep,packed,name=sample_timestamp_offsets,json=sampleTimestampOffsets,proto3" json:"sample_timestamp_offsets,omitempty"`
 	SampleWallTimeOffsets  []int64  `protobuf:"zigzag64,112,rep,packed,name=sample_wall_time_offsets,json=sampleWallTimeOffsets,proto3" json:"sample_wall_time_offsets,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The commit digests at after and at up_to, or zero (H12). They need deployment version 3.
+	AfterDigest   uint64 `protobuf:"fixed64,12,opt,name=after_digest,json=afterDigest,proto3" json:"after_digest,omitempty"`
+	UpToDigest    uint64 `protobuf:"fixed64,13,opt,name=up_to_digest,json=upToDigest,proto3" json:"up_to_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeBatch) Reset() {
@@ -197,6 +200,20 @@ func (x *ChangeBatch) GetSampleWallTimeOffsets() []int64 {
 	return nil
 }
 
+func (x *ChangeBatch) GetAfterDigest() uint64 {
+	if x != nil {
+		return x.AfterDigest
+	}
+	return 0
+}
+
+func (x *ChangeBatch) GetUpToDigest() uint64 {
+	if x != nil {
+		return x.UpToDigest
+	}
+	return 0
+}
+
 // StreamAck goes from a standby shard's leader to the primary. It subscribes
 // the sender to the shard's change batches and grants a window.
 type StreamAck struct {
@@ -210,6 +227,8 @@ type StreamAck struct {
 	StreamId uint64 `protobuf:"fixed64,5,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	// In the copies that the primary's leader sends to its followers: the standby's node.
 	Subscriber uint32 `protobuf:"varint,6,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
+	// The commit digest at received, or zero (H12).
+	ReceivedDigest uint64 `protobuf:"fixed64,13,opt,name=received_digest,json=receivedDigest,proto3" json:"received_digest,omitempty"`
 	// If not zero, the primary's replicas pin this timestamp for a row diff.
 	RefillTimestamp uint64 `protobuf:"varint,20,opt,name=refill_timestamp,json=refillTimestamp,proto3" json:"refill_timestamp,omitempty"`
 	// With its newest incarnation only. The first release does not send it.
@@ -290,6 +309,13 @@ func (x *StreamAck) GetStreamId() uint64 {
 func (x *StreamAck) GetSubscriber() uint32 {
 	if x != nil {
 		return x.Subscriber
+	}
+	return 0
+}
+
+func (x *StreamAck) GetReceivedDigest() uint64 {
+	if x != nil {
+		return x.ReceivedDigest
 	}
 	return 0
 }
@@ -735,7 +761,7 @@ var File_internal_base_wire_standby_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\xcc\x04\n" +
+	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\x91\x05\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x14\n" +
@@ -753,7 +779,10 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\ais_full\x18n \x01(\bR\x06isFull\x12-\n" +
 	"\x12deployment_version\x18\x0e \x01(\rR\x11deploymentVersion\x128\n" +
 	"\x18sample_timestamp_offsets\x18o \x03(\x04R\x16sampleTimestampOffsets\x127\n" +
-	"\x18sample_wall_time_offsets\x18p \x03(\x12R\x15sampleWallTimeOffsets\"\xf6\x02\n" +
+	"\x18sample_wall_time_offsets\x18p \x03(\x12R\x15sampleWallTimeOffsets\x12!\n" +
+	"\fafter_digest\x18\f \x01(\x06R\vafterDigest\x12 \n" +
+	"\fup_to_digest\x18\r \x01(\x06R\n" +
+	"upToDigest\"\x9f\x03\n" +
 	"\tStreamAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x1a\n" +
@@ -762,7 +791,8 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\tstream_id\x18\x05 \x01(\x06R\bstreamId\x12\x1e\n" +
 	"\n" +
 	"subscriber\x18\x06 \x01(\rR\n" +
-	"subscriber\x12)\n" +
+	"subscriber\x12'\n" +
+	"\x0freceived_digest\x18\r \x01(\x06R\x0ereceivedDigest\x12)\n" +
 	"\x10refill_timestamp\x18\x14 \x01(\x04R\x0frefillTimestamp\x120\n" +
 	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12#\n" +
 	"\rfencing_token\x18e \x01(\x06R\ffencingToken\x129\n" +

@@ -38,6 +38,8 @@ func (m *ChangeBatch) CloneVT() *ChangeBatch {
 	r.NextFencingToken = m.NextFencingToken
 	r.IsFull = m.IsFull
 	r.DeploymentVersion = m.DeploymentVersion
+	r.AfterDigest = m.AfterDigest
+	r.UpToDigest = m.UpToDigest
 	if rhs := m.Commits; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -75,6 +77,7 @@ func (m *StreamAck) CloneVT() *StreamAck {
 	r.WindowBytes = m.WindowBytes
 	r.StreamId = m.StreamId
 	r.Subscriber = m.Subscriber
+	r.ReceivedDigest = m.ReceivedDigest
 	r.RefillTimestamp = m.RefillTimestamp
 	r.History = m.History.CloneVT()
 	r.FencingToken = m.FencingToken
@@ -337,6 +340,18 @@ func (m *ChangeBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
+	if m.UpToDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UpToDigest))
+		i--
+		dAtA[i] = 0x69
+	}
+	if m.AfterDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AfterDigest))
+		i--
+		dAtA[i] = 0x61
+	}
 	if m.EarliestWallTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestWallTime))
 		i--
@@ -456,6 +471,12 @@ func (m *StreamAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.ReceivedDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReceivedDigest))
+		i--
+		dAtA[i] = 0x69
 	}
 	if m.Subscriber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Subscriber))
@@ -890,6 +911,12 @@ func (m *ChangeBatch) SizeVT() (n int) {
 	if m.EarliestWallTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestWallTime))
 	}
+	if m.AfterDigest != 0 {
+		n += 9
+	}
+	if m.UpToDigest != 0 {
+		n += 9
+	}
 	if m.DeploymentVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeploymentVersion))
 	}
@@ -950,6 +977,9 @@ func (m *StreamAck) SizeVT() (n int) {
 	}
 	if m.Subscriber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Subscriber))
+	}
+	if m.ReceivedDigest != 0 {
+		n += 9
 	}
 	if m.RefillTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefillTimestamp))
@@ -1294,6 +1324,26 @@ func (m *ChangeBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterDigest", wireType)
+			}
+			m.AfterDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AfterDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpToDigest", wireType)
+			}
+			m.UpToDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UpToDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeploymentVersion", wireType)
@@ -1709,6 +1759,16 @@ func (m *StreamAck) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedDigest", wireType)
+			}
+			m.ReceivedDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReceivedDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefillTimestamp", wireType)
@@ -2859,6 +2919,26 @@ func (m *ChangeBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterDigest", wireType)
+			}
+			m.AfterDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AfterDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpToDigest", wireType)
+			}
+			m.UpToDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UpToDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeploymentVersion", wireType)
@@ -3274,6 +3354,16 @@ func (m *StreamAck) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedDigest", wireType)
+			}
+			m.ReceivedDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReceivedDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefillTimestamp", wireType)

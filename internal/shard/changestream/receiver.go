@@ -23,6 +23,8 @@ type Receiver struct {
 
 	// accepted is the end of the gap-free run of batches handed to the log.
 	accepted kv.Timestamp
+	// acceptedDigest and receivedDigest are the commit digests at accepted and at the end of the log, or zero.
+	acceptedDigest, receivedDigest uint64
 	// history is that of the last accepted batch, or the one from which the receiver started.
 	history     *wire.History
 	isTruncated bool
@@ -113,8 +115,31 @@ func (r *Receiver) advance(batch *wire.ChangeBatch) bool {
 	if kv.Timestamp(batch.UpTo) <= r.accepted || isOtherHistory {
 		return false
 	}
+	if r.hasOtherDigest(batch) {
+		return false
+	}
 	r.accepted, r.history, r.isTruncated = kv.Timestamp(batch.UpTo), batch.History, false
+	r.acceptedDigest = batch.UpToDigest
 	return true
+}
+
+// hasOtherDigest reports whether the sender of batch, which extends the stream, has other commits in the same incarnation (H12).
+func (r *Receiver) hasOtherDigest(batch *wire.ChangeBatch) bool {
+	if r.acceptedDigest == 0 || batch.AfterDigest == 0 || batch.UpToDigest == 0 || incarnation.Compare(r.history, batch.History) != incarnation.Prefix {
+		return false
+	}
+	if kv.Timestamp(batch.After) == r.accepted {
+		return batch.AfterDigest != r.acceptedDigest
+	}
+	commits, err := batch.DecodeCommits()
+	return err != nil || batch.UpToDigest-incarnation.DigestCommitsAbove(commits, r.accepted) != r.acceptedDigest
+}
+
+// SetReceivedDigest sets the commit digest at received, which is the end of the log.
+func (r *Receiver) SetReceivedDigest(received kv.Timestamp, digest uint64) {
+	if r.receivedDigest = digest; received == r.accepted {
+		r.acceptedDigest = digest
+	}
 }
 
 // IsTruncated reports whether the primary no longer retains the next batch.
@@ -167,6 +192,7 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 	ack := &wire.StreamAck{
 		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(log.ResolvedTimestamp()), History: log.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp),
 		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID, RefillTimestamp: uint64(r.refillTimestamp), FencingToken: r.token.announced,
+		ReceivedDigest: r.receivedDigest,
 	}
 	if staged := r.refillHistory; staged != nil {
 		ack.History = incarnation.Chain(staged.Incarnations).Describe(kv.MaxTimestamp, kv.Timestamp(staged.End))

@@ -63,8 +63,10 @@ type Sender struct {
 	shard    kv.ShardID
 	timeline uint64
 	source   Source
-	scratch  *wire.Scratch
-	buffer   []byte
+	// computeDigest may be nil.
+	computeDigest func(kv.Timestamp) uint64
+	scratch       *wire.Scratch
+	buffer        []byte
 	// commitHashes describes the commits in buffer.
 	commitHashes []uint64
 
@@ -94,6 +96,11 @@ type inflightBatch struct {
 // NewSender returns a sender without a subscriber.
 func NewSender(env actor.Env, shard kv.ShardID, timeline uint64, source Source, scratch *wire.Scratch) *Sender {
 	return &Sender{env: env, shard: shard, timeline: timeline, source: source, scratch: scratch}
+}
+
+// SetDigestSource makes batches carry the commit digests that computeDigest returns (H12).
+func (s *Sender) SetDigestSource(computeDigest func(kv.Timestamp) uint64) {
+	s.computeDigest = computeDigest
 }
 
 // ReceiveAck starts, restarts or advances the stream.
@@ -241,6 +248,9 @@ func (s *Sender) buildBatch() *wire.ChangeBatch {
 		WallTime: s.source.GetWallTime(upTo), EarliestWallTime: s.source.GetEarliestWallTime(upTo), History: s.source.DescribeHistory(s.sent, upTo, s.commitHashes...),
 	}
 	s.addSamples(batch)
+	if s.computeDigest != nil {
+		batch.AfterDigest, batch.UpToDigest = s.computeDigest(s.sent), s.computeDigest(upTo)
+	}
 	if len(s.buffer) > 0 {
 		batch.Commits = s.scratch.Compress(nil, s.buffer)
 	}

@@ -4,7 +4,8 @@
 // issues them again. So every leader of a primary shard begins by logging a random
 // ID, its incarnation. One leader has one log, and the commits up to a timestamp are
 // final once it is resolved. Two replicas therefore have the same commits up to a
-// timestamp if the same incarnation resolved it.
+// timestamp if the same incarnation resolved it. A memory snapshot gives one leader two logs:
+// commit digests detect that, and Split then restores the rule.
 //
 // Invariants:
 //   - A Chain has no gaps, but may lack its oldest incarnations.
@@ -161,6 +162,7 @@ func replaceInherited(element *wire.Incarnation, hashes []uint64) *wire.Incarnat
 		Id: element.Id, Start: element.Start, Site: element.Site, InheritedUpTo: element.InheritedUpTo, CheckpointTimestamp: element.CheckpointTimestamp,
 		IsAlwaysRecorded: element.IsAlwaysRecorded, FollowsRecovery: element.FollowsRecovery, InheritedCommits: hashes,
 		LeaderNode: element.LeaderNode, LastVote: element.LastVote, AwaitsRestoreCheck: element.AwaitsRestoreCheck,
+		HasDigest: element.HasDigest, UnknownUpTo: element.UnknownUpTo,
 	}
 }
 

@@ -115,6 +115,7 @@ func PlanRollback(standbySite string, standby, primary *wire.History) *wire.Roll
 	if rollback.CommonTimestamp == 0 {
 		rollback.UnknownUpTo = findUnknownEnd(standby, primary)
 	}
+	rollback.UnknownUpTo = max(rollback.UnknownUpTo, restored.first.GetUnknownUpTo(), original.first.GetUnknownUpTo())
 	return rollback
 }
 

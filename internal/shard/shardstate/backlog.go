@@ -41,6 +41,7 @@ func (s *State) applyChangeBatch(batch *wire.ChangeBatch) {
 		return
 	}
 	s.incarnations, batch.History = s.incarnations.Extend(kv.Timestamp(batch.After), batch.History), nil
+	s.digests = commitDigests{fixed: DigestPoint{s.resolved, batch.UpToDigest}}
 	s.addBatchSamples(batch)
 	batch.SampleTimestampOffsets, batch.SampleWallTimeOffsets = nil, nil
 	s.backlog.batches = append(s.backlog.batches, batch)

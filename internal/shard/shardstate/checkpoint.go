@@ -112,6 +112,7 @@ func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error)
 	s.wallTimes = []wallTimeSample{{s.resolved, state.EarliestWallTime, state.WallTime}}
 	s.refillWallTime, s.incarnations = state.RefillWallTime, state.Incarnations
 	s.logIndex, s.uncheckedEpoch = decodeLogIndex(state.LogIndex), kv.Epoch(state.UncheckedEpoch)
+	s.digests = decodeCommitDigests(state.CommitDigests)
 	for _, body := range state.Prepares {
 		if _, err := s.prepares.add(body); err != nil {
 			return nil, err
@@ -138,6 +139,7 @@ func (s *State) describe(position *wire.LogPosition) *wire.ShardCheckpoint {
 		ClosedTimestamp: uint64(s.closed), ResolvedTimestamp: uint64(s.resolved), GcThreshold: uint64(s.gcThreshold),
 		LastLostSequence: s.lastLostSequence, WallTime: s.GetWallTime(s.resolved), EarliestWallTime: s.GetEarliestWallTime(s.resolved),
 		RefillWallTime: s.refillWallTime, Incarnations: s.incarnations, LogIndex: s.logIndex.encode(), UncheckedEpoch: uint64(s.uncheckedEpoch),
+		CommitDigests: s.digests.encode(),
 	}
 	for prepare := range s.ListPrepares() {
 		state.Prepares = append(state.Prepares, prepare.body)

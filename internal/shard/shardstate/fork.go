@@ -77,6 +77,10 @@ func (s *State) fork(passed *PassedFork, next *wire.Mode) error {
 	if err := s.ApplyUpTo(forkTimestamp, math.MaxInt); err != nil {
 		return err
 	}
+	forkDigest, err := s.computeForkDigest(forkTimestamp)
+	if err != nil {
+		return err
+	}
 	cause := loss{timeline: s.mode.Timeline, forkTimestamp: forkTimestamp, isDiverged: next.IsDiverged}
 	s.saveCommits(s.removeCommitsAbove(forkTimestamp), cause)
 	for _, batch := range s.backlog.batches {
@@ -102,6 +106,7 @@ func (s *State) fork(passed *PassedFork, next *wire.Mode) error {
 	} else {
 		s.resetTimestamps(min(s.resolved, forkTimestamp))
 	}
+	s.digests.fixed = forkDigest
 	return nil
 }
 
@@ -117,7 +122,7 @@ func (s *State) removeCommitsAbove(timestamp kv.Timestamp) []kv.Commit {
 
 // resetTimestamps makes resolved the end of the shard's history.
 func (s *State) resetTimestamps(resolved kv.Timestamp) {
-	s.backlog = backlog{}
+	s.backlog, s.digests = backlog{}, commitDigests{}
 	s.resolved, s.closed, s.lastCommit = resolved, resolved, min(s.lastCommit, resolved)
 	s.incarnations = s.incarnations.Truncate(s.getHistoryEnd())
 	if s.staleness == nil {

@@ -55,6 +55,9 @@ func (s *State) beginIncarnation(announced incarnation.Chain) {
 		s.incarnations = predecessors
 	}
 	s.incarnations = s.incarnations.Append(next)
+	if next.HasDigest && s.digests.sum == 0 {
+		s.digests.sum, s.digests.start = next.Id, s.resolved
+	}
 }
 
 // GetRollbackCount returns the number of rollback records that have taken effect since Open.

@@ -21,19 +21,20 @@ const (
 
 // A record is a kind byte followed by its fields. Integers are big-endian.
 const (
-	recordCommit        byte = 1   // commit
-	recordPrepare       byte = 2   // length, then: commit (with the vote as its timestamp), read keys, read ranges
-	recordDecision      byte = 3   // ID, commit timestamp or zero
-	recordClose         byte = 4   // timestamp, wall times before and after its epoch was issued
-	recordGCThreshold   byte = 5   // timestamp
-	recordMode          byte = 6   // length, wire.Mode
-	recordChangeBatch   byte = 7   // length, wire.ChangeBatch
-	recordDiscardLost   byte = 8   // sequence
-	recordRefill        byte = 9   // timestamp
-	recordRollback      byte = 100 // length, wire.Rollback
-	recordRecovery      byte = 101 // length, wire.Recovery
-	recordShippingHold  byte = 102 // epoch
-	recordDivergedBatch byte = 103 // length, wire.LostBatch
+	recordCommit           byte = 1   // commit
+	recordPrepare          byte = 2   // length, then: commit (with the vote as its timestamp), read keys, read ranges
+	recordDecision         byte = 3   // ID, commit timestamp or zero
+	recordClose            byte = 4   // timestamp, wall times before and after its epoch was issued
+	recordGCThreshold      byte = 5   // timestamp
+	recordMode             byte = 6   // length, wire.Mode
+	recordChangeBatch      byte = 7   // length, wire.ChangeBatch
+	recordDiscardLost      byte = 8   // sequence
+	recordRefill           byte = 9   // timestamp
+	recordRollback         byte = 100 // length, wire.Rollback
+	recordRecovery         byte = 101 // length, wire.Recovery
+	recordShippingHold     byte = 102 // epoch
+	recordDivergedBatch    byte = 103 // length, wire.LostBatch
+	recordIncarnationSplit byte = 110 // length, wire.IncarnationSplit
 )
 
 var errTruncatedRecord = errors.New("record is truncated")
@@ -113,6 +114,11 @@ func (b *EntryBuilder) AddIncarnation(next *wire.Incarnation, predecessors []*wi
 	const maxPredecessorCount = 32
 	recent := predecessors[max(len(predecessors)-maxPredecessorCount, 0):]
 	b.AddChangeBatch(&wire.ChangeBatch{History: &wire.History{Incarnations: append(slices.Clip(recent), next)}})
+}
+
+// AddIncarnationSplit adds a record that renames the end of an incarnation. It needs deployment version 3.
+func (b *EntryBuilder) AddIncarnationSplit(split *wire.IncarnationSplit) {
+	b.records = kv.AppendField(append(b.records, recordIncarnationSplit), wire.Marshal(split))
 }
 
 // AddRollback adds a record that removes a standby's commits that its primary lacks. It needs deployment version 2.

@@ -40,7 +40,7 @@ func (s *State) markStale(validUpTo kv.Timestamp) {
 	}
 	staleness.ValidUpTo, staleness.historyEnd = min(staleness.ValidUpTo, validUpTo), min(staleness.historyEnd, validUpTo)
 	s.staleness, s.marks, s.backlog, s.applied = &staleness, nil, backlog{}, 0
-	s.logIndex = logIndex{}
+	s.logIndex, s.digests = logIndex{}, commitDigests{}
 }
 
 func (s *State) applyRefill(timestamp kv.Timestamp) {

@@ -59,6 +59,7 @@ type State struct {
 	backlog backlog
 	// incarnations identify the history up to getHistoryEnd.
 	incarnations  incarnation.Chain
+	digests       commitDigests
 	rollbackCount int
 	// recovery is nil unless the shard awaits the fork that follows `node recover`.
 	recovery       *recoveryState
@@ -169,6 +170,12 @@ func (s *State) applyRecord(reader *recordReader, observe Observer) error {
 			return fmt.Errorf("decode a recovery record: %w", err)
 		}
 		s.applyRecovery(recovery)
+	case recordIncarnationSplit:
+		split := &wire.IncarnationSplit{}
+		if err := split.UnmarshalVT(reader.readField()); err != nil {
+			return fmt.Errorf("decode an incarnation split record: %w", err)
+		}
+		s.incarnations = s.incarnations.Split(split)
 	case recordShippingHold:
 		s.uncheckedEpoch = kv.Epoch(reader.readUint64())
 	case recordDivergedBatch:
@@ -238,6 +245,9 @@ func (s *State) applyDecision(id kv.TxnID, commitTimestamp kv.Timestamp) Status 
 func (s *State) storeCommit(commit kv.Commit) Status {
 	result := outcome{commit.Timestamp, commit.Fingerprint}
 	s.store.Apply(commit)
+	if s.digests.sum != 0 {
+		s.digests.sum += incarnation.DigestCommit(commit)
+	}
 	s.outcomes.add(commit.ID, result)
 	s.lastCommit = max(s.lastCommit, commit.Timestamp)
 	return result.getStatus()

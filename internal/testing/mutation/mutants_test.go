@@ -541,6 +541,21 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
+		name: "H12 a leader ignores another digest", test: "TestPrimaryResumedFromMemorySnapshotDetectsLostHistory",
+		original:    `if ack.ReceivedDigest == 0 ||`,
+		replacement: `if true ||`,
+	},
+	{
+		name: "H12 a standby accepts a batch after another digest", test: "TestStandbyRefusesBatchOfResumedPrimary",
+		original:    `if r.hasOtherDigest(batch) {`,
+		replacement: `if false {`,
+	},
+	{
+		name: "H12 a fork keeps no digest", test: "TestResumedPrimaryExportsItsCommitBelowTheFork",
+		original:    `s.digests.fixed = forkDigest`,
+		replacement: `_ = forkDigest`,
+	},
+	{
 		name: "P8 a transaction stays two entries", test: "TestUndecidedPartJoinsTheEntryOfItsCommit",
 		original:    `case isDecided(id, entry):`,
 		replacement: `case false && isDecided(id, entry):`,
