@@ -17,7 +17,8 @@ the standby may have the same commits, and an operator may keep it.
 - A rejoined shard served the batches once it had passed its own fork. That can be below the site's, and a live commit was exported (seed 15, from a stopped copy).
 
 **What remains.** A second majority could hand over only 16 MiB per shard, until [the spool](bug-second-majority-export-limit.md).
-If the two histories have no common incarnation within the last 1,024, nothing says which rows differ. Only the delta is exported then, with unknown outcomes.
+If the two histories have no common incarnation within the last 1,024, nothing says which rows differ. The delta then has unknown outcomes, and all rows follow, of which the collector omits the live ones (`TestDivergedReplicaWithoutCommonIncarnationExportsItsRows`).
+A replica without evidence of a divergence exports no rows. It may only have missed 1,024 leader changes, and each outdated row would get an entry.
 An operator who empties a majority's disks before its export has ended destroys the last copy.
 
 **Cost.** The shard has one replica fewer until the export ends, at one page per 100 ms or more, and the export pauses while 16 MiB are unmerged. One record kind and two messages, at deployment version 3.

@@ -64,6 +64,9 @@ func (r *Replica) IsRemoved() bool {
 	return r.joining.isNodeRemoved || r.recovery.HasDiverged() || isRemoved && !r.members.isPlaced(r.id)
 }
 
+// HasDiverged reports whether there is evidence that the replica has committed an entry which its group lacks.
+func (s *replicaState) HasDiverged() bool { return s.recovery.HasDiverged() }
+
 // MarkRemoved makes IsRemoved true without an order from the group, because the node has left its site.
 func (r *Replica) MarkRemoved() { r.joining.isNodeRemoved = true }
 

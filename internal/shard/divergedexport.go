@@ -155,7 +155,11 @@ func (e *divergedExport) openSources(logTail *shardstate.LogTail, kept *wire.His
 	}
 	switch {
 	case e.state.CheckpointTimestamp() <= e.common:
+	case isUnknown && (!e.isClosed || e.raft.HasDiverged()):
+		// The collector omits the rows that the kept history has too.
+		e.openRows()
 	case isUnknown:
+		// Without evidence of a divergence, the replica has only been away for long, and its rows are outdated.
 		e.env.Logger().Warn("the diverged replica's tables are not exported, because its history and the leader's do not overlap", "shard", e.shard)
 	default:
 		e.commits = changehistory.NewLostReader(e.state.NewPassedFork(e.common), e.store, e.raft.GetAppliedLog(), e.scratch.Clone())
@@ -230,10 +234,14 @@ func (e *divergedExport) readPage() {
 func (e *divergedExport) endCommits() {
 	if gap := e.commits.DescribeGap(); gap != nil {
 		e.env.Logger().Warn("exporting rows, because some diverged transactions are not retained", "shard", e.shard, "cause", gap)
-		e.snapshot = e.store.Freeze()
-		e.rows = e.snapshot.NewChangeReader(e.common)
+		e.openRows()
 	}
 	e.commits = nil
+}
+
+func (e *divergedExport) openRows() {
+	e.snapshot = e.store.Freeze()
+	e.rows = e.snapshot.NewChangeReader(e.common)
 }
 
 func (e *divergedExport) queuePage(batches []*wire.ChangeBatch) {

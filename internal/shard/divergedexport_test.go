@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
@@ -141,4 +143,22 @@ func TestDivergedReplicaExportsUndecidedPrepareAsUncertain(t *testing.T) {
 		c.advance(time.Second)
 	})
 	require.Equal(t, []string{"in-doubt uncertain=true"}, c.describeLostCommits())
+}
+
+// The lost history has had so many leaders that node 1 has dropped every incarnation of the kept one.
+func TestDivergedReplicaWithoutCommonIncarnationExportsItsRows(t *testing.T) {
+	t.Parallel()
+	const leaderChangeCount = 1100
+	c := newClusterAtVersion3(t)
+	c.rollBackMajority(func() {
+		c.liftLimit()
+		c.commit(newPut("order", "1"))
+		for index := range leaderChangeCount {
+			nodes := [][]uint32{{2, 1, 3}, {1, 2, 3}}[index%2]
+			c.updateSite(c.primary, func(state *wire.SiteState) { state.Shards[0].Nodes = nodes })
+			c.waitUntil("the leader change", 10*time.Second, func() bool { return c.findLeader(c.primary) == c.getNode(kv.NodeID(nodes[0])) })
+		}
+		c.advance(timing.LiftedRetention + 2*timing.IdleCheckpointInterval)
+	})
+	require.Contains(t, c.describeLostCommits(), "order uncertain=false")
 }
