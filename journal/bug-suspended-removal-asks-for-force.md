@@ -6,7 +6,7 @@
 
 **Cause.** `acceptIfAllExported` did not set `Force` while the lag limit was lifted. The standby's new control leader has no report of the dead node's shards, and refuses while the primary records tombstones.
 
-**Fix.** Under a lifted limit, the command also sets `Force` if the primary has a visible cut on its timeline. The standby has then rejoined, and has sent its counts.
+**Fix.** Whatever the limit, the command sets `Force` if the primary has a visible cut on its timeline. The standby has then rejoined, and has sent its counts.
 
 **Rejected design.** Setting `Force` under every lifted limit could lose commits, because the primary also counts none before it has heard of the rejoin.
 

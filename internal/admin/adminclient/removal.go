@@ -116,6 +116,11 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 	if index < 0 {
 		return fmt.Errorf("nodes %v may hold the only copy of some shards, and no primary that could refill them has replied", silentNodes)
 	}
+	// A standby that has not followed the primary's fork may not even know of it.
+	hasFollowed := func(reply Reply) bool { return slices.Contains(reply.Status.Timelines, replies[index].Status.Timeline) }
+	if !request.Force && !slices.ContainsFunc(selectSurvivors(replies, silentNodes), hasFollowed) {
+		return newUnexportedCommitsError(site)
+	}
 	if err := checkUnexportedCommits(ctx, config, replies[index].Status, request); err != nil {
 		return err
 	}
@@ -173,8 +178,12 @@ func checkUnexportedCommits(ctx context.Context, config client.Config, primary *
 	if isFound && current.Status.Role == plimsollv1.SiteRole_PRIMARY && current.Status.Available && acceptIfAllExported(current.Status, request) {
 		return nil
 	}
+	return newUnexportedCommitsError(primary.OtherSite)
+}
+
+func newUnexportedCommitsError(site string) error {
 	return fmt.Errorf("the silent nodes of site %q may hold lost commits that are not in the reconciliation log yet: "+
-		"start them and repeat the command, or pass --force to give those commits up", primary.OtherSite)
+		"start them and repeat the command, or pass --force to give those commits up", site)
 }
 
 // acceptIfAllExported reports whether primary knows of no unexported commit, and sets request.Force if it would know of any.
@@ -183,8 +192,7 @@ func acceptIfAllExported(primary *plimsollv1.SiteStatus, request *plimsollv1.Pro
 		return false
 	}
 	// A primary that has not heard of the rejoin counts none either. A visible cut shows that it has, because each timeline starts without one.
-	standby := primary.GetStandby()
-	request.Force = primary.Available && (standby.GetLimitLiftedReason() == "" || standby.GetVisibleCut() != 0)
+	request.Force = primary.Available && primary.GetStandby().GetVisibleCut() != 0
 	return true
 }
 

@@ -53,6 +53,9 @@ func (l *leader) listShardsWithUnexportedCommits(lostNodes []uint32) (shards []u
 	mayBeExporting := mode.ForkTimestamp != 0 && slices.ContainsFunc(l.state.Remote.GetTimelines(), func(timeline *wire.Timeline) bool {
 		return timeline.Tombstones == wire.Timeline_RECORDING
 	})
+	// No report counts the commits above a fork that the site has yet to follow.
+	remote := l.state.Remote.GetTimelines()
+	awaitsFork := len(remote) > 0 && !slices.ContainsFunc(l.state.Timelines, func(timeline *wire.Timeline) bool { return timeline.Id == remote[len(remote)-1].Id })
 	// The shards that `rejoin --lost` has given up never report.
 	awaitsDestroyedShards := mode.ExportsPrepares && isRunning(l.state.SiteProcedure)
 	isLost := func(voters []uint32) bool { return len(placement.Subtract(voters, lostNodes)) == 0 }
@@ -68,7 +71,7 @@ func (l *leader) listShardsWithUnexportedCommits(lostNodes []uint32) (shards []u
 			// A stale base exports its rows during its refill.
 			mayHoldCommits = entry.LostBatchCount > 0 || entry.BaseStale && mayHoldCommits
 		}
-		if mayHoldCommits && (needsIntactDisk || slices.ContainsFunc(group.ListPossibleVoters(), isLost)) {
+		if (mayHoldCommits || awaitsFork && !isDestroyed) && (needsIntactDisk || slices.ContainsFunc(group.ListPossibleVoters(), isLost)) {
 			shards = append(shards, uint32(shard))
 		}
 	}

@@ -92,3 +92,14 @@ func TestRemovalTrustsOnlySurvivorsWithALeader(t *testing.T) {
 	entry.receivedAt -= timing.ShardReportTimeout
 	require.Equal(t, []uint32{0}, l.listShardsWithUnexportedCommits(follower))
 }
+
+func TestRemovalDistrustsReportsFromBeforeAnAwaitedFork(t *testing.T) {
+	s, host := newSingleReplicaStandby(t)
+	s.report(10, 10, nil)
+	l, nodes := s.getLeader().agent.leader, []uint32{uint32(host.id)}
+	l.state = l.state.CloneVT()
+	l.state.Remote = &wire.SiteSummary{Timelines: l.state.CloneVT().Timelines}
+	require.Empty(t, l.listShardsWithUnexportedCommits(nodes))
+	l.state.Remote.Timelines = append(l.state.Remote.Timelines, &wire.Timeline{Id: l.state.Mode.Timeline + 1, ForkTimestamp: 5})
+	require.Contains(t, l.listShardsWithUnexportedCommits(nodes), uint32(0))
+}
