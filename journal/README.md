@@ -77,6 +77,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A client that disconnected during a large commit leaked the node's request memory](bug-disconnect-leaks-request-budget.md)
 - [A second forced failover made a dismissed entry pending again, and `apply --all` applied it](bug-dismissed-entry-applied.md)
 - [A dismissed or applied transaction got a second entry after `node recover`, and `apply --all` wrote it](bug-dismissed-undecided-entry-returns.md)
+- [A restored reconciliation log kept two entries for one transaction](bug-restored-entries-never-joined.md)
 - [A diverged replica's cross-shard commit was exported as several incomplete entries](bug-diverged-commit-splits-entry.md)
 - [Only 16 MiB of a given-up majority's commits were exported](bug-second-majority-export-limit.md)
 - [A replica with the last copy of acknowledged commits was deleted without an export](bug-diverged-replica-exports-nothing.md)

@@ -48,7 +48,6 @@ func (f *splitFinder) addEntry(entry *pb.LostTransaction) {
 	if isPending && isSettled {
 		f.unmarked = append(f.unmarked, id)
 	}
-	mayHaveOtherParts := len(entry.MissingShards) > 0 || uint64(id.timestamp) == entry.ForkTimestamp+1 || len(f.undecided[request]) > 0
 	switch {
 	case isPurged(entry):
 		if id == id.getRequestID() {
@@ -59,7 +58,8 @@ func (f *splitFinder) addEntry(entry *pb.LostTransaction) {
 			f.decided = append(f.decided, splitEntry{source, id, true, isSettled})
 		}
 		delete(f.undecided, request)
-	case (isPending || isSettled) && mayHaveOtherParts:
+	case isPending || isSettled:
+		// Even an entry without missing shards can be a copy of a later, decided one.
 		f.undecided[request] = append(f.undecided[request], id)
 	}
 }

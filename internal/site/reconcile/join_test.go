@@ -158,3 +158,19 @@ func TestEntriesThatAreNotJoinedApplyOnce(t *testing.T) {
 	s.requireApply("same transaction", true, undecided)
 	s.requireValue("a", "1")
 }
+
+// A restore zeroes the fork timestamp, from which the ID of an undecided entry is derived.
+func TestRestoredUndecidedEntryJoinsTheEntryOfItsCommit(t *testing.T) {
+	for _, isUncertain := range []bool{false, true} {
+		source, target := newMemorySite(t), newMemorySite(t)
+		if isUncertain {
+			source.mergeUncertainPrepare(0, newWrite(160, "add a 1"))
+			source.mergeUncertainPrepare(1, newWrite(160, "add b 1"))
+		} else {
+			source.mergeBothParts(true)
+		}
+		source.mergeBothParts(false)
+		require.NoError(t, target.log.Restore(t.Context(), &pb.RestoreLostTransactionsRequest{Rows: source.scanRows(KeyRange()).Rows}))
+		target.requirePendingCount(1, 0)
+	}
+}

@@ -2,26 +2,10 @@
 # `node recover` runs while the link is cut, and the operator dismisses the entries that have an unknown outcome.
 # The link then returns, and the standby exports its own copies of the same transactions.
 # CONTROL=1 heals the link before the dismissal of those transactions.
-source internal/testing/scenarios/testdata/lib/common.sh || exit 2
+source "$(dirname "$0")/../lib/common.sh" || exit 2
+source "$script_directory/../lib/transaction_load.sh" || exit 2
 cli_timeout_seconds=60
 
-# generate_load DURATION_SECONDS commits transactions that each add 1 to three new keys.
-generate_load() {
-	python3 - "$(get_address 1 http_address)" "$1" <<-'PYTHON'
-		import base64, http.client, itertools, json, sys, threading, time
-		deadline, indexes = time.time() + float(sys.argv[2]), itertools.count()
-		def run_worker():
-		    connection = http.client.HTTPConnection(sys.argv[1], timeout=20)
-		    while time.time() < deadline:
-		        index = next(indexes)
-		        keys = [base64.b64encode(f"account/{index}/{part}".encode()).decode() for part in range(3)]
-		        connection.request("POST", "/v1/KeyValue/Commit", json.dumps({"mutations": [{"kind": "ADD", "key": key, "amount": 1} for key in keys]}))
-		        connection.getresponse().read()
-		workers = [threading.Thread(target=run_worker) for _ in range(48)]
-		for worker in workers: worker.start()
-		for worker in workers: worker.join()
-	PYTHON
-}
 export_entries() { run_cli reconcile export >"$directory/entries.jsonl"; }
 # The marker's commit reaches the log only through the standby.
 has_standby_entries() { run_cli status --check && export_entries && grep -q '"marker"' "$directory/entries.jsonl"; }
