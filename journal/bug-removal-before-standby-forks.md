@@ -7,7 +7,7 @@
 **Cause.** A standby with a leaderless shard cannot follow the new timeline. Both sites then counted no lost commits, because no shard had forked yet.
 
 **Fix.** Until the standby has followed, its control leader takes every shard to hold lost commits. The command compares the sites' timelines itself, because the standby may not have heard of the fork,
-and sets `Force` only if the primary has a visible cut.
+and sets `Force` only if the primary has a visible cut. The primary counts the shards of such a standby as unreported, so the `reconcile` commands warn.
 
 **Cost.** In that state the removal needs `--force` even if the node stopped below the fork.
 

@@ -40,13 +40,13 @@ func (m *shardMonitor) countUnreportedShards() (count uint32) {
 	return count
 }
 
-// countUnreportedStandbyShards is like countUnreportedShards for the standby of this timeline.
+// countUnreportedStandbyShards is like countUnreportedShards for the standby.
 func (m *shardMonitor) countUnreportedStandbyShards() uint32 {
 	timeline, details, remote := m.state.Mode.Timeline, m.link.details, m.state.Remote
 	if m.link.getStandbyProgress(timeline) == nil {
 		// After a restart, only the replicated summary shows that the other site has rejoined.
-		hasRejoined := remote.GetRole().IsStandby() && len(remote.Timelines) > 0 && remote.Timelines[len(remote.Timelines)-1].Id == timeline
-		if !hasRejoined || m.state.GetTombstoneState() != wire.Timeline_RECORDING {
+		// A standby of an earlier timeline follows by itself, and then exports its commits above the fork.
+		if !remote.GetRole().IsStandby() || m.state.GetTombstoneState() != wire.Timeline_RECORDING {
 			return 0
 		}
 	} else if details != nil && (details.Timeline == timeline || details.Timeline == 0) {

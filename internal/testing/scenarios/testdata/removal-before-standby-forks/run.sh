@@ -7,6 +7,7 @@ cli_timeout_seconds=60 commit_count=40 node=5
 
 count_exported_rows() { run_cli reconcile export | jq --slurp '[.[].mutations[].key] | unique | length'; }
 has_all_entries() { [ "$(count_exported_rows)" -ge $commit_count ]; }
+is_log_reported_incomplete() { run_cli reconcile list 2>&1 | grep 'have not reported whether they hold lost commits'; }
 
 run_step run_cli local up --shards 8 --memory 512MiB --standby-nodes "${NODE_COUNT:-3}"
 wait_until run_cli status --check
@@ -20,6 +21,7 @@ run_step run_cli node recover --lost 1,2 --force
 run_step run_cli local restart 1 2
 ! is_control_run || run_step run_cli local restart "$node"
 sleep 3
+is_control_run || poll_until 20 is_log_reported_incomplete || report_failure "reconcile list does not warn of missing entries"
 
 outcome="succeeded without --force"
 if ! run_cli node remove "$node" >"$directory/step.log" 2>&1; then
