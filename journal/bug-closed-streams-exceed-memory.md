@@ -11,3 +11,13 @@
 **Cost.** Such a call keeps its slot for up to 10 s per started MiB. The client could not have seen the trailers sooner.
 
 **Test.** The scenario `closed-streams-exceed-memory`.
+
+## The responses of closed connections
+
+The scenario still peaked at 508 to 551 MiB, and its live heap grew with each round of closed connections, from 210 to 410 MiB.
+
+**Cause.** gRPC does not free the queued messages of a closed connection. A heap dump showed that its stopped deadline timers, which the runtime removes lazily, kept them reachable.
+
+**Fix.** A large response is in a `responseBuffer`, whose data the call discards once the connection is closed. Eight runs peaked at 433 to 463 MiB. The node's own timers no longer refer to the stream either, which alone did not help.
+
+**Limit.** Small responses and those of feeds still stay until the runtime removes such a timer.

@@ -2,11 +2,9 @@ package server
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
@@ -121,19 +119,20 @@ type feedSender struct {
 	encoder grpccodec.WatchEncoder
 	// queued belongs to gRPC until freed is closed. freed is nil if nothing is queued.
 	queued, spare []byte
-	freed         freeNotifier
+	freed         <-chan struct{}
 }
 
 func (s *feedSender) send(ctx context.Context, response *pb.WatchResponse) error {
-	encoded, err := s.encoder.Encode(slices.Grow(wire.ReuseBuffer(s.spare), minTrackedBufferBytes), response)
+	encoded, err := s.encoder.Encode(wire.ReuseBuffer(s.spare), response)
 	if err != nil {
 		return err
 	}
 	if s.waitUntilSent(ctx); ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	s.spare, s.queued, s.freed = s.queued, encoded, make(freeNotifier)
-	return s.stream.SendMsg(grpccodec.Encoded{mem.NewBuffer(&encoded, s.freed)})
+	buffer := newResponseBuffer(encoded)
+	s.spare, s.queued, s.freed = s.queued, encoded, buffer.freed
+	return s.stream.SendMsg(grpccodec.Encoded{buffer})
 }
 
 func (s *feedSender) waitUntilSent(ctx context.Context) {

@@ -24,7 +24,7 @@ type messageBody struct {
 
 // openBody starts to read a message of length bytes. The caller must call close.
 func (s *limitedStream) openBody(length int) messageBody {
-	return messageBody{stream: s, remainingBytes: length, timer: time.AfterFunc(timing.TransferChunkTimeout, s.closeConnection), reportTime: time.Now()}
+	return messageBody{stream: s, remainingBytes: length, timer: s.startCloseTimer(timing.TransferChunkTimeout), reportTime: time.Now()}
 }
 
 func (b *messageBody) close() { b.timer.Stop() }

@@ -24,9 +24,6 @@ import (
 // A connection is closed if it moves less than transferChunkBytes of a message in timing.TransferChunkTimeout.
 const transferChunkBytes = 1 << 20
 
-// gRPC reports when it has freed a buffer only if that is large enough to pool.
-const minTrackedBufferBytes = 4 << 10
-
 // messageReader is implemented by gRPC's transport stream. ServerStream.RecvMsg
 // buffers a whole message before the server can learn its length.
 type messageReader interface {
@@ -131,7 +128,12 @@ func (s *limitedStream) readBody(length int, reservation requestReservation) ([]
 	return encoded, err
 }
 
-func (s *limitedStream) closeConnection() { s.conn.Close() }
+// startCloseTimer closes the connection after timeout. The runtime can keep a stopped timer until its deadline,
+// so the callback must not refer to s, through which all unsent messages of a closed connection stay reachable.
+func (s *limitedStream) startCloseTimer(timeout time.Duration) *time.Timer {
+	conn := s.conn
+	return time.AfterFunc(timeout, func() { conn.Close() })
+}
 
 // sizedMessage is a message of the public API.
 type sizedMessage interface {
@@ -146,7 +148,7 @@ func (s *limitedStream) SendMsg(message any) error {
 		return s.sendAndWait(sized)
 	}
 	if s.awaitsAllResponses {
-		encoded, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, minTrackedBufferBytes), message.(proto.Message))
+		encoded, err := proto.Marshal(message.(proto.Message))
 		if err != nil {
 			return err
 		}
@@ -180,22 +182,22 @@ func (s *limitedStream) sendAndWait(message sizedMessage) error {
 }
 
 func (s *limitedStream) sendEncodedAndWait(encoded []byte) error {
-	timer := time.AfterFunc(timing.TransferChunkTimeout*time.Duration(len(encoded)/transferChunkBytes+1), s.closeConnection)
+	timer := s.startCloseTimer(timing.TransferChunkTimeout * time.Duration(len(encoded)/transferChunkBytes+1))
 	defer timer.Stop()
-	freed, isTracked := make(freeNotifier), !mem.IsBelowBufferPoolingThreshold(cap(encoded))
-	if err := s.ServerStream.SendMsg(grpccodec.Encoded{mem.NewBuffer(&encoded, freed)}); err != nil || !isTracked {
+	buffer := newResponseBuffer(encoded)
+	defer func() {
+		if s.conn.IsReleased() {
+			s.conn.Close() // Another goroutine's Close may not have reached the socket yet.
+			buffer.discardData()
+		}
+	}()
+	if err := s.ServerStream.SendMsg(grpccodec.Encoded{buffer}); err != nil {
 		return err
 	}
 	select {
-	case <-freed:
+	case <-buffer.freed:
 		return nil
 	case <-s.ctx.Done():
 		return status.FromContextError(s.ctx.Err()).Err()
 	}
 }
-
-// freeNotifier is a mem.BufferPool for one buffer. It is closed when that buffer is freed.
-type freeNotifier chan struct{}
-
-func (freeNotifier) Get(length int) *[]byte { return new(make([]byte, length)) }
-func (freed freeNotifier) Put(*[]byte)      { close(freed) }
