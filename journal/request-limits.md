@@ -81,6 +81,9 @@ Those limits bound memory. They admit 32 MiB per node, which is seconds of work 
 
 In the last row, the eight processes saturate the core before the writers start. With one core the drill's own process is short of CPU too, and sent as few as 162 of 1,000 probes.
 
+That remains open, as the scenario `large-writes-starve-small-requests`. A pause after every slow commit at the minimum window was tried and dropped: 0 of 6 runs failed, against 3 of 10, but it changes nothing for commits of 16 MiB, which also fail the probe.
+On one shared core, the probe's p99 is 0.8 to 2.1 s beside two callers of those, and its timeout is 2 s. The window already admits only one per node, so a fix must let small commits overtake a large one in the connections, workers and logs.
+
 ## The cost for small requests
 
 `plimsoll bench --workload freight --rate 60000 --duration 10s --scale 0.05` on 32 cores, alternating, in µs of the primary's CPU per commit:

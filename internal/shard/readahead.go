@@ -26,7 +26,8 @@ func (rd *read) loadAhead() {
 	remainingBytes, keyCount, maxFirstBytes := rd.getByteLimit()-rd.byteCount, minReadAheadKeyCount, math.MaxInt
 	valueCount := len(rd.result.Values)
 	if expectedBytes := max(rd.byteCount/max(valueCount, 1), rd.server.sizeHints.get(keys[0])); valueCount > 0 || expectedBytes > 0 {
-		keyCount = min(remainingBytes/(expectedBytes+1)+1, maxReadAheadKeyCount)
+		// A skipped value is still read from the disk, so a mean of few values justifies only few keys.
+		keyCount = min(remainingBytes/(expectedBytes+1)+1, max(valueCount, 1)*minReadAheadKeyCount, maxReadAheadKeyCount)
 	}
 	if rd.request.StrictByteLimit {
 		maxFirstBytes = max(remainingBytes, maxAlwaysLoadedBytes)

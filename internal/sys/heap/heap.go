@@ -59,12 +59,16 @@ func Start(ctx context.Context, budgetBytes int64, getUsedBytes func() int64) *A
 func manage(ctx context.Context, s sizer, account *Account, pages *prefaulter) {
 	ticker := time.NewTicker(adjustInterval)
 	defer ticker.Stop()
+	defer debug.SetMemoryLimit(math.MaxInt64)
 	for {
 		current := readUsage()
 		account.limitBytes.Store(s.updateAccountLimit(current, account.getUsedBytes()))
-		// Setting the percentage stops the world, so small deviations are left alone.
+		// Setting the percentage or the limit stops the world, so small deviations are left alone.
 		if target := s.update(current); current.goalBytes < target*15/16 || current.goalBytes > target*17/16 {
 			debug.SetGCPercent(int(100 * (target - current.liveBytes) / current.liveBytes))
+		}
+		if limit := s.computeMemoryLimit(current); current.limitBytes < limit*31/32 || current.limitBytes > limit*33/32 {
+			debug.SetMemoryLimit(limit)
 		}
 		pages.request(s.planResidence(current))
 		select {
@@ -83,13 +87,15 @@ type usage struct {
 	overheadBytes int64
 	// retainedBytes is the heap's objects and free pages, without those that the runtime has returned to the system.
 	retainedBytes int64
+	// runtimeBytes is all memory that counts against limitBytes, the runtime's memory limit.
+	runtimeBytes, limitBytes int64
 }
 
 func readUsage() usage {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
-		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/gomemlimit:bytes"},
 	}
 	metrics.Read(samples)
 	get := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
@@ -98,6 +104,7 @@ func readUsage() usage {
 	return usage{
 		liveBytes: max(get(0), minLiveBytes), goalBytes: get(1), allocatedBytes: get(2), collectionCount: get(3),
 		overheadBytes: max(machine.GetResidentBytes(), get(4)-get(7)) - get(5) - get(6), retainedBytes: get(5) + get(6),
+		runtimeBytes: get(4) - get(7), limitBytes: get(8),
 	}
 }
 
@@ -143,4 +150,10 @@ func (s *sizer) update(current usage) int64 {
 	// and turn an exceeded budget into an outage.
 	s.targetBytes = max(s.targetBytes, current.liveBytes+max(current.liveBytes/4, minGarbageBytes))
 	return s.targetBytes
+}
+
+// computeMemoryLimit returns the runtime's memory limit, which bounds the heap until the next update. The GC percentage alone would
+// multiply a burst of live data. The limit is always above the target, so it cannot keep the collector running continuously.
+func (s *sizer) computeMemoryLimit(current usage) int64 {
+	return current.runtimeBytes - current.retainedBytes + max(s.getMaxHeapBytes(current), s.targetBytes)/7*8
 }

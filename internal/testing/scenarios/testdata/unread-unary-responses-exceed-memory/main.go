@@ -21,8 +21,8 @@ const (
 	callCount  = 3000
 	valueBytes = 15 << 10
 	budgetMiB  = 256
-	// maxResidentMiB tolerates an overshoot of 50%.
-	maxResidentMiB = budgetMiB * 3 / 2
+	// maxResidentMiB tolerates an overshoot of 10%.
+	maxResidentMiB = budgetMiB * 11 / 10
 )
 
 // stallingConn reads nothing more once isStalled is set.
