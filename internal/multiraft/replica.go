@@ -46,6 +46,9 @@ type Replica struct {
 	replicaState
 	Supervisor Supervisor
 	Snapshot   SnapshotNeed
+	// SaveTail may be nil.
+	SaveTail  TailSaver
+	savedTail savedTail
 
 	shared    *resources
 	machine   StateMachine
