@@ -13,6 +13,12 @@ The lost batches of its own forks are uncertain too, because the kept history ma
 **What remains.** If the rolled-back majority has every entry that the replica knows to be committed, nothing shows a divergence, and Raft overwrites the rest of the log (`TestOnlyUnappliedCommitSurvivesRolledBackMajority`).
 The running replicas of two majorities hand over only applied entries.
 
+**Failed attempt at the first.** The commit "Export the log tail that a restarted majority replaces" spools the votes that an append, a row diff or a removal would replace, if terms were skipped in between. It needs no rebuild, and the test passes with it.
+But a majority that has only crashed before those entries reached it leaves the same three disks. So plain crashes gave pending entries for transactions that had never committed, and the simulator's check of P8 failed
+(seed 29 of `TestOverloadedSites`, seed 34 of `TestStandbyDiskLosses`). No rule on those disks can tell the two cases apart. The attempt was reverted, because a crash of a majority is an ordinary fault,
+while the loss needs a disk that is reverted to exactly the intact replica's last durable commit index or later.
+Syncing the commit index before each acknowledgment would separate the cases only if the intact replica was the leader, and adds a sync to every commit. It has not been tried.
+
 **Cost.** The unapplied entries are in memory during the export. An acknowledged commit among them has an unknown outcome, so `reconcile apply` refuses it.
 
 **Tests.** `unapplied-tail-not-exported`, `TestDivergedReplicaExportsUnappliedCommitAsUncertain`, `TestDivergedReplicaExportsItsLostBatches`, `TestLogTailMarksOnlyVotesWithoutDecisionAsUncertain`.

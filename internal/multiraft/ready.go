@@ -147,9 +147,6 @@ func (r *Replica) receiveRaft(message *wire.Raft) {
 	if r.applyEffects(effects); !isAdmitted {
 		return
 	}
-	if message.Index < r.log.last && message.Term >= r.Term() && !r.pollTailSaved(recovery.FindTailReplacedByAppend(r.log, message)) {
-		return
-	}
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgPreVote:
 		r.receivePreVote(message)

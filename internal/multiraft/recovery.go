@@ -116,7 +116,7 @@ func (h *Host) AbandonReplica(group kv.ShardID) { h.abandoned[group] = true }
 func (r *Replica) mayDiscard(leader kv.NodeID, position *wire.LogPosition) bool {
 	isAllowed, effects := r.recovery.MayDiscard(new(r.getView()), leader, position)
 	r.applyEffects(effects)
-	return isAllowed && (r.MayHoldOtherHistory() || r.pollTailSaved(recovery.FindTailExcludedByPosition(new(r.getView()), position)))
+	return isAllowed
 }
 
 func (s *replicaState) answerLogQuery(query *wire.LogQuery) {

@@ -46,9 +46,6 @@ type Replica struct {
 	replicaState
 	Supervisor Supervisor
 	Snapshot   SnapshotNeed
-	// SaveTail may be nil.
-	SaveTail  TailSaver
-	savedTail savedTail
 
 	shared    *resources
 	machine   StateMachine

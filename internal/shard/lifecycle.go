@@ -105,7 +105,6 @@ func (s *replicaSet) attachReplica(r *replica, position *wire.LogPosition) (err 
 		return errors.Join(err, r.store.Close())
 	}
 	r.raft.Snapshot.MayHoldLastCopy = r.mayExportDiverged
-	r.raft.SaveTail = r.spoolReplacedVotes
 	r.checkpoints.replayIndex = position.GetIndex()
 	r.changes = changehistory.NewSource(s.env, r.state, r.jobs.runInfallible)
 	r.exports.source = rowdiff.NewSource(s.env, r.jobs.runInfallible, &s.scratch)

@@ -166,19 +166,3 @@ func (t *LogTail) ListLostBatches(includesReceived bool) (batches []*wire.LostBa
 	}
 	return batches
 }
-
-// PackReplacedVotes returns the votes in replaced as uncertain batches with an origin. kept are the unapplied entries before them.
-func (s *State) PackReplacedVotes(kept, replaced [][]byte) ([]*wire.LostBatch, error) {
-	keptTail, keptErr := s.ReadLogTail(kept)
-	tail, err := s.ReadLogTail(slices.Concat(kept, replaced))
-	if err = cmp.Or(keptErr, err); err != nil {
-		return nil, err
-	}
-	tail.votes = tail.votes[len(keptTail.votes):]
-	batches, origin := tail.PackVotes(s.resolved), incarnation.DescribeBranch(tail.GetHistory(), s.resolved)
-	for _, lost := range batches {
-		lost.Batch.Timeline, lost.Origin = s.mode.Timeline, origin
-		lost.Diverged, lost.Uncertain, lost.OutcomeUnknown = true, true, false
-	}
-	return batches, nil
-}
