@@ -23,7 +23,7 @@ The commits between the last equal digest and the split have an unknown outcome.
 
 **What remains.**
 
-- The primary has no digest below its checkpoint, which passes the standby only with a lifted limit (`TestResumedPrimaryWithLiftedLimitDetectsLostHistory`). The commit archive has the missing terms, but reading them has not been tried.
+- The primary has no digest below its checkpoint, which passes the standby only with a lifted limit. The resumed leader still notices a digest above all of its batches, but its successor does not (`TestResumedPrimaryWithLiftedLimitDetectsLostHistory`). The commit archive has the missing terms, but reading them has not been tried.
 - A standby has no digest between a refill and the next batch, or at a fork below its newest incarnation.
 - From reading: a resume causes no challenge (H3). A shard whose standby has a prefix of both logs ships until the fence, so the cut can mix them over the distance between two shards' received timestamps.
 

@@ -11,11 +11,19 @@ import (
 // resumed from a memory snapshot. It splits that incarnation, so that H2 and H4 apply (H12).
 type digestChecker struct {
 	*leader
-	cursor shardstate.DigestPoint
+	ackCursor, batchCursor shardstate.DigestPoint
+	// shippedUpTo bounds the batches that this leader and its predecessors have sent.
+	shippedUpTo kv.Timestamp
 	// verified is the last timestamp at which the digests were equal.
 	verified kv.Timestamp
 	// splitID is the incarnation of the last split record.
 	splitID uint64
+}
+
+// computeBatchDigest returns the digest at timestamp, which is either end of a batch.
+func (c *digestChecker) computeBatchDigest(timestamp kv.Timestamp) uint64 {
+	c.shippedUpTo = max(c.shippedUpTo, timestamp)
+	return c.state.ComputeCommitDigest(timestamp, &c.batchCursor)
 }
 
 // checkAck returns the history against which to judge ack, or false until a split record has been applied.
@@ -24,9 +32,12 @@ func (c *digestChecker) checkAck(ack *wire.StreamAck) (*wire.History, bool) {
 	if ack.ReceivedDigest == 0 || ack.History.GetEnd() != ack.Received || incarnation.Compare(ack.History, history) != incarnation.Prefix {
 		return history, true
 	}
-	switch c.state.ComputeCommitDigest(received, &c.cursor) {
+	switch c.state.ComputeCommitDigest(received, &c.ackCursor) {
 	case 0:
-		return history, true
+		// The standby has its digest from a batch. If a successor has sent that, the split record never commits.
+		if isUnshipped := c.shippedUpTo < received && received < c.state.CheckpointTimestamp(); !isUnshipped {
+			return history, true
+		}
 	case ack.ReceivedDigest:
 		c.verified = received
 		return history, true

@@ -77,12 +77,15 @@ func newResumedCluster(t *testing.T, runIsolated func(*testCluster)) (resumed *t
 }
 
 // checkResumedPrimary runs a resumed primary for isolationTime before it meets its standby.
-func checkResumedPrimary(t *testing.T, isolationTime time.Duration, isLimitLifted bool) error {
+func checkResumedPrimary(t *testing.T, isolationTime time.Duration, isLimitLifted bool, crashedNodes ...kv.NodeID) error {
 	resumed, _ := newResumedCluster(t, func(c *testCluster) {
 		if isLimitLifted {
 			c.liftLimit()
 		}
 		c.advance(isolationTime)
+		for _, id := range crashedNodes {
+			c.crash(c.getNode(id))
+		}
 	})
 	resumed.setIsolated(resumed.getNode(4), false)
 	resumed.advance(5 * time.Second)
@@ -97,11 +100,13 @@ func TestPrimaryResumedFromMemorySnapshotDetectsLostHistory(t *testing.T) {
 	require.NoError(t, checkResumedPrimary(t, 3*time.Second, false))
 }
 
-// The primary has no digest below its checkpoint.
+// The primary has no digest below its checkpoint, and only the resumed leader knows how far it has shipped.
 func TestResumedPrimaryWithLiftedLimitDetectsLostHistory(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkResumedPrimary(t, 2*timing.LiftedRetention+time.Minute, false))
-	knownissue.RequireFailure(t, `the verdict is HISTORY_PROVEN$`, checkResumedPrimary(t, 2*timing.LiftedRetention+time.Minute, true))
+	const isolationTime = 2*timing.LiftedRetention + time.Minute
+	require.NoError(t, checkResumedPrimary(t, isolationTime, false, 1))
+	require.NoError(t, checkResumedPrimary(t, isolationTime, true))
+	knownissue.RequireFailure(t, `the verdict is HISTORY_PROVEN$`, checkResumedPrimary(t, isolationTime, true, 1))
 }
 
 func TestResumedPrimaryExportsItsCommitBelowTheFork(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
-	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
 // shipper sends a primary leader's commits to a standby that has proven a common history.
@@ -19,18 +18,19 @@ type shipper struct {
 	commonHistory *wire.CommonHistory
 	// predecessorID is the last incarnation before this leader's.
 	predecessorID uint64
-	digests       digestChecker
+	digests       *digestChecker
 }
 
 func newShipper(local *localShard, log *leader) shipper {
 	local.startVoteCheck()
-	sender, cursor := changestream.NewSender(local.env, local.shard, local.state.Mode().Timeline, local.state, local.scratch), &shardstate.DigestPoint{}
-	sender.SetDigestSource(func(timestamp kv.Timestamp) uint64 { return local.state.ComputeCommitDigest(timestamp, cursor) })
+	sender := changestream.NewSender(local.env, local.shard, local.state.Mode().Timeline, local.state, local.scratch)
+	digests := &digestChecker{leader: log, shippedUpTo: local.state.ResolvedTimestamp()}
+	sender.SetDigestSource(digests.computeBatchDigest)
 	return shipper{
 		predecessorID:  incarnation.GetLastID(local.state.GetHistory()),
 		localShard:     local,
 		sender:         sender,
-		digests:        digestChecker{leader: log},
+		digests:        digests,
 		historyChecker: changestream.NewHistoryChecker(local.raft, local.state.ResolvedTimestamp()),
 		fencingTokens:  changestream.NewTokenHolder(log, local.env.Random),
 	}
