@@ -302,7 +302,7 @@ func (s *replicaSet) tickDivergedExports() {
 
 func (s *replicaSet) receiveExportResult(from kv.NodeID, result *wire.DivergedExportResult) {
 	for _, q := range s.spool.queues {
-		q.receiveResult(result)
+		q.receiveResult(from, result)
 	}
 	for _, r := range slices.Concat(s.running, s.listStoppedDiverged()) {
 		if r.shard == kv.ShardID(result.Shard) {

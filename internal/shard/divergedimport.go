@@ -10,6 +10,9 @@ import (
 // maxDivergedBytes is the size of a shard's lost batches at which a divergedExport waits for the collector.
 const maxDivergedBytes = 16 << 20
 
+// maxDivergedDigestCount bounds the batches that a leader recognizes as duplicates.
+const maxDivergedDigestCount = 1 << 15
+
 // divergedPage is the last request of a divergedExport that a leader has appended, in the entry at index.
 type divergedPage struct{ requestID, index uint64 }
 
@@ -32,10 +35,23 @@ func (l *leader) receiveDivergedExport(from kv.NodeID, request *wire.DivergedExp
 		}
 	case l.state.LostBytes() < maxDivergedBytes:
 		for _, lost := range request.Batches {
-			l.appendRecords().AddDivergedBatch(lost)
+			l.appendDivergedBatch(lost)
 		}
 		l.divergedPages[from] = divergedPage{request.RequestId, l.AppendBarrier()}
 	}
+}
+
+// appendDivergedBatch omits a batch that this leader has appended before. Each replica of a history sends the same ones.
+func (l *leader) appendDivergedBatch(lost *wire.LostBatch) {
+	digest := lost.ComputeDigest()
+	if l.divergedDigests[digest] {
+		return
+	}
+	if l.divergedDigests == nil || len(l.divergedDigests) == maxDivergedDigestCount {
+		l.divergedDigests = map[uint64]bool{}
+	}
+	l.divergedDigests[digest] = true
+	l.appendRecords().AddDivergedBatch(lost)
 }
 
 // spoolDivergedExport takes the pages of a second majority, and returns false if request is for the leader's log.

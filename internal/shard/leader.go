@@ -40,8 +40,9 @@ type leader struct {
 	lostRowsBarrier kv.Timestamp
 	mergedLost      mergedPosition
 	// lostRows is set while those rows are exported.
-	lostRows      *lostRows
-	divergedPages map[kv.NodeID]divergedPage
+	lostRows        *lostRows
+	divergedPages   map[kv.NodeID]divergedPage
+	divergedDigests map[uint64]bool
 	// nextPageDeadline is when the leader stops expecting a further page of diverged commits.
 	nextPageDeadline time.Duration
 

@@ -33,9 +33,11 @@ type spoolQueue struct {
 	// appendedRequests has the ID of the last durable request of each sender.
 	appendedRequests map[kv.NodeID]uint64
 	// request is the first page once it has been read. It is repeated until it is answered.
-	request   *wire.DivergedExport
-	nextSend  time.Duration
-	sendCount int
+	request  *wire.DivergedExport
+	nextSend time.Duration
+	// leader has answered last, at answeredAt.
+	leader     kv.NodeID
+	answeredAt time.Duration
 }
 
 // restore finds the pages of the shards for which isResponsibleFor is true. It blocks.
@@ -83,15 +85,20 @@ func (q *spoolQueue) getFirstID() storage.SpoolPageID {
 	return storage.SpoolPageID{Shard: q.shard, Sequence: q.sequences[0]}
 }
 
-// tick sends the first page to each of the possible leaders in turn.
+// tick sends the first page to the node that has recently answered, or else to all possibleLeaders.
 func (q *spoolQueue) tick(possibleLeaders ...uint32) {
 	switch {
 	case q.count > 0 || len(q.sequences) == 0:
 	case q.request == nil:
 		q.readFirstPage()
 	case q.env.Now() >= q.nextSend:
-		q.sendCount, q.nextSend = q.sendCount+1, q.env.Now()+timing.DivergedExportInterval
-		q.env.Send(kv.NodeID(possibleLeaders[q.sendCount%len(possibleLeaders)]), q.request)
+		q.nextSend = q.env.Now().Truncate(timing.DivergedExportInterval) + timing.DivergedExportInterval
+		if q.leader != 0 && q.env.Now()-q.answeredAt < timing.DivergedLeaderSearchInterval {
+			possibleLeaders = []uint32{uint32(q.leader)}
+		}
+		for _, node := range possibleLeaders {
+			q.env.Send(kv.NodeID(node), q.request)
+		}
 	}
 }
 
@@ -124,11 +131,12 @@ func readSpoolPage(disk storage.Spool, id storage.SpoolPageID) (*wire.DivergedEx
 	return request, request.UnmarshalVT(page[1:])
 }
 
-func (q *spoolQueue) receiveResult(result *wire.DivergedExportResult) {
+func (q *spoolQueue) receiveResult(from kv.NodeID, result *wire.DivergedExportResult) {
 	if q.count > 0 || q.request == nil || result.RequestId != q.request.RequestId {
 		return
 	}
 	id := q.getFirstID()
+	q.leader, q.answeredAt = from, q.env.Now()
 	if q.request, q.sequences = nil, q.sequences[1:]; len(q.sequences) == 0 {
 		q.env.Logger().Warn("the shard's leader has logged all spooled commits", "shard", q.shard)
 	}
