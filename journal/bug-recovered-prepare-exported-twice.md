@@ -6,8 +6,8 @@
 and `node recover` with a promotion of the standby in 1 of 100.
 
 **Cause.** The log joined an undecided entry to its commit only if its ID was one above its fork. A diverged replica's prepare has the timestamp of its vote.
-From reading the code, a second, lower fork changes an entry's fork and not its ID.
+It also required equal timelines, but a survivor's prepare names the recovery's timeline once that is abandoned at a lower fork.
 
-**Fix.** The log also joins an undecided entry that lacks parts.
+**Fix.** The log also joins an undecided entry that lacks parts, and ignores the timelines.
 
-**Test.** The tests in `reconcile/join_test.go`. `TestLostHistory` and `TestChangeFeedsAfterLostHistory` accept no second entry of a prepare.
+**Test.** `TestPrepareOfAbandonedTimelineJoinsItsCommit`. `TestLostHistory` and `TestChangeFeedsAfterLostHistory` accept no second entry of a prepare.

@@ -138,7 +138,8 @@ func (commit *commitOperation) handleOutcome(s *services, call *Call, result out
 }
 
 func (commit *commitOperation) reportError(s *services, call *Call, err *pb.Error) {
-	if err.Aborted && !s.isIDOfCurrentTimeline(commit.transaction.id) && s.mayHaveLostCommits(call.readPoint.GetTimeline()) {
+	id := commit.transaction.id
+	if err.Aborted && (s.precedesRestore(id) || !s.isIDOfCurrentTimeline(id) && s.mayHaveLostCommits(call.readPoint.GetTimeline())) {
 		// Another call may commit the request on a replaced primary. The calls that fail together share their error.
 		err = err.CloneVT()
 		err.Aborted = false
@@ -210,6 +211,8 @@ func (resolve *resolveOperation) handleOutcome(s *services, call *Call, result o
 		s.calls.finishCall(call, result.err)
 	case s.mayHaveLostCommits(call.readPoint.Timeline):
 		s.calls.finishCall(call, newLostInFailoverError(call))
+	case s.precedesRestore(resolve.transaction.id):
+		s.calls.finishCall(call, newPermanentlyUnknownError("the transaction is not on the restored disks, but may have committed before their restore; see the reconciliation log"))
 	case result.isIDInUse:
 		// "Not committed" would mislead a caller that has altered the request that it sent.
 		s.calls.finishCall(call, result.err)

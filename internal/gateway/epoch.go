@@ -358,7 +358,7 @@ func (f *epochFetcher) allowsDirectReads() bool {
 }
 
 // isIDExpired reports whether id is too old for a first prepare. An ID expires with its
-// timeline, whichever one the request names: later ones lack its abort records and its lost commit.
+// timeline, whichever one the request names: later ones lack its abort records and its lost commit. So do restored disks.
 func (f *epochFetcher) isIDExpired(id kv.TxnID) bool {
-	return id.Epoch() < f.expired || uint64(id.Epoch()) <= f.site.EpochFloor
+	return id.Epoch() < f.expired || uint64(id.Epoch()) <= max(f.site.EpochFloor, f.site.RestoredEpoch)
 }

@@ -100,9 +100,14 @@ func (v *siteView) checkSite(call *Call) *pb.Error {
 	return nil
 }
 
-// isIDOfCurrentTimeline is false if an abort on this timeline leaves open whether id committed on an earlier one.
+// isIDOfCurrentTimeline is false if an abort on this timeline leaves open whether id committed on an earlier one, or before a restore.
 func (v *siteView) isIDOfCurrentTimeline(id kv.TxnID) bool {
-	return uint64(id.Epoch()) > v.site.GetEpochFloor()
+	return uint64(id.Epoch()) > v.site.GetEpochFloor() && !v.precedesRestore(id)
+}
+
+// precedesRestore reports whether restored disks may have lost a commit of id that the standby has.
+func (v *siteView) precedesRestore(id kv.TxnID) bool {
+	return v.site.GetRestoredEpoch() != 0 && uint64(id.Epoch()) <= v.site.RestoredEpoch
 }
 
 // mayHaveLostCommits reports whether a forced failover followed timeline. Zero stands for any timeline.

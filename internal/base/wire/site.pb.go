@@ -723,8 +723,10 @@ type SiteState struct {
 	Suspension           *Suspension `protobuf:"bytes,170,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// The failover.Observation.LeadershipID of the last control leader that has renewed Suspension.notice_id.
 	NoticeLeadershipId uint64 `protobuf:"fixed64,171,opt,name=notice_leadership_id,json=noticeLeadershipId,proto3" json:"notice_leadership_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Restored disks have resumed without their standby's check above this epoch. They may lack the outcome of any ID up to it.
+	RestoredEpoch uint64 `protobuf:"varint,240,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteState) Reset() {
@@ -1012,6 +1014,13 @@ func (x *SiteState) GetSuspension() *Suspension {
 func (x *SiteState) GetNoticeLeadershipId() uint64 {
 	if x != nil {
 		return x.NoticeLeadershipId
+	}
+	return 0
+}
+
+func (x *SiteState) GetRestoredEpoch() uint64 {
+	if x != nil {
+		return x.RestoredEpoch
 	}
 	return 0
 }
@@ -3109,7 +3118,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xac\x0e\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xd4\x0e\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -3156,7 +3165,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"suspension\x18\xaa\x01 \x01(\v2\x19.plimsoll.wire.SuspensionR\n" +
 	"suspension\x121\n" +
-	"\x14notice_leadership_id\x18\xab\x01 \x01(\x06R\x12noticeLeadershipId\"\xbb\x02\n" +
+	"\x14notice_leadership_id\x18\xab\x01 \x01(\x06R\x12noticeLeadershipId\x12&\n" +
+	"\x0erestored_epoch\x18\xf0\x01 \x01(\x04R\rrestoredEpoch\"\xbb\x02\n" +
 	"\n" +
 	"Attachment\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +

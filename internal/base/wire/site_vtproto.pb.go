@@ -147,6 +147,7 @@ func (m *SiteState) CloneVT() *SiteState {
 	r.RequiredReplicaCount = m.RequiredReplicaCount
 	r.Suspension = m.Suspension.CloneVT()
 	r.NoticeLeadershipId = m.NoticeLeadershipId
+	r.RestoredEpoch = m.RestoredEpoch
 	if rhs := m.Timelines; rhs != nil {
 		tmpContainer := make([]*Timeline, len(rhs))
 		for k, v := range rhs {
@@ -1161,6 +1162,13 @@ func (m *SiteState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoredEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredEpoch))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.WaivedProcessIds) > 0 {
 		for iNdEx := len(m.WaivedProcessIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -3874,6 +3882,9 @@ func (m *SiteState) SizeVT() (n int) {
 	}
 	if len(m.WaivedProcessIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.WaivedProcessIds)*8)) + len(m.WaivedProcessIds)*8
+	}
+	if m.RestoredEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoredEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6615,6 +6626,25 @@ func (m *SiteState) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaivedProcessIds", wireType)
+			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredEpoch", wireType)
+			}
+			m.RestoredEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -13579,6 +13609,25 @@ func (m *SiteState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaivedProcessIds", wireType)
+			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredEpoch", wireType)
+			}
+			m.RestoredEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

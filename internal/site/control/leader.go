@@ -75,7 +75,7 @@ func newLeader(node *nodeView, g *group) *leader {
 	l.continuity = node.takeContinuity(l.term)
 	l.monitor = shardMonitor{nodeView: node, group: g, table: make(shardTable, len(node.state.Shards))}
 	l.merges = mergeSupervisor{nodeView: node, monitor: &l.monitor, term: l.term}
-	l.sequencer.raiseFloor(kv.Epoch(max(g.machine.EpochCeiling, l.state.EpochFloor)))
+	l.sequencer.raiseFloor(kv.Epoch(max(g.machine.EpochCeiling, l.state.EpochFloor, l.state.RestoredEpoch)))
 	l.lag.timeline, l.nodes = l.state.Mode.Timeline, l.surveyNodes()
 	if l.hasUncheckedProcess() {
 		l.monitor.renewHistoryChallenge()
@@ -228,7 +228,7 @@ func (l *leader) completeProposal(record *wire.ControlRecord) {
 	switch {
 	case record.State != nil:
 		l.isProposingState, l.nodes = false, l.surveyNodes()
-		l.sequencer.raiseFloor(kv.Epoch(l.state.EpochFloor))
+		l.sequencer.raiseFloor(kv.Epoch(max(l.state.EpochFloor, l.state.RestoredEpoch)))
 		if l.lag.timeline != l.state.Mode.Timeline || l.state.Remote == nil {
 			l.lag, l.monitor.frontiers, l.monitor.backlogs = lagProbe{timeline: l.state.Mode.Timeline}, frontierHistory{}, nil
 			l.leases.grantedEpoch = 0

@@ -86,6 +86,7 @@ func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure
 			return nil, err
 		}
 	}
+	t.expireIDsBeforeRestore()
 	if t.waiveRestoreChecks(); isAlreadyLifted {
 		return newSuccess("the lag limit is already lifted: %s", t.state.LimitLiftedReason), nil
 	}

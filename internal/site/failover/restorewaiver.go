@@ -20,6 +20,17 @@ func (t *transition) waiveRestoreChecks() {
 	}
 }
 
+// restoreEpochGap exceeds the epochs that 63 control leaders reserve, and is an eighth of a stripe.
+const restoreEpochGap = epochStripeSize / 8
+
+// expireIDsBeforeRestore precedes an operator's waiver. The standby may have commits whose outcomes the restored
+// disks lack, and a repeated request would commit again. So the sequencer skips the epochs of their IDs.
+func (t *transition) expireIDsBeforeRestore() {
+	if t.state.Allows(version.V3) && t.Shards.RestoredCount > 0 && t.hasUnwaivedRestore() {
+		t.edit().RestoredEpoch = uint64(max(t.NextEpoch, t.EpochCeiling) + restoreEpochGap)
+	}
+}
+
 func (t *transition) hasUnwaivedRestore() bool {
 	return !IsRestoreWaived(t.state.WaivedProcessIds, t.Nodes.RestoredProcessIDs)
 }

@@ -24,7 +24,7 @@ type splitEntry struct {
 // splitFinder finds the split entries among consecutive entries of the log. Its memory is bounded by the undecided entries.
 type splitFinder struct {
 	// undecided maps a request to the IDs of its entries that no decided one has followed, in ascending order.
-	undecided map[lostRequest][]entryID
+	undecided map[entryID][]entryID
 	decided   []splitEntry
 	// requestStates has the marks of request IDs, and unmarked the pending entries that they cover.
 	requestStates map[entryID]pb.LostTransaction_State
@@ -32,18 +32,13 @@ type splitFinder struct {
 }
 
 func newSplitFinder() *splitFinder {
-	return &splitFinder{undecided: map[lostRequest][]entryID{}, requestStates: map[entryID]pb.LostTransaction_State{}}
-}
-
-type lostRequest struct {
-	timeline    uint64
-	transaction kv.TxnID
-	fingerprint kv.Fingerprint
+	return &splitFinder{undecided: map[entryID][]entryID{}, requestStates: map[entryID]pb.LostTransaction_State{}}
 }
 
 func (f *splitFinder) addEntry(entry *pb.LostTransaction) {
 	id, _ := parseEntryID(entry.Id)
-	request := lostRequest{entry.Timeline, id.transaction, id.fingerprint}
+	// The copies of one request can name different timelines.
+	request := id.getRequestID()
 	isPending, isSettled := entry.State == pb.LostTransaction_PENDING, f.isSettled(id)
 	if isPending && isSettled {
 		f.unmarked = append(f.unmarked, id)

@@ -174,3 +174,13 @@ func TestRestoredUndecidedEntryJoinsTheEntryOfItsCommit(t *testing.T) {
 		target.requirePendingCount(1, 0)
 	}
 }
+
+// The prepare leaves the history at the fork of `node recover`, whose timeline is then abandoned at a lower fork.
+func TestPrepareOfAbandonedTimelineJoinsItsCommit(t *testing.T) {
+	const recoveryTimeline = 99
+	s, prepare := newMemorySite(t), newWrite(150, "add a 1")
+	prepare.ID, prepare.Participants = kv.TxnID{High: 7}, kv.ShardList(nil).Append(0).Append(1)
+	s.mergeBatch(0, &wire.LostBatch{ForkTimestamp: firstFork + 10, OutcomeUnknown: true}, recoveryTimeline, prepare)
+	s.mergePart(1, false, newWrite(160, "add b 1"))
+	s.requirePendingCount(1, 0)
+}

@@ -80,8 +80,10 @@ type faultState struct {
 	hasChangedRoles, hasLostStandbyData bool
 	// destroyedShards of a primary have lost their only replica.
 	destroyedShards []uint32
-	// ledShards continue after `node recover` from a replica that has led them.
-	ledShards []kv.ShardID
+	// survivingLeaders have led the shards that continue from them after `node recover`.
+	survivingLeaders []shardReplica
+	// preparesByReplica is nil unless a script needs the recipients of the prepares.
+	preparesByReplica map[shardReplica][]kv.TxnID
 	// historyLoss is nil unless the primary has lost commits that the standby has.
 	historyLoss *historyLoss
 	// oldPrimaryDisk is the standby machine that has a disk of the primary again, or nil. Its shards' histories differ from the primary's.

@@ -49,6 +49,8 @@ type call struct {
 	continuedPoint *pb.ReadPoint
 	// neededLease is the result of isLeasePromised when the request arrived.
 	neededLease bool
+	// precedesLoss means that the primary had lost no history when the request arrived.
+	precedesLoss bool
 }
 
 type timelineProgress struct {
@@ -104,7 +106,7 @@ func (c *call) getProgress(t *timeline) timelineProgress {
 }
 
 func (s *simulation) recordRequest(m *machine, request *pb.Request) *call {
-	c := &call{machine: m, request: request, neededLease: s.isLeasePromised(m)}
+	c := &call{machine: m, request: request, neededLease: s.isLeasePromised(m), precedesLoss: s.faults.historyLoss == nil}
 	for _, t := range s.monitor.timelineOrder {
 		c.before = append(c.before, timelineProgress{t, t.completed, t.isSuperseded, t.isReplaced})
 	}

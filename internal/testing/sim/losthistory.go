@@ -52,6 +52,8 @@ type historyLoss struct {
 	isFenced bool
 	// allowsPartialTransactions means that the operator has passed that flag, after a refusal.
 	allowsPartialTransactions bool
+	// isKnownRestore means that all nodes of the primary have started with `--restored`.
+	isKnownRestore bool
 	// isSplit means that the first timeline may have two control groups.
 	isSplit bool
 	// isRecovery means that `node recover` follows a loss of disks, and no timestamp is issued again. The history is then replayed.
@@ -97,7 +99,8 @@ func startFromBackups(machines []*machine, kind string, backups []*disk) {
 	}
 }
 
-func (*simulation) restoreSite(_ *process, machines []*machine, backups []*disk) {
+func (s *simulation) restoreSite(_ *process, machines []*machine, backups []*disk) {
+	s.faults.historyLoss.isKnownRestore = true
 	startFromBackups(machines, diskRestored, backups)
 }
 

@@ -86,18 +86,12 @@ func (s *simulation) isRefusedForLostEpoch(c *call) bool {
 	return s.faults.historyLoss != nil && c.response.Error.GetCode() == pb.Error_INVALID_ARGUMENT && unissuedEpochPattern.MatchString(c.response.Error.Message)
 }
 
-func (loss *historyLoss) observePrepare(message wire.Message) {
-	if prepare, isPrepare := message.(*wire.Prepare); isPrepare && loss != nil && loss.preparedIDs != nil {
-		loss.preparedIDs[prepare.TxnID()] = true
-	}
-}
-
-// mayHaveCommittedTwice excepts the open bug of TestRepeatedCommitAfterRestoreTakesEffectOnce: t was sent again after
+// mayHaveCommittedTwice excepts the open bug of TestRepeatedCommitAfterRollbackTakesEffectOnce: t was sent again after
 // the loss of its outcome, and its timestamps are not those of one commit that both histories have inherited.
 func (s *simulation) mayHaveCommittedTwice(t *transaction, timestamp, otherTimestamp kv.Timestamp) bool {
 	loss := s.faults.historyLoss
 	wasRepeated := loss.isEarlier(t) && (t.submitCount > loss.earlier[t].submitCount || loss.preparedIDs[t.id])
-	return !s.options.checksSecondCommits && wasRepeated && (timestamp != otherTimestamp || timestamp.Epoch() > loss.epochAtCopy)
+	return wasRepeated && !loss.isKnownRestore && (timestamp != otherTimestamp || timestamp.Epoch() > loss.epochAtCopy)
 }
 
 // checkHistoryLoss requires that each commit that either site had after the loss is live or
@@ -291,7 +285,10 @@ func (s *simulation) replayOriginalHistory() {
 // readsEarlierSnapshot reports whether c has read a snapshot that was opened before the loss, and must still have its rows.
 func (loss *historyLoss) readsEarlierSnapshot(c *call) bool {
 	_, point := c.getReadPoints()
-	return loss.shipped != nil && point.Pinned && slices.ContainsFunc(loss.pinnedPoints, func(pinned *pb.ReadPoint) bool { return pinned.PinId == point.PinId })
+	isPinned := point.Pinned && slices.ContainsFunc(loss.pinnedPoints, func(pinned *pb.ReadPoint) bool { return pinned.PinId == point.PinId })
+	// A paused gateway finishes its reads when it resumes.
+	wasInProgress := c.precedesLoss && !point.Standby && slices.ContainsFunc(loss.epochs, func(issued issuedEpoch) bool { return issued.epoch == kv.Timestamp(point.Timestamp).Epoch() })
+	return loss.shipped != nil && (isPinned || wasInProgress)
 }
 
 // replayKeptHistory checks the calls since the loss against the history that final continues.

@@ -99,7 +99,9 @@ func countEpochsUpTo(epochs []issuedEpoch, epoch kv.Epoch) int {
 }
 
 func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
-	s.faults.historyLoss.observePrepare(message)
+	if prepare, isPrepare := message.(*wire.Prepare); isPrepare {
+		s.observePrepare(to, prepare)
+	}
 	switch message := message.(type) {
 	case *wire.Changes:
 		s.observeChanges(from, to, message)

@@ -68,14 +68,26 @@ func (s *simulation) checkUnknownOutcome(entry *pb.LostTransaction) {
 	}
 }
 
-// mayHaveUncertainVote reports whether entry has all of its parts, of which one can be from the survivor of `node recover`.
+type shardReplica struct {
+	machine *machine
+	shard   uint32
+}
+
+func (s *simulation) observePrepare(to *machine, prepare *wire.Prepare) {
+	if prepares, recipient := s.faults.preparesByReplica, (shardReplica{to, prepare.Shard}); prepares != nil {
+		prepares[recipient] = append(prepares[recipient], prepare.TxnID())
+	}
+	if loss := s.faults.historyLoss; loss != nil && loss.preparedIDs != nil {
+		loss.preparedIDs[prepare.TxnID()] = true
+	}
+}
+
+// mayHaveUncertainVote reports whether entry has all of its parts, of which the survivor of `node recover` can have voted on one itself.
 func (s *simulation) mayHaveUncertainVote(entry *pb.LostTransaction) bool {
 	id, _ := kv.DecodeTxnID(entry.TransactionId)
 	loss := s.faults.historyLoss
-	return loss != nil && loss.isRecovery && len(entry.MissingShards) == 0 && slices.ContainsFunc(s.history.transactionOrder, func(t *transaction) bool {
-		return t.id == id && slices.ContainsFunc(t.request.Mutations, func(mutation *pb.Mutation) bool {
-			return slices.Contains(s.faults.ledShards, kv.ShardOfKey(mutation.Key, s.scenario.deployment.ShardCount))
-		})
+	return loss != nil && loss.isRecovery && len(entry.MissingShards) == 0 && slices.ContainsFunc(s.faults.survivingLeaders, func(survivor shardReplica) bool {
+		return slices.Contains(s.faults.preparesByReplica[survivor], id)
 	})
 }
 

@@ -90,6 +90,7 @@ func (s *simulation) recordLeaders() (leadersByShard map[uint32][]*machine, stop
 }
 
 func (s *simulation) loseMajority(p *process) {
+	s.faults.preparesByReplica = map[shardReplica][]kv.TxnID{}
 	leadersByShard, stopRecording := s.recordLeaders()
 	p.sleep(s.drawDuration(2*time.Second, 4*time.Second))
 	leader, followers := s.splitReplicasOfFirstShard()
@@ -112,8 +113,10 @@ func (s *simulation) loseMajority(p *process) {
 	for shard, group := range s.monitor.siteStates[east].Shards {
 		if slices.Contains(group.Nodes, order.LostNodes[0]) && slices.Contains(group.Nodes, order.LostNodes[1]) {
 			s.faults.destroyedShards = append(s.faults.destroyedShards, uint32(shard))
-			if slices.ContainsFunc(leadersByShard[uint32(shard)], func(m *machine) bool { return !slices.Contains(lost, m) }) {
-				s.faults.ledShards = append(s.faults.ledShards, kv.ShardID(shard))
+			for _, m := range leadersByShard[uint32(shard)] {
+				if !slices.Contains(lost, m) {
+					s.faults.survivingLeaders = append(s.faults.survivingLeaders, shardReplica{m, uint32(shard)})
+				}
 			}
 		}
 	}

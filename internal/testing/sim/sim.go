@@ -40,8 +40,6 @@ type Options struct {
 	Log io.Writer
 	// LogsMessages adds every message between actors to Log.
 	LogsMessages bool
-	// checksSecondCommits disables the exception for an open bug, in the test of that bug.
-	checksSecondCommits bool
 }
 
 // Result describes a run.
