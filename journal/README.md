@@ -70,6 +70,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [One damaged block on a leader blocked a replica's rebuild, and the leader kept running](bug-damaged-source-blocks-rebuild.md)
 - [Beside a dead node, a node that received no large packets kept the leaderships of healthy shards](bug-dead-and-lossy-node-block-resolution.md)
 - [A row diff whose target had died kept the source's replaced tables for 5 minutes](bug-dead-diff-target-holds-tables.md)
+- [A slow gRPC lock owner without `priority` starves beside others without one](bug-default-priority-owner-starves.md)
 - [Lock owners with the default `priority` starve a `GetForUpdate` writer](bug-default-priority-starves-lock-owner.md)
 - [`delete --prefix` succeeded and deleted nothing, if an earlier one had been interrupted](bug-delete-prefix-stale-cursor.md)
 - [On a full node, deleting a few large rows among many small ones started no merge](bug-deleted-large-rows-free-no-space.md)
@@ -77,9 +78,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A client that disconnected during a large commit leaked the node's request memory](bug-disconnect-leaks-request-budget.md)
 - [A second forced failover made a dismissed entry pending again, and `apply --all` applied it](bug-dismissed-entry-applied.md)
 - [A dismissed or applied transaction got a second entry after `node recover`, and `apply --all` wrote it](bug-dismissed-undecided-entry-returns.md)
-- [A restored reconciliation log kept two entries for one transaction](bug-restored-entries-never-joined.md)
 - [A diverged replica's cross-shard commit was exported as several incomplete entries](bug-diverged-commit-splits-entry.md)
-- [Only 16 MiB of a given-up majority's commits were exported](bug-second-majority-export-limit.md)
 - [A replica with the last copy of acknowledged commits was deleted without an export](bug-diverged-replica-exports-nothing.md)
 - [The node that a rollback had spared answered from the lost history, and split an acknowledged transaction](bug-diverged-replica-serves-reads.md)
 - [`restore --dry-run` reported a damaged continuous backup as verified](bug-dry-run-skips-older-files.md)
@@ -227,8 +226,8 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A rejoining site with a restored disk could be promoted, and then lacked part of a transaction from before the loss window](bug-rejoined-old-disk-promoted.md)
 - [The Go client of 148423d leaves snapshots open after a short link failure](bug-released-client-leaks-snapshots.md)
 - [`node remove` just after `standby suspend` claimed that a dead standby node may hold lost commits](bug-removal-after-suspension-asks-for-force.md)
-- [A removal through the API gave up a standby node's disk after 400 ms of silence](bug-removal-by-api-gives-up-disk.md)
 - [After `node recover`, `node remove` of a stopped standby node dropped the last copy of lost commits](bug-removal-before-standby-forks.md)
+- [A removal through the API gave up a standby node's disk after 400 ms of silence](bug-removal-by-api-gives-up-disk.md)
 - [`node remove` of a stopped standby node dropped its unexported lost commits without saying so](bug-removal-drops-unexported-commits.md)
 - [During `rejoin --lost`, `node remove` gave up an intact disk's unexported commits without `--force`](bug-removal-during-lost-rejoin-drops-commits.md)
 - [`node remove` without `--force` dropped lost commits if a shard's survivor was outdated](bug-removal-trusts-outdated-replica.md)
@@ -257,6 +256,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [`reconcile apply` took the write of a restored entry for a client's](bug-restored-apply-conflicts-with-own-write.md)
 - [A primary that was restored from its time as the standby blocked the promotion of a standby attached since](bug-restored-as-standby-disowns-standby.md)
 - [Restored disks from a time when the lag limit was lifted served clients without the standby's check](bug-restored-disk-skips-check.md)
+- [A restored reconciliation log kept two entries for one transaction](bug-restored-entries-never-joined.md)
 - [After a restore, `reconcile apply` applied a key's older entry last](bug-restored-entry-applied-last.md)
 - [A restored or reinitialized first node did not wait for the nodes that had joined later, and served old data](bug-restored-node-ignores-added-nodes.md)
 - [A restored node did not wait for nodes that had been removed and added again, and served old data](bug-restored-node-ignores-readded-nodes.md)
@@ -282,6 +282,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [An imported or written row with a reserved prefix was taken for an unfinished restore](bug-rows-taken-for-jobs.md)
 - [An S3 location with `;` in a parameter selected the AWS endpoint](bug-s3-location-ignores-endpoint.md)
 - [A rolled-back second majority aborted an acknowledged commit of the majority that was kept](bug-second-majority-aborts-commit.md)
+- [Only 16 MiB of a given-up majority's commits were exported](bug-second-majority-export-limit.md)
 - [A second `node recover` soon after the first left the site down](bug-second-recover-is-ignored.md)
 - [After a rollback of the control group, acknowledged commits were invisible to later transactions](bug-sequencer-behind-shard.md)
 - [After both sites had been promoted, the abandoned timeline's entries were ordered after later commits](bug-sibling-entry-applied-last.md)
