@@ -274,6 +274,8 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A rollback after an unfinished fork export dropped a lost commit](bug-rollback-drops-commit-above-fork.md)
 - [Keeping a primary that was restored from an earlier timeline dropped pending reconciliation entries](bug-rollback-drops-pending-entries.md)
 - [A rollback exported rows although the commit archive had the whole transactions](bug-rollback-ignores-commit-archive.md)
+- [A fork below the checkpoint dropped pending reconciliation entries](bug-archive-drops-pending-entries.md)
+- [An export with a gap added rows for transactions that it had exported whole](bug-rows-repeat-exported-commits.md)
 - [A rollback of the primary's disks brought the keys and values of purged entries back](bug-rollback-revives-purged-entry.md)
 - [A rolled-back control group could commit no state, not even its own fence, once another node had a newer one](bug-rolled-back-control-group.md)
 - [The drill `rolling-restart` opened its health watch on a connection whose certificate it had just retired](bug-rolling-restart-drill-watches-retired-connection.md)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -112,13 +113,15 @@ func TestArchiveWithLateStartIsExportedWithRows(t *testing.T) {
 	t.Parallel()
 	c, _ := writeWithoutStandby(t, version.V2)
 	c.updateSite(c.primary, func(state *wire.SiteState) { state.DeploymentVersion = uint32(version.V3) })
-	c.commit(newPut("archived", "1"))
+	c.commit(newPut("archived", "1"), newDelete("kept"))
+	c.commit(newAdd("counter", kv.Operand{Amount: 1, Maximum: 1}))
 	c.advance(12 * time.Minute)
 	c.truncateLogs()
 	c.promoteStandby()
 	keys, _ := c.collectLostRows()
-	require.Equal(t, []string{"archived", "archived", "row/00000"}, keys[:3])
-	require.Len(t, keys, 3+archivedRowCount)
+	// Of the archived writes, only the Add gets a row, whose value may include Adds that are not retained.
+	require.Equal(t, []string{"archived", "kept", "counter", "counter", "row/00000"}, keys[:5])
+	require.Len(t, keys, 5+archivedRowCount)
 }
 
 func TestArchiveEndsWhenStandbyHasItsCommits(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 // as lost batches (H9). The replica may have their last copy, so it is deleted only afterwards. So is a
 // second majority, by an operator. Nothing is stored: a restart repeats the export, which is harmless.
 //
-// The commits come from the delta and, below the checkpoint, from the archive or the log. If those lack any, the changed rows follow.
+// The commits come from the delta and, below the checkpoint, from the archive or the log. The changed rows that those lack follow.
 // A stopped replica adds the entries that it has not applied, because it may have acknowledged them.
 type divergedExport struct {
 	*localShard
@@ -44,7 +44,7 @@ type divergedExport struct {
 	lastVote kv.Timestamp
 	// commits and rows are nil unless they have further pages. snapshot is not nil exactly if rows is not.
 	commits  *changehistory.LostReader
-	rows     *storage.ChangeReader
+	rows     changeReader
 	snapshot *storage.Snapshot
 }
 
@@ -213,7 +213,7 @@ func (e *divergedExport) readPage() {
 		batch, scratch := &wire.ChangeBatch{WallTime: e.state.GetWallTime(e.snapshot.Timestamp())}, e.scratch.Clone()
 		e.jobs.run(func() error {
 			changes, more, err := e.rows.ReadPage(lostRowPageBytes)
-			if encoded := encodeLostChanges(changes, true); len(encoded) > 0 {
+			if encoded := encodeLostChanges(changes); len(encoded) > 0 {
 				batch.Commits = scratch.Compress(nil, encoded)
 				batches = append(batches, batch)
 			}
@@ -234,9 +234,9 @@ func (e *divergedExport) readPage() {
 func (e *divergedExport) endCommits() {
 	if gap := e.commits.DescribeGap(); gap != nil {
 		e.env.Logger().Warn("exporting rows, because some diverged transactions are not retained", "shard", e.shard, "cause", gap)
-		e.openRows()
 	}
-	e.commits = nil
+	e.snapshot = e.store.Freeze()
+	e.rows, e.commits = e.commits.NewRowReader(e.snapshot, e.common), nil
 }
 
 func (e *divergedExport) openRows() {

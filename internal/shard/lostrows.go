@@ -26,7 +26,7 @@ const (
 
 // lostRows exports what an abandoned history has changed in a base, before a
 // refill undoes it. The transactions are gone from the delta, so they come from the archive or the log.
-// If those lack any, the last change of each key also becomes an incomplete transaction of its own.
+// If those lack any, the last change of each key, unless they have it, becomes an incomplete transaction of its own.
 //
 // There can be any amount of these, so the collector pulls them from the base a
 // page at a time. Nothing is logged: a new leader starts over, which is harmless.
@@ -138,8 +138,11 @@ func (rows *lostRows) startCommitPageJob(sequence uint64) {
 		for _, lost := range selected {
 			lost.Sequence, page = sequence, append(page, lost)
 		}
-		if gap := rows.commits.DescribeGap(); !hasMore && gap != nil {
-			rows.env.Logger().Warn("exporting rows, because some lost transactions are not retained", "shard", rows.shard, "cause", gap)
+		if !hasMore {
+			if gap := rows.commits.DescribeGap(); gap != nil {
+				rows.env.Logger().Warn("exporting rows, because some lost transactions are not retained", "shard", rows.shard, "cause", gap)
+			}
+			rows.reader = rows.commits.NewRowReader(rows.snapshot, rows.staleness.ValidUpTo)
 			rows.commits, hasMore = nil, true
 		}
 		rows.setPage(page, hasMore)
@@ -172,10 +175,9 @@ func (rows *lostRows) startPageJob(sequence uint64) {
 	var commits []byte
 	var hasMore bool
 	scratch := rows.scratch.Clone()
-	includesEntries := rows.staleness.IsDiverged || wire.HasRollbackAfter(rows.site.Timelines, rows.staleness.LostTimeline)
 	rows.jobs.run(func() error {
 		changes, more, err := rows.reader.ReadPage(lostRowPageBytes)
-		commits, hasMore = scratch.Compress(nil, encodeLostChanges(changes, includesEntries)), more
+		commits, hasMore = scratch.Compress(nil, encodeLostChanges(changes)), more
 		return err
 	}, func() { rows.setPage([]*wire.LostBatch{rows.newBatch(sequence, commits)}, hasMore) })
 }
@@ -216,13 +218,13 @@ func (l *leader) fetchLostRows(from kv.NodeID, request *wire.FetchLost) {
 	l.env.Send(from, &wire.FetchLostResult{Shard: request.Shard, RequestId: request.RequestId})
 }
 
-// encodeLostChanges leaves out system keys, except the dismissals in the reconciliation log, or all of its rows if includesEntries is set.
-func encodeLostChanges(changes []storage.Change, includesEntries bool) (commits []byte) {
+// encodeLostChanges leaves out system keys, except the rows of the reconciliation log. The collector drops the marks of applies.
+func encodeLostChanges(changes []storage.Change) (commits []byte) {
 	// No shard reports for this participant, which marks an entry as incomplete.
 	participants := kv.ShardList(nil).Append(kv.ControlGroup)
 	for _, change := range changes {
 		isLogRow := bytes.HasPrefix(change.Key, []byte(kv.ReconciliationKeyPrefix)) && change.Kind == kv.Put
-		if !kv.IsSystemKey(change.Key) || isLogRow && (includesEntries || shardstate.IsDismissal(change.Key, change.Value)) {
+		if !kv.IsSystemKey(change.Key) || isLogRow {
 			commits = kv.AppendCommit(commits, kv.Commit{
 				Timestamp: change.Version, ID: kv.TxnID{High: uint64(change.Version), Low: xxhash.Sum64(change.Key)}, Participants: participants,
 				Mutations: kv.Mutations(nil).Append(kv.Mutation{Kind: change.Kind, Key: change.Key, Payload: change.Value}),

@@ -17,15 +17,22 @@ import (
 type ChangeReader struct {
 	snapshot *Snapshot
 	since    kv.Timestamp
-	// start is the first key of the next page.
-	start    []byte
-	changed  *changedKeys
-	usesScan bool
+	// start is the first key of the next page. end is empty for no upper bound.
+	start, end []byte
+	changed    *changedKeys
+	usesScan   bool
 }
 
 // NewChangeReader returns a reader of the changes after since.
 func (snapshot *Snapshot) NewChangeReader(since kv.Timestamp) *ChangeReader {
 	return &ChangeReader{snapshot: snapshot, since: since}
+}
+
+// SetRange limits the reader to keys. It must precede ReadPage.
+func (reader *ChangeReader) SetRange(keys kv.Range) { reader.start, reader.end = keys.Start, keys.End }
+
+func (reader *ChangeReader) getRange() kv.Range {
+	return kv.Range{Start: reader.start, End: reader.end}
 }
 
 // ReadPage examines about byteLimit bytes. It returns the Puts and Deletes among
@@ -37,7 +44,7 @@ func (reader *ChangeReader) ReadPage(byteLimit int) (changes []Change, more bool
 		}
 		reader.usesScan = true
 	}
-	rows, nextKey, err := reader.snapshot.Scan(kv.Range{Start: reader.start}, 0, LimitBytes(byteLimit))
+	rows, nextKey, err := reader.snapshot.Scan(reader.getRange(), 0, LimitBytes(byteLimit))
 	for _, row := range rows {
 		changes = reader.appendIfNewer(changes, row)
 	}
@@ -53,10 +60,10 @@ func (reader *ChangeReader) readListedKeys(byteLimit int) (changes []Change, mor
 			return nil, false, err
 		}
 	}
-	rows := reader.snapshot.newRowReader(kv.Range{Start: reader.start})
+	rows := reader.snapshot.newRowReader(reader.getRange())
 	for byteCount := 0; byteCount < byteLimit; {
 		key, ok, err := reader.changed.seek(reader.start)
-		if err != nil || !ok {
+		if err != nil || !ok || !reader.getRange().Contains(key) {
 			return changes, false, err
 		}
 		row, exists, err := rows.read(key)

@@ -31,6 +31,8 @@ type LostReader struct {
 	logIndex uint64
 	// gap is nil unless some commits are in neither source.
 	gap error
+	// suffix is nil unless the end of the last gap is known.
+	suffix *exportedSuffix
 }
 
 // NewLostReader returns a reader for a store that does not checkpoint any more. It owns scratch.
@@ -43,6 +45,16 @@ func (r *LostReader) DescribeGap() error { return r.gap }
 
 // ReadPage returns the next batches, which may be none, and whether there is another page. It blocks.
 func (r *LostReader) ReadPage() (batches []*wire.ChangeBatch, more bool, err error) {
+	batches, more, err = r.readBatches()
+	for _, batch := range batches {
+		if err == nil && r.suffix != nil {
+			err = r.suffix.addBatch(batch)
+		}
+	}
+	return batches, more, err
+}
+
+func (r *LostReader) readBatches() (batches []*wire.ChangeBatch, more bool, err error) {
 	if !r.isStarted {
 		if err := r.start(); err != nil {
 			return nil, false, err
@@ -55,7 +67,7 @@ func (r *LostReader) ReadPage() (batches []*wire.ChangeBatch, more bool, err err
 	for byteCount := 0; byteCount < maxArchivePageBytes; {
 		record, ok, err := r.archive.ReadRecord()
 		if errors.Is(err, storage.ErrNoSegment) {
-			r.gap = err
+			r.gap, r.suffix = err, nil
 			continue
 		} else if !ok {
 			return batches, false, err
@@ -86,6 +98,7 @@ func (r *LostReader) start() error {
 	}
 	if start > r.fork.Timestamp {
 		r.gap = fmt.Errorf("the archive and the log lack commits between timestamps %v and %v", max(gapStart, r.fork.Timestamp), start)
+		r.suffix = &exportedSuffix{after: start, deletedKeys: map[string]bool{}}
 	}
 	return nil
 }
@@ -101,7 +114,7 @@ func (r *LostReader) readLog() []*wire.ChangeBatch {
 			err = errors.New("it ends below the checkpoint")
 		}
 		if err != nil {
-			r.replay, r.gap = nil, fmt.Errorf("replay the log after entry %d: %w", r.logIndex, err)
+			r.replay, r.suffix, r.gap = nil, nil, fmt.Errorf("replay the log after entry %d: %w", r.logIndex, err)
 			return nil
 		}
 		if r.logIndex = last; replay.GetBufferedBytes() >= maxReplayPageBytes {

@@ -1,0 +1,59 @@
+package shard_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
+)
+
+const entryKey = kv.ReconciliationKeyPrefix + "entry"
+
+// exportReconciliationCommits commits each of mutations as the reconciliation log does, and returns the keys that a fork below the checkpoint exports.
+func exportReconciliationCommits(t *testing.T, hasArchive bool, mutations ...kv.Mutation) []string {
+	c := newClusterAtVersion3(t)
+	if !hasArchive {
+		c.updateSite(c.primary, func(state *wire.SiteState) { state.DiscardedArchiveTimeline = state.Mode.Timeline })
+	}
+	c.commit(newPut("kept", "1"))
+	c.advance(time.Second)
+	c.crash(c.getNode(4))
+	c.liftLimit()
+	for index, mutation := range mutations {
+		prepare := c.newPrepare(mutation)
+		id := kv.NewReservedTxnID(kv.Timestamp(prepare.StartTimestamp).Epoch(), uint32(index))
+		prepare.IdHigh, prepare.IdLow = id.High, id.Low
+		c.requireVote(c.requestVote(prepare), committed, noFailure)
+	}
+	c.advance(12 * time.Minute)
+	c.truncateLogs()
+	c.promoteStandby()
+	keys, _ := c.collectLostRows()
+	return keys
+}
+
+func TestForkBelowCheckpointExportsMergedEntries(t *testing.T) {
+	for name, hasArchive := range map[string]bool{"archive": true, "rows": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.Equal(t, []string{entryKey}, exportReconciliationCommits(t, hasArchive, newPut(entryKey, "chunk")))
+		})
+	}
+}
+
+func TestArchiveExportsAppliedAndPurgedEntry(t *testing.T) {
+	t.Parallel()
+	checkExport := func(hasArchive bool) error {
+		if len(exportReconciliationCommits(t, hasArchive, newPut(entryKey, "chunk"), newPut("applied", "1"), newDelete(entryKey))) == 0 {
+			return errors.New("the export has neither the entry nor its write")
+		}
+		return nil
+	}
+	require.NoError(t, checkExport(false))
+	knownissue.RequireFailure(t, `neither the entry nor its write$`, checkExport(true))
+}
