@@ -203,6 +203,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [One `Get` that locked keys in the form of range locks stopped all writes of the site](bug-range-lock-names.md)
 - [After one read error, a resumed `restore` advised starting over in a new deployment](bug-read-error-refuses-resumed-restore.md)
 - [One transient read error made `undo` revert earlier commits, and `restore --to` omit commits](bug-read-error-shifts-undo-window.md)
+- [A gateway that has missed its fence returns a read point of the replaced timeline](bug-read-point-after-fence.md)
 - [The copies of read ranges for all shards were outside every budget](bug-read-ranges-exceed-memory.md)
 - [One reader's unread responses made a node refuse all other requests above 16 KiB](bug-reader-takes-decoded-budget.md)
 - [Concurrent reads exhausted a low file limit and stopped every node](bug-reads-exhaust-descriptors.md)
