@@ -345,7 +345,11 @@ type Heartbeat struct {
 	// The sender is still waiting for that.
 	IsProcessUnchecked bool `protobuf:"varint,101,opt,name=is_process_unchecked,json=isProcessUnchecked,proto3" json:"is_process_unchecked,omitempty"`
 	// As in Liveness. Earlier releases do not send it.
-	HasUncheckedRestore     bool                              `protobuf:"varint,130,opt,name=has_unchecked_restore,json=hasUncheckedRestore,proto3" json:"has_unchecked_restore,omitempty"`
+	HasUncheckedRestore bool `protobuf:"varint,130,opt,name=has_unchecked_restore,json=hasUncheckedRestore,proto3" json:"has_unchecked_restore,omitempty"`
+	// With has_unchecked_restore: most replicas of one of the sender's shards have been on unchecked disks. It needs deployment version 3.
+	HasRestoredMajority bool `protobuf:"varint,331,opt,name=has_restored_majority,json=hasRestoredMajority,proto3" json:"has_restored_majority,omitempty"`
+	// The sender started on an empty disk, and has not ruled out that it copies a shard from unchecked restored disks.
+	HasUncheckedReplacement bool                              `protobuf:"varint,332,opt,name=has_unchecked_replacement,json=hasUncheckedReplacement,proto3" json:"has_unchecked_replacement,omitempty"`
 	ExpiringCertificates    []*plimsollv1.ExpiringCertificate `protobuf:"bytes,110,rep,name=expiring_certificates,json=expiringCertificates,proto3" json:"expiring_certificates,omitempty"`
 	InvalidCredentialsFiles []string                          `protobuf:"bytes,210,rep,name=invalid_credentials_files,json=invalidCredentialsFiles,proto3" json:"invalid_credentials_files,omitempty"`
 	// The sender's data for the receiver has recently stayed unacknowledged. Earlier releases do not send it.
@@ -590,6 +594,20 @@ func (x *Heartbeat) GetIsProcessUnchecked() bool {
 func (x *Heartbeat) GetHasUncheckedRestore() bool {
 	if x != nil {
 		return x.HasUncheckedRestore
+	}
+	return false
+}
+
+func (x *Heartbeat) GetHasRestoredMajority() bool {
+	if x != nil {
+		return x.HasRestoredMajority
+	}
+	return false
+}
+
+func (x *Heartbeat) GetHasUncheckedReplacement() bool {
+	if x != nil {
+		return x.HasUncheckedReplacement
 	}
 	return false
 }
@@ -2000,7 +2018,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xd9\v\n" +
+	"\x16ControlSnapshotRequest\"\xcb\f\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -2035,7 +2053,9 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\fslow_network\x185 \x01(\bR\vslowNetwork\x12,\n" +
 	"\x12checked_process_id\x18d \x01(\x06R\x10checkedProcessId\x120\n" +
 	"\x14is_process_unchecked\x18e \x01(\bR\x12isProcessUnchecked\x123\n" +
-	"\x15has_unchecked_restore\x18\x82\x01 \x01(\bR\x13hasUncheckedRestore\x12U\n" +
+	"\x15has_unchecked_restore\x18\x82\x01 \x01(\bR\x13hasUncheckedRestore\x123\n" +
+	"\x15has_restored_majority\x18\xcb\x02 \x01(\bR\x13hasRestoredMajority\x12;\n" +
+	"\x19has_unchecked_replacement\x18\xcc\x02 \x01(\bR\x17hasUncheckedReplacement\x12U\n" +
 	"\x15expiring_certificates\x18n \x03(\v2 .plimsoll.v1.ExpiringCertificateR\x14expiringCertificates\x12;\n" +
 	"\x19invalid_credentials_files\x18\xd2\x01 \x03(\tR\x17invalidCredentialsFiles\x12%\n" +
 	"\x0ehas_data_stall\x18\xb6\x02 \x01(\bR\fhasDataStallJ\x04\b\x14\x10\x15\"\xd7\x02\n" +

@@ -113,6 +113,8 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.CheckedProcessId = m.CheckedProcessId
 	r.IsProcessUnchecked = m.IsProcessUnchecked
 	r.HasUncheckedRestore = m.HasUncheckedRestore
+	r.HasRestoredMajority = m.HasRestoredMajority
+	r.HasUncheckedReplacement = m.HasUncheckedReplacement
 	r.HasDataStall = m.HasDataStall
 	if rhs := m.Dead; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -850,6 +852,30 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1c
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.HasUncheckedReplacement {
+		i--
+		if m.HasUncheckedReplacement {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.HasRestoredMajority {
+		i--
+		if m.HasRestoredMajority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.HasDataStall {
 		i--
@@ -2662,6 +2688,12 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.HasDataStall {
 		n += 3
 	}
+	if m.HasRestoredMajority {
+		n += 3
+	}
+	if m.HasUncheckedReplacement {
+		n += 3
+	}
 	if len(m.ReachableStandbyNodes) > 0 {
 		l = 0
 		for _, e := range m.ReachableStandbyNodes {
@@ -4436,6 +4468,46 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDataStall = bool(v != 0)
+		case 331:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRestoredMajority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRestoredMajority = bool(v != 0)
+		case 332:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedReplacement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncheckedReplacement = bool(v != 0)
 		case 460:
 			if wireType == 0 {
 				var v uint32
@@ -8869,6 +8941,46 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasDataStall = bool(v != 0)
+		case 331:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRestoredMajority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRestoredMajority = bool(v != 0)
+		case 332:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedReplacement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncheckedReplacement = bool(v != 0)
 		case 460:
 			if wireType == 0 {
 				var v uint32

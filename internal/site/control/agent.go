@@ -257,6 +257,7 @@ func (a *Agent) adoptState(state *wire.SiteState) {
 	if state.Version <= a.getStateVersion() {
 		return
 	}
+	a.maybeMarkReplacement(state)
 	a.state, a.hasState, a.localNodes = state, true, state.ListLocalNodes()
 	a.changedMember = a.findChangedMember()
 	a.dropDetachedLink()

@@ -317,6 +317,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 		SendTimeNs: int64(a.env.Now()), EchoTimeNs: int64(p.timer.getEchoTime(a.env.Now())),
 		RoundTripNs: int64(d.network.roundTrip), SlowNetwork: d.network.isSlow(d.clock), CheckedProcessId: a.getCheckedProcessID(p), IsProcessUnchecked: !a.isProcessChecked,
 		HasDataStall: d.hasDataStall(p), HasUncheckedRestore: d.restore.isMarked, HeldSnapshots: a.listHeldSnapshots(), InvalidCredentialsFiles: a.invalidCredentialsFiles,
+		HasRestoredMajority: d.restore.hasRestoredMajority, HasUncheckedReplacement: d.restore.isReplacement,
 	})
 }
 

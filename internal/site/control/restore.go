@@ -4,14 +4,21 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
-// uncheckedRestoreKey is the log metadata that holds restoreCheck.isMarked.
-const uncheckedRestoreKey = "control/unchecked-restore"
+const (
+	// uncheckedRestoreKey is the log metadata that holds restoreCheck.isMarked.
+	uncheckedRestoreKey = "control/unchecked-restore"
+	// restoredMajorityKey holds restoreCheck.hasRestoredMajority.
+	restoredMajorityKey = "control/restored-majority"
+	// uncheckedReplacementKey holds restoreCheck.isReplacement.
+	uncheckedReplacementKey = "control/unchecked-replacement"
+)
 
 // MarkRestored returns the batch that makes a node distrust log, until its peers and the
 // standby have checked it. The batch must be durable before the node starts.
@@ -24,12 +31,29 @@ func MarkRestored(log wal.Log) wal.Batch {
 func (a *Agent) loadRestoreMark() {
 	isMarked := a.log.GetMetadata(uncheckedRestoreKey) != nil
 	a.detector.restore.isMarked, a.detector.hasUncheckedRestore, a.detector.liveness.HasUncheckedRestore = isMarked, isMarked, isMarked
+	a.detector.restore.hasRestoredMajority = isMarked && a.log.GetMetadata(restoredMajorityKey) != nil
+	a.detector.restore.isReplacement = !a.hasState || a.log.GetMetadata(uncheckedReplacementKey) != nil
+}
+
+// maybeMarkReplacement precedes the adoption of next. It marks an empty disk, or a reinitialized one in a site that has run without it.
+func (a *Agent) maybeMarkReplacement(next *wire.SiteState) {
+	isReinitialized := a.state.Version == a.config.InitialState.Version && next.HasStartedShards && next.Version > a.state.Version+1
+	if a.hasState && !isReinitialized {
+		return
+	}
+	if a.detector.restore.isReplacement = next.Allows(version.V3); a.detector.restore.isReplacement {
+		a.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: uncheckedReplacementKey, Value: []byte{1}}}}, nil)
+	}
 }
 
 // restoreCheck is a node's knowledge of the restored disks of its site.
 type restoreCheck struct {
 	// isMarked means that this node's disk was restored, and has not been checked.
 	isMarked bool
+	// hasRestoredMajority means that isMarked is set, and that isRestoredShard has held for one of this node's shards since.
+	hasRestoredMajority bool
+	// isReplacement means that this node started on an empty disk, which it may fill from unchecked restored disks.
+	isReplacement bool
 	// isCatchingUp means that its peers can check it, and it leaves the leaderships to them until they have.
 	isCatchingUp bool
 	// isSiteHeld means that the site is a primary with a restored shard, which only the standby can check.
@@ -39,34 +63,98 @@ type restoreCheck struct {
 // isRestoredShard reports whether most replicas of shard are on unchecked restored disks.
 // It may then lack commits that the other shards have.
 func (d *detector) isRestoredShard(shard *wire.Placement) bool {
-	return isMajority(shard, func(node kv.NodeID) bool {
-		p := d.findPeer(node)
-		return node == d.self && d.restore.isMarked || p != nil && p.last.GetHasUncheckedRestore()
+	return d.hasUncheckedVoters(shard, func(node kv.NodeID) bool {
+		check, _ := d.findRestoreCheck(node)
+		return check.isMarked
 	})
+}
+
+// hasUncheckedVoters reports whether some set of voters that shard may have includes a node for which isMarked holds, and has a majority of
+// unchecked disks. Those include replacements and, if a voter has seen a restored majority, the nodes that this process has never heard from.
+func (d *detector) hasUncheckedVoters(shard *wire.Placement, isMarked func(kv.NodeID) bool) bool {
+	return slices.ContainsFunc(shard.ListPossibleVoters(), func(voters []uint32) bool {
+		witnessCount := countMatchingNodes(voters, func(node kv.NodeID) bool {
+			check, _ := d.findRestoreCheck(node)
+			return check.hasRestoredMajority
+		})
+		uncheckedCount := countMatchingNodes(voters, func(node kv.NodeID) bool {
+			check, isKnown := d.findRestoreCheck(node)
+			return isMarked(node) || check.isReplacement || !isKnown && witnessCount > 0
+		})
+		return uncheckedCount > len(voters)/2 && countMatchingNodes(voters, isMarked) > 0
+	})
+}
+
+// findRestoreCheck returns the durable fields of node's restoreCheck. isKnown is false before its first heartbeat.
+func (d *detector) findRestoreCheck(node kv.NodeID) (check restoreCheck, isKnown bool) {
+	if node == d.self {
+		return d.restore, true
+	}
+	p := d.findPeer(node)
+	if p == nil || p.last == nil {
+		return restoreCheck{}, false
+	}
+	return restoreCheck{isMarked: p.last.HasUncheckedRestore, hasRestoredMajority: p.last.HasRestoredMajority, isReplacement: p.last.HasUncheckedReplacement}, true
 }
 
 // canPeersCheck reports whether every majority of each of this node's shards includes a live node whose disk is trusted.
 func (a *Agent) canPeersCheck() bool {
 	isUnproven := func(node kv.NodeID) bool {
 		p := a.detector.findPeer(node)
-		return p == nil || !a.hasAnswered(node) || p.last.HasUncheckedRestore
+		return p == nil || !a.hasAnswered(node) || p.last.HasUncheckedRestore || p.last.HasUncheckedReplacement
 	}
-	return !slices.ContainsFunc(a.state.Shards, func(shard *wire.Placement) bool {
-		return slices.Contains(shard.ListPossibleHosts(), uint32(a.config.Self)) && isMajority(shard, isUnproven)
+	return !a.hasLocalShard(func(shard *wire.Placement) bool { return isMajority(shard, isUnproven) })
+}
+
+// hasLocalShard reports whether matches holds for a shard that may have a replica on this node.
+func (a *Agent) hasLocalShard(matches func(*wire.Placement) bool) bool {
+	return slices.ContainsFunc(a.state.Shards, func(shard *wire.Placement) bool {
+		return slices.Contains(shard.ListPossibleHosts(), uint32(a.config.Self)) && matches(shard)
 	})
 }
 
 // isMajority reports whether matches holds for most nodes in any set of voters that shard may have.
 func isMajority(shard *wire.Placement, matches func(kv.NodeID) bool) bool {
-	return slices.ContainsFunc(shard.ListPossibleVoters(), func(voters []uint32) bool {
-		count := 0
-		for _, node := range voters {
-			if matches(kv.NodeID(node)) {
-				count++
-			}
+	return slices.ContainsFunc(shard.ListPossibleVoters(), func(voters []uint32) bool { return countMatchingNodes(voters, matches) > len(voters)/2 })
+}
+
+func countMatchingNodes(nodes []uint32, matches func(kv.NodeID) bool) (count int) {
+	for _, node := range nodes {
+		if matches(kv.NodeID(node)) {
+			count++
 		}
-		return count > len(voters)/2
-	})
+	}
+	return count
+}
+
+// maybeRecordRestoredMajority keeps a restored shard unchecked across restarts and disk replacements.
+// A replacement inherits the mark, because its replica is a copy of the restored ones.
+func (a *Agent) maybeRecordRestoredMajority() {
+	check := &a.detector.restore
+	if check.hasRestoredMajority || !check.isMarked && !check.isReplacement || !a.hasState || !a.state.Allows(version.V3) {
+		return
+	}
+	if a.hasLocalShard(a.detector.isRestoredShard) {
+		check.isMarked, check.hasRestoredMajority, check.isReplacement = true, true, false
+		a.log.Append(wal.Batch{Metadata: []wal.Metadata{
+			{Key: uncheckedRestoreKey, Value: []byte{1}}, {Key: restoredMajorityKey, Value: []byte{1}}, {Key: uncheckedReplacementKey},
+		}}, nil)
+	}
+}
+
+// maybeClearReplacementMark trusts a replacement once none of its shards would be restored even if every silent node had the mark.
+func (a *Agent) maybeClearReplacementMark() {
+	if !a.detector.restore.isReplacement || !a.isStateConfirmed {
+		return
+	}
+	mayBeMarked := func(node kv.NodeID) bool {
+		check, _ := a.detector.findRestoreCheck(node)
+		return check.isMarked || !a.hasAnswered(node)
+	}
+	if !a.hasLocalShard(func(shard *wire.Placement) bool { return a.detector.hasUncheckedVoters(shard, mayBeMarked) }) {
+		a.detector.restore.isReplacement = false
+		a.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: uncheckedReplacementKey}}}, nil)
+	}
 }
 
 // isCheckedByOtherSite reports whether the other site has accepted the history of all shards, or an operator has waived that.
@@ -88,13 +176,16 @@ func (a *Agent) isCheckWaived(processIDs []uint64) bool {
 // The cut that a running node remembers proves nothing about a restored shard.
 func (a *Agent) maybeClearRestoreMark() {
 	check := &a.detector.restore
+	a.maybeClearReplacementMark()
 	previous := *check
+	a.maybeRecordRestoredMajority()
 	// The state on a restored disk may have an earlier role, or a limit that is no longer lifted.
 	if check.isMarked && a.isStateConfirmed {
 		canPeersCheck := a.canPeersCheck()
 		check.isMarked = !a.isCheckedByOtherSite() && (!canPeersCheck || multiraft.HasSuspectReplica(a.log))
 		if check.isCatchingUp = check.isMarked && canPeersCheck; !check.isMarked {
-			a.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: uncheckedRestoreKey}}}, nil)
+			check.hasRestoredMajority = false
+			a.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: uncheckedRestoreKey}, {Key: restoredMajorityKey}}}, nil)
 		}
 	}
 	check.isSiteHeld = !isStandby(a.state) && a.detector.countRestoredShards(a.state) > 0 && !a.isCheckWaived(a.listRestoredProcessIDs())

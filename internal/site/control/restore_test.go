@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 )
@@ -39,6 +41,16 @@ func newPrimaryWithCut(t *testing.T) *testSite {
 	return s
 }
 
+func newVersion3Primary(t *testing.T) *testSite {
+	s := newPrimaryWithCut(t)
+	l := s.getLeader().agent.leader
+	next := l.state.CloneSuccessor()
+	next.DeploymentVersion = uint32(version.V3)
+	l.proposeState(next)
+	s.advance(time.Second)
+	return s
+}
+
 func TestRememberedCutDoesNotCheckRestoredMajority(t *testing.T) {
 	s := newPrimaryWithCut(t)
 	s.restartRestored(s.nodes[1:]...)
@@ -46,6 +58,42 @@ func TestRememberedCutDoesNotCheckRestoredMajority(t *testing.T) {
 	s.requireRefusesClients(true)
 	s.requireShipping(s.nodes[0], s.nodes[0].agent.progress.HistoryChallenge, true)
 	s.advance(time.Second)
+	s.requireRefusesClients(false)
+}
+
+func TestReplacedDisksInheritTheMarkOfRestoredMajority(t *testing.T) {
+	s := newVersion3Primary(t)
+	s.restartRestored(s.nodes[1:]...)
+	for _, n := range s.nodes[1:] {
+		s.wipe(n)
+		for range 5 * time.Second / timing.TickInterval {
+			if s.advance(timing.TickInterval); !s.nodes[0].agent.detector.liveness.HasUncheckedRestore {
+				t.Fatalf("node 1 serves clients after the disk of node %d was replaced", n.id)
+			}
+		}
+		s.restart(n)
+		s.advance(2 * time.Second)
+		s.requireRefusesClients(true)
+	}
+}
+
+func TestRestartWithoutOneRestoredNodeDoesNotCheckRestoredMajority(t *testing.T) {
+	s := newVersion3Primary(t)
+	s.restartRestored(s.nodes[1:]...)
+	s.nodes[2].isPaused = true
+	s.restart(s.nodes[0])
+	s.restart(s.nodes[1])
+	s.advance(5 * time.Second)
+	s.requireRefusesClients(true)
+}
+
+func TestDiskReplacedAmongTrustedPeersChecksRestoredMinority(t *testing.T) {
+	s := newVersion3Primary(t)
+	s.wipe(s.nodes[1])
+	s.advance(5 * time.Second)
+	s.restart(s.nodes[1])
+	s.restartRestored(s.nodes[2])
+	s.advance(3 * time.Second)
 	s.requireRefusesClients(false)
 }
 

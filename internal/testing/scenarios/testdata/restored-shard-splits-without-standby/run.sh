@@ -14,6 +14,7 @@ copy_disks() {
 }
 count_rows() { run_cli scan order/ --timeout 5s >"$directory/rows" && awk '/accepted/ { count++ } END { print count + 0 }' "$directory/rows"; }
 has_all_rows() { [ "$(count_rows)" = 64 ]; }
+are_replicas_synchronized() { run_cli status --output json | jq --exit-status '.sites[] | select(.site == "east") | all(.shards[]; .synchronized | length == 3)'; }
 is_waiver_refused() { run_cli standby suspend --allow-unreported-loss --dry-run 2>&1 | grep -e --allow-partial-transactions; }
 
 standby_flag=--no-standby
@@ -33,6 +34,13 @@ for node in 1 2 3; do
 done
 run_step run_cli local restart 1 2 3
 poll_until 60 is_waiver_refused || report_failure "standby suspend does not refuse to keep partial transactions: $(get_last_line)"
+for node in ${replaced_nodes:-}; do
+	poll_until 60 are_replicas_synchronized || report_setup_error "some replicas are behind before the replacement of node $node"
+	run_step run_cli local wipe "$node"
+	run_step run_cli local restart "$node"
+	# The status may still list the replicas of the previous disk.
+	sleep 5
+done
 ! poll_until 10 count_rows || report_failure "the site serves $(get_last_line) of the 64 rows without a flag"
 is_status_failing || report_failure "status --check passes"
 check_step "standby suspend fails with the flag" run_cli standby suspend --allow-unreported-loss --allow-partial-transactions
