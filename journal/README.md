@@ -266,6 +266,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [One node that kept running made nodes with restored disks serve half a transaction and acknowledge writes](bug-restored-shard-serves-through-peer.md)
 - [A shard on restored disks left a partial transaction if no standby could answer](bug-restored-shard-splits-without-standby.md)
 - [Disk copies of different ages left a partial transaction, and reads missed commits](bug-restored-site-splits.md)
+- [A disk replacement or a restart ended the check of restored disks](bug-restore-check-ends-early.md)
 - [Connections kept their role after their certificate had expired or its authority was retired](bug-retired-certificate-keeps-connections.md)
 - [While `ca.crt` was invalid, a retired node key opened new peer connections](bug-retired-node-key-while-ca-invalid.md)
 - [After a node named by `rejoin --lost` had returned, a transaction stayed two incomplete entries](bug-returned-node-splits-entry.md)
