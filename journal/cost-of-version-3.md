@@ -22,3 +22,12 @@ The same command, twice, on a host that was busy with other work. Neither commit
 | 2571e02 | 85,801, 96,449, 95,578 | 302,326, 2,039, 262,740 | 172, 153, 149 |
 | 148423d | 60,135, 82,327, 86,563 | 1,211,265, 528,435, 266,682 | 230, 186, 188 |
 | 391eb49 | 64,111, 90,813, 95,196 | 1,018,842, 232,712, 158,805 | 217, 181, 187 |
+
+## With commit digests
+
+The same command. The host was busy during the first run of each commit, and the second of 148423d. Every run held the rate without a miss, and was verified.
+
+| Commit | p50 in ms | p99 in ms | CPU per commit in µs | Bytes to disk per commit |
+|---|---|---|---|---|
+| 148423d | 19.1, 13.6, 10.5 | 51.2, 38.9, 17.5 | 202, 196, 157 | 3,467, 3,425, 3,507 |
+| 5980c4c | 20.2, 11.4, 11.6 | 56.3, 19.3, 20.2 | 203, 168, 174 | 3,463, 3,639, 3,622 |
