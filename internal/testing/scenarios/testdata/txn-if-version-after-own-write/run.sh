@@ -3,7 +3,11 @@
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 # run_guarded_write WRITE CONDITION
-run_guarded_write() { if is_control_run; then run_cli txn "$2" "$1"; else run_cli txn "$1" "$2"; fi >"$directory/step.log" 2>&1; }
+run_guarded_write() {
+	if is_control_run; then run_cli txn "$2" "$1"; else run_cli txn "$1" "$2"; fi >"$directory/step.log" 2>&1 && return
+	grep --quiet --extended-regexp 'has no version|condition' "$directory/step.log" || report_setup_error "txn failed for another reason"
+	return 1
+}
 
 run_step run_cli local up --shards 1 --primary-nodes 1 --no-standby --memory 512MiB
 run_step run_cli txn 'put invoice paid' 'add account 100'
