@@ -34,12 +34,13 @@ If the standby cannot follow without the nodes, the command first lifts the lag
 limit, which returns once the other nodes have been refilled from the primary.
 It gives up the disks only of nodes that are down when it starts and stay down for
 5 s. If a node fails for good during its removal, repeat the command. It
-refuses a dead node that may hold the last copy of commits that a failover lost.`,
+refuses a dead node that may hold the last copy of commits that a failover lost,
+or of a shard while the primary cannot refill it.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	p := newProcedureCommand(a, pb.ProcedureKind_REMOVE_NODES, remove, prepareNodeRemoval)
 	remove.Flags().StringVar(&p.site, "site", "", "`name` of the nodes' site (default: found by membership)")
-	remove.Flags().BoolVar(&p.request.Force, "force", false, "give up lost commits that dead nodes have not exported to the reconciliation log")
+	remove.Flags().BoolVar(&p.request.Force, "force", false, "give up commits of which dead nodes may hold the last copy")
 	p.addUnreportedLossFlag(remove)
 	return newParentCommand("node", "Add or remove nodes, or recover from the loss of a majority", add, remove, newRecoverCommand(a))
 }

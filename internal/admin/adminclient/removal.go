@@ -116,6 +116,13 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 	if index < 0 {
 		return fmt.Errorf("nodes %v may hold the only copy of some shards, and no primary that could refill them has replied", silentNodes)
 	}
+	// checkUnexportedCommits can set request.Force, which must not waive checkRefillSource.
+	isForced := request.Force
+	if !isForced && !canRefillStandby(replies[index].Status) {
+		if err := checkRefillSource(ctx, config, replies[index].Status, silentNodes); err != nil {
+			return err
+		}
+	}
 	// A standby that has not followed the primary's fork may not even know of it.
 	hasFollowed := func(reply Reply) bool { return slices.Contains(reply.Status.Timelines, replies[index].Status.Timeline) }
 	if !request.Force && !slices.ContainsFunc(selectSurvivors(replies, silentNodes), hasFollowed) {
@@ -139,7 +146,31 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 			return nil
 		}
 	}
+	if !isForced {
+		// The primary can have failed during the wait.
+		if err := checkRefillSource(ctx, config, replies[index].Status, silentNodes); err != nil {
+			return err
+		}
+	}
 	return RecoverQuorums(ctx, config, &plimsollv1.ReformGroupsRequest{LostNodes: silentNodes}, func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
+}
+
+// checkRefillSource returns an error unless the site of primary can refill the standby's shards on silentNodes, and is still on the same timeline.
+// It waits up to timing.ProcedureReadinessTimeout for elections and for the reports that follow a change of mode.
+func checkRefillSource(ctx context.Context, config client.Config, primary *plimsollv1.SiteStatus, silentNodes []uint32) error {
+	for deadline := time.Now().Add(timing.ProcedureReadinessTimeout); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(timing.NodeRecoveryPollInterval) {
+		current, isFound := selectBestReply(FetchAllStatuses(ctx, config), SiteSelector{Name: primary.Site}.matches)
+		if isFound && current.Status.Timeline == primary.Timeline && canRefillStandby(current.Status) {
+			return nil
+		}
+	}
+	return fmt.Errorf("nodes %v may hold the only copy of some commits, and site %q cannot refill their shards (see `plimsoll status`): "+
+		"start the nodes or repair that site and repeat the command, or pass --force to give those commits up", silentNodes, primary.Site)
+}
+
+// canRefillStandby reports whether site is a primary with a leader in every shard, and without a sign of lost history.
+func canRefillStandby(site *plimsollv1.SiteStatus) bool {
+	return site.Role == plimsollv1.SiteRole_PRIMARY && site.Available && site.FenceReason == "" && len(site.DivergedShards) == 0
 }
 
 // checkRemovalRequest runs the checks of request on the statuses, because site may have no control leader that could.
