@@ -15,3 +15,5 @@ A marked node also records that it has seen a restored majority. While it says s
 **Cost.** Two heartbeat fields and two log metadata keys. One restored and one empty disk among a shard's three now need the standby's check or a waiver. Below deployment version 3 neither mark is recorded.
 
 **Tests.** `disk-replacement-ends-restore-check`, `TestReplacedDisksInheritTheMarkOfRestoredMajority` and `TestRestartWithoutOneRestoredNodeDoesNotCheckRestoredMajority`.
+
+**Open.** Below deployment version 3, restored shards are not compared, and replacing disks ends the check. `TestReplacedDisksKeepRestoreCheckBelowVersion3` shows the latter as an expected failure.

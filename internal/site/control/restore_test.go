@@ -1,13 +1,17 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 func (s *testSite) restartRestored(nodes ...*testNode) {
@@ -61,20 +65,31 @@ func TestRememberedCutDoesNotCheckRestoredMajority(t *testing.T) {
 	s.requireRefusesClients(false)
 }
 
-func TestReplacedDisksInheritTheMarkOfRestoredMajority(t *testing.T) {
-	s := newVersion3Primary(t)
+// checkReplacementOfRestoredDisks restores and then replaces the disks of a majority. It returns an error if node 1 serves clients meanwhile.
+func (s *testSite) checkReplacementOfRestoredDisks() error {
 	s.restartRestored(s.nodes[1:]...)
 	for _, n := range s.nodes[1:] {
 		s.wipe(n)
 		for range 5 * time.Second / timing.TickInterval {
 			if s.advance(timing.TickInterval); !s.nodes[0].agent.detector.liveness.HasUncheckedRestore {
-				t.Fatalf("node 1 serves clients after the disk of node %d was replaced", n.id)
+				return fmt.Errorf("node 1 serves clients after the disk of node %d was replaced", n.id)
 			}
 		}
 		s.restart(n)
 		s.advance(2 * time.Second)
 		s.requireRefusesClients(true)
 	}
+	return nil
+}
+
+func TestReplacedDisksInheritTheMarkOfRestoredMajority(t *testing.T) {
+	require.NoError(t, newVersion3Primary(t).checkReplacementOfRestoredDisks())
+}
+
+func TestReplacedDisksKeepRestoreCheckBelowVersion3(t *testing.T) {
+	s := newPrimaryWithCut(t)
+	require.False(t, s.nodes[0].agent.GetState().Allows(version.V3))
+	knownissue.RequireFailure(t, `^node 1 serves clients after the disk of node \d was replaced$`, s.checkReplacementOfRestoredDisks())
 }
 
 func TestRestartWithoutOneRestoredNodeDoesNotCheckRestoredMajority(t *testing.T) {
