@@ -227,6 +227,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A rejoining site with a restored disk could be promoted, and then lacked part of a transaction from before the loss window](bug-rejoined-old-disk-promoted.md)
 - [The Go client of 148423d leaves snapshots open after a short link failure](bug-released-client-leaks-snapshots.md)
 - [`node remove` just after `standby suspend` claimed that a dead standby node may hold lost commits](bug-removal-after-suspension-asks-for-force.md)
+- [`node remove` gave up a standby's last copy while the primary's shard had no majority](bug-removal-before-recover.md)
 - [After `node recover`, `node remove` of a stopped standby node dropped the last copy of lost commits](bug-removal-before-standby-forks.md)
 - [A removal through the API gave up a standby node's disk after 400 ms of silence](bug-removal-by-api-gives-up-disk.md)
 - [`node remove` of a stopped standby node dropped its unexported lost commits without saying so](bug-removal-drops-unexported-commits.md)
