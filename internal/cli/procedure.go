@@ -121,7 +121,7 @@ func (p *procedureCommand) findSite(ctx context.Context, description string, pre
 			}
 		}
 		if time.Now().After(deadline) {
-			return "", fmt.Errorf("no site that replied is %s: see `plimsoll status`", description)
+			return "", fmt.Errorf("no site that replied is %s: see `plimsoll status`, or name a site with --site", description)
 		}
 	}
 }
