@@ -18,6 +18,8 @@ type feedConsumer struct {
 	prefix  []byte
 	// rewinds makes the consumer also start again at earlier positions and wall times.
 	rewinds bool
+	// ignoresFingerprints leaves accepts_fingerprints unset and the fingerprint out of its own tokens, as released clients do.
+	ignoresFingerprints bool
 	// waitsUntilStalled makes it leave a silent stream only when the node reports a stall, as the Go client does.
 	waitsUntilStalled bool
 	// deliveries has every response. last is the one whose token the next stream resumes, or nil.
@@ -63,6 +65,7 @@ func (s *simulation) startFeedConsumers() (consumers []*feedConsumer) {
 		return nil
 	}
 	consumers = []*feedConsumer{{sim: s}, {sim: s, rewinds: true}, {sim: s, rewinds: true, prefix: []byte(markerPrefix)}}
+	consumers[s.options.Seed%uint64(len(consumers))].ignoresFingerprints = true
 	for _, c := range consumers {
 		c.process = s.startProcess(func(p *process) {
 			for {
@@ -77,7 +80,7 @@ func (s *simulation) startFeedConsumers() (consumers []*feedConsumer) {
 }
 
 func (c *feedConsumer) drawRequest() *pb.WatchRequest {
-	s, request := c.sim, &pb.WatchRequest{Prefix: c.prefix, AcceptsFingerprints: true}
+	s, request := c.sim, &pb.WatchRequest{Prefix: c.prefix, AcceptsFingerprints: !c.ignoresFingerprints}
 	if c.rewinds && s.drawChance(0.2) {
 		c.last, request.StartWallTime = nil, wallClockStart.Add(s.drawDuration(0, s.getClock())).UnixNano()
 	} else if c.rewinds && len(c.deliveries) > 0 && s.drawChance(0.6) {
@@ -164,6 +167,9 @@ func (c *feedConsumer) recordResponse(request *pb.WatchRequest, response *pb.Wat
 		}
 		count, partial := 1+c.sim.random.IntN(len(transactions)), position
 		partial.NextFingerprint = kv.Fingerprint(transactions[count-1].NextFingerprint)
+		if c.ignoresFingerprints {
+			partial.NextFingerprint = 0
+		}
 		partial.Timestamp = kv.Timestamp(transactions[count-1].Timestamp)
 		partial.ID, _ = kv.DecodeTxnID(transactions[count-1].Id)
 		c.addDelivery(partial, transactions[:count])

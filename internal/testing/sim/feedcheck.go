@@ -162,14 +162,14 @@ func (c *feedConsumer) checkDelivery(d *delivery, commits []*transaction) {
 	}
 	c.sim.counts[checkedFeedCountName] += len(actual)
 	sortReusedIDs(actual)
-	expected := c.describeCommits(commits, false)
+	expected := c.describeCommits(commits, c.ignoresFingerprints)
 	startsBeforeV3 := cmp.Or(c.sim.options.initialBinaryVersion, version.Latest) < version.V3
 	if !slices.Equal(actual, expected) && (!startsBeforeV3 || !slices.Equal(actual, c.describeCommits(commits, true))) {
 		c.sim.fail("F1 feed", "from %+v to %+v, a feed delivered %.400q, expected %.400q", d.previous.position, d.position, actual, expected)
 	}
 }
 
-// describeCommits returns what the feed must deliver. Below version.V3, it mergesReusedIDs that have one timestamp.
+// describeCommits returns what the feed must deliver. Below version.V3 or with ignoresFingerprints, it mergesReusedIDs that have one timestamp.
 func (c *feedConsumer) describeCommits(commits []*transaction, mergesReusedIDs bool) (descriptions []string) {
 	var mutations []*pb.Mutation
 	for index, t := range commits {
