@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
@@ -21,12 +22,15 @@ type lostSpool struct {
 	env    actor.Env
 	disk   storage.Spool
 	queues []*spoolQueue
+	// pageCount is Stats.SpooledPageCount. It rises before a page is acknowledged, so that no later heartbeat omits the page.
+	pageCount *atomic.Int64
 }
 
 // spoolQueue has one shard's pages, and sends them in order. It runs one job at a time.
 type spoolQueue struct {
 	jobTracker
-	disk storage.Spool
+	disk      storage.Spool
+	pageCount *atomic.Int64
 	// sequences ascend. lastSequence includes the pages that are delivered or damaged.
 	sequences    []uint64
 	lastSequence uint64
@@ -48,6 +52,7 @@ func (s *lostSpool) restore(disk storage.Spool, isResponsibleFor func(kv.ShardID
 		if isResponsibleFor(id.Shard) {
 			q := s.getQueue(id.Shard)
 			q.sequences, q.lastSequence = append(q.sequences, id.Sequence), id.Sequence
+			s.pageCount.Add(1)
 		}
 	}
 	return err
@@ -57,7 +62,7 @@ func (s *lostSpool) getQueue(shard kv.ShardID) *spoolQueue {
 	if index := slices.IndexFunc(s.queues, func(q *spoolQueue) bool { return q.shard == shard }); index >= 0 {
 		return s.queues[index]
 	}
-	q := &spoolQueue{jobTracker: jobTracker{env: s.env, shard: shard}, disk: s.disk, appendedRequests: map[kv.NodeID]uint64{}}
+	q := &spoolQueue{jobTracker: jobTracker{env: s.env, shard: shard}, disk: s.disk, pageCount: s.pageCount, appendedRequests: map[kv.NodeID]uint64{}}
 	s.queues = append(s.queues, q)
 	return q
 }
@@ -73,6 +78,7 @@ func (q *spoolQueue) tryAppend(from kv.NodeID, request *wire.DivergedExport, don
 		return
 	}
 	q.lastSequence++
+	q.pageCount.Add(1)
 	id := storage.SpoolPageID{Shard: q.shard, Sequence: q.lastSequence}
 	page := append([]byte{spoolFormatVersion}, wire.Marshal(&wire.DivergedExport{Batches: request.Batches})...)
 	q.run(func() error { return q.disk.WriteSpoolPage(id, page) }, func() {
@@ -111,6 +117,7 @@ func (q *spoolQueue) readFirstPage() {
 		case errors.Is(err, storage.ErrDamagedSpoolPage):
 			q.env.Logger().Error("the commits of a spooled page cannot be exported", "shard", q.shard, "error", err)
 			q.sequences = q.sequences[1:]
+			q.pageCount.Add(-1)
 		case err != nil:
 			q.fail(err)
 		default:
@@ -140,7 +147,7 @@ func (q *spoolQueue) receiveResult(from kv.NodeID, result *wire.DivergedExportRe
 	if q.request, q.sequences = nil, q.sequences[1:]; len(q.sequences) == 0 {
 		q.env.Logger().Warn("the shard's leader has logged all spooled commits", "shard", q.shard)
 	}
-	q.run(func() error { return q.disk.DeleteSpoolPage(id) }, func() {})
+	q.run(func() error { return q.disk.DeleteSpoolPage(id) }, func() { q.pageCount.Add(-1) })
 }
 
 // tickSpool waits until the site has chosen a majority. A leader tracks one page per node, so it also waits for this node's divergedExport.

@@ -20,6 +20,8 @@ type Stats struct {
 	ArchiveBytes, ArchivingCount atomic.Int64
 	// Those replicas have applied UnprotectedBytes of commits. ArchivedBytes of these have become ArchiveRecordBytes on disk.
 	UnprotectedBytes, ArchivedBytes, ArchiveRecordBytes atomic.Uint64
+	// SpooledPageCount counts the pages in the workers' spools, including those that are being written or deleted.
+	SpooledPageCount atomic.Int64
 	// LogReaderBytes is the memory of the replays for change feeds.
 	LogReaderBytes atomic.Int64
 	History        HistoryStarts

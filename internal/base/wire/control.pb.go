@@ -319,6 +319,8 @@ type Heartbeat struct {
 	ReachableStandbyNodes []uint32 `protobuf:"varint,460,rep,packed,name=reachable_standby_nodes,json=reachableStandbyNodes,proto3" json:"reachable_standby_nodes,omitempty"`
 	// The pinned snapshots of the sender's replicas. Sent only while nodes are leaving the site.
 	HeldSnapshots []*HeldSnapshot `protobuf:"bytes,181,rep,name=held_snapshots,json=heldSnapshots,proto3" json:"held_snapshots,omitempty"`
+	// The pages of another majority's commits that the sender has yet to hand to their shards' leaders (H9). They need deployment version 3.
+	SpooledPageCount uint64 `protobuf:"varint,341,opt,name=spooled_page_count,json=spooledPageCount,proto3" json:"spooled_page_count,omitempty"`
 	// The sender drains because its disk is much slower than its peers'.
 	SlowDisk  bool       `protobuf:"varint,15,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
 	DiskUsage *DiskUsage `protobuf:"bytes,16,opt,name=disk_usage,json=diskUsage,proto3" json:"disk_usage,omitempty"`
@@ -491,6 +493,13 @@ func (x *Heartbeat) GetHeldSnapshots() []*HeldSnapshot {
 		return x.HeldSnapshots
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetSpooledPageCount() uint64 {
+	if x != nil {
+		return x.SpooledPageCount
+	}
+	return 0
 }
 
 func (x *Heartbeat) GetSlowDisk() bool {
@@ -2018,7 +2027,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xcb\f\n" +
+	"\x16ControlSnapshotRequest\"\xfa\f\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -2035,7 +2044,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	" \x01(\bR\x0ehearsOtherSite\x12.\n" +
 	"\x13has_lost_other_site\x18\xb4\x01 \x01(\bR\x10hasLostOtherSite\x127\n" +
 	"\x17reachable_standby_nodes\x18\xcc\x03 \x03(\rR\x15reachableStandbyNodes\x12C\n" +
-	"\x0eheld_snapshots\x18\xb5\x01 \x03(\v2\x1b.plimsoll.wire.HeldSnapshotR\rheldSnapshots\x12\x1b\n" +
+	"\x0eheld_snapshots\x18\xb5\x01 \x03(\v2\x1b.plimsoll.wire.HeldSnapshotR\rheldSnapshots\x12-\n" +
+	"\x12spooled_page_count\x18\xd5\x02 \x01(\x04R\x10spooledPageCount\x12\x1b\n" +
 	"\tslow_disk\x18\x0f \x01(\bR\bslowDisk\x127\n" +
 	"\n" +
 	"disk_usage\x18\x10 \x01(\v2\x18.plimsoll.wire.DiskUsageR\tdiskUsage\x12*\n" +

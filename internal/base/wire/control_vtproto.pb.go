@@ -99,6 +99,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.PartitionRole = m.PartitionRole
 	r.HearsOtherSite = m.HearsOtherSite
 	r.HasLostOtherSite = m.HasLostOtherSite
+	r.SpooledPageCount = m.SpooledPageCount
 	r.SlowDisk = m.SlowDisk
 	r.DiskUsage = m.DiskUsage.CloneVT()
 	r.ExtraIntervalMs = m.ExtraIntervalMs
@@ -852,6 +853,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1c
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.SpooledPageCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpooledPageCount))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.HasUncheckedReplacement {
 		i--
@@ -2694,6 +2702,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.HasUncheckedReplacement {
 		n += 3
 	}
+	if m.SpooledPageCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpooledPageCount))
+	}
 	if len(m.ReachableStandbyNodes) > 0 {
 		l = 0
 		for _, e := range m.ReachableStandbyNodes {
@@ -4508,6 +4519,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUncheckedReplacement = bool(v != 0)
+		case 341:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpooledPageCount", wireType)
+			}
+			m.SpooledPageCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpooledPageCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 460:
 			if wireType == 0 {
 				var v uint32
@@ -8981,6 +9011,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasUncheckedReplacement = bool(v != 0)
+		case 341:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpooledPageCount", wireType)
+			}
+			m.SpooledPageCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpooledPageCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 460:
 			if wireType == 0 {
 				var v uint32

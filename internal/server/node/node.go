@@ -169,6 +169,7 @@ func (n *Node) getCounters() control.Counters {
 		CommitCount:   stats.OneShardCommitCount.Load() + stats.CrossShardCommitCount.Load(),
 		ElectionCount: n.ShardStats.ElectionCount.Load(), CatchUpBytes: n.ShardStats.CatchUpBytes.Load(),
 		Admission: n.admission.getStatus(), HistoryStartUnixMs: n.ShardStats.History.GetStart() / int64(time.Millisecond),
+		SpooledPageCount: uint64(n.ShardStats.SpooledPageCount.Load()),
 	}
 }
 

@@ -62,6 +62,7 @@ type Counters struct {
 	CommitCount, ElectionCount, CatchUpBytes uint64
 	HistoryStartUnixMs                       int64
 	Admission                                *pb.AdmissionStatus
+	SpooledPageCount                         uint64
 }
 
 // Agent is a node's control actor. All methods must run on its loop.

@@ -313,7 +313,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 		HearsOtherSite: d.hearsOtherSite(), HasLostOtherSite: d.otherSite.isLostAlone, DiskUsage: a.diskUsage, ExpiringCertificates: a.expiringCertificates,
 		WriteLatencyMs: uint32(d.disk.getReportedLatency().Milliseconds()), SlowDisk: d.disk.isSlow(d.clock), StateVersion: a.getStateVersion(),
 		CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes, HistoryStartUnixMs: counters.HistoryStartUnixMs,
-		Admission: counters.Admission, UptimeMs: uint64(a.env.Now().Milliseconds()),
+		Admission: counters.Admission, SpooledPageCount: counters.SpooledPageCount, UptimeMs: uint64(a.env.Now().Milliseconds()),
 		SendTimeNs: int64(a.env.Now()), EchoTimeNs: int64(p.timer.getEchoTime(a.env.Now())),
 		RoundTripNs: int64(d.network.roundTrip), SlowNetwork: d.network.isSlow(d.clock), CheckedProcessId: a.getCheckedProcessID(p), IsProcessUnchecked: !a.isProcessChecked,
 		HasDataStall: d.hasDataStall(p), HasUncheckedRestore: d.restore.isMarked, HeldSnapshots: a.listHeldSnapshots(), InvalidCredentialsFiles: a.invalidCredentialsFiles,

@@ -176,7 +176,7 @@ func (l *leader) advanceMembership() {
 	}
 	moves := l.monitor.listMoves()
 	if !slices.ContainsFunc(moves, func(move groupMove) bool { return !move.isDone() }) {
-		if l.findLastSnapshotHolder() == 0 {
+		if l.findLastSnapshotHolder() == 0 && l.findLeavingSpoolHolder() == 0 {
 			next := finishMembershipChange(l.state)
 			next.MembershipProcedure.Message += l.describeSkippedNodes(next)
 			l.proposeState(next)
@@ -291,6 +291,9 @@ func (m *shardMonitor) describeMembershipStep() string {
 	}
 	if node := m.findLastSnapshotHolder(); node != 0 && doneCount == len(moves) {
 		waiting = m.describeSnapshotWait(node)
+	}
+	if node := m.findLeavingSpoolHolder(); node != 0 && doneCount == len(moves) {
+		waiting = m.describeSpoolWait(node)
 	}
 	return fmt.Sprintf("%d of %d groups have their final replicas%s", doneCount, len(moves), waiting)
 }

@@ -15,11 +15,18 @@ import (
 // startCheckedMembershipChange is startMembershipChange, with the checks that protect the disks of a removal's silent nodes.
 func (l *leader) startCheckedMembershipChange(request *pb.ProcedureRequest, mayWait bool) (*wire.SiteState, *pb.Procedure, error) {
 	next, procedure, err := startMembershipChange(l.state, request, l.detector.liveness.Dead)
-	if err != nil || request.Kind != pb.ProcedureKind_REMOVE_NODES || !isStandby(l.state) {
+	if err != nil || request.Kind != pb.ProcedureKind_REMOVE_NODES {
 		return next, procedure, err
 	}
 	target := next.MembershipTarget
 	named := placement.Subtract(target.Lost, l.state.MembershipTarget.GetLost())
+	if node := l.findSpoolHolder(named, nil); node != 0 && !request.Force {
+		return nil, nil, fmt.Errorf("node %d is down, and has spooled commits of another majority that are not in the reconciliation log yet: "+
+			"start the node and repeat the command, or pass --force to give those commits up", node)
+	}
+	if !isStandby(l.state) {
+		return next, procedure, nil
+	}
 	// The failure detector's verdict alone takes 400 ms, which a restart or a pause exceeds.
 	restarting := slices.DeleteFunc(slices.Clone(named), func(node uint32) bool { return l.detector.getDowntime(kv.NodeID(node)) >= timing.NodeRestartTimeout })
 	if len(restarting) > 0 && !request.DryRun && hasGroupWithoutMajority(l.state, target.Lost) {

@@ -146,26 +146,32 @@ func checkChoiceOfMajority(seed uint64, write func(s *simulation, p *process, ke
 	return checkChoiceWithReturningDisks(seed, false, write)
 }
 
+// splitFirstShard gives shard 0 two majorities, waits for their exports, and returns the rolled-back one. write is as in checkChoiceOfMajority.
+func (s *simulation) splitFirstShard(p *process, write func(rollBack func() *machine)) []*machine {
+	majority, backups, _ := s.moveShardOffMajority(p)
+	write(func() *machine {
+		for _, m := range s.listMachines(east) {
+			m.crash(true)
+		}
+		s.recordHistoryLoss(&historyLoss{survivor: east, isSplit: true})
+		startFromBackups(majority, diskRolledBack, backups)
+		p.sleep(3 * time.Second)
+		return majority[0]
+	})
+	for _, m := range s.listMachines(east) {
+		m.start()
+	}
+	s.waitForEast(p, "the fence", func(state *wire.SiteState) bool { return slices.Contains(state.Fence.GetSplitShards(), 0) })
+	p.sleep(5 * time.Second)
+	return majority
+}
+
 // checkChoiceWithReturningDisks is checkChoiceOfMajority. With returnsDisks, the operator then starts the nodes with the given-up disks, one at a time.
 func checkChoiceWithReturningDisks(seed uint64, returnsDisks bool, write func(s *simulation, p *process, key []byte, rollBack func() *machine)) error {
 	options := Options{Seed: seed, hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{}}}
 	return checkScriptAlone(options, func(s *simulation, p *process) {
-		majority, backups, _ := s.moveShardOffMajority(p)
 		key := s.findKeyOfFirstShard(paddingPrefix)
-		write(s, p, key, func() *machine {
-			for _, m := range s.listMachines(east) {
-				m.crash(true)
-			}
-			s.recordHistoryLoss(&historyLoss{survivor: east, isSplit: true})
-			startFromBackups(majority, diskRolledBack, backups)
-			p.sleep(3 * time.Second)
-			return majority[0]
-		})
-		for _, m := range s.listMachines(east) {
-			m.start()
-		}
-		s.waitForEast(p, "the fence", func(state *wire.SiteState) bool { return slices.Contains(state.Fence.GetSplitShards(), 0) })
-		p.sleep(5 * time.Second)
+		majority := s.splitFirstShard(p, func(rollBack func() *machine) { write(s, p, key, rollBack) })
 		givenUpDisks := s.copyDisks(p, majority, false)
 		s.giveUpMajority(p, majority)
 		for index := 0; returnsDisks && index < len(majority); index++ {
