@@ -288,6 +288,8 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [An S3 location with `;` in a parameter selected the AWS endpoint](bug-s3-location-ignores-endpoint.md)
 - [A rolled-back second majority aborted an acknowledged commit of the majority that was kept](bug-second-majority-aborts-commit.md)
 - [Only 16 MiB of a given-up majority's commits were exported](bug-second-majority-export-limit.md)
+- [`node remove` dropped a node's spooled commits](bug-removal-drops-spooled-commits.md)
+- [A rolled-back majority can fail to start its export](bug-second-majority-export-never-starts.md)
 - [A second `node recover` soon after the first left the site down](bug-second-recover-is-ignored.md)
 - [After a rollback of the control group, acknowledged commits were invisible to later transactions](bug-sequencer-behind-shard.md)
 - [After both sites had been promoted, the abandoned timeline's entries were ordered after later commits](bug-sibling-entry-applied-last.md)

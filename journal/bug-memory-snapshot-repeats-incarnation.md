@@ -25,6 +25,8 @@ The commits between the last equal digest and the split have an unknown outcome.
 
 - The primary has no digest below its checkpoint, which passes the standby only with a lifted limit. The resumed leader still notices a digest above all of its batches, but its successor does not (`TestResumedPrimaryWithLiftedLimitDetectsLostHistory`). The commit archive has the missing terms, but reading them has not been tried.
 - A standby has no digest between a refill and the next batch, or at a fork below its newest incarnation.
-- From reading: a resume causes no challenge (H3). A shard whose standby has a prefix of both logs ships until the fence, so the cut can mix them over the distance between two shards' received timestamps.
+- A resume causes no challenge (H3). A shard whose standby has a prefix of both logs ships until the fence, so the cut can mix them over the distance between two shards' received timestamps.
+  `TestCutSplitsNoTransactionOfResumedPrimary` shows half of a transaction at the cut, with one shard's acknowledgments lost for 500 ms. No check within a shard can prevent that, because each stream is a valid history.
+  A challenge after the standby's silence would start only after a timeout. The standby would have to compare a checksum of cross-shard commits, as in H10, before each cut. That has not been tried.
 
 **Tests.** `TestPrimaryResumedFromMemorySnapshotDetectsLostHistory`, now at deployment version 3, `TestStandbyRefusesBatchOfResumedPrimary` and `TestResumedPrimaryExportsItsCommitBelowTheFork`. Each catches a mutant of H12.

@@ -13,6 +13,6 @@ The fence's message now says to wait for the export.
 **Failed attempt.** Only the leader spooled, above 16 MiB. The kept majority can be outside the placement too, and then keeps handing its leadership over: one node delivered 3 pages in 5 s.
 A spool without a replica first tried the placement's nodes in turn, at one page per second, and the leader logged each replica's copy. It now keeps to the node that has answered, and the leader omits duplicates.
 
-**Cost.** Each replica of either majority stores its diverged commits on a node of the other, until that node's disk space is low. A spooled page has one copy until it is logged, and `node remove` does not wait for it.
+**Cost.** Each replica of either majority stores its diverged commits on a node of the other, until that node's disk space is low. A spooled page has one copy until it is logged, so [`node remove` waits for it](bug-removal-drops-spooled-commits.md).
 
 **Tests.** `TestChoiceBetweenTwoMajoritiesExportsLargeHistory`, `TestSpoolOutlastsRestartAndBase`.
