@@ -174,6 +174,7 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 		heartbeat.Empty = l.monitor.shards.PendingCount == 0 && !l.monitor.shards.HasData
 	} else {
 		heartbeat.Progress = &wire.SiteProgress{Timeline: p.Timeline, Watermark: p.Watermark, DivergedShards: l.monitor.listDivergedShards()}
+		heartbeat.UnreadyGroupCount = l.countUnreadyRefillSources()
 		heartbeat.StandbyBehind = l.state.LimitLiftedReason != "" && !failover.IsLagCaughtUp(l.lag.getLag(now), l.lag.isMeasured, l.getLagLimit())
 	}
 	recipients := toNodeIDs(l.state.Remote.GetControl().GetNodes())

@@ -18,7 +18,7 @@ func TestRemovalGivesUpOnlyNodeThatIsDownSinceItWasNamed(t *testing.T) {
 	}
 	requireLost := func(situation string, expected ...uint32) {
 		t.Helper()
-		s.advance(3 * time.Second)
+		s.advanceWithHeartbeats(3*time.Second, s.newPrimaryHeartbeat())
 		if target := first.agent.GetState().MembershipTarget; len(target.GetLeaving()) != 1 || !slices.Equal(target.Lost, expected) {
 			t.Fatalf("%s, the target is {%v}, expected one leaving node and the lost nodes %v", situation, target, expected)
 		}

@@ -177,7 +177,14 @@ func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wi
 		}
 	}
 	if isMembershipChange(request.Kind) {
-		return l.startCheckedMembershipChange(request, mayWait)
+		next, procedure, err := l.startCheckedMembershipChange(request, mayWait)
+		if err != nil {
+			return nil, nil, err
+		}
+		if err := l.checkRefillSource(next, request, mayWait); err != nil {
+			return nil, nil, err
+		}
+		return next, procedure, nil
 	}
 	l.monitor.aggregateShards()
 	l.updateProgress()

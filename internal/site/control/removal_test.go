@@ -46,9 +46,9 @@ func TestRemovalWithoutRunningNodesKeepsDiskDuringShortSilence(t *testing.T) {
 	host.isPaused = true
 	s.advance(time.Second)
 	result := s.sendRemovalRequest(host, false)
-	s.advance(timing.NodeRestartTimeout - 2*time.Second)
+	s.advanceWithHeartbeats(timing.NodeRestartTimeout-2*time.Second, s.newPrimaryHeartbeat())
 	require.Empty(t, s.listLostNodes())
-	s.advance(3 * time.Second)
+	s.advanceWithHeartbeats(3*time.Second, s.newPrimaryHeartbeat())
 	require.Equal(t, pb.Procedure_RUNNING, result.State, result.Message)
 	require.Equal(t, []uint32{uint32(host.id)}, s.listLostNodes())
 }
