@@ -363,6 +363,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [An apply with an unknown outcome was reported as refused](bug-unknown-apply-reported-as-refusal.md)
 - [After its volume was unmounted for 5 s, a continuous backup reported times as restorable that were not](bug-unmounted-volume-leaves-log-hole.md)
 - [Small responses that clients did not read were outside the memory budget](bug-unread-responses-exceed-memory.md)
+- [A partition just after `node recover` let a minority use an unused order](bug-unused-recovery-order-splits-group.md)
 - [Compressed client batches were neither verified nor checksummed](bug-unverified-batch-compression.md)
 - [A base that 148423d had left unfinished was reported as damage](bug-upgrade-leaves-damaged-archive.md)
 - [`verify` reported two primaries on different timelines as equal](bug-verify-across-timelines.md)

@@ -20,7 +20,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
@@ -90,10 +89,7 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 			h.env.Send(from, &wire.LogReport{Shard: message.Shard, Nonce: message.Nonce})
 		}
 	case *wire.QuorumRecoveryOrder:
-		if message.IsNew || h.env.Now() >= h.site.OrderExpiry {
-			h.site.RecoveredGroups = map[kv.ShardID]bool{}
-		}
-		h.site.LostNodes, h.site.OrderExpiry = message.LostNodes, h.env.Now()+timing.QuorumRecoveryOrderLifetime
+		h.site.ReceiveOrder(message, h.env.Now())
 	case *wire.QuorumRecoveryTerm:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
 			r.recovery.ReceiveTermGrant(message)
@@ -119,6 +115,9 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 		}
 	default:
 		return false
+	}
+	if len(h.site.LostNodes) > 0 {
+		h.site.RecordContact(from, h.env.Now())
 	}
 	return true
 }
@@ -151,6 +150,11 @@ func (h *Host) Tick() {
 
 // SetLiveness applies a new verdict of the failure detector.
 func (h *Host) SetLiveness(liveness *wire.Liveness) {
+	for _, node := range h.site.Liveness.Dead {
+		if !slices.Contains(liveness.Dead, node) && slices.Contains(h.site.Nodes, kv.NodeID(node)) {
+			h.site.RecordContact(kv.NodeID(node), h.env.Now())
+		}
+	}
 	h.site.Liveness = liveness
 	for _, r := range h.replicas {
 		if r.isRaftLeader() {

@@ -133,12 +133,14 @@ func (s *replicaState) answerLogQuery(query *wire.LogQuery) {
 
 // ShouldRecoverQuorum polls whether this replica should recover its group's quorum. See recovery.Machine.PollQuorum.
 func (r *Replica) ShouldRecoverQuorum(hasRemoteCopy bool) bool {
+	view := r.getView()
+	view.UpdateOrderScope()
 	// A leader counts a node as live even if that node has lost its replica.
 	if r.hasLiveLeader() && !r.isRaftLeader() || r.IsLeading() && r.members.hasSynchronizedMajority() {
 		r.recovery.ResetSurvey()
 		return false
 	}
-	shouldRecover, effects := r.recovery.PollQuorum(new(r.getView()), hasRemoteCopy)
+	shouldRecover, effects := r.recovery.PollQuorum(&view, hasRemoteCopy)
 	r.applyEffects(effects)
 	return shouldRecover
 }
@@ -156,9 +158,7 @@ func (s *replicaState) GetQuorumRecoveryTerm() uint64 {
 // of its group, and commits its whole log followed by firstEntry, which may be
 // nil. WaitForWrites must have finished. done is called when it can be opened.
 func (h *Host) RecoverQuorum(closed *Replica, firstEntry []byte, done func()) {
-	if h.IsRecoveryOrdered() {
-		h.site.RecoveredGroups[closed.group] = true
-	}
+	h.site.ExcludeFromOrder(closed.group, h.env.Now())
 	state, _ := h.log.GetGroup(closed.group)
 	term, changes := closed.recovery.PlanQuorumRecovery(new(closed.getView()))
 	var entries []wal.Entry

@@ -86,6 +86,44 @@ func TestRepeatedOrderDoesNotSplitRecoveredGroup(t *testing.T) {
 	}
 }
 
+func TestUnusedOrderDoesNotSplitGroupWithNewVoters(t *testing.T) {
+	c := newCluster(t, 1)
+	c.commit(newPut("key", "1"))
+	c.wipe(c.getNode(1))
+	c.wipe(c.getNode(2))
+	survivor, order := c.getNode(3), &wire.QuorumRecoveryOrder{LostNodes: []uint32{1, 2}, IsNew: true}
+	c.send(survivor, order)
+	c.waitForVoters(c.primary, 3)
+	c.send(survivor, order)
+	c.start(c.getNode(1))
+	c.start(c.getNode(2))
+	c.waitForVoters(c.primary, 1, 2, 3)
+	c.setIsolated(survivor, true)
+	c.advance(5 * time.Second)
+	if voters := survivor.report.GetVoters(); len(voters) == 1 {
+		t.Fatalf("node 3 leads a second group with the voters %v", voters)
+	}
+}
+
+// The voters do not change, because the nodes return with their disks before a survey is complete.
+func TestUnusedOrderDoesNotSplitGroupWhoseLostNodesReturned(t *testing.T) {
+	c := newCluster(t, 1)
+	c.commit(newPut("key", "1"))
+	c.crash(c.getNode(1))
+	c.crash(c.getNode(2))
+	survivor := c.getNode(3)
+	c.send(survivor, &wire.QuorumRecoveryOrder{LostNodes: []uint32{1, 2}, IsNew: true})
+	c.start(c.getNode(1))
+	c.start(c.getNode(2))
+	c.advance(2 * time.Second)
+	c.waitForVoters(c.primary, 1, 2, 3)
+	c.setIsolated(survivor, true)
+	c.advance(5 * time.Second)
+	if voters := survivor.report.GetVoters(); len(voters) == 1 {
+		t.Fatalf("node 3 leads a second group with the voters %v", voters)
+	}
+}
+
 // The old log is longer than the new one, and no append reveals that they differ.
 func TestOldDiskFromBeforeQuorumRecoveryIsRebuiltInIdleGroup(t *testing.T) {
 	c := newCluster(t, 2)

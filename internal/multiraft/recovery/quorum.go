@@ -48,7 +48,7 @@ const (
 // operator's order unless hasRemoteCopy says that the other site has the group's data,
 // and that site grants a term.
 func (m *Machine) PollQuorum(v *View, hasRemoteCopy bool) (shouldRecover bool, effects Effects) {
-	isOrdered := v.Now < v.OrderExpiry && !v.RecoveredGroups[v.Group]
+	isOrdered := v.isRecoveryOrdered()
 	// The surveys of the site's nodes omit a node that has been removed.
 	if !hasRemoteCopy && !isOrdered || !slices.Contains(v.Nodes, v.Self) {
 		m.ResetSurvey()
@@ -60,7 +60,7 @@ func (m *Machine) PollQuorum(v *View, hasRemoteCopy bool) (shouldRecover bool, e
 	isLost := func(node kv.NodeID) bool {
 		// A removal ends only when the group has moved, so it cannot wait for the node to leave.
 		hasLeft := hasRemoteCopy && slices.Contains(v.LeavingNodes, uint32(node)) && v.IsDead(node)
-		return hasLeft || isOrdered && slices.Contains(v.LostNodes, uint32(node))
+		return hasLeft || isOrdered && v.isDeclaredLost(node)
 	}
 	majority := majorityIntact
 	reports, isComplete := m.survey.listReports(v, m.BuildLogReport(v, nil), isLost)

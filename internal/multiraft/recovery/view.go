@@ -42,8 +42,7 @@ type Site struct {
 	// Until OrderExpiry, an operator allows quorum recovery, and declares that LostNodes will not return.
 	LostNodes   []uint32
 	OrderExpiry time.Duration
-	// RecoveredGroups have used that order. Its LostNodes may have new replicas of them by now.
-	RecoveredGroups map[kv.ShardID]bool
+	order       orderScope
 }
 
 // IsDead reports whether the failure detector considers node dead.
