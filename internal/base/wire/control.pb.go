@@ -1028,6 +1028,7 @@ type CrossSiteHeartbeat struct {
 	// Sometimes set.
 	Details *CrossSiteDetails `protobuf:"bytes,5,opt,name=details,proto3" json:"details,omitempty"`
 	// From a standby: the groups that have no leader in the current Mode, or lack redundancy.
+	// From a primary at deployment version 3: positive if a shard has no such leader, or is on unchecked restored disks.
 	UnreadyGroupCount uint32 `protobuf:"varint,6,opt,name=unready_group_count,json=unreadyGroupCount,proto3" json:"unready_group_count,omitempty"`
 	// The sender has heard nothing from the receiver's site for the link's timeout.
 	LinkSilent bool `protobuf:"varint,7,opt,name=link_silent,json=linkSilent,proto3" json:"link_silent,omitempty"`
