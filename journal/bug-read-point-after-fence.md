@@ -1,12 +1,15 @@
-# A gateway that has missed its fence returns a read point of the replaced timeline
+# A gateway that had missed its fence returned a read point of the replaced timeline
 
-**Open.** **Found by** the simulator, in 1 of 250 seeds with a rolled-back majority. It has not been reproduced on processes.
+**Found by** the simulator, in 1 of 250 seeds with a rolled-back majority. It has not been reproduced on processes.
 
-**How it shows.** The standby is promoted and commits while a node of the old primary is absent. Within 10 ms of its return, that node answers a `Get` without keys with a read point of the old timeline.
-The response had no rows.
+**How it showed.** The standby is promoted and commits while a node of the old primary is paused. On its return, that node answered a `Begin`, or a `Get` without keys, with a read point of the old timeline.
+It needs no rollback.
 
-**Cause.** From reading the code: the node's read lease has not expired, and a fenced sequencer's epoch reaches the gateway before the site's state does. That may need no rollback.
+**Cause.** A promotion stops waiting for the read lease once all shards of the old primary have applied the fence. The paused node's lease was still valid, a fenced sequencer still issues epochs,
+and these calls ask no shard.
 
-**Fix.** None has been tried. The epoch response could name the fence, as it names the need for a lease.
+**Fix.** The epoch response names the fence, from deployment version 3. The gateway then refuses the calls that need both a lease and that epoch, with `WRONG_SITE`.
 
-**Test.** None yet.
+**Cost.** One field. A call that arrives just before a fence, and whose fetch follows it, is refused too.
+
+**Test.** `TestNodeThatMissedFenceServesNoStaleRead`. All six runs fail without the fix.

@@ -80,6 +80,8 @@ type epochFetcher struct {
 	isIdleFetchDue      bool
 	// isPaused delays the next fetch until a tick, while the sequencer is on another timeline, or alone requires a read lease.
 	isPaused bool
+	// isSequencerFenced describes the response to the latest served fetch.
+	isSequencerFenced bool
 
 	// newest is the highest epoch seen in the site's timeline.
 	newest kv.Epoch
@@ -324,6 +326,7 @@ func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSampl
 		return epochSample{}, false
 	}
 	f.served = number
+	f.isSequencerFenced = leader.IsFenced
 	f.used.RecordEpoch(leader.Timeline, kv.Epoch(leader.Epoch))
 	f.recordEpoch(kv.Epoch(leader.Epoch), f.env.Now())
 	return epochSample{kv.Epoch(leader.Epoch), answered.startTime}, true

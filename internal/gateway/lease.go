@@ -121,16 +121,31 @@ func (g *Gateway) updateLeaseRequirement() {
 	if wasRequired || !g.lease.isRequired {
 		return
 	}
-	var unprotected []*Call
+	g.abandonMatchingCalls(g.newLeaseError(), func(call *Call) bool {
+		return call.arrivalTime >= g.lastFetch.time+timing.LeaseExemptionLifetime && !g.lease.permits(call)
+	})
+}
+
+// refuseCallsAfterFence follows an epoch of a fenced sequencer, and refuses the calls that need a fetch above previouslyServed.
+//
+// The other site does not wait for the lease of a drained fence. If this gateway learned of the
+// fence late, such a call may have arrived after that site's first commit, and may need no shard that would refuse it.
+func (g *Gateway) refuseCallsAfterFence(previouslyServed fetchNumber) {
+	err := newError(pb.Error_WRONG_SITE, "site %q has been fenced", g.site.Site)
+	g.abandonMatchingCalls(err, func(call *Call) bool { return call.fetch > previouslyServed && call.needsLease() })
+}
+
+func (g *Gateway) abandonMatchingCalls(err *pb.Error, matches func(*Call) bool) {
+	var matching []*Call
 	for _, queue := range g.calls.listCallQueues() {
 		for element := range queue.All {
-			if call := element.Value.owner; call.arrivalTime >= g.lastFetch.time+timing.LeaseExemptionLifetime && !g.lease.permits(call) {
-				unprotected = append(unprotected, call)
+			if call := element.Value.owner; matches(call) {
+				matching = append(matching, call)
 			}
 		}
 	}
-	for _, call := range unprotected {
-		g.calls.abandonCall(call, g.newLeaseError())
+	for _, call := range matching {
+		g.calls.abandonCall(call, err)
 	}
 }
 

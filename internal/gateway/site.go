@@ -108,9 +108,13 @@ func (g *Gateway) resumeLagWaiters() {
 }
 
 func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
+	previouslyServed := g.epochs.served
 	sample, isServed := g.epochs.receiveResponse(response)
 	if !isServed {
 		return
+	}
+	if g.epochs.isSequencerFenced {
+		g.refuseCallsAfterFence(previouslyServed)
 	}
 	g.isCutOff, g.lastFetch = false, sample
 	g.publishedEpoch.Store(uint64(g.epochs.newest))

@@ -2563,8 +2563,10 @@ type EpochResponse struct {
 	Voters            []uint64 `protobuf:"fixed64,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Timeline          uint64   `protobuf:"fixed64,6,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	RequiresReadLease bool     `protobuf:"varint,200,opt,name=requires_read_lease,json=requiresReadLease,proto3" json:"requires_read_lease,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The site is fenced, so the epoch may be older than a commit of the other site. False before deployment version 3.
+	IsFenced      bool `protobuf:"varint,201,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EpochResponse) Reset() {
@@ -2663,6 +2665,13 @@ func (x *EpochResponse) GetTimeline() uint64 {
 func (x *EpochResponse) GetRequiresReadLease() bool {
 	if x != nil {
 		return x.RequiresReadLease
+	}
+	return false
+}
+
+func (x *EpochResponse) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
 	}
 	return false
 }
@@ -3321,7 +3330,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0esend_wall_time\x18\x03 \x01(\x10R\fsendWallTime\x12\x1d\n" +
 	"\n" +
 	"used_epoch\x18\x04 \x01(\x04R\tusedEpoch\x12\x1a\n" +
-	"\btimeline\x18\x05 \x01(\x06R\btimeline\"\xc8\x02\n" +
+	"\btimeline\x18\x05 \x01(\x06R\btimeline\"\xe6\x02\n" +
 	"\rEpochResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
@@ -3333,7 +3342,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\x12/\n" +
-	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\"\xeb\n" +
+	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\x12\x1c\n" +
+	"\tis_fenced\x18\xc9\x01 \x01(\bR\bisFenced\"\xeb\n" +
 	"\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +

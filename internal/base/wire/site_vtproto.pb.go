@@ -709,6 +709,7 @@ func (m *EpochResponse) CloneVT() *EpochResponse {
 	r.Epoch = m.Epoch
 	r.Timeline = m.Timeline
 	r.RequiresReadLease = m.RequiresReadLease
+	r.IsFenced = m.IsFenced
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3166,6 +3167,18 @@ func (m *EpochResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFenced {
+		i--
+		if m.IsFenced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.RequiresReadLease {
 		i--
 		if m.RequiresReadLease {
@@ -4482,6 +4495,9 @@ func (m *EpochResponse) SizeVT() (n int) {
 		n += 9
 	}
 	if m.RequiresReadLease {
+		n += 3
+	}
+	if m.IsFenced {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10630,6 +10646,26 @@ func (m *EpochResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequiresReadLease = bool(v != 0)
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17617,6 +17653,26 @@ func (m *EpochResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RequiresReadLease = bool(v != 0)
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

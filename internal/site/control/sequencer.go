@@ -76,6 +76,7 @@ func (a *Agent) answerEpochRequests() {
 			}
 			response.Epoch, response.Voters, response.Timeline = uint64(s.next), voters, mode.Timeline
 			response.RequiresReadLease = a.lifecycle.group.machine.State.RequiresReadLease()
+			response.IsFenced = mode.Role == wire.Role_ROLE_FENCED_PRIMARY && a.lifecycle.group.machine.State.Allows(version.V3)
 			s.next++
 		}
 		a.env.Send(request.from, response)

@@ -364,3 +364,23 @@ func TestPromotionAfterHandoverWaitsForLease(t *testing.T) {
 		}
 	})
 }
+
+// A drained fence ends the new primary's wait while a paused node's lease is valid. That node then receives only epochs.
+func TestNodeThatMissedFenceServesNoStaleRead(t *testing.T) {
+	for index := range 3 {
+		runOnDeployments(t, 2, siteShape{3, 3}, func(s *simulation, p *process) {
+			m := s.listMachines(east)[index]
+			defer s.dropMessages(func(from, to *machine, message wire.Message) bool {
+				_, isEpoch := message.(*wire.EpochResponse)
+				return to == m && from != m && !isEpoch
+			})()
+			resume := s.startAbsenceOfKind(m, "paused")
+			defer s.startWriter()()
+			s.promoteAndWrite(p)
+			s.submit(m, &pb.Request{Begin: &pb.BeginRequest{}}, func(*pb.Response) {})
+			defer s.startReaders(east)()
+			resume()
+			p.sleep(time.Second)
+		})
+	}
+}
