@@ -129,6 +129,11 @@ func writesLog(commit kv.Commit) bool {
 	return false
 }
 
+// markPossiblyLive adds a participant to a commit that the primary may have too. No shard reports for it, so the entry cannot be applied.
+func markPossiblyLive(participants kv.ShardList) kv.ShardList {
+	return append(kv.ShardList(nil).Append(kv.ControlGroup), participants...)
+}
+
 // appendRows appends the writes that store shard's part of a commit of lost, which timeline has acknowledged.
 func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, timelines []*wire.Timeline, timeline uint64, commit kv.Commit) []*pb.Mutation {
 	chunks := slices.Collect(slices.Chunk([]byte(commit.Mutations), maxChunkBytes))
@@ -139,8 +144,7 @@ func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, timelin
 	id := entryID{commit.Timestamp, commit.ID, commit.Fingerprint}
 	var vote kv.Timestamp
 	if lost.OutcomeUnknown && lost.Diverged {
-		// The primary may have the commit too. No shard reports for this participant, so the entry cannot be applied.
-		commit.Participants = append(kv.ShardList(nil).Append(kv.ControlGroup), commit.Participants...)
+		commit.Participants = markPossiblyLive(commit.Participants)
 	} else if lost.OutcomeUnknown {
 		// Each shard has its own vote, and the parts must share one entry.
 		id.timestamp, vote = kv.Timestamp(lost.ForkTimestamp)+1, commit.Timestamp

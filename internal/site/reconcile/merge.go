@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -147,9 +148,17 @@ func moveChunk(row *pb.Row, fork uint64, timelines []*wire.Timeline) (value []by
 		// Reading the log reports the row.
 		return row.Value, true
 	}
+	// The ID of an undecided prepare has its fork, and not its vote.
+	timestamp := cmp.Or(kv.Timestamp(chunk.VoteTimestamp), id.timestamp)
 	// Both histories have lost a commit below the fork, even if a rollback has left its timestamp in timelines.
-	if chunk.ForkTimestamp == 0 || uint64(id.timestamp) > fork && failover.IsInHistory(timelines, chunk.Timeline, id.timestamp) {
+	isKept := uint64(timestamp) > fork && failover.IsInHistory(timelines, chunk.Timeline, timestamp)
+	// Earlier releases stored no vote, so timestamp is only its lower bound.
+	isVoteUnknown := chunk.OutcomeUnknown && chunk.VoteTimestamp == 0 && !chunk.Uncertain && !mayBeLive(chunk)
+	if chunk.ForkTimestamp == 0 || isKept && !isVoteUnknown {
 		return nil, false
+	}
+	if isKept {
+		chunk.Participants = markPossiblyLive(chunk.Participants)
 	}
 	chunk.ForkTimestamp, chunk.TimelineAbandoned = min(chunk.ForkTimestamp, fork), isAbandoned(timelines, chunk.Timeline)
 	return wire.Marshal(chunk), true

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -55,5 +56,39 @@ func TestEntryOfAbandonedTimelineIsDroppedIfItsCommitIsKept(t *testing.T) {
 		rows, err := convertBatches(0, []*wire.LostBatch{lost}, []*wire.Timeline{{Id: 1}, {Id: 4, ForkTimestamp: keptFork}}, nil)
 		require.NoError(t, err)
 		require.Len(t, rows, expectedCount, "with the fork %d", keptFork)
+	}
+}
+
+// The ID of an undecided entry has the timestamp firstFork+1, which every later fork keeps.
+func TestUndecidedEntryIsMergedAgainUnlessItsVoteIsKept(t *testing.T) {
+	const vote = firstFork + 10
+	for name, test := range map[string]struct {
+		keptFork      uint64
+		hasVote       bool
+		expectedCount int
+	}{
+		"lost vote":                 {vote - 1, true, 1},
+		"kept vote":                 {vote, true, 0},
+		"unknown vote, same fork":   {firstFork, false, 1},
+		"unknown vote, higher fork": {vote - 1, false, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newMemorySite(t)
+			id := s.mergeBatch(0, &wire.LostBatch{ForkTimestamp: firstFork, OutcomeUnknown: true}, 1, newWrite(vote, "put k 1"))
+			if !test.hasVote {
+				s.removeVotes()
+			}
+			commits := new(wire.Scratch).Compress(nil, kv.AppendCommit(nil, s.removeEntry(id, secondFork)))
+			lost := &wire.LostBatch{ForkTimestamp: firstFork, Batch: &wire.ChangeBatch{Timeline: 2, Commits: commits}}
+			rows, err := convertBatches(0, []*wire.LostBatch{lost}, []*wire.Timeline{{Id: 1}, {Id: 4, ForkTimestamp: test.keptFork}}, nil)
+			require.NoError(t, err)
+			require.Len(t, rows, test.expectedCount)
+			for _, row := range rows {
+				entry, err := decodeEntry([]*pb.Row{{Key: row.Key, Value: row.Value}})
+				require.NoError(t, err)
+				require.Len(t, entry.Mutations, 1)
+				require.Equal(t, test.hasVote || test.keptFork == firstFork, entry.Complete, "an entry must be complete unless its commit may be live")
+			}
+		})
 	}
 }
