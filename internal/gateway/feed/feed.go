@@ -130,7 +130,7 @@ func (f *Feed) pollLimit() {
 func (f *Feed) tick() {
 	f.pollLimit()
 	for _, shard := range f.fetchers {
-		if f.isRunning() {
+		if shard.selector.tick(); f.isRunning() {
 			f.failure = f.refineExpiry(shard.checkSources())
 		}
 	}

@@ -271,3 +271,18 @@ func TestExpiredTokenOfAnotherHistoryIsDiverged(t *testing.T) {
 	incarnation = 0
 	f.requireNext(f.open(newResumeRequest(testTimeline, 1, 70)), 0, pb.Error_HISTORY_EXPIRED)
 }
+
+func TestPauseOfProcessDoesNotExpireToken(t *testing.T) {
+	f, hasPaused := newFixture(t), false
+	f.editReply = func(node kv.NodeID, _ *wire.FetchChanges, reply *wire.Changes) bool {
+		if node == remoteNode && !hasPaused {
+			hasPaused, f.env.Clock = true, f.env.Clock+timing.FeedSourceTimeout
+			return false
+		}
+		if node != remoteNode && reply.After < 40 {
+			reply.Status, reply.UpTo = wire.Changes_EXPIRED, 40
+		}
+		return true
+	}
+	f.requireNext(f.open(&pb.WatchRequest{Timeline: testTimeline}), 40, 0)
+}

@@ -122,7 +122,7 @@ func (f *fetcher) getFirstReply() *wire.Changes {
 
 // checkSources returns an error once it is futile to wait for a replica.
 func (f *fetcher) checkSources() *pb.Error {
-	hasTimedOut := f.selector.hasTimedOut(f.view.env.Now())
+	hasTimedOut := f.selector.hasTimedOut()
 	if f.gap == nil && !hasTimedOut {
 		return nil
 	}

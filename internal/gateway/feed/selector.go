@@ -18,9 +18,9 @@ type sourceSelector struct {
 	mustMove bool
 	// dueAt is when the reply is overdue or, unless isWaiting, the next request may be sent.
 	dueAt time.Duration
-	// failingSince is when the first request since the last success was sent. It is valid if isTrying.
-	failingSince time.Duration
-	isTrying     bool
+	// failingTickCount counts the ticks since the first request after the last success. It is valid if isTrying.
+	failingTickCount int
+	isTrying         bool
 	// lacking has the nodes that do not have the requested commits. expiredCount of them have had them.
 	lacking      []kv.NodeID
 	expiredCount int
@@ -34,7 +34,7 @@ func (s *sourceSelector) isDue(now time.Duration, isDead func(kv.NodeID) bool) b
 // selectNode returns the node for a request that is sent now, or zero if no candidate can answer.
 func (s *sourceSelector) selectNode(candidates []kv.NodeID, now time.Duration, isDead func(kv.NodeID) bool) kv.NodeID {
 	if !s.isTrying {
-		s.isTrying, s.failingSince = true, now
+		s.isTrying, s.failingTickCount = true, 0
 	}
 	first := slices.Index(candidates, s.current)
 	if first < 0 || s.mustMove || s.isWaiting {
@@ -74,8 +74,11 @@ func (s *sourceSelector) recordPending(node kv.NodeID) {
 	}
 }
 
-func (s *sourceSelector) hasTimedOut(now time.Duration) bool {
-	return s.isTrying && now-s.failingSince >= timing.FeedSourceTimeout
+func (s *sourceSelector) tick() { s.failingTickCount++ }
+
+// hasTimedOut counts ticks instead of time, because a pause of this process shows nothing about the other nodes.
+func (s *sourceSelector) hasTimedOut() bool {
+	return s.isTrying && s.failingTickCount >= int(timing.FeedSourceTimeout/timing.TickInterval)
 }
 
 // listUndecided returns the candidates that may have the requested commits.

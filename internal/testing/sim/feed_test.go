@@ -3,6 +3,7 @@ package sim
 import (
 	"runtime"
 	"testing"
+	"time"
 )
 
 func TestChangeFeeds(t *testing.T) {
@@ -22,4 +23,31 @@ func TestChangeFeedsAfterLostHistory(t *testing.T) {
 	options := Options{watchesFeed: true, standbyShapes: []siteShape{{1, 1}, {2, 1}, {3, 3}}}
 	script := func(s *simulation, p *process) { s.loseHistory(p, drawElement(s, historyLossKinds...)) }
 	runSeeds(t, options, script, 16, divergedFeedCountName)
+}
+
+// Only the primary has the whole log, so no reachable replica has an old position while all of its nodes are down.
+func TestFeedExpiresOnStandbyWhilePrimaryIsDown(t *testing.T) {
+	options := Options{watchesFeed: true, standbyShapes: []siteShape{{1, 1}, {3, 3}}}
+	runSeeds(t, options, func(s *simulation, p *process) {
+		for _, m := range s.machines {
+			m.retainsLog = m.settings.Site == east
+		}
+		c, standby := &feedConsumer{sim: s, process: p}, s.listMachines(west)[0]
+		for c.last == nil {
+			p.sleep(time.Second)
+			c.receiveStream(standby.instance, c.drawRequest())
+		}
+		for range 3 {
+			s.runWithCheckpoints(p)
+		}
+		for _, m := range s.listMachines(east) {
+			m.crash(true)
+		}
+		for range 4 {
+			c.receiveStream(standby.instance, c.drawRequest())
+		}
+		for _, m := range s.listMachines(east) {
+			m.start()
+		}
+	}, 6, expiredFeedCountName)
 }

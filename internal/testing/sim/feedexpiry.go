@@ -29,7 +29,7 @@ func (s *simulation) recordMissingReplicas(state *wire.SiteState) {
 // checkExpiry fails the run if a reachable replica has the whole log of the shard for which server has reported failure.
 func (s *simulation) checkExpiry(server *machine, failure *pb.Error) {
 	match := expiryMessage.FindStringSubmatch(failure.Message)
-	if match == nil || s.hasWholeHistory() {
+	if match == nil || s.hasWholeHistory() && !s.reportsPrimaryOutage(server, match[2]) {
 		s.fail("F3 token", "node %d answered %v, although it names no shard or the first primary has kept its whole log", server.settings.ID, failure)
 	}
 	if s.faults.historyLoss != nil {
@@ -46,6 +46,14 @@ func (s *simulation) checkExpiry(server *machine, failure *pb.Error) {
 			s.fail("F3 token", "node %d answered %v, although node %d has kept that shard's whole log", server.settings.ID, failure, m.settings.ID)
 		}
 	}
+}
+
+// reportsPrimaryOutage reports whether server is in the other site than the first primary and has named unavailableNodes,
+// and every node of that primary has been down during the feed's wait for a source.
+func (s *simulation) reportsPrimaryOutage(server *machine, unavailableNodes string) bool {
+	return server.settings.Site != east && unavailableNodes != "" && !slices.ContainsFunc(s.listMachines(east), func(m *machine) bool {
+		return m.instance != nil && s.getClock()-m.instance.startTime >= timing.FeedSourceTimeout
+	})
 }
 
 // hasWholeHistory reports whether no replica of the first primary can have lost a log entry.
