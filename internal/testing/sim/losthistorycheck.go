@@ -244,10 +244,13 @@ func (s *simulation) checkRepeatedCall(c repeatedCall, final *timeline, live map
 	isFinal := followsRepair && (!loss.allowsPartialTransactions || len(t.request.ReadRanges) == 0 && len(s.listShards(t.request)) == 1)
 	// The third node can still answer for the original history, of which no replica need have anything above the cut.
 	isDurable := isCommitted && (c.machine != loss.thirdNode || followsRepair || timestamp <= loss.cut)
+	isKeptInPart := loss.allowsPartialTransactions && slices.ContainsFunc(listMarkers(t), func(key string) bool { return live[key] == timestamp })
 	for _, key := range listMarkers(t) {
 		version, isLive := live[key]
 		_, isExported := exported[key]
-		if isFinal && (isCommitted && version != timestamp || isAborted && isLive) || isDurable && !isLive && !isExported {
+		// Without a standby, nothing records the part of a shard that has lost its majority.
+		isWaived := isKeptInPart && !s.hasStandby() && s.isOnDestroyedShard([]byte(key))
+		if isFinal && (isCommitted && version != timestamp || isAborted && isLive) || isDurable && !isLive && !isExported && !isWaived {
 			s.fail("P2 outcome", "node %d answered {%v} for transaction %v, whose marker %q has the version %v (exported: %t)",
 				c.machine.settings.ID, response, t.id, key, version, isExported)
 		}
