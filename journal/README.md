@@ -188,6 +188,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A short partition at the start of `node remove` gave up the disk of a running standby node](bug-partition-at-remove-destroys-cut.md)
 - [A short pause of a standby node during its `node remove` discarded its replicas, with the cut and any unexported commits](bug-pause-during-removal.md)
 - [A pause of a leaving node ended the snapshot that its `node remove` waited for](bug-pause-ends-awaited-snapshot.md)
+- [A pause of the serving node expired a feed whose history was reachable](bug-pause-expires-feed.md)
 - [A paused `restore` whose job had ended wrote purged reconciliation entries back](bug-paused-restore-undoes-purge.md)
 - [Two continuous backups shared a location after a long pause, and deleted each other's bases](bug-paused-writer-deletes-bases.md)
 - [A power failure during the creation of a Pebble manifest could leave a base that does not open](bug-pebble-marker-without-manifest.md)
@@ -203,7 +204,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [One `Get` that locked keys in the form of range locks stopped all writes of the site](bug-range-lock-names.md)
 - [After one read error, a resumed `restore` advised starting over in a new deployment](bug-read-error-refuses-resumed-restore.md)
 - [One transient read error made `undo` revert earlier commits, and `restore --to` omit commits](bug-read-error-shifts-undo-window.md)
-- [A gateway that has missed its fence returns a read point of the replaced timeline](bug-read-point-after-fence.md)
+- [A gateway that had missed its fence returned a read point of the replaced timeline](bug-read-point-after-fence.md)
 - [The copies of read ranges for all shards were outside every budget](bug-read-ranges-exceed-memory.md)
 - [One reader's unread responses made a node refuse all other requests above 16 KiB](bug-reader-takes-decoded-budget.md)
 - [Concurrent reads exhausted a low file limit and stopped every node](bug-reads-exhaust-descriptors.md)
@@ -241,6 +242,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A power failure undid a successful `token revoke`, and removed a finished `export`](bug-rename-not-synced.md)
 - [One `repeatable` commit committed twice if both sites had been promoted](bug-repeatable-commit-on-both-timelines.md)
 - [A commit that is sent again after a restore is both live and exported](bug-repeated-commit-after-restore.md)
+- [A repeated merge dropped an entry of undecided prepares](bug-repeated-merge-drops-undecided-entry.md)
 - [A successful procedure was reported and audited as failed once a later one had replaced it](bug-replaced-procedure-audited-as-failed.md)
 - [A standby that `standby attach` had replaced still confirmed commits, and took the change stream from the attached one](bug-replaced-standby-stays-attached.md)
 - [A commit that was sent again without `repeatable` could get an error that advises a retry](bug-resent-commit-is-refused.md)
@@ -310,6 +312,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [One dead node ended a live client's snapshot if its TTL was under 17 s](bug-snapshot-expires-while-node-down.md)
 - [A snapshot stayed pinned after a switchover, and `Close` succeeded without releasing it](bug-snapshot-outlives-switchover.md)
 - [Concurrent scans of a pinned snapshot took a node to six times its memory budget](bug-snapshot-reads-exceed-memory.md)
+- [The rolled-back majority of a split shard answers clients](bug-split-shard-answers.md)
 - [An old primary that had not heard of a promotion served stale reads without a time limit](bug-stale-reads-on-old-primary.md)
 - [One stalled S3 listing stopped a continuous backup's bases and retention](bug-stalled-listing-stops-bases.md)
 - [A paused `restore` overwrote acknowledged commits after a repeated `restore` had finished](bug-stalled-restore-overwrites-live-data.md)

@@ -9,6 +9,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // The lost history moves shard 0 off two of its nodes, so their rollback leaves it with two majorities.
@@ -81,4 +82,47 @@ func (s *simulation) waitForEast(p *process, event string, hasHappened func(*wir
 		}
 		return nil
 	})
+}
+
+// checkReadOfSplitShard writes to the moved shard, and reads it through an intact node before the fence.
+// Until then only the messages between gateways, shard leaders and the sequencer pass between the majorities.
+func checkReadOfSplitShard() error {
+	options := Options{hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{}}}
+	return checkScriptAlone(options, func(s *simulation, p *process) {
+		majority, backups, _ := s.moveShardOffMajority(p)
+		gateway, key := s.machines[s.monitor.siteStates[east].Shards[0].Nodes[0]-1], s.findKeyOfFirstShard(paddingPrefix)
+		s.requirePut(p, gateway, key)
+		isReconnecting := false
+		s.dropMessages(func(from, to *machine, message wire.Message) bool {
+			isRolledBack := slices.Contains(majority, from)
+			switch message := message.(type) {
+			case *wire.Raft:
+				if isRolledBack && kv.ShardID(message.Shard) == kv.ControlGroup {
+					return true
+				}
+			case *wire.Leaders, *wire.EpochRequest, *wire.EpochResponse, *wire.Read, *wire.ReadResult:
+				if isReconnecting {
+					return false
+				}
+			}
+			return isRolledBack != slices.Contains(majority, to)
+		})
+		s.recordHistoryLoss(&historyLoss{survivor: east, isSplit: true})
+		startFromBackups(majority, diskRolledBack, backups)
+		p.sleep(3 * time.Second)
+		isReconnecting = true
+		p.sleep(2 * time.Second)
+		response := s.callUnrecorded(p, gateway, &pb.Request{Get: &pb.GetRequest{Keys: [][]byte{key}}})
+		if values := response.GetGet().GetValues(); len(values) > 0 && values[0].Version == 0 {
+			s.fail("P4 stale read", "node %d has not returned an acknowledged row", gateway.settings.ID)
+		} else if len(values) == 0 {
+			s.fail("setup", "node %d answered {%v}", gateway.settings.ID, response)
+		}
+	})
+}
+
+// A gateway follows the leader with the higher term, which the rolled-back majority has elected.
+func TestSplitShardServesNoStaleRead(t *testing.T) {
+	t.Parallel()
+	knownissue.RequireFailure(t, `^P4 stale read at .*: node \d+ has not returned an acknowledged row$`, checkReadOfSplitShard())
 }
