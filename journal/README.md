@@ -33,6 +33,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [Callers without credentials exhausted a node's memory with unread HTTP/2 responses](bug-anonymous-http2-memory.md)
 - [With entries of two failovers on one key, `reconcile apply` took its own write for a client's](bug-apply-conflicts-with-own-write.md)
 - [`reconcile apply --all` stopped at an overloaded shard](bug-apply-stops-at-overloaded-shard.md)
+- [A fork below the checkpoint dropped pending reconciliation entries](bug-archive-drops-pending-entries.md)
 - [The role `read` could remove every administrative command from the output of `audit`](bug-audit-records-hidden-by-reader.md)
 - [The audit log reported a successful switchover as failed if its command was interrupted](bug-audit-result-of-interrupted-procedure.md)
 - [The continuous backup paired a standby's base with another history's log, and `restore` loaded a state that never existed](bug-backup-base-of-other-history.md)
@@ -96,6 +97,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A cross-shard transaction with a stale read failed with `ErrConditionFailed`, which no serial order returns](bug-failure-before-validation.md)
 - [A cross-shard commit's failed condition named a key that no serial order names](bug-failure-shows-half-transaction.md)
 - [A fast clock on the backup's machine limited a base to 1 MiB/s per shard](bug-fast-clock-throttles-base.md)
+- [After a rollback and a forced promotion, the feed names a fork above a lost commit](bug-feed-fork-hides-rollback.md)
 - [The feed delivered two requests with one ID and timestamp as one transaction](bug-feed-merges-reused-id.md)
 - [After disks were reverted in place, the confirmed feed delivered a part of a transaction](bug-feed-splits-transaction-after-rollback.md)
 - [Promoting a fenced former primary reported a loss window that started after lost commits](bug-fenced-promotion-window.md)
@@ -231,6 +233,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [`node remove` gave up a standby's last copy while the primary's shard had no majority](bug-removal-before-recover.md)
 - [After `node recover`, `node remove` of a stopped standby node dropped the last copy of lost commits](bug-removal-before-standby-forks.md)
 - [A removal through the API gave up a standby node's disk after 400 ms of silence](bug-removal-by-api-gives-up-disk.md)
+- [`node remove` dropped a node's spooled commits](bug-removal-drops-spooled-commits.md)
 - [`node remove` of a stopped standby node dropped its unexported lost commits without saying so](bug-removal-drops-unexported-commits.md)
 - [During `rejoin --lost`, `node remove` gave up an intact disk's unexported commits without `--force`](bug-removal-during-lost-rejoin-drops-commits.md)
 - [`node remove` without `--force` dropped lost commits if a shard's survivor was outdated](bug-removal-trusts-outdated-replica.md)
@@ -251,6 +254,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A response to a stream that was reset during the send stayed in the send budget](bug-reset-stream-leaks-send-budget.md)
 - [A node that kept restarting held a promoted site read-only](bug-restarting-node-blocks-writes.md)
 - [`restore` and `--dry-run` accepted a log segment of another backup, and commits were silently missing](bug-restore-accepts-foreign-segment.md)
+- [A disk replacement or a restart ended the check of restored disks](bug-restore-check-ends-early.md)
 - [`restore` loaded lost commits without `--include-lost-commits`](bug-restore-loads-known-lost-commits.md)
 - [A restore that was resumed from a second backup of the deployment succeeded with missing rows](bug-restore-resumed-from-other-backup.md)
 - [`restore --to` loaded commits that a promotion had lost, without saying so](bug-restore-revives-lost-commit.md)
@@ -269,7 +273,6 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [One node that kept running made nodes with restored disks serve half a transaction and acknowledge writes](bug-restored-shard-serves-through-peer.md)
 - [A shard on restored disks left a partial transaction if no standby could answer](bug-restored-shard-splits-without-standby.md)
 - [Disk copies of different ages left a partial transaction, and reads missed commits](bug-restored-site-splits.md)
-- [A disk replacement or a restart ended the check of restored disks](bug-restore-check-ends-early.md)
 - [Connections kept their role after their certificate had expired or its authority was retired](bug-retired-certificate-keeps-connections.md)
 - [While `ca.crt` was invalid, a retired node key opened new peer connections](bug-retired-node-key-while-ca-invalid.md)
 - [After a node named by `rejoin --lost` had returned, a transaction stayed two incomplete entries](bug-returned-node-splits-entry.md)
@@ -279,20 +282,19 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A rollback after an unfinished fork export dropped a lost commit](bug-rollback-drops-commit-above-fork.md)
 - [Keeping a primary that was restored from an earlier timeline dropped pending reconciliation entries](bug-rollback-drops-pending-entries.md)
 - [A rollback exported rows although the commit archive had the whole transactions](bug-rollback-ignores-commit-archive.md)
-- [A fork below the checkpoint dropped pending reconciliation entries](bug-archive-drops-pending-entries.md)
-- [An export with a gap added rows for transactions that it had exported whole](bug-rows-repeat-exported-commits.md)
 - [A rollback of the primary's disks brought the keys and values of purged entries back](bug-rollback-revives-purged-entry.md)
 - [A rolled-back control group could commit no state, not even its own fence, once another node had a newer one](bug-rolled-back-control-group.md)
 - [The drill `rolling-restart` opened its health watch on a connection whose certificate it had just retired](bug-rolling-restart-drill-watches-retired-connection.md)
 - [Commits stay in doubt while a shard's majority waits for a large row diff](bug-row-diff-blocks-resolution.md)
 - [A row diff within a site started over after each silence of 10 s](bug-row-diff-restarts-after-pause.md)
+- [An export with a gap added rows for transactions that it had exported whole](bug-rows-repeat-exported-commits.md)
 - [An imported or written row with a reserved prefix was taken for an unfinished restore](bug-rows-taken-for-jobs.md)
 - [An S3 location with `;` in a parameter selected the AWS endpoint](bug-s3-location-ignores-endpoint.md)
 - [A rolled-back second majority aborted an acknowledged commit of the majority that was kept](bug-second-majority-aborts-commit.md)
 - [Only 16 MiB of a given-up majority's commits were exported](bug-second-majority-export-limit.md)
-- [`node remove` dropped a node's spooled commits](bug-removal-drops-spooled-commits.md)
 - [A rolled-back majority can fail to start its export](bug-second-majority-export-never-starts.md)
 - [A second `node recover` soon after the first left the site down](bug-second-recover-is-ignored.md)
+- [A second restore from one copy does not expire the transaction IDs from between the restores](bug-second-restore-repeats-commit.md)
 - [After a rollback of the control group, acknowledged commits were invisible to later transactions](bug-sequencer-behind-shard.md)
 - [After both sites had been promoted, the abandoned timeline's entries were ordered after later commits](bug-sibling-entry-applied-last.md)
 - [The sites gave one commit different times, so adjacent `watch` windows skipped or repeated commits](bug-sites-date-commits-differently.md)
