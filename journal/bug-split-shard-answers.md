@@ -11,3 +11,6 @@ Until about the time of the fence, a repeat of an acknowledged commit is reporte
 because the intact leader is deposed. A rolled-back node's gateway also has the old placement. A fix probably has to keep a leader from serving until the control group has confirmed its voters.
 
 **Test.** `TestSplitShardServesNoStaleRead` is an expected failure.
+
+**A second symptom, also open.** In 1 of 650 seeds, both majorities elected a leader in the same term after the fence, because they learn each other's terms through the shared voter.
+A replica of the rolled-back majority was then rebuilt as diverged, although no operator had chosen a majority. It exported its commits first. No fix has been tried, and only a seed shows it.
