@@ -2,10 +2,14 @@
 
 **Found by** a model that tested `node remove` in the simulator, with one seed of 40.
 
-**Symptom.** A shard has two majorities, and neither has spooled a page of it after 25 s. An operator who empties the rolled-back disks without the runbook's log line loses an acknowledged commit.
+**Symptom.** A shard had two majorities, and neither had spooled a page of it after 25 s. An operator who emptied the rolled-back disks without the runbook's log line lost an acknowledged commit.
 
-**Suspected cause.** The kept majority has no leader, and its last incarnation is also in the rolled-back history. `mayBeFromOwnMajority` then takes each of its followers for a lagging member of the sender's majority.
+**Cause.** The kept majority had elected no leader since the divergence, so its last incarnation was also in the rolled-back history. `mayBeFromOwnMajority` took each of its followers for a lagging member of the sender's majority.
 
-**Fix.** None has been tried. An answer could name the follower's voters, which would tell the majorities apart.
+**Fix.** Such a follower counts as lagging only if its node is a voter or learner in the sender's Raft configuration.
 
-**Test.** `TestRolledBackMajorityAlwaysSpoolsItsCommits`, an expected failure.
+**What remains.** The export still waits for a leader if the sender's configuration includes every running node of the other majority. Why the failing seed had no election was not examined.
+
+**Cost.** No format or protocol changes. An outdated former member can now answer too, which makes the export start at a lower timestamp.
+
+**Test.** `TestRolledBackMajorityAlwaysSpoolsItsCommits` prevents that election. Of 36 seeds, all lost the commit without the fix, and none with it.

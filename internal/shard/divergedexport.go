@@ -113,7 +113,7 @@ func (e *divergedExport) receiveResult(from kv.NodeID, result *wire.DivergedExpo
 	if e == nil || e.request == nil || result.RequestId != e.request.RequestId {
 		return
 	}
-	if !e.isClosed && e.mayBeFromOwnMajority(result) {
+	if !e.isClosed && e.mayBeFromOwnMajority(from, result) {
 		return
 	}
 	e.leader, e.answeredAt = from, e.env.Now()
@@ -133,9 +133,12 @@ func (e *divergedExport) receiveResult(from kv.NodeID, result *wire.DivergedExpo
 	e.tick()
 }
 
-func (e *divergedExport) mayBeFromOwnMajority(result *wire.DivergedExportResult) bool {
-	own := e.state.GetHistory()
-	isBehind := incarnation.GetLastID(result.History) == 0 || incarnation.HasLastIncarnation(own, result.History)
+// mayBeFromOwnMajority needs the group's membership, because the history of another majority
+// that has elected no leader since the divergence looks like that of a lagging follower.
+func (e *divergedExport) mayBeFromOwnMajority(from kv.NodeID, result *wire.DivergedExportResult) bool {
+	own, members := e.state.GetHistory(), e.raft.ListMembers()
+	isMember := slices.Contains(slices.Concat(members.Voters, members.Learners), uint32(from))
+	isBehind := incarnation.GetLastID(result.History) == 0 || isMember && incarnation.HasLastIncarnation(own, result.History)
 	return incarnation.HasLastIncarnation(result.History, own) || result.IsFromFollower && isBehind
 }
 

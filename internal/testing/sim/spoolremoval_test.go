@@ -9,7 +9,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // checkRemovalOfSpoolHolders removes the nodes that have spooled a commit of a given-up majority, and stops them for good
@@ -70,14 +69,38 @@ func TestRemovalWaitsForSpooledCommits(t *testing.T) {
 	require.Positive(t, totalCount)
 }
 
-// In about one deployment of 40, the rolled-back majority spools nothing of shard 0. In some others, it acknowledges no commit.
+// checkExportToLeaderlessMajority prevents an election in the kept majority, whose incarnations thus remain a prefix of the rolled-back one's.
+func checkExportToLeaderlessMajority(seed uint64) error {
+	options := Options{Seed: seed, hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{}}}
+	return checkScriptAlone(options, func(s *simulation, p *process) {
+		key := s.findKeyOfFirstShard(paddingPrefix)
+		var resumeDelivery func()
+		majority := s.splitFirstShard(p, func(rollBack func() *machine) {
+			rolledBack := rollBack()
+			s.requirePut(p, rolledBack, key)
+			resumeDelivery = s.dropMessages(func(from, to *machine, message wire.Message) bool {
+				raft, isRaft := message.(*wire.Raft)
+				return isRaft && raft.Shard == 0 && from != rolledBack && to != rolledBack
+			})
+		})
+		resumeDelivery()
+		s.giveUpMajority(p, majority)
+		if final := s.readConvergedState(p); !final.hasRow(key) && len(s.listEntriesOfKeys(final, key)) == 0 {
+			s.fail("P8 export", "the acknowledged row %q is neither live nor exported", key)
+		}
+	})
+}
+
+// With some seeds, the rolled-back majority acknowledges no commit.
 func TestRolledBackMajorityAlwaysSpoolsItsCommits(t *testing.T) {
 	t.Parallel()
-	var err error
-	for seed := uint64(0); seed < 256 && (err == nil || strings.HasPrefix(err.Error(), "setup")); seed++ {
-		err = checkChoiceOfMajority(seed, func(s *simulation, p *process, key []byte, rollBack func() *machine) {
-			s.requirePut(p, rollBack(), key)
-		})
+	const expectedCount = 4
+	checkedCount := 0
+	for seed := uint64(0); seed < 32 && checkedCount < expectedCount; seed++ {
+		if err := checkExportToLeaderlessMajority(seed); err == nil || !strings.Contains(err.Error(), "has not acknowledged a put") {
+			require.NoError(t, err, "seed %d", seed)
+			checkedCount++
+		}
 	}
-	knownissue.RequireFailure(t, `^P8 export at .* is neither live nor exported$`, err)
+	require.Equal(t, expectedCount, checkedCount)
 }
