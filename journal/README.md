@@ -234,6 +234,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [After `node recover`, `node remove` of a stopped standby node dropped the last copy of lost commits](bug-removal-before-standby-forks.md)
 - [A removal through the API gave up a standby node's disk after 400 ms of silence](bug-removal-by-api-gives-up-disk.md)
 - [`node remove` dropped a node's spooled commits](bug-removal-drops-spooled-commits.md)
+- [`node remove` did not wait for a diverged replica's export](bug-removal-drops-diverged-replica.md)
 - [`node remove` of a stopped standby node dropped its unexported lost commits without saying so](bug-removal-drops-unexported-commits.md)
 - [During `rejoin --lost`, `node remove` gave up an intact disk's unexported commits without `--force`](bug-removal-during-lost-rejoin-drops-commits.md)
 - [`node remove` without `--force` dropped lost commits if a shard's survivor was outdated](bug-removal-trusts-outdated-replica.md)

@@ -277,6 +277,7 @@ func (s *replicaSet) exportBeforeDeletion(r *replica, done func()) {
 	s.env.Logger().Warn("the replica may have commits that its group lacks, and is deleted once the leader has them", "shard", r.shard)
 	s.host.AbandonReplica(r.shard)
 	s.diverged = append(s.diverged, r)
+	s.spool.pageCount.Add(1)
 	s.stopReplica(r, func() {
 		r.exports.close()
 		r.exports.diverged = nil
@@ -287,6 +288,7 @@ func (s *replicaSet) exportBeforeDeletion(r *replica, done func()) {
 		}, func() {
 			r.exports.diverged = newDivergedExport(r.localShard, unappliedEntries, func() {
 				s.diverged = slices.DeleteFunc(slices.Clone(s.diverged), func(other *replica) bool { return other == r })
+				s.spool.pageCount.Add(-1)
 				r.jobs.run(r.store.Close, done)
 			})
 		})

@@ -21,6 +21,7 @@ type Stats struct {
 	// Those replicas have applied UnprotectedBytes of commits. ArchivedBytes of these have become ArchiveRecordBytes on disk.
 	UnprotectedBytes, ArchivedBytes, ArchiveRecordBytes atomic.Uint64
 	// SpooledPageCount counts the pages in the workers' spools, including those that are being written or deleted.
+	// A stopped diverged replica counts as one page until its export ends, so that a removal of the node waits for it too.
 	SpooledPageCount atomic.Int64
 	// LogReaderBytes is the memory of the replays for change feeds.
 	LogReaderBytes atomic.Int64

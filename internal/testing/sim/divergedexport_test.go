@@ -110,3 +110,44 @@ func TestIntactReplicaExportsItsCommitsBeforeItsRebuild(t *testing.T) {
 		})
 	}
 }
+
+// checkRemovalOfDivergedReplica removes a node whose diverged replica has the only copy of a commit. Its pages reach no other node for 15 s.
+func checkRemovalOfDivergedReplica(seed uint64) error {
+	return checkScriptAlone(Options{Seed: seed, hasLargePrimary: true, standbyShapes: []siteShape{{}}}, func(s *simulation, p *process) {
+		var replicas []*machine
+		for _, id := range s.monitor.siteStates[east].Shards[0].Nodes {
+			replicas = append(replicas, s.machines[id-1])
+		}
+		intact, majority := replicas[0], replicas[1:]
+		lost := s.findKeyOfFirstShard(paddingPrefix + "b")
+		s.requirePut(p, intact, s.findKeyOfFirstShard(paddingPrefix+"a"))
+		p.sleep(time.Second)
+		backups := s.copyDisks(p, majority, false)
+		intactReplicaCase{}.writeAndCrash(s, p, intact, lost)
+		s.recordHistoryLoss(&historyLoss{survivor: east})
+		startFromBackups(majority, diskRolledBack, backups)
+		for _, m := range s.listMachines(east) {
+			if m != intact {
+				m.start()
+			}
+		}
+		s.requirePut(p, majority[0], s.findKeyOfFirstShard(paddingPrefix+"c"))
+		s.schedule(15*time.Second, s.dropMessages(func(_, _ *machine, message wire.Message) bool {
+			_, isPage := message.(*wire.DivergedExport)
+			return isPage
+		}))
+		intact.start()
+		p.sleep(3 * time.Second)
+		request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_REMOVE_NODES, Nodes: intact.describe()}
+		s.repeatProcedure(p, east, request, func(state *wire.SiteState) bool { return state.FindMember(request.Nodes[0].Id) == nil })
+		intact.crash(true)
+		if final := s.readConvergedState(p); !final.hasRow(lost) && len(s.listEntriesOfKeys(final, lost)) == 0 {
+			s.fail("P8 export", "the acknowledged row %q is neither live nor exported", lost)
+		}
+	})
+}
+
+func TestRemovalWaitsForDivergedReplica(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkSeeds(checkRemovalOfDivergedReplica))
+}
