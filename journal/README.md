@@ -82,6 +82,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A diverged replica's cross-shard commit was exported as several incomplete entries](bug-diverged-commit-splits-entry.md)
 - [A replica with the last copy of acknowledged commits was deleted without an export](bug-diverged-replica-exports-nothing.md)
 - [The node that a rollback had spared answered from the lost history, and split an acknowledged transaction](bug-diverged-replica-serves-reads.md)
+- [A delayed report renewed the history lease after a rollback](bug-delayed-report-renews-history-lease.md)
 - [`restore --dry-run` reported a damaged continuous backup as verified](bug-dry-run-skips-older-files.md)
 - [A node with an empty disk restarted its site alone, and evicted the intact nodes that had joined through `node add`](bug-empty-node-evicts-added-nodes.md)
 - [A standby whose first machine had been removed never refilled after a disk replacement](bug-empty-standby-awaits-removed-node.md)

@@ -21,15 +21,18 @@ type historyLease struct {
 	// nonce is zero unless the voters are being polled. holders have reported the entry.
 	nonce   uint64
 	holders []uint64
+	// pollStart is when nonce was first sent.
+	pollStart time.Duration
 }
 
 func (l *historyLease) renew(now time.Duration) {
 	l.renewedAt, l.expiry, l.nonce = now, now+timing.HistoryLeaseDuration, 0
 }
 
-// wasPaused reports whether a report that arrives now may be older than a lease.
-func (l *historyLease) wasPaused(now time.Duration) bool {
-	return now-l.lastTick >= timing.HistoryLeaseDuration
+// isPollExpired reports whether a report that arrives at v.Now may be older than a lease.
+// A leader's poll expires only after a pause, so that peers with long message queues cannot keep the group from serving.
+func (l *historyLease) isPollExpired(v *View) bool {
+	return v.Now-l.lastTick >= timing.HistoryLeaseDuration || !v.IsRaftLeader && v.Now-l.pollStart >= timing.HistoryLeaseDuration
 }
 
 // GetHistoryLease reports whether the group is known to have the replica's committed entries at now, and when that was last shown.
@@ -40,7 +43,7 @@ func (m *Machine) GetHistoryLease(now time.Duration) (isValid bool, renewedAt ti
 // TickHistoryLease renews the lease, or polls the voters once half of it has passed.
 func (m *Machine) TickHistoryLease(v *View, hasLiveLeader bool) (effects Effects) {
 	l := &m.lease
-	if l.wasPaused(v.Now) {
+	if l.isPollExpired(v) {
 		l.nonce = 0
 	}
 	l.lastTick = v.Now
@@ -49,7 +52,7 @@ func (m *Machine) TickHistoryLease(v *View, hasLiveLeader bool) (effects Effects
 		l.renew(v.Now)
 	case v.Now >= max(l.nextQuery, l.expiry-timing.HistoryLeaseDuration/2):
 		if l.nonce == 0 {
-			l.nonce, l.holders = m.random()|1, []uint64{v.ID}
+			l.nonce, l.holders, l.pollStart = m.random()|1, []uint64{v.ID}, v.Now
 		}
 		l.nextQuery = v.Now + timing.LogQueryInterval
 		effects.addMessage(v.newLogQuery(l.nonce), v.ListPeerNodes(v.Applied.Voters, false)...)
@@ -58,7 +61,7 @@ func (m *Machine) TickHistoryLease(v *View, hasLiveLeader bool) (effects Effects
 }
 
 func (l *historyLease) recordReport(v *View, from kv.NodeID, report *wire.LogReport) {
-	if l.nonce == 0 || report.Nonce != l.nonce || !report.HasEntry || l.wasPaused(v.Now) {
+	if l.nonce == 0 || report.Nonce != l.nonce || !report.HasEntry || l.isPollExpired(v) {
 		return
 	}
 	for _, voter := range v.Applied.Voters {
