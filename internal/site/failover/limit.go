@@ -138,6 +138,7 @@ func (t *transition) attachStandby(request *pb.ProcedureRequest) (*pb.Procedure,
 		return nil, err
 	}
 	t.replaceRemoteSite(members)
+	t.expireIDsBeforeRestore()
 	t.waiveRestoreChecks()
 	t.setLimit(wire.LimitState_LIMIT_FIRST_COPY, "the standby is taking its first copy")
 	return newSuccess("site %q is the standby; the lag limit applies once it has taken its first copy", site), nil

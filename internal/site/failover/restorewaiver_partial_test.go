@@ -70,3 +70,21 @@ func TestRecoveryOfRestoredSiteGoesBackToTheOldestCopy(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 5, cut)
 }
+
+func TestEachWaiverExpiresEarlierIDs(t *testing.T) {
+	state := &wire.SiteState{
+		Version: 1, Site: "east", Mode: &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1}, Timelines: []*wire.Timeline{{Id: 1}},
+		Shards: []*wire.Placement{{Nodes: []uint32{1}}}, ReplicaCount: 1, DeploymentVersion: uint32(version.V3),
+		LimitState: wire.LimitState_LIMIT_NO_STANDBY, LimitLiftedReason: "no standby", HasStartedShards: true,
+	}
+	observation := Observation{LinkSilence: time.Hour, Shards: Shards{RestoredCount: 1}, EpochCeiling: 100}
+	observation.Nodes.RestoredProcessIDs = []uint64{7}
+	for _, request := range []*pb.ProcedureRequest{
+		{Kind: pb.ProcedureKind_SUSPEND_STANDBY},
+		{Kind: pb.ProcedureKind_ATTACH_STANDBY, Nodes: []*pb.NodeDescription{{Id: 2, Site: "west", PeerAddress: "127.0.0.1:1", ClientAddress: "127.0.0.1:2"}}},
+	} {
+		next, _, err := Start(state, request, observation)
+		require.NoError(t, err)
+		require.Greater(t, next.RestoredEpoch, uint64(observation.EpochCeiling), request.Kind)
+	}
+}
