@@ -34,6 +34,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [With entries of two failovers on one key, `reconcile apply` took its own write for a client's](bug-apply-conflicts-with-own-write.md)
 - [`reconcile apply --all` stopped at an overloaded shard](bug-apply-stops-at-overloaded-shard.md)
 - [A fork below the checkpoint dropped pending reconciliation entries](bug-archive-drops-pending-entries.md)
+- [`standby attach` on restored disks did not expire earlier transaction IDs](bug-attach-keeps-earlier-ids.md)
 - [The role `read` could remove every administrative command from the output of `audit`](bug-audit-records-hidden-by-reader.md)
 - [The audit log reported a successful switchover as failed if its command was interrupted](bug-audit-result-of-interrupted-procedure.md)
 - [The continuous backup paired a standby's base with another history's log, and `restore` loaded a state that never existed](bug-backup-base-of-other-history.md)
@@ -73,6 +74,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A row diff whose target had died kept the source's replaced tables for 5 minutes](bug-dead-diff-target-holds-tables.md)
 - [A slow gRPC lock owner without `priority` starves beside others without one](bug-default-priority-owner-starves.md)
 - [Lock owners with the default `priority` starve a `GetForUpdate` writer](bug-default-priority-starves-lock-owner.md)
+- [A delayed report renewed the history lease after a rollback](bug-delayed-report-renews-history-lease.md)
 - [`delete --prefix` succeeded and deleted nothing, if an earlier one had been interrupted](bug-delete-prefix-stale-cursor.md)
 - [On a full node, deleting a few large rows among many small ones started no merge](bug-deleted-large-rows-free-no-space.md)
 - [Deleting rows on a full node started no compaction, so writes stayed refused](bug-deletes-free-no-space.md)
@@ -82,7 +84,6 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [A diverged replica's cross-shard commit was exported as several incomplete entries](bug-diverged-commit-splits-entry.md)
 - [A replica with the last copy of acknowledged commits was deleted without an export](bug-diverged-replica-exports-nothing.md)
 - [The node that a rollback had spared answered from the lost history, and split an acknowledged transaction](bug-diverged-replica-serves-reads.md)
-- [A delayed report renewed the history lease after a rollback](bug-delayed-report-renews-history-lease.md)
 - [`restore --dry-run` reported a damaged continuous backup as verified](bug-dry-run-skips-older-files.md)
 - [A node with an empty disk restarted its site alone, and evicted the intact nodes that had joined through `node add`](bug-empty-node-evicts-added-nodes.md)
 - [A standby whose first machine had been removed never refilled after a disk replacement](bug-empty-standby-awaits-removed-node.md)
@@ -234,8 +235,9 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [`node remove` gave up a standby's last copy while the primary's shard had no majority](bug-removal-before-recover.md)
 - [After `node recover`, `node remove` of a stopped standby node dropped the last copy of lost commits](bug-removal-before-standby-forks.md)
 - [A removal through the API gave up a standby node's disk after 400 ms of silence](bug-removal-by-api-gives-up-disk.md)
-- [`node remove` dropped a node's spooled commits](bug-removal-drops-spooled-commits.md)
+- [`node remove` gives up a standby's last copy before its refill has ended](bug-removal-done-before-refill.md)
 - [`node remove` did not wait for a diverged replica's export](bug-removal-drops-diverged-replica.md)
+- [`node remove` dropped a node's spooled commits](bug-removal-drops-spooled-commits.md)
 - [`node remove` of a stopped standby node dropped its unexported lost commits without saying so](bug-removal-drops-unexported-commits.md)
 - [During `rejoin --lost`, `node remove` gave up an intact disk's unexported commits without `--force`](bug-removal-during-lost-rejoin-drops-commits.md)
 - [`node remove` without `--force` dropped lost commits if a shard's survivor was outdated](bug-removal-trusts-outdated-replica.md)

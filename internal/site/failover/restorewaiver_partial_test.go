@@ -81,7 +81,7 @@ func TestEachWaiverExpiresEarlierIDs(t *testing.T) {
 	observation.Nodes.RestoredProcessIDs = []uint64{7}
 	for _, request := range []*pb.ProcedureRequest{
 		{Kind: pb.ProcedureKind_SUSPEND_STANDBY},
-		{Kind: pb.ProcedureKind_ATTACH_STANDBY, Nodes: []*pb.NodeDescription{{Id: 2, Site: "west", PeerAddress: "127.0.0.1:1", ClientAddress: "127.0.0.1:2"}}},
+		{Kind: pb.ProcedureKind_ATTACH_STANDBY, Nodes: []*pb.NodeDescription{{Id: 2, Site: "west", PeerAddress: "127.0.0.1:1", ClientAddress: "127.0.0.1:2", CrossSitePeerAddress: "127.0.0.1:3"}}},
 	} {
 		next, _, err := Start(state, request, observation)
 		require.NoError(t, err)
