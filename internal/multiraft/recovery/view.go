@@ -101,10 +101,10 @@ func (v *View) isSoleVoter(membership *wire.LogPosition) bool {
 
 func (v *View) isVoter(replicaID uint64) bool { return slices.Contains(v.Applied.Voters, replicaID) }
 
-// isGivenUp reports whether replicaID is on a dead node that an operator removes, or has declared lost.
+// isGivenUp reports whether replicaID is on a dead node that an operator removes, or that an order in force for the group declares lost.
 func (v *View) isGivenUp(replicaID uint64) bool {
-	node := uint32(kv.NodeOfReplica(replicaID))
-	return v.IsOnDeadNode(replicaID) && (slices.Contains(v.LeavingNodes, node) || slices.Contains(v.LostNodes, node))
+	node := kv.NodeOfReplica(replicaID)
+	return v.IsOnDeadNode(replicaID) && (slices.Contains(v.LeavingNodes, uint32(node)) || v.isRecoveryOrdered() && v.isDeclaredLost(node))
 }
 
 // isOnRemovedNode needs a record of the removal, because Nodes may be older than the group's membership, or of another history.
