@@ -19,7 +19,11 @@ import (
 // FindSurvivors returns the other nodes of the site of lostNodes that reply.
 // Without lostNodes, they are those outside the standby, which recovers its groups by itself, or the standby's if only it replies.
 func FindSurvivors(ctx context.Context, config client.Config, lostNodes []uint32) ([]Reply, error) {
-	survivors := selectSurvivors(FetchAllStatuses(ctx, AddMissingNodes(ctx, config)), lostNodes)
+	return requireSurvivors(FetchAllStatuses(ctx, AddMissingNodes(ctx, config)), lostNodes)
+}
+
+func requireSurvivors(replies []Reply, lostNodes []uint32) ([]Reply, error) {
+	survivors := selectSurvivors(replies, lostNodes)
 	if len(survivors) == 0 && len(lostNodes) == 0 {
 		return nil, errors.New("no member of either site replied")
 	}
@@ -62,15 +66,30 @@ func SendQuorumRecoveryOrder(ctx context.Context, config client.Config, endpoint
 	return response, nil
 }
 
+// omitActiveNodes returns lostNodes without those that reply and have a control leader. Such a node answers surveys itself,
+// and may host voters. If an order declared it lost, a partition would let the minority recover their groups.
+func omitActiveNodes(replies []Reply, lostNodes []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(lostNodes), func(node uint32) bool {
+		return slices.ContainsFunc(replies, func(reply Reply) bool {
+			return reply.Status.GetNodeId() == node && reply.Status.GetControlLeader() != 0
+		})
+	})
+}
+
 // RecoverQuorums repeats order, which expires, until isRecovered holds for a survivor.
+// It omits from order.LostNodes the nodes that are active at its start.
 func RecoverQuorums(ctx context.Context, config client.Config, order *plimsollv1.ReformGroupsRequest, isRecovered func(Reply) bool) error {
 	order = order.CloneVT()
 	order.RequestId = rand.Uint64() | 1
-	lostNodes := order.LostNodes
+	lostNodes, isFirstAttempt := order.LostNodes, true
 	for deadline := time.Now().Add(timing.NodeRecoveryTimeout); time.Now().Before(deadline); time.Sleep(timing.NodeRecoveryPollInterval) {
-		survivors, err := FindSurvivors(ctx, config, lostNodes)
+		replies := FetchAllStatuses(ctx, AddMissingNodes(ctx, config))
+		survivors, err := requireSurvivors(replies, lostNodes)
 		if err != nil {
 			return err
+		}
+		if isFirstAttempt {
+			order.LostNodes, isFirstAttempt = omitActiveNodes(replies, lostNodes), false
 		}
 		for _, survivor := range survivors {
 			if _, err := SendQuorumRecoveryOrder(ctx, config, survivor.Endpoint, order); err != nil {
@@ -82,7 +101,7 @@ func RecoverQuorums(ctx context.Context, config client.Config, order *plimsollv1
 			return nil
 		}
 	}
-	return fmt.Errorf("the site is still unavailable after %v: every node other than %v must be running; see `plimsoll status`", timing.NodeRecoveryTimeout, lostNodes)
+	return fmt.Errorf("the site is still unavailable after %v: every node other than %v must be running; see `plimsoll status`", timing.NodeRecoveryTimeout, order.LostNodes)
 }
 
 // PrepareRemoval precedes a REMOVE_NODES request to site. If that names dead nodes without which the standby cannot follow,
