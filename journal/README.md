@@ -93,6 +93,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [After a stall, a reconciliation entry's `commit_time` was seconds before the request was sent](bug-entry-time-precedes-request.md)
 - [While the control group moved, a majority of its voters did not suffice for epochs](bug-epochs-from-moving-control-group.md)
 - [With one dead node, the exclusion of a flapping or stalled peer took a group's majority away](bug-exclusion-removes-majority.md)
+- [An expired recovery order let one replica replace a majority's commits](bug-expired-order-overwrites-majority.md)
 - [`export` wrote the rows of a job that had started at deployment version 1, and `import` refused the file](bug-export-has-job-rows.md)
 - [`export FILE` replaced a file that appeared while it ran](bug-export-replaces-newer-file.md)
 - [A failover at the start of a restore left rows without a job, so the restore could not be resumed](bug-failover-loses-restore-job.md)
@@ -216,6 +217,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [After `node remove`, `node recover` said that every group had a majority, and left shards unavailable](bug-recover-after-remove.md)
 - [`node recover` exports a transaction that was reported as aborted as a complete entry](bug-recover-exports-aborted-transaction.md)
 - [`node recover` marked the standby's last replica as stale, and reported the site as available](bug-recover-invalidates-standby.md)
+- [A `node recover` that named running voters let a partition split the site](bug-recover-of-running-nodes-splits-site.md)
 - [`node recover`, and keeping the primary's history after a loss, left a cross-shard transaction on only some of its shards](bug-recover-splits-transaction.md)
 - [After `node recover` and a promotion of the standby, entries named the wrong timeline and reported false changes](bug-recover-then-promote-mislabels-entries.md)
 - [A prepare had an entry of its own beside that of its commit](bug-recovered-prepare-exported-twice.md)
