@@ -84,7 +84,7 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 				"run `plimsoll promote --force --site %s`, and then repeat this command", site.Site, later.Site, later.Site)
 		}
 	}
-	outcome := fmt.Sprintf("site %q is available. Wipe or remove node %s, and run `plimsoll verify`", site.Site, health.FormatIDs(r.lostNodes))
+	outcome := fmt.Sprintf("site %q is available. Wipe or remove node %s unless it already runs on a new disk, and run `plimsoll verify`", site.Site, health.FormatIDs(r.lostNodes))
 	if len(r.lostNodes) == 0 {
 		outcome = fmt.Sprintf("site %q is available. Run `plimsoll verify`", site.Site)
 	}
@@ -130,7 +130,7 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 		if err := r.waitForCut(ctx, site.Site); err != nil && !r.hasPrimaryReplied(ctx) {
 			return fmt.Errorf("the groups have leaders again, but the surviving replicas cannot be promoted, and no primary has replied: %w", err)
 		} else if err != nil {
-			outcome = fmt.Sprintf("the groups of site %q have leaders, and it can be promoted once the primary has refilled it. Wipe or remove node %s",
+			outcome = fmt.Sprintf("the groups of site %q have leaders, and it can be promoted once the primary has refilled it. Wipe or remove node %s unless it already runs on a new disk",
 				site.Site, health.FormatIDs(r.lostNodes))
 		}
 	}
