@@ -252,6 +252,7 @@ The open bugs are the README's [known issues](../README.md#known-issues).
 - [One `repeatable` commit committed twice if both sites had been promoted](bug-repeatable-commit-on-both-timelines.md)
 - [A commit that is sent again after a restore is both live and exported](bug-repeated-commit-after-restore.md)
 - [A repeated merge dropped an entry of undecided prepares](bug-repeated-merge-drops-undecided-entry.md)
+- [A promotion after `node recover` dropped parts of lost transactions](bug-kept-vote-drops-lost-part.md)
 - [A successful procedure was reported and audited as failed once a later one had replaced it](bug-replaced-procedure-audited-as-failed.md)
 - [A standby that `standby attach` had replaced still confirmed commits, and took the change stream from the attached one](bug-replaced-standby-stays-attached.md)
 - [A commit that was sent again without `repeatable` could get an error that advises a retry](bug-resent-commit-is-refused.md)

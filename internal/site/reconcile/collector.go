@@ -298,6 +298,10 @@ func convertBatches(shard uint32, batches []*wire.LostBatch, timelines, abandone
 		}
 		for _, commit := range commits {
 			isLive := commit.Timestamp <= kv.Timestamp(lost.ForkTimestamp) || !lost.Diverged && failover.IsInHistory(timelines, lost.Batch.Timeline, commit.Timestamp)
+			if isLive && lost.OutcomeUnknown && uint64(commit.Timestamp) > lost.ForkTimestamp && isCrossShard(commit.Participants) {
+				// timelines contains this vote, but another shard's vote may be above its fork.
+				isLive, commit.Participants = false, markPossiblyLive(commit.Participants)
+			}
 			switch isOwn := commit.ID.IsReserved() || writesLog(commit); {
 			case isOwn:
 				rows = appendMergedRows(rows, lost, timelines, commit)

@@ -95,6 +95,12 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 			dependencies = append(dependencies, participants.Dependency())
 		}
 	}
+	if slices.ContainsFunc(chunks, provesLoss) {
+		for _, chunk := range chunks {
+			unmarkKeptVote(chunk)
+			participants = chunk.Participants
+		}
+	}
 	entry.Complete = len(completeShards) > 0 && (hasDecidedPart || !hasUncertainPart) && !slices.ContainsFunc(chunks, mayBeLive)
 	for shard := range participants.All() {
 		if !slices.Contains(completeShards, shard) {
@@ -115,9 +121,14 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	return entry, nil
 }
 
-// mayBeLive reports whether appendRows has marked chunk as a part that the primary may have too.
+// mayBeLive reports whether markPossiblyLive has marked chunk as a part that the primary may have too.
 func mayBeLive(chunk *wire.LostChunk) bool {
 	return chunk.OutcomeUnknown && bytes.HasPrefix(chunk.Participants, kv.ShardList(nil).Append(kv.ControlGroup))
+}
+
+// provesLoss reports whether chunk is a decided part or a vote that the history does not contain.
+func provesLoss(chunk *wire.LostChunk) bool {
+	return !chunk.OutcomeUnknown || chunk.VoteTimestamp != 0 && !mayBeLive(chunk)
 }
 
 func writesJobProgress(mutations kv.Mutations) bool {

@@ -9,7 +9,8 @@
 //   - A row's key depends only on the commit timestamp, the transaction's ID and fingerprint,
 //     and the shard, so merging a commit again, or the other site's copy of it, changes nothing.
 //     Undecided prepares lack that timestamp, so Summarize moves them to their commit's entry.
-//   - A commit that the current timeline contains is never merged.
+//   - A commit that the current timeline contains is never merged. One vote of a cross-shard
+//     transaction does not prove that, so its part is merged as possibly live until another part is lost.
 //   - A shard discards a lost batch only after both sites hold its rows. It replaces
 //     a base with lost rows only by one that makes its site's next cut include them.
 //   - An entry's mutations and its mark are written in one transaction, on the
@@ -132,6 +133,19 @@ func writesLog(commit kv.Commit) bool {
 // markPossiblyLive adds a participant to a commit that the primary may have too. No shard reports for it, so the entry cannot be applied.
 func markPossiblyLive(participants kv.ShardList) kv.ShardList {
 	return append(kv.ShardList(nil).Append(kv.ControlGroup), participants...)
+}
+
+// isCrossShard reports whether participants has several shards, so that one vote is only a lower bound of the commit timestamp (T3).
+func isCrossShard(participants kv.ShardList) bool {
+	return len(slices.Collect(participants.All())) > 1
+}
+
+// unmarkKeptVote undoes markPossiblyLive if its reason was that the history contains chunk's vote.
+// The caller must have another part of the transaction that is lost. Chunks that are marked for other reasons store no vote.
+func unmarkKeptVote(chunk *wire.LostChunk) {
+	if mayBeLive(chunk) && chunk.VoteTimestamp != 0 {
+		chunk.Participants = bytes.TrimPrefix(chunk.Participants, markPossiblyLive(nil))
+	}
 }
 
 // appendRows appends the writes that store shard's part of a commit of lost, which timeline has acknowledged.

@@ -118,6 +118,9 @@ func (log Log) joinEntry(ctx context.Context, split splitEntry) error {
 		if err != nil {
 			return err
 		}
+		if split.isDecided {
+			unmarkKeptVote(chunk)
+		}
 		if split.isDecided && !mayBeLive(chunk) {
 			chunk.OutcomeUnknown, chunk.VoteTimestamp = false, 0
 		}

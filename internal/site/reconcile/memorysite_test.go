@@ -153,6 +153,9 @@ func (s *memorySite) mergeBatch(shard uint32, lost *wire.LostBatch, timeline uin
 	if err != nil {
 		s.t.Fatal(err)
 	}
+	if len(rows) == 0 {
+		s.t.Fatalf("convertBatches returned no row for the commit at timestamp %d", commit.Timestamp)
+	}
 	s.setRow(string(rows[0].Key), string(rows[0].Value), s.version)
 	id, _ := decodeKey(rows[0].Key)
 	return id.String()

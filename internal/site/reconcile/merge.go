@@ -154,10 +154,11 @@ func moveChunk(row *pb.Row, fork uint64, timelines []*wire.Timeline) (value []by
 	isKept := uint64(timestamp) > fork && failover.IsInHistory(timelines, chunk.Timeline, timestamp)
 	// Earlier releases stored no vote, so timestamp is only its lower bound.
 	isVoteUnknown := chunk.OutcomeUnknown && chunk.VoteTimestamp == 0 && !chunk.Uncertain && !mayBeLive(chunk)
-	if chunk.ForkTimestamp == 0 || isKept && !isVoteUnknown {
+	isLowerBound := isVoteUnknown || chunk.VoteTimestamp != 0 && isCrossShard(chunk.Participants)
+	if chunk.ForkTimestamp == 0 || isKept && !isLowerBound {
 		return nil, false
 	}
-	if isKept {
+	if isKept && !mayBeLive(chunk) {
 		chunk.Participants = markPossiblyLive(chunk.Participants)
 	}
 	chunk.ForkTimestamp, chunk.TimelineAbandoned = min(chunk.ForkTimestamp, fork), isAbandoned(timelines, chunk.Timeline)

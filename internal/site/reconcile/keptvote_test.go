@@ -1,0 +1,79 @@
+package reconcile
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
+)
+
+// `node recover` has exported both parts at firstFork, and the other site is promoted at keptFork.
+func TestKeptVoteStaysUntilAnotherPartProvesTheLoss(t *testing.T) {
+	const keptFork = 155
+	for name, test := range map[string]struct {
+		otherTimestamp   kv.Timestamp
+		isOtherUndecided bool
+		keptShard        uint32
+	}{
+		"lost vote on the last shard":  {keptFork + 1, true, 0},
+		"lost vote on the first shard": {keptFork + 1, true, 1},
+		"lost decided part":            {keptFork + 1, false, 1},
+		"all votes kept":               {keptFork, true, 0},
+	} {
+		for _, isRepeated := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, repeated merge %t", name, isRepeated), func(t *testing.T) {
+				s, oldPrimary := newMemorySite(t), newMemorySite(t)
+				s.timelines = []*wire.Timeline{{Id: 1}, {Id: 4, ForkTimestamp: keptFork, Tombstones: wire.Timeline_RECORDING}}
+				mergePart := func(shard uint32, isUndecided bool, part kv.Commit) string {
+					if !isRepeated {
+						return s.mergePart(shard, isUndecided, part)
+					}
+					merge := oldPrimary.removeEntry(oldPrimary.mergePart(shard, isUndecided, part), secondFork)
+					return s.mergeBatch(0, &wire.LostBatch{ForkTimestamp: firstFork}, 2, merge)
+				}
+				id := mergePart(test.keptShard, true, newWrite(keptFork-5, "add a 1"))
+				s.requirePendingCount(1, 1)
+				s.requireApply("incomplete", true, id)
+
+				id = mergePart(1-test.keptShard, test.isOtherUndecided, newWrite(test.otherTimestamp, "add b 1"))
+				if test.otherTimestamp <= keptFork {
+					require.True(t, s.getFirstEntry().OutcomeUnknown)
+					s.requireApply("incomplete", true, id)
+					return
+				}
+				s.requirePendingCount(1, 0)
+				require.EqualValues(t, test.otherTimestamp, s.getFirstEntry().CommitTimestamp)
+				// The entry needs overwrite, because its fork is below the start of the tombstones.
+				s.requireApply("", true, id)
+				s.requireValue("a", "1")
+				s.requireValue("b", "1")
+			})
+		}
+	}
+}
+
+// Each part is merged without the others, so nothing removes the entry of a transaction that the promotion has kept.
+func TestKeptCommitOfUndecidedPreparesHasNoEntry(t *testing.T) {
+	part := newWrite(150, "add a 1")
+	part.Participants = kv.ShardList(nil).Append(0).Append(1)
+	batch := &wire.ChangeBatch{Timeline: 1, Commits: new(wire.Scratch).Compress(nil, kv.AppendCommit(nil, part))}
+	s := newMemorySite(t)
+	s.timelines = []*wire.Timeline{{Id: 1}, {Id: 4, ForkTimestamp: uint64(part.Timestamp)}}
+	for shard := range uint32(2) {
+		rows, err := convertBatches(shard, []*wire.LostBatch{{ForkTimestamp: firstFork, OutcomeUnknown: true, Batch: batch}}, s.timelines, nil)
+		require.NoError(t, err)
+		for _, row := range rows {
+			s.setRow(string(row.Key), string(row.Value), s.version)
+		}
+	}
+	summary, err := s.log.Summarize(t.Context())
+	require.NoError(t, err)
+	if summary.PendingCount != 0 {
+		err = fmt.Errorf("PendingCount is %d and IncompleteCount is %d, expected 0", summary.PendingCount, summary.IncompleteCount)
+	}
+	knownissue.RequireFailure(t, `PendingCount is 1 and IncompleteCount is 1,`, err)
+}
