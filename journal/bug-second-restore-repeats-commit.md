@@ -8,4 +8,6 @@
 
 **Why it is open.** Without the standby, both restores start from the same state, so no rule that uses only that state can order them. A skip that grows with the wall clock would need the copy's age and a correct clock, and must stay within the epoch stripe. It was not built.
 
-**Test.** The scenario `second-restore-repeats-commit`, an expected failure.
+**One restore suffices** if the copy is over 63 control elections old, because each leader reserves 2^24 epochs. An independent tester (a model), on recorded histories, showed that on processes with 68 restarts.
+
+**Tests.** The scenario `second-restore-repeats-commit`, and `TestWaiverOfOldCopyExpiresEarlierIDs` in `failover`. Both are expected failures.

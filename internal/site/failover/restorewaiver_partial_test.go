@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 func TestOnlyTheFlagWaivesTheRestoreOfSomeShards(t *testing.T) {
@@ -71,7 +73,7 @@ func TestRecoveryOfRestoredSiteGoesBackToTheOldestCopy(t *testing.T) {
 	require.EqualValues(t, 5, cut)
 }
 
-func TestEachWaiverExpiresEarlierIDs(t *testing.T) {
+func newRestoredSite() (*wire.SiteState, Observation) {
 	state := &wire.SiteState{
 		Version: 1, Site: "east", Mode: &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1}, Timelines: []*wire.Timeline{{Id: 1}},
 		Shards: []*wire.Placement{{Nodes: []uint32{1}}}, ReplicaCount: 1, DeploymentVersion: uint32(version.V3),
@@ -79,6 +81,11 @@ func TestEachWaiverExpiresEarlierIDs(t *testing.T) {
 	}
 	observation := Observation{LinkSilence: time.Hour, Shards: Shards{RestoredCount: 1}, EpochCeiling: 100}
 	observation.Nodes.RestoredProcessIDs = []uint64{7}
+	return state, observation
+}
+
+func TestEachWaiverExpiresEarlierIDs(t *testing.T) {
+	state, observation := newRestoredSite()
 	for _, request := range []*pb.ProcedureRequest{
 		{Kind: pb.ProcedureKind_SUSPEND_STANDBY},
 		{Kind: pb.ProcedureKind_ATTACH_STANDBY, Nodes: []*pb.NodeDescription{{Id: 2, Site: "west", PeerAddress: "127.0.0.1:1", ClientAddress: "127.0.0.1:2", CrossSitePeerAddress: "127.0.0.1:3"}}},
@@ -87,4 +94,15 @@ func TestEachWaiverExpiresEarlierIDs(t *testing.T) {
 		require.NoError(t, err)
 		require.Greater(t, next.RestoredEpoch, uint64(observation.EpochCeiling), request.Kind)
 	}
+}
+
+func TestWaiverOfOldCopyExpiresEarlierIDs(t *testing.T) {
+	const electionCount, epochsPerLeader = 68, 1 << 24
+	state, observation := newRestoredSite()
+	next, _, err := Start(state, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, observation)
+	require.NoError(t, err)
+	if lostEpoch := uint64(observation.EpochCeiling) + electionCount*epochsPerLeader; lostEpoch > next.RestoredEpoch {
+		err = fmt.Errorf("an ID of the lost epoch %d has not expired", lostEpoch)
+	}
+	knownissue.RequireFailure(t, "has not expired", err)
 }
