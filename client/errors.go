@@ -52,8 +52,8 @@ type Error struct {
 	Key []byte
 	// TransactionID is set with ErrOutcomeUnknown.
 	TransactionID TransactionID
-	// Fork is set with ErrHistoryDiverged if the position of a Watch is above a fork. It is the last timestamp that the fork kept.
-	// An earlier restore of disks can have lost commits below it, which only a Watch from an earlier token detects.
+	// Fork is set with ErrHistoryDiverged if the position of a Watch is above a fork. It is the last timestamp that was kept.
+	// README.md lists a known issue after an earlier restore of disks.
 	Fork Timestamp
 	// Cause is the context's error if the context ended the operation.
 	Cause error
