@@ -77,6 +77,6 @@ step took 18.5 s for over 10,000 entries. Still, a batch ended at the first entr
 
 ## What remains
 
-- A node that kept running, and hears only one of a rolled-back majority's two nodes, can ship until the fence. [Marked votes](bug-unheard-rollback-splits-standby.md) have since ended that.
+- A node that kept running, and hears only one of a rolled-back majority's two nodes, can ship until the fence. [Marked votes](bugs/unheard-rollback-splits-standby.md) have since ended that.
 - A verdict of the first release, or one without incarnations, is still believed without a challenge.
-- A lost history that itself had a promotion or `node recover`, and also moved the shard, counts as an operator's decision against the rolled-back majority, which now [exports its commits](bug-diverged-replica-exports-nothing.md).
+- A lost history that itself had a promotion or `node recover`, and also moved the shard, counts as an operator's decision against the rolled-back majority, which now [exports its commits](bugs/diverged-replica-exports-nothing.md).

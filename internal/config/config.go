@@ -61,7 +61,7 @@ type Config struct {
 	// zero, for never. Set it where availability matters more. See journal/standby-machines.md.
 	AutoSuspendDelay Duration `toml:"auto_suspend_delay"`
 	// AllowStaleReads turns the read lease off. Reads then continue during any outage of the standby, and a forced promotion
-	// does not wait, but a cut-off old primary serves stale reads, so the default is false. See journal/bug-stale-reads-on-old-primary.md.
+	// does not wait, but a cut-off old primary serves stale reads, so the default is false. See journal/bugs/stale-reads-on-old-primary.md.
 	AllowStaleReads bool `toml:"allow_stale_reads"`
 	// Budgets applies to every node that does not set its own. See BudgetsOf.
 	Budgets Budgets `toml:"budgets"`

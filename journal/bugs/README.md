@@ -1,0 +1,366 @@
+# Bugs
+
+Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
+The open bugs are the README's [known issues](../../README.md#known-issues).
+
+- [A merge that had filled the disk kept its deleted output open, so the disk stayed full](abandoned-merge-keeps-disk-full.md)
+- [The snapshots of timed-out `OpenSnapshot` calls took all pins after a short link failure](abandoned-snapshots-block-backup.md)
+- [A promoted site answered `aborted` to a request that the old primary committed](aborted-flag-for-lost-commit.md)
+- [Several mutations of one key were checked as their sum, not in order](adds-out-of-order.md)
+- [Callers without credentials exhausted a node's memory with unread HTTP/2 responses](anonymous-http2-memory.md)
+- [With entries of two failovers on one key, `reconcile apply` took its own write for a client's](apply-conflicts-with-own-write.md)
+- [`reconcile apply --all` stopped at an overloaded shard](apply-stops-at-overloaded-shard.md)
+- [A fork below the checkpoint dropped pending reconciliation entries](archive-drops-pending-entries.md)
+- [`standby attach` on restored disks did not expire earlier transaction IDs](attach-keeps-earlier-ids.md)
+- [The role `read` could remove every administrative command from the output of `audit`](audit-records-hidden-by-reader.md)
+- [The audit log reported a successful switchover as failed if its command was interrupted](audit-result-of-interrupted-procedure.md)
+- [The continuous backup paired a standby's base with another history's log, and `restore` loaded a state that never existed](backup-base-of-other-history.md)
+- [With a slow clock on the backup's machine, `restore --to` included later transactions and `undo` deleted later rows](backup-clock-shifts-restore-time.md)
+- [The continuous backup followed a reinitialized deployment whose change history had expired, and pruned the old one](backup-follows-deployment-after-expiry.md)
+- [After a disaster, the running continuous backup stored the empty replacement, and `restore` succeeded with no rows](backup-follows-recreated-deployment.md)
+- [The continuous backup never took a base while the standby was far behind](backup-loops-on-stale-standby.md)
+- [The continuous backup served its metrics on all interfaces without TLS or authentication](backup-metrics-open.md)
+- [A continuous backup that restarted after the primary's clocks had jumped ahead claimed the whole period of the jump](backup-resumes-across-clock-jump.md)
+- [After a promotion, the continuous backup stored nothing for 90 s while it searched for the fork](backup-stalls-in-fork-search.md)
+- [The continuous backup and `watch` stayed on a replaced primary, and a restore silently lacked the new primary's commits](backup-stays-on-old-primary.md)
+- [A backup of 540 MB to S3 failed after 120 s on a steady uplink of 30 Mbit/s](backup-upload-timeout.md)
+- [A refused large message ended a `Batch` stream with `THROTTLED`, although its unanswered commits took effect](batch-status-denies-commits.md)
+- [A node whose stderr was blocked looked healthy, and hung as soon as another node failed](blocked-log-pipe-hangs-node.md)
+- [If both control leaders lost the other site, reads and writes stopped](both-control-leaders-lose-link.md)
+- [A row diff within a site read both whole copies instead of the changed keys](catch-up-reads-all-rows.md)
+- [`restore` reported an intact backup as damaged if S3 responses had no `Content-Length`](chunked-response-reads-empty.md)
+- [Clients that wrote its keys starved the apply of a large entry](clients-starve-apply.md)
+- [A step of one node's clock misdated commits, briefly or for as long as another node was down](clock-step-escapes-correction.md)
+- [A node died of SIGPIPE once its log reader had gone, and the unit did not restart it](closed-log-pipe-kills-node.md)
+- [An unread `Batch` stream that the node ended kept its large response outside the budget](closed-streams-exceed-memory.md)
+- [With several hundred shards, `rejoin` never finished after a lifted lag limit](collector-starves-later-shards.md)
+- [`promote --force` and `reconcile` waited 20 s for the host names of a lost site](commands-wait-for-lost-sites-names.md)
+- [One commit with a large `RequireValue` loaded the values of all its other conditions](conditions-load-all-values.md)
+- [A consumer that followed the feed from its own snapshot could hold rows that a promotion then lost](consumer-snapshot-has-lost-rows.md)
+- [A standby node's crash during the installation of a refill left nothing to promote](crash-during-refill.md)
+- [A revoked token stayed valid if the new `tokens.json` had been unreadable for a moment](credentials-file-not-reread.md)
+- [One failed connection between the sites stopped all writes](cross-site-pair-stops-writes.md)
+- [Lock owners that write each other's rows on two shards refuse each other until they time out](crossing-lock-owners-livelock.md)
+- [With damaged archives on two replicas, the intact third never exported](damaged-archives-block-export.md)
+- [One damaged file of the newest base blocked other states, and pruning deleted the only intact base](damaged-base-replaces-intact-one.md)
+- [A follower that found its own table damaged during a row diff neither stopped nor caught up](damaged-follower-retries-diff.md)
+- [One flipped bit in an old base's manifest blocked every restore, and the continuous backup](damaged-manifest-blocks-all-bases.md)
+- [Deleting one damaged archive segment gave up all earlier segments](damaged-segment-drops-earlier-commits.md)
+- [One damaged block on a leader blocked a replica's rebuild, and the leader kept running](damaged-source-blocks-rebuild.md)
+- [Beside a dead node, a node that received no large packets kept the leaderships of healthy shards](dead-and-lossy-node-block-resolution.md)
+- [A row diff whose target had died kept the source's replaced tables for 5 minutes](dead-diff-target-holds-tables.md)
+- [A slow gRPC lock owner without `priority` starves beside others without one](default-priority-owner-starves.md)
+- [Lock owners with the default `priority` starve a `GetForUpdate` writer](default-priority-starves-lock-owner.md)
+- [A delayed report renewed the history lease after a rollback](delayed-report-renews-history-lease.md)
+- [`delete --prefix` succeeded and deleted nothing, if an earlier one had been interrupted](delete-prefix-stale-cursor.md)
+- [On a full node, deleting a few large rows among many small ones started no merge](deleted-large-rows-free-no-space.md)
+- [Deleting rows on a full node started no compaction, so writes stayed refused](deletes-free-no-space.md)
+- [A client that disconnected during a large commit leaked the node's request memory](disconnect-leaks-request-budget.md)
+- [A second forced failover made a dismissed entry pending again, and `apply --all` applied it](dismissed-entry-applied.md)
+- [A dismissed or applied transaction got a second entry after `node recover`, and `apply --all` wrote it](dismissed-undecided-entry-returns.md)
+- [A diverged replica's cross-shard commit was exported as several incomplete entries](diverged-commit-splits-entry.md)
+- [A replica with the last copy of acknowledged commits was deleted without an export](diverged-replica-exports-nothing.md)
+- [The node that a rollback had spared answered from the lost history, and split an acknowledged transaction](diverged-replica-serves-reads.md)
+- [`restore --dry-run` reported a damaged continuous backup as verified](dry-run-skips-older-files.md)
+- [A node with an empty disk restarted its site alone, and evicted the intact nodes that had joined through `node add`](empty-node-evicts-added-nodes.md)
+- [A standby whose first machine had been removed never refilled after a disk replacement](empty-standby-awaits-removed-node.md)
+- [With one address in `--endpoints`, `status --check` and `audit` silently omitted other nodes](endpoints-hide-other-nodes.md)
+- [After both sites had been promoted, an entry named a timeline that began after its commit](entry-names-later-timeline.md)
+- [An entry took the fork of its last part, which could hide a client's write from `reconcile apply`](entry-takes-highest-fork.md)
+- [After a stall, a reconciliation entry's `commit_time` was seconds before the request was sent](entry-time-precedes-request.md)
+- [While the control group moved, a majority of its voters did not suffice for epochs](epochs-from-moving-control-group.md)
+- [With one dead node, the exclusion of a flapping or stalled peer took a group's majority away](exclusion-removes-majority.md)
+- [An expired recovery order let one replica replace a majority's commits](expired-order-overwrites-majority.md)
+- [`export` wrote the rows of a job that had started at deployment version 1, and `import` refused the file](export-has-job-rows.md)
+- [`export FILE` replaced a file that appeared while it ran](export-replaces-newer-file.md)
+- [A failover at the start of a restore left rows without a job, so the restore could not be resumed](failover-loses-restore-job.md)
+- [A cross-shard transaction with a stale read failed with `ErrConditionFailed`, which no serial order returns](failure-before-validation.md)
+- [A cross-shard commit's failed condition named a key that no serial order names](failure-shows-half-transaction.md)
+- [A fast clock on the backup's machine limited a base to 1 MiB/s per shard](fast-clock-throttles-base.md)
+- [After a rollback and a forced promotion, the feed names a fork above a lost commit](feed-fork-hides-rollback.md)
+- [The feed delivered two requests with one ID and timestamp as one transaction](feed-merges-reused-id.md)
+- [After disks were reverted in place, the confirmed feed delivered a part of a transaction](feed-splits-transaction-after-rollback.md)
+- [Promoting a fenced former primary reported a loss window that started after lost commits](fenced-promotion-window.md)
+- [`upgrade finalize` succeeded before the standby had the version](finalize-misses-standby.md)
+- [A failover revived a finished import, and the next import of that file wrote nothing but succeeded](finished-job-returns-after-failover.md)
+- [A standby with a complete first copy could not be promoted if the primary failed before announcing the end of that copy](first-copy-refuses-promotion.md)
+- [`rejoin` failed if it ran just after the link returned, and `promote` if it ran during an election](first-promote-or-rejoin-refused.md)
+- [While release 4d6bfe6 takes part, a started node ships on a history check from before its start](first-release-verdict.md)
+- [With five replicas, two dead nodes stopped the whole primary site](five-replicas-two-failures.md)
+- [A node that heard its peers only every half second kept its leaderships, and transactions stayed in doubt](flapping-node-keeps-leaderships.md)
+- [The former sole voter of the control group refused to start with an unusable log](former-sole-control-voter-refuses-to-start.md)
+- [A former sole voter with an unusable log refused to start, although its shard had grown](former-sole-voter-refuses-to-start.md)
+- [`examples/freight` corrupted its index and charged another account if a name was not UTF-8](freight-example-encoding.md)
+- [A full commit archive filled the old primary's disk during its rejoin](full-archive-blocks-rejoin.md)
+- [A continuous backup on a full volume deleted nothing, even with a shorter `--retention`](full-backup-volume-never-pruned.md)
+- [A multi-key Get with a small value before large ones loaded up to 256 MiB at once](get-many-exceeds-memory.md)
+- [The resume token that `feed.proto` described skipped the second of two requests with one ID](grpc-token-recipe-skips-transaction.md)
+- [A link failure after a switchover's handover offer leaves no site that accepts writes](handover-link-failure.md)
+- [Health watches without credentials took a node to twice its memory budget](health-watches-memory.md)
+- [A node with a failed disk answered HTTP 503 for writes that had committed](http-503-for-applied-write.md)
+- [HTTP refused a correctly encoded key if the path also had a literal brace](http-literal-brace.md)
+- [The JSON routes ignored the query, so `PurgeLostTransactions?dry_run=true` purged](http-query-ignored.md)
+- [With a base URL that ends in `/`, HTTP reads, writes and deletes succeeded on another key](http-redirect.md)
+- [An HTTP/1.0 `PUT` without `Content-Length` stored an empty value](http10-put-stores-empty-value.md)
+- [An HTTP/1.0 `GET` returned a truncated value as a success if its node died](http10-truncated-value.md)
+- [`import` silently dropped a repeated `key_base64` or `value_base64`, and altered invalid UTF-16](import-accepts-invalid-lines.md)
+- [`import -` ignored the first SIGTERM while its input was silent](import-ignores-first-signal.md)
+- [A resumed `import` reported all rows as imported, although those of the interrupted run had been deleted](import-resume-skips-deleted-rows.md)
+- [Reads that waited for one in-doubt key made their shard refuse requests for other keys](in-doubt-key-blocks-shard.md)
+- [A signal that interrupted a sync or an allocation of the log stopped the node](interrupted-log-sync.md)
+- [An interrupted `standby suspend` took effect when the majority returned](interrupted-suspend-takes-effect.md)
+- [`watch --until` exited with 0 when it was interrupted early](interrupted-watch-reports-success.md)
+- [An invalid `tokens.json` or `ca.crt` left revoked credentials valid without a time limit](invalid-credentials-file.md)
+- [A node that refused all tokens passed `/readyz` and `status --check`](invalid-tokens-file-looks-healthy.md)
+- [One isolated standby node made new clients read from, and write to, a replaced primary](isolated-node-ends-discovery.md)
+- [A job that was interrupted before `upgrade finalize` could be neither resumed nor discarded after a rollback](job-blocked-by-rollback.md)
+- [A job succeeded without the standby while the lag limit was lifted](job-succeeds-without-standby.md)
+- [A job skipped its wait for the standby because one cut-off node remembered a lifted lag limit](job-trusts-cut-off-node.md)
+- [Keeping a primary that was restored to an earlier timeline left a partial transaction, without a flag or warning](kept-primary-of-older-timeline-splits.md)
+- [A large commit starves behind medium commits that are refused too](large-commit-starves-behind-medium.md)
+- [A large commit was refused until its timeout while smaller writes kept the memory in use](large-commit-starves.md)
+- [`reconcile apply` could never apply a lost transaction above about half of the size limit](large-entry-unappliable.md)
+- [A one-shot transaction expired in every attempt if its upload took over 10 s](large-one-shot-expires.md)
+- [A node could not start on a device with logical sectors above 4 KiB](large-sector-log-write.md)
+- [`reconcile apply` overwrote a key with an earlier entry that had reached the log after a later one was applied](late-entry-overwrites-successor.md)
+- [A continuous backup that started before its volume was mounted deleted every base](late-mount-destroys-backup.md)
+- [While the lag limit was lifted, lost commits that had reached the tables were exported only as rows](lifted-limit-exports-rows.md)
+- [With the lag limit lifted, a failover lost a dismissal, and `apply --all` applied the entry before the rejoin](lifted-limit-loses-dismissal.md)
+- [`reconcile export` and `list` answered from a replaced primary at random, with an empty log](list-from-replaced-primary.md)
+- [After `node recover --allow-partial-transactions`, a commit that is live also has a pending entry](live-commit-exported-as-row.md)
+- [A primary that was started from file-by-file copies of running nodes served partial transactions](live-copy-splits-transactions.md)
+- [Abandoned locks that had been renewed in another order stopped all commits for over 20 s](lock-expiry-quadratic.md)
+- [A writer that held its row's lock starved beside `Add`s from transactions that had locked other keys](lock-owner-adds-starve-writer.md)
+- [Writes that wait for one advisory lock make their shard refuse other keys](lock-waiters-block-other-keys.md)
+- [A node that received no large packets kept its leaderships, and transactions stayed in doubt for up to 28 s](lossy-node-blocks-resolution.md)
+- [After a failover during `restore`, `reconcile apply --all` applied the restore's `Add`s a second time](lost-restore-adds-applied-twice.md)
+- [A sector lost from the log's last second dropped acknowledged entries without an error](lost-sector-drops-acknowledged-entries.md)
+- [A rolled-back control group stalled for good once a returning node had spread a higher state version from the lost history](lost-state-outranks-fence.md)
+- [A slow `Update` that scans many changing ranges misses its deadline](many-ranges-still-starve.md)
+- [Without re-replication, a membership change waited for a dead node without a limit](membership-waits-for-dead-node.md)
+- [A primary that resumes from a memory snapshot continues its incarnation with other commits, and the sites differ unnoticed](memory-snapshot-repeats-incarnation.md)
+- [The migration from deployment version 1 doubled the disk space of small shards](migration-doubles-disk-space.md)
+- [The test of an unpromotable standby minority depended on the phase of the checkpoint marks](minority-test-depends-on-mark-phase.md)
+- [Without the manifest of the base after a gap, `restore` loaded the abandoned history](missing-base-selects-abandoned-history.md)
+- [A membership change ended the check of a restored shard, which then served half a transaction](move-clears-restored-mark.md)
+- [A replica that had moved away kept its commit archive while it held a pinned snapshot](moved-replica-keeps-archive.md)
+- [A transaction that locked many rows with slow queued writers starved, although it was the oldest](multi-row-locks-starve.md)
+- [A new client that reached both sites read stale values from a replaced primary](new-client-reads-replaced-primary.md)
+- [`OpenSnapshot` returned a snapshot that had already expired](new-snapshot-already-expired.md)
+- [After `upgrade finalize --force`, a standby logged batches in formats that crashed its older nodes](newer-batches-reach-older-standby.md)
+- [One node that could not send to the other site stopped all reads and writes of the primary](node-cannot-send-to-other-site.md)
+- [`node remove` of a running node ended the snapshots that only it held](node-remove-drops-snapshot.md)
+- [One flipped bit in an obsolete log segment discarded the whole log, even of a shard's only replica](obsolete-segment-discards-log.md)
+- [A standby node with a disk from when its site was the primary never caught up, which stopped all writes](old-primary-disk-stalls-standby.md)
+- [An old primary that returned after `standby attach` never fenced itself, although the link worked](old-primary-unfenced-after-attach.md)
+- [An unreadable segment from before a gap blocked the restore of the latest state](old-segment-error-blocks-restore.md)
+- [A standby on disks from before the upgrade was promoted without waiting for the read lease that it had granted](old-standby-disks-skip-lease-wait.md)
+- [With TLS, one application got only 6 of the 8 feeds per node that the previous release served](one-application-loses-feeds.md)
+- [`2020-01-1T09:30:00Z` was accepted, and meant January 10](one-digit-day-misparsed.md)
+- [A cross-shard write without locks starved beside `GetForUpdate` on its keys, and so did `reconcile apply`](one-shot-starves-beside-locks.md)
+- [Assigning an earlier value to a `OneShot` variable made its copies commit other rows](oneshot-assignment-overwrites-copies.md)
+- [After a refill and a switchover, `Resolve` forgot a commit's outcome in under 30 s](outcome-forgotten-after-refill.md)
+- [A node that had missed the return of the lag limit served stale direct reads, and acknowledged a commit late](outdated-node-skips-read-lease.md)
+- [A standby node with an outdated state or binary made `standby suspend` refuse the only primary](outdated-standby-blocks-suspension.md)
+- [One oversized `ADD_NODES` request blocked the control group's log](oversized-node-description.md)
+- [One owner's overlapping range locks stopped other callers' commits for 10 s](own-range-locks-quadratic.md)
+- [Commits stayed in doubt for 18 s when the majority needed a replica that was catching up](paced-catch-up-blocks-resolution.md)
+- [A packed list counted as one element of a request](packed-list-evades-element-limit.md)
+- [A partial partition left transactions in doubt until it healed, if the withdrawn leader had only draining followers](partial-partition-without-successor.md)
+- [A short partition at the start of `node remove` gave up the disk of a running standby node](partition-at-remove-destroys-cut.md)
+- [A short pause of a standby node during its `node remove` discarded its replicas, with the cut and any unexported commits](pause-during-removal.md)
+- [A pause of a leaving node ended the snapshot that its `node remove` waited for](pause-ends-awaited-snapshot.md)
+- [A pause of the serving node expired a feed whose history was reachable](pause-expires-feed.md)
+- [A paused `restore` whose job had ended wrote purged reconciliation entries back](paused-restore-undoes-purge.md)
+- [Two continuous backups shared a location after a long pause, and deleted each other's bases](paused-writer-deletes-bases.md)
+- [A power failure during the creation of a Pebble manifest could leave a base that does not open](pebble-marker-without-manifest.md)
+- [`watch --until +5m` meant five minutes ago](plus-duration-means-past.md)
+- [An earlier entry overwrote a later one that the previous release had applied](previous-release-apply-has-no-position.md)
+- [A node that died during a membership change stopped both that change and automatic re-replication](procedure-blocks-rereplication.md)
+- [A promoted standby acknowledged commits that one lost disk destroyed](promoted-site-has-one-copy.md)
+- [`promote --force` had no timeout while the link worked, so a standby node's failure left both sites fenced](promotion-hangs-with-live-link.md)
+- [One HTTP 404 from a proxy made a starting continuous backup delete a complete base](proxy-404-deletes-base.md)
+- [`rejoin` wrote the keys and values of purged entries back into the reconciliation log](purged-values-return.md)
+- [`put --file -` counted the wait for its input against `--timeout`](put-input-timeout.md)
+- [Writers that queued with `GetForUpdate` conflicted if they did not write the locked key](queued-writers-conflict.md)
+- [One `Get` that locked keys in the form of range locks stopped all writes of the site](range-lock-names.md)
+- [After one read error, a resumed `restore` advised starting over in a new deployment](read-error-refuses-resumed-restore.md)
+- [One transient read error made `undo` revert earlier commits, and `restore --to` omit commits](read-error-shifts-undo-window.md)
+- [A gateway that had missed its fence returned a read point of the replaced timeline](read-point-after-fence.md)
+- [The copies of read ranges for all shards were outside every budget](read-ranges-exceed-memory.md)
+- [One reader's unread responses made a node refuse all other requests above 16 KiB](reader-takes-decoded-budget.md)
+- [Concurrent reads exhausted a low file limit and stopped every node](reads-exhaust-descriptors.md)
+- [`reconcile` commands waited without a timeout if their node became silent](reconcile-hangs-on-silent-node.md)
+- [After `node remove`, `node recover` said that every group had a majority, and left shards unavailable](recover-after-remove.md)
+- [`node recover` exports a transaction that was reported as aborted as a complete entry](recover-exports-aborted-transaction.md)
+- [`node recover` marked the standby's last replica as stale, and reported the site as available](recover-invalidates-standby.md)
+- [A `node recover` that named running voters let a partition split the site](recover-of-running-nodes-splits-site.md)
+- [`node recover`, and keeping the primary's history after a loss, left a cross-shard transaction on only some of its shards](recover-splits-transaction.md)
+- [After `node recover` and a promotion of the standby, entries named the wrong timeline and reported false changes](recover-then-promote-mislabels-entries.md)
+- [A prepare had an entry of its own beside that of its commit](recovered-prepare-exported-twice.md)
+- [A refill of the standby ended its open snapshots](refill-drops-snapshot.md)
+- [A refill installed rows of different timestamps, which left the standby without a cut](refill-mixes-timestamps.md)
+- [With the lag limit lifted, a refill stopped the primary's large writes](refill-starves-large-writes.md)
+- [The role `monitor` exhausted a node's memory with unread reflection responses](reflection-echo-memory.md)
+- [Refused `Admin` calls left no audit record](refused-admin-calls-not-audited.md)
+- [A refused `node remove` left the lag limit lifted](refused-remove-lifts-lag-limit.md)
+- [A reinitialized primary never noticed its lost history if its initial nodes had been removed](reinitialized-primary-never-fences.md)
+- [Just after a start, `rejoin --dry-run` said that a site with lost commits had its last commit at 0.0](rejoin-dry-run-names-no-commit.md)
+- [After `standby suspend --node` or `standby attach`, `rejoin` reported "has caught up" while the site was far behind](rejoin-reports-caught-up-early.md)
+- [After a control election in the rejoining site, `rejoin` reported 0 lost commits although there were 100](rejoin-reports-partial-count.md)
+- [A rejoining site with a restored disk could be promoted, and then lacked part of a transaction from before the loss window](rejoined-old-disk-promoted.md)
+- [The Go client of 148423d leaves snapshots open after a short link failure](released-client-leaks-snapshots.md)
+- [`node remove` just after `standby suspend` claimed that a dead standby node may hold lost commits](removal-after-suspension-asks-for-force.md)
+- [`node remove` gave up a standby's last copy while the primary's shard had no majority](removal-before-recover.md)
+- [After `node recover`, `node remove` of a stopped standby node dropped the last copy of lost commits](removal-before-standby-forks.md)
+- [A removal through the API gave up a standby node's disk after 400 ms of silence](removal-by-api-gives-up-disk.md)
+- [`node remove` gives up a standby's last copy before its refill has ended](removal-done-before-refill.md)
+- [`node remove` did not wait for a diverged replica's export](removal-drops-diverged-replica.md)
+- [`node remove` dropped a node's spooled commits](removal-drops-spooled-commits.md)
+- [`node remove` of a stopped standby node dropped its unexported lost commits without saying so](removal-drops-unexported-commits.md)
+- [During `rejoin --lost`, `node remove` gave up an intact disk's unexported commits without `--force`](removal-during-lost-rejoin-drops-commits.md)
+- [`node remove` without `--force` dropped lost commits if a shard's survivor was outdated](removal-trusts-outdated-replica.md)
+- [`node remove` of a running and a dead standby node waited without end for a lost snapshot, with the lag limit lifted](removal-waits-for-lost-snapshot.md)
+- [With `--endpoints`, `node remove` gave up the disk of a running node, and `node recover` missed survivors](remove-via-endpoints-destroys-cut.md)
+- [A removed node that was initialized again kept the old primary from rejoining](removed-node-blocks-rejoin.md)
+- [A removed standby node accepted the record of a suspension, so a loss window was too short without any override](removed-node-takes-suspension-record.md)
+- [Two removed standby nodes that booted again took over the control group, and turned the primary back into a standby](removed-nodes-override-primary.md)
+- [A power failure undid a successful `token revoke`, and removed a finished `export`](rename-not-synced.md)
+- [One `repeatable` commit committed twice if both sites had been promoted](repeatable-commit-on-both-timelines.md)
+- [A commit that is sent again after a restore is both live and exported](repeated-commit-after-restore.md)
+- [A repeated merge dropped an entry of undecided prepares](repeated-merge-drops-undecided-entry.md)
+- [A promotion after `node recover` dropped parts of lost transactions](kept-vote-drops-lost-part.md)
+- [A successful procedure was reported and audited as failed once a later one had replaced it](replaced-procedure-audited-as-failed.md)
+- [A standby that `standby attach` had replaced still confirmed commits, and took the change stream from the attached one](replaced-standby-stays-attached.md)
+- [A commit that was sent again without `repeatable` could get an error that advises a retry](resent-commit-is-refused.md)
+- [A node that refused a resent commit unread advised a new attempt](resent-large-commit-is-throttled.md)
+- [A lost commit whose caller-chosen ID started with "reconc" after its epoch got no entry](reserved-transaction-id.md)
+- [A response to a stream that was reset during the send stayed in the send budget](reset-stream-leaks-send-budget.md)
+- [A node that kept restarting held a promoted site read-only](restarting-node-blocks-writes.md)
+- [`restore` and `--dry-run` accepted a log segment of another backup, and commits were silently missing](restore-accepts-foreign-segment.md)
+- [A disk replacement or a restart ended the check of restored disks](restore-check-ends-early.md)
+- [`restore` loaded lost commits without `--include-lost-commits`](restore-loads-known-lost-commits.md)
+- [A restore that was resumed from a second backup of the deployment succeeded with missing rows](restore-resumed-from-other-backup.md)
+- [`restore --to` loaded commits that a promotion had lost, without saying so](restore-revives-lost-commit.md)
+- [`restore --to timestamp:N` of a lost commit succeeded without that commit if the log had no gap](restore-timestamp-above-fork.md)
+- [After a disk rollback, `restore --to timestamp:N` silently restored another history, without commit N](restore-timestamp-of-other-history.md)
+- [A restore to the latest listed time could not be continued by its next part, or resumed](restore-to-listed-end.md)
+- [`reconcile apply` took the write of a restored entry for a client's](restored-apply-conflicts-with-own-write.md)
+- [A primary that was restored from its time as the standby blocked the promotion of a standby attached since](restored-as-standby-disowns-standby.md)
+- [Restored disks from a time when the lag limit was lifted served clients without the standby's check](restored-disk-skips-check.md)
+- [A restored reconciliation log kept two entries for one transaction](restored-entries-never-joined.md)
+- [After a restore, `reconcile apply` applied a key's older entry last](restored-entry-applied-last.md)
+- [A restored or reinitialized first node did not wait for the nodes that had joined later, and served old data](restored-node-ignores-added-nodes.md)
+- [A restored node did not wait for nodes that had been removed and added again, and served old data](restored-node-ignores-readded-nodes.md)
+- [A primary restored from before `standby attach` disowned the current standby, which then refused its promotion](restored-primary-disowns-standby.md)
+- [After one shard's rollback across a timeline, `reconcile apply` applied a key's entries in reverse order](restored-shard-reverses-entries.md)
+- [One node that kept running made nodes with restored disks serve half a transaction and acknowledge writes](restored-shard-serves-through-peer.md)
+- [A shard on restored disks left a partial transaction if no standby could answer](restored-shard-splits-without-standby.md)
+- [Disk copies of different ages left a partial transaction, and reads missed commits](restored-site-splits.md)
+- [Connections kept their role after their certificate had expired or its authority was retired](retired-certificate-keeps-connections.md)
+- [While `ca.crt` was invalid, a retired node key opened new peer connections](retired-node-key-while-ca-invalid.md)
+- [After a node named by `rejoin --lost` had returned, a transaction stayed two incomplete entries](returned-node-splits-entry.md)
+- [A disk that is reverted in place, while every node that remembers its newer state is down, loses acknowledged commits](reverted-disk-loses-commit.md)
+- [Idle streams of a revoked token stayed open, and locked out all clients and administrators](revoked-token-keeps-call-slots.md)
+- [A revoked token could still run requests on calls that it had opened earlier](revoked-token-open-calls.md)
+- [A rollback after an unfinished fork export dropped a lost commit](rollback-drops-commit-above-fork.md)
+- [Keeping a primary that was restored from an earlier timeline dropped pending reconciliation entries](rollback-drops-pending-entries.md)
+- [A rollback exported rows although the commit archive had the whole transactions](rollback-ignores-commit-archive.md)
+- [A rollback of the primary's disks brought the keys and values of purged entries back](rollback-revives-purged-entry.md)
+- [A rolled-back control group could commit no state, not even its own fence, once another node had a newer one](rolled-back-control-group.md)
+- [The drill `rolling-restart` opened its health watch on a connection whose certificate it had just retired](rolling-restart-drill-watches-retired-connection.md)
+- [Commits stay in doubt while a shard's majority waits for a large row diff](row-diff-blocks-resolution.md)
+- [A row diff within a site started over after each silence of 10 s](row-diff-restarts-after-pause.md)
+- [An export with a gap added rows for transactions that it had exported whole](rows-repeat-exported-commits.md)
+- [An imported or written row with a reserved prefix was taken for an unfinished restore](rows-taken-for-jobs.md)
+- [An S3 location with `;` in a parameter selected the AWS endpoint](s3-location-ignores-endpoint.md)
+- [A rolled-back second majority aborted an acknowledged commit of the majority that was kept](second-majority-aborts-commit.md)
+- [Only 16 MiB of a given-up majority's commits were exported](second-majority-export-limit.md)
+- [A rolled-back majority can fail to start its export](second-majority-export-never-starts.md)
+- [A second `node recover` soon after the first left the site down](second-recover-is-ignored.md)
+- [A second restore from one copy does not expire the transaction IDs from between the restores](second-restore-repeats-commit.md)
+- [After a rollback of the control group, acknowledged commits were invisible to later transactions](sequencer-behind-shard.md)
+- [After both sites had been promoted, the abandoned timeline's entries were ordered after later commits](sibling-entry-applied-last.md)
+- [The sites gave one commit different times, so adjacent `watch` windows skipped or repeated commits](sites-date-commits-differently.md)
+- [With one of two name servers down, neither the Go client nor the commands could connect](slow-dns-blocks-clients.md)
+- [With one of two name servers down, a restarted standby did not reconnect, and all writes stopped](slow-dns-blocks-peer-dials.md)
+- [After one connection reset, a large lost transaction never reached the reconciliation log](slow-lost-batch-never-merged.md)
+- [One primary node with a slow clock backdated every commit, so `undo` deleted later rows](slow-node-clock-shifts-commit-times.md)
+- [A slow client that never stopped reading lost its `Batch` stream and the outcomes of its commits](slow-reader-loses-commit-outcomes.md)
+- [A `Batch` stream was closed while its client was within the minimum transfer rate](slow-reader-of-large-response.md)
+- [A slow `Update` that read more than 16 changing rows or ranges starved](slow-update-of-many-keys-starves.md)
+- [The Go client could never write a large value over a slow or distant link](slow-uplink-never-commits.md)
+- [One slow upload blocked other callers' chunked HTTP requests, and all large requests behind those](slow-upload-blocks-json-commits.md)
+- [One slow upload blocked all other requests above 16 KiB, without `THROTTLED`](slow-upload-blocks-large-requests.md)
+- [A small gRPC message had no arrival timeout](small-request-no-timeout.md)
+- [A pinned snapshot was reported as expired while its last holder restarted](snapshot-expired-during-restart.md)
+- [A node that was cut off for one TTL ended a live client's snapshot](snapshot-expires-on-cut-off-node.md)
+- [One dead node ended a live client's snapshot if its TTL was under 17 s](snapshot-expires-while-node-down.md)
+- [A snapshot stayed pinned after a switchover, and `Close` succeeded without releasing it](snapshot-outlives-switchover.md)
+- [Concurrent scans of a pinned snapshot took a node to six times its memory budget](snapshot-reads-exceed-memory.md)
+- [The rolled-back majority of a split shard answers clients](split-shard-answers.md)
+- [An old primary that had not heard of a promotion served stale reads without a time limit](stale-reads-on-old-primary.md)
+- [One stalled S3 listing stopped a continuous backup's bases and retention](stalled-listing-stops-bases.md)
+- [A paused `restore` overwrote acknowledged commits after a repeated `restore` had finished](stalled-restore-overwrites-live-data.md)
+- [An `Update` that stalled for over 30 s, or a `Put` just after a pause of the application, returned `ErrOutcomeUnknown` on a healthy cluster](stalled-update-outcome-unknown.md)
+- [A standby that had lost confirmed commits with its disks was promoted, and the old primary exported them only as rows](standby-disk-loss-exports-rows.md)
+- [A standby that had lost a shard's majority could not be promoted once the primary was gone](standby-minority-blocks-promotion.md)
+- [`WaitForStandby` could return an older read point than the client had already seen](standby-read-point-regression.md)
+- [After a rollback of both sites, a running client's standby reads waited until their timeout](standby-reads-wait-after-rollback.md)
+- [`status` advised commands that were refused, had already run or would lose commits](status-advises-wrong-commands.md)
+- [`status --check` failed on a healthy site while a leadership moved](status-check-fails-during-leadership-transfer.md)
+- [A cut-off or removed node reported its own view as its site's state](status-of-cut-off-node.md)
+- [`status` did not report nodes that disagreed on `rereplication_delay` or `refill_rate`](status-omits-differing-settings.md)
+- [`status --check` succeeded while a new standby had no data](status-passes-without-standby-copy.md)
+- [The status showed faults as healthy, and unknown values as zero](status-shows-faults-as-healthy.md)
+- [`status --endpoints` took 4 s if one endpoint and the other site were silent](status-takes-four-seconds.md)
+- [A `Submit` retry overwrote the keys of a prebuilt `OneShot`, and committed to keys that nobody wrote](submit-assigned-oneshot.md)
+- [`OneShot.Reset` in a `Submit` handler corrupted the read set, so acknowledged updates were lost](submit-reset.md)
+- [A superseded primary answered a final `HISTORY_DIVERGED` to a valid token, and a consumer with a short timeout never got a true one](superseded-primary-refuses-valid-token.md)
+- [A rolled-back primary that was superseded lost its fence when an intact node returned, and could never rejoin](superseded-site-unfences.md)
+- [`node remove` after `standby suspend` asks for `--force` while a reconciliation entry is pending](suspended-removal-asks-for-force.md)
+- [A promotion reported a loss window that was too short after `standby suspend`, restored disks or a second promotion](suspension-outside-loss-window.md)
+- [A switchover that directly followed another exited with 0 and exchanged nothing](switch-back-false-success.md)
+- [After restored disks and a switchover, the feed accepted a token of the lost history](switchover-accepts-token-of-lost-history.md)
+- [After a switchover, the replica with the last copy of an acknowledged commit was deleted without an export](switchover-deletes-diverged-replica.md)
+- [A plain switchover ended a promoted site's wait for replicas](switchover-ends-replica-wait.md)
+- [A resent procedure request ran a second time once a later procedure had replaced the first](switchover-runs-twice.md)
+- [With 64 shards on six nodes, three cut links can stop all writes](three-cut-links-with-64-shards.md)
+- [Three cut links made all voters of a shard withdraw, which could stop all writes](three-cut-links.md)
+- [`restore --to timestamp:N` of a lost commit that was never logged loaded another history](timestamp-of-unlogged-commit.md)
+- [`RequireValue` failed although the row had that value](true-condition-fails.md)
+- [The continuous backup did not replace a newest base with a truncated file](truncated-base-not-replaced.md)
+- [If a site had abandoned two timelines, the entries of the first named the second](twice-promoted-entry-timeline.md)
+- [Two callers with the role `read` took all feeds, and stopped an administrator's continuous backup](two-readers-take-backup-feeds.md)
+- [A site with two replicas did not move them apart when it got failure domains](two-replicas-ignore-new-domains.md)
+- [Entries that were restored from two successive deployments were applied in the order of their timestamps](two-restores-reorder.md)
+- [`node recover` turned a primary into a second standby, and `status --check` passed without any primary](two-standbys-pass-status-check.md)
+- [`plimsoll txn` dropped an argument's statements after a comment line](txn-comment-drops-statements.md)
+- [In `txn`, `if-version KEY 0` held for an existing key that the script had written](txn-if-version-after-own-write.md)
+- [`plimsoll txn` replaced quoted bytes that are not UTF-8, so distinct keys overwrote each other](txn-quoted-bytes.md)
+- [`txn` kept only the last of two equal bounds](txn-repeated-bound.md)
+- [A diverged replica was deleted with acknowledged commits that it had synced but not applied](unapplied-tail-not-exported.md)
+- [After a node named by `rejoin --lost` had returned, `reconcile apply` applied the last commits first](undecided-entry-applied-first.md)
+- [After a disk rollback whose change history had expired, `undo` wrote a row of the lost history](undo-after-expired-rollback.md)
+- [`undo` skipped a row because of a commit on an abandoned timeline](undo-counts-abandoned-timeline.md)
+- [`undo --prefix ""` reverted every key](undo-empty-prefix.md)
+- [`undo` failed if the backup's `--segment-interval` exceeded 30 s](undo-fails-with-long-segment-interval.md)
+- [`undo` restored a row that had been written and deleted again during the undo, or in a gap of the log](undo-revives-deleted-row.md)
+- [After restored disks and a promotion, `undo` wrote a row of the lost history](undo-revives-row-lost-below-fork.md)
+- [After a promotion had lost an undo, repeating it skipped every row and succeeded](undo-trusts-lost-commits.md)
+- [After a rollback of a majority, a running node that heard only one of its nodes shipped half of a transaction](unheard-rollback-splits-standby.md)
+- [An apply with an unknown outcome was reported as refused](unknown-apply-reported-as-refusal.md)
+- [After its volume was unmounted for 5 s, a continuous backup reported times as restorable that were not](unmounted-volume-leaves-log-hole.md)
+- [Small responses that clients did not read were outside the memory budget](unread-responses-exceed-memory.md)
+- [A partition just after `node recover` let a minority use an unused order](unused-recovery-order-splits-group.md)
+- [Compressed client batches were neither verified nor checksummed](unverified-batch-compression.md)
+- [A base that 148423d had left unfinished was reported as damage](upgrade-leaves-damaged-archive.md)
+- [`verify` reported two primaries on different timelines as equal](verify-across-timelines.md)
+- [A voter whose log had diverged under an equal term refused every row diff, and was never rebuilt](voter-diverged-under-equal-term.md)
+- [`WaitForStandby` did not report a lost commit until the old primary had rejoined](wait-for-standby-after-promotion.md)
+- [A large `Put` that waited for request memory blocked its whole connection](waiting-put-blocks-connection.md)
+- [Appending to a key from `Client.Watch` overwrote the mutation's value](watch-append.md)
+- [`Watch` returned a final error although the other site had the position](watch-final-after-one-refusal.md)
+- [`watch --snapshot` printed rows from after its `--until`](watch-snapshot-ignores-until.md)
+- [After a short outage, a `Watch` with `StreamCount` never resumed beside other feeds](watch-streams-stay-throttled.md)
+- [`watch --resume` skipped the second of two requests with one ID](watch-token-skips-transaction.md)
