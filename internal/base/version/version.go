@@ -21,8 +21,10 @@ const (
 	V2 Deployment = 2
 	// V3 has the formats that docs/internals/formats.md lists for it.
 	V3 Deployment = 3
+	// V4 has the formats that docs/internals/formats.md lists for it.
+	V4 Deployment = 4
 	// Latest is the highest version that this binary supports.
-	Latest = V3
+	Latest = V4
 )
 
 // Gate holds the deployment version for code outside the actors, which get it
