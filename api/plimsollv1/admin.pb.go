@@ -172,8 +172,10 @@ type SiteStatus struct {
 	PrimaryAwaitsRedundancy bool `protobuf:"varint,191,opt,name=primary_awaits_redundancy,json=primaryAwaitsRedundancy,proto3" json:"primary_awaits_redundancy,omitempty"`
 	// `node recover` has continued some shards, and the site serves nothing until PROMOTE has taken all back to one cut.
 	AwaitsRecoveryCut bool `protobuf:"varint,102,opt,name=awaits_recovery_cut,json=awaitsRecoveryCut,proto3" json:"awaits_recovery_cut,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unset if the deployment has no witness.
+	Witness       *WitnessStatus `protobuf:"bytes,300,opt,name=witness,proto3" json:"witness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -449,6 +451,13 @@ func (x *SiteStatus) GetAwaitsRecoveryCut() bool {
 		return x.AwaitsRecoveryCut
 	}
 	return false
+}
+
+func (x *SiteStatus) GetWitness() *WitnessStatus {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
 }
 
 type DifferingSetting struct {
@@ -1713,8 +1722,8 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xe1\f\n" +
+	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\x1a\x1capi/plimsollv1/witness.proto\"\x12\n" +
+	"\x10GetStatusRequest\"\x98\r\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -1754,7 +1763,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x12differing_settings\x18\xb6\x01 \x03(\v2\x1d.plimsoll.v1.DifferingSettingR\x11differingSettings\x12(\n" +
 	"\x0fredundancy_wait\x18\xbe\x01 \x01(\tR\x0eredundancyWait\x12;\n" +
 	"\x19primary_awaits_redundancy\x18\xbf\x01 \x01(\bR\x17primaryAwaitsRedundancy\x12.\n" +
-	"\x13awaits_recovery_cut\x18f \x01(\bR\x11awaitsRecoveryCut\"<\n" +
+	"\x13awaits_recovery_cut\x18f \x01(\bR\x11awaitsRecoveryCut\x125\n" +
+	"\awitness\x18\xac\x02 \x01(\v2\x1a.plimsoll.v1.WitnessStatusR\awitness\"<\n" +
 	"\x10DifferingSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"9\n" +
@@ -1923,25 +1933,26 @@ var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(*ReplicaDigest)(nil),                    // 17: plimsoll.v1.ReplicaDigest
 	(SiteRole)(0),                            // 18: plimsoll.v1.SiteRole
 	(*Procedure)(nil),                        // 19: plimsoll.v1.Procedure
-	(*ProcedureRequest)(nil),                 // 20: plimsoll.v1.ProcedureRequest
-	(*ListSnapshotsRequest)(nil),             // 21: plimsoll.v1.ListSnapshotsRequest
-	(*ReleaseSnapshotsRequest)(nil),          // 22: plimsoll.v1.ReleaseSnapshotsRequest
-	(*ListLostTransactionsRequest)(nil),      // 23: plimsoll.v1.ListLostTransactionsRequest
-	(*SummarizeLostTransactionsRequest)(nil), // 24: plimsoll.v1.SummarizeLostTransactionsRequest
-	(*SettleLostTransactionsRequest)(nil),    // 25: plimsoll.v1.SettleLostTransactionsRequest
-	(*RestoreLostTransactionsRequest)(nil),   // 26: plimsoll.v1.RestoreLostTransactionsRequest
-	(*PurgeLostTransactionsRequest)(nil),     // 27: plimsoll.v1.PurgeLostTransactionsRequest
-	(*ListAuditRecordsRequest)(nil),          // 28: plimsoll.v1.ListAuditRecordsRequest
-	(*RecordCommandRequest)(nil),             // 29: plimsoll.v1.RecordCommandRequest
-	(*ListSnapshotsResponse)(nil),            // 30: plimsoll.v1.ListSnapshotsResponse
-	(*ReleaseSnapshotsResponse)(nil),         // 31: plimsoll.v1.ReleaseSnapshotsResponse
-	(*ListLostTransactionsResponse)(nil),     // 32: plimsoll.v1.ListLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 33: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 34: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 35: plimsoll.v1.RestoreLostTransactionsResponse
-	(*PurgeLostTransactionsResponse)(nil),    // 36: plimsoll.v1.PurgeLostTransactionsResponse
-	(*ListAuditRecordsResponse)(nil),         // 37: plimsoll.v1.ListAuditRecordsResponse
-	(*RecordCommandResponse)(nil),            // 38: plimsoll.v1.RecordCommandResponse
+	(*WitnessStatus)(nil),                    // 20: plimsoll.v1.WitnessStatus
+	(*ProcedureRequest)(nil),                 // 21: plimsoll.v1.ProcedureRequest
+	(*ListSnapshotsRequest)(nil),             // 22: plimsoll.v1.ListSnapshotsRequest
+	(*ReleaseSnapshotsRequest)(nil),          // 23: plimsoll.v1.ReleaseSnapshotsRequest
+	(*ListLostTransactionsRequest)(nil),      // 24: plimsoll.v1.ListLostTransactionsRequest
+	(*SummarizeLostTransactionsRequest)(nil), // 25: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*SettleLostTransactionsRequest)(nil),    // 26: plimsoll.v1.SettleLostTransactionsRequest
+	(*RestoreLostTransactionsRequest)(nil),   // 27: plimsoll.v1.RestoreLostTransactionsRequest
+	(*PurgeLostTransactionsRequest)(nil),     // 28: plimsoll.v1.PurgeLostTransactionsRequest
+	(*ListAuditRecordsRequest)(nil),          // 29: plimsoll.v1.ListAuditRecordsRequest
+	(*RecordCommandRequest)(nil),             // 30: plimsoll.v1.RecordCommandRequest
+	(*ListSnapshotsResponse)(nil),            // 31: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 32: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 33: plimsoll.v1.ListLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 34: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 35: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 36: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsResponse)(nil),    // 37: plimsoll.v1.PurgeLostTransactionsResponse
+	(*ListAuditRecordsResponse)(nil),         // 38: plimsoll.v1.ListAuditRecordsResponse
+	(*RecordCommandResponse)(nil),            // 39: plimsoll.v1.RecordCommandResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	18, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
@@ -1952,44 +1963,45 @@ var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	19, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
 	4,  // 6: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
 	3,  // 7: plimsoll.v1.SiteStatus.differing_settings:type_name -> plimsoll.v1.DifferingSetting
-	7,  // 8: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
-	6,  // 9: plimsoll.v1.NodeStatus.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
-	0,  // 10: plimsoll.v1.ExpiringCertificate.kind:type_name -> plimsoll.v1.ExpiringCertificate.Kind
-	8,  // 11: plimsoll.v1.AdmissionStatus.commit_archive:type_name -> plimsoll.v1.CommitArchiveStatus
-	11, // 12: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
-	14, // 13: plimsoll.v1.ReformGroupsResponse.replicas:type_name -> plimsoll.v1.SurvivingReplica
-	17, // 14: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
-	1,  // 15: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
-	20, // 16: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
-	12, // 17: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
-	15, // 18: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
-	21, // 19: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
-	22, // 20: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
-	23, // 21: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
-	24, // 22: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
-	25, // 23: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	26, // 24: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	27, // 25: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
-	28, // 26: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
-	29, // 27: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
-	2,  // 28: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	19, // 29: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	13, // 30: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	16, // 31: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	30, // 32: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	31, // 33: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	32, // 34: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	33, // 35: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	34, // 36: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	35, // 37: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	36, // 38: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
-	37, // 39: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
-	38, // 40: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
-	28, // [28:41] is the sub-list for method output_type
-	15, // [15:28] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 8: plimsoll.v1.SiteStatus.witness:type_name -> plimsoll.v1.WitnessStatus
+	7,  // 9: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
+	6,  // 10: plimsoll.v1.NodeStatus.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
+	0,  // 11: plimsoll.v1.ExpiringCertificate.kind:type_name -> plimsoll.v1.ExpiringCertificate.Kind
+	8,  // 12: plimsoll.v1.AdmissionStatus.commit_archive:type_name -> plimsoll.v1.CommitArchiveStatus
+	11, // 13: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
+	14, // 14: plimsoll.v1.ReformGroupsResponse.replicas:type_name -> plimsoll.v1.SurvivingReplica
+	17, // 15: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
+	1,  // 16: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
+	21, // 17: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
+	12, // 18: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
+	15, // 19: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
+	22, // 20: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
+	23, // 21: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
+	24, // 22: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
+	25, // 23: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	26, // 24: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	27, // 25: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	28, // 26: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
+	29, // 27: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
+	30, // 28: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
+	2,  // 29: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	19, // 30: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	13, // 31: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	16, // 32: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	31, // 33: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	32, // 34: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	33, // 35: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	34, // 36: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	35, // 37: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	36, // 38: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	37, // 39: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
+	38, // 40: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
+	39, // 41: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
+	29, // [29:42] is the sub-list for method output_type
+	16, // [16:29] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_admin_proto_init() }
@@ -2002,6 +2014,7 @@ func file_api_plimsollv1_admin_proto_init() {
 	file_api_plimsollv1_procedure_proto_init()
 	file_api_plimsollv1_reconcile_proto_init()
 	file_api_plimsollv1_snapshot_proto_init()
+	file_api_plimsollv1_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -68,6 +68,8 @@ type Config struct {
 	// Sites has one primary and at most one standby.
 	Sites []Site `toml:"sites"`
 	Nodes []Node `toml:"nodes"`
+	// Witness is nil if the file has none.
+	Witness *Witness `toml:"-"`
 }
 
 // Security selects transport security.

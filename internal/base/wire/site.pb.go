@@ -693,6 +693,8 @@ type SiteState struct {
 	WaivedProcessIds []uint64 `protobuf:"fixed64,221,rep,packed,name=waived_process_ids,json=waivedProcessIds,proto3" json:"waived_process_ids,omitempty"`
 	// The timeline on which an operator has discarded the commit archive. Zero again once the lag limit is in force.
 	DiscardedArchiveTimeline uint64 `protobuf:"fixed64,220,opt,name=discarded_archive_timeline,json=discardedArchiveTimeline,proto3" json:"discarded_archive_timeline,omitempty"`
+	// Where the nodes dial kv.WitnessNode. Unset without a witness.
+	Witness *plimsollv1.WitnessAddress `protobuf:"bytes,300,opt,name=witness,proto3" json:"witness,omitempty"`
 	// Set exactly while the role is ROLE_FENCED_PRIMARY.
 	Fence *Fence `protobuf:"bytes,12,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The latest that the other site has said about itself.
@@ -897,6 +899,13 @@ func (x *SiteState) GetDiscardedArchiveTimeline() uint64 {
 		return x.DiscardedArchiveTimeline
 	}
 	return 0
+}
+
+func (x *SiteState) GetWitness() *plimsollv1.WitnessAddress {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
 }
 
 func (x *SiteState) GetFence() *Fence {
@@ -3093,7 +3102,7 @@ var File_internal_base_wire_site_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/base/wire/site.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\x1a internal/base/wire/history.proto\"\x96\x02\n" +
+	"\x1dinternal/base/wire/site.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1capi/plimsollv1/witness.proto\x1a internal/base/wire/history.proto\"\x96\x02\n" +
 	"\x04Mode\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x12\x1a\n" +
@@ -3127,7 +3136,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xd4\x0e\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\x8c\x0f\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -3151,7 +3160,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\tlag_limit\x18) \x01(\v2\x17.plimsoll.wire.LagLimitR\blagLimit\x12#\n" +
 	"\rremoved_nodes\x18n \x03(\rR\fremovedNodes\x12-\n" +
 	"\x12waived_process_ids\x18\xdd\x01 \x03(\x06R\x10waivedProcessIds\x12=\n" +
-	"\x1adiscarded_archive_timeline\x18\xdc\x01 \x01(\x06R\x18discardedArchiveTimeline\x12*\n" +
+	"\x1adiscarded_archive_timeline\x18\xdc\x01 \x01(\x06R\x18discardedArchiveTimeline\x126\n" +
+	"\awitness\x18\xac\x02 \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitness\x12*\n" +
 	"\x05fence\x18\f \x01(\v2\x14.plimsoll.wire.FenceR\x05fence\x122\n" +
 	"\x06remote\x18\r \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\x06remote\x12'\n" +
 	"\x0fsummary_version\x18\x0e \x01(\x04R\x0esummaryVersion\x12+\n" +
@@ -3417,40 +3427,41 @@ func file_internal_base_wire_site_proto_rawDescGZIP() []byte {
 var file_internal_base_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_base_wire_site_proto_goTypes = []any{
-	(Role)(0),                    // 0: plimsoll.wire.Role
-	(LimitState)(0),              // 1: plimsoll.wire.LimitState
-	(Refill)(0),                  // 2: plimsoll.wire.Refill
-	(Timeline_TombstoneState)(0), // 3: plimsoll.wire.Timeline.TombstoneState
-	(Fence_Cause)(0),             // 4: plimsoll.wire.Fence.Cause
-	(*Mode)(nil),                 // 5: plimsoll.wire.Mode
-	(*Timeline)(nil),             // 6: plimsoll.wire.Timeline
-	(*Member)(nil),               // 7: plimsoll.wire.Member
-	(*Placement)(nil),            // 8: plimsoll.wire.Placement
-	(*SiteState)(nil),            // 9: plimsoll.wire.SiteState
-	(*Attachment)(nil),           // 10: plimsoll.wire.Attachment
-	(*Detachment)(nil),           // 11: plimsoll.wire.Detachment
-	(*Maintenance)(nil),          // 12: plimsoll.wire.Maintenance
-	(*Suspension)(nil),           // 13: plimsoll.wire.Suspension
-	(*LagLimit)(nil),             // 14: plimsoll.wire.LagLimit
-	(*Fence)(nil),                // 15: plimsoll.wire.Fence
-	(*SiteSummary)(nil),          // 16: plimsoll.wire.SiteSummary
-	(*MembershipTarget)(nil),     // 17: plimsoll.wire.MembershipTarget
-	(*SiteProgress)(nil),         // 18: plimsoll.wire.SiteProgress
-	(*RefillPacing)(nil),         // 19: plimsoll.wire.RefillPacing
-	(*ShardBacklog)(nil),         // 20: plimsoll.wire.ShardBacklog
-	(*Liveness)(nil),             // 21: plimsoll.wire.Liveness
-	(*Load)(nil),                 // 22: plimsoll.wire.Load
-	(*StateConfirmed)(nil),       // 23: plimsoll.wire.StateConfirmed
-	(*ConnectionLost)(nil),       // 24: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),         // 25: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),        // 26: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),          // 27: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),         // 28: plimsoll.wire.ShardReports
-	(*Maintenance_Process)(nil),  // 29: plimsoll.wire.Maintenance.Process
-	(*plimsollv1.Procedure)(nil), // 30: plimsoll.v1.Procedure
-	(HistoryCheck)(0),            // 31: plimsoll.wire.HistoryCheck
-	(*CommonHistory)(nil),        // 32: plimsoll.wire.CommonHistory
-	(*RestoreReport)(nil),        // 33: plimsoll.wire.RestoreReport
+	(Role)(0),                         // 0: plimsoll.wire.Role
+	(LimitState)(0),                   // 1: plimsoll.wire.LimitState
+	(Refill)(0),                       // 2: plimsoll.wire.Refill
+	(Timeline_TombstoneState)(0),      // 3: plimsoll.wire.Timeline.TombstoneState
+	(Fence_Cause)(0),                  // 4: plimsoll.wire.Fence.Cause
+	(*Mode)(nil),                      // 5: plimsoll.wire.Mode
+	(*Timeline)(nil),                  // 6: plimsoll.wire.Timeline
+	(*Member)(nil),                    // 7: plimsoll.wire.Member
+	(*Placement)(nil),                 // 8: plimsoll.wire.Placement
+	(*SiteState)(nil),                 // 9: plimsoll.wire.SiteState
+	(*Attachment)(nil),                // 10: plimsoll.wire.Attachment
+	(*Detachment)(nil),                // 11: plimsoll.wire.Detachment
+	(*Maintenance)(nil),               // 12: plimsoll.wire.Maintenance
+	(*Suspension)(nil),                // 13: plimsoll.wire.Suspension
+	(*LagLimit)(nil),                  // 14: plimsoll.wire.LagLimit
+	(*Fence)(nil),                     // 15: plimsoll.wire.Fence
+	(*SiteSummary)(nil),               // 16: plimsoll.wire.SiteSummary
+	(*MembershipTarget)(nil),          // 17: plimsoll.wire.MembershipTarget
+	(*SiteProgress)(nil),              // 18: plimsoll.wire.SiteProgress
+	(*RefillPacing)(nil),              // 19: plimsoll.wire.RefillPacing
+	(*ShardBacklog)(nil),              // 20: plimsoll.wire.ShardBacklog
+	(*Liveness)(nil),                  // 21: plimsoll.wire.Liveness
+	(*Load)(nil),                      // 22: plimsoll.wire.Load
+	(*StateConfirmed)(nil),            // 23: plimsoll.wire.StateConfirmed
+	(*ConnectionLost)(nil),            // 24: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),              // 25: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),             // 26: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),               // 27: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),              // 28: plimsoll.wire.ShardReports
+	(*Maintenance_Process)(nil),       // 29: plimsoll.wire.Maintenance.Process
+	(*plimsollv1.WitnessAddress)(nil), // 30: plimsoll.v1.WitnessAddress
+	(*plimsollv1.Procedure)(nil),      // 31: plimsoll.v1.Procedure
+	(HistoryCheck)(0),                 // 32: plimsoll.wire.HistoryCheck
+	(*CommonHistory)(nil),             // 33: plimsoll.wire.CommonHistory
+	(*RestoreReport)(nil),             // 34: plimsoll.wire.RestoreReport
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -3462,40 +3473,41 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	8,  // 6: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
 	1,  // 7: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
 	14, // 8: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
-	15, // 9: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
-	16, // 10: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
-	6,  // 11: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
-	30, // 12: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	30, // 13: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	30, // 14: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
-	17, // 15: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
-	12, // 16: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
-	10, // 17: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
-	13, // 18: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
-	29, // 19: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
-	4,  // 20: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 21: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	6,  // 22: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	8,  // 23: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	1,  // 24: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	15, // 25: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	14, // 26: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
-	11, // 27: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
-	13, // 28: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
-	8,  // 29: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	8,  // 30: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	20, // 31: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	19, // 32: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
-	2,  // 33: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	31, // 34: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	32, // 35: plimsoll.wire.ShardReport.common_history:type_name -> plimsoll.wire.CommonHistory
-	33, // 36: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
-	27, // 37: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	30, // 9: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
+	15, // 10: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
+	16, // 11: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
+	6,  // 12: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
+	31, // 13: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	31, // 14: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	31, // 15: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
+	17, // 16: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	12, // 17: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
+	10, // 18: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
+	13, // 19: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
+	29, // 20: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	4,  // 21: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 22: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	6,  // 23: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	8,  // 24: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	1,  // 25: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	15, // 26: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	14, // 27: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
+	11, // 28: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
+	13, // 29: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
+	8,  // 30: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	8,  // 31: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	20, // 32: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	19, // 33: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
+	2,  // 34: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	32, // 35: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	33, // 36: plimsoll.wire.ShardReport.common_history:type_name -> plimsoll.wire.CommonHistory
+	34, // 37: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
+	27, // 38: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }

@@ -75,6 +75,7 @@ type Agent struct {
 	leader *leader
 
 	reporter      reporter
+	witness       witnessProber
 	epochRequests []epochRequest
 	calls         callQueue
 	isStarted     bool
@@ -166,6 +167,8 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 		if a.leader != nil {
 			a.leader.receiveLeaseGrant(from, message)
 		}
+	case *wire.WitnessReport:
+		a.witness.recordReport(message, a.env.Now())
 	case *wire.RollbackFloors:
 		a.recordRollbackFloors(from, message)
 	case *wire.SiteUpdate:
@@ -206,6 +209,7 @@ func (a *Agent) Tick() {
 	a.host.Tick()
 	a.calls.retryCalls(a.getControlLeader())
 	a.maybeConfirmState()
+	a.maybeProbeWitness()
 	a.maybeLogAwaitedNodes()
 	a.maybeClearRestoreMark()
 	a.maybeSendOutageNotice()

@@ -18,6 +18,7 @@ func NewInitialState(deployment *config.Config, site string) *wire.SiteState {
 		Site:      site,
 		Mode:      &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: timeline},
 		Timelines: []*wire.Timeline{{Id: timeline}},
+		Witness:   deployment.Witness.GetAddress(),
 	}
 	for _, settings := range deployment.Sites {
 		for _, node := range deployment.InitialMembersOf(settings.Name) {

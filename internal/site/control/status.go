@@ -49,7 +49,7 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 		status.PromotionObstacle, status.RedundancyWait = "", ""
 	}
 	status.PrimaryAwaitsRedundancy = state.Mode.Role.IsStandby() && state.Remote.GetAwaitsRedundancy()
-	status.NodeWithdrawn = a.detector.liveness.Withdrawn
+	status.NodeWithdrawn, status.Witness = a.detector.liveness.Withdrawn, a.getWitnessStatus()
 	status.Available = status.Available && isCurrent && !status.NodeWithdrawn && status.ControlLeader != 0 && slices.Contains(a.localNodes, a.config.Self)
 	// The control leader's table is outdated if it has died too.
 	isDead := func(node uint32) bool { return a.detector.isDead(kv.NodeID(node)) }

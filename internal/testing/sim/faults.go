@@ -349,14 +349,14 @@ func (s *simulation) degradeClients() bool {
 
 func (s *simulation) cutLink() bool {
 	source, isOneWay := s.drawSite(), s.drawChance(0.3)
-	return s.hasStandby() && s.addNetworkFault(&networkRule{lossChance: 1, matches: func(from, to *machine, _ wire.Message) bool {
-		return from.settings.Site != to.settings.Site && (!isOneWay || from.settings.Site == source)
+	return s.hasStandby() && s.addNetworkFault(&networkRule{lossChance: 1, matches: func(from, to *machine, message wire.Message) bool {
+		return isBetweenSites(from, to, message) && (!isOneWay || from.settings.Site == source)
 	}})
 }
 
 func (s *simulation) degradeLink() bool {
 	rule := s.drawUnreliableRule(0, 0.02, 0.1, 0.3, 0.7)
-	rule.matches = func(from, to *machine, _ wire.Message) bool { return from.settings.Site != to.settings.Site }
+	rule.matches = isBetweenSites
 	return s.hasStandby() && s.addNetworkFault(rule)
 }
 

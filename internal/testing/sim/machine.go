@@ -75,16 +75,7 @@ func (m *machine) start() {
 		return
 	}
 	s := m.sim
-	m.logger.Info("starting")
-	i := &instance{machine: m, settings: m.startSettings, startTime: s.getClock()}
-	m.instance = i
-	m.startCount++
-	for id := range actor.FirstWorker + actor.ID(s.scenario.workerCount) {
-		l := &loop{instance: i, id: id}
-		l.startBatchEvent = l.startBatch
-		i.loops = append(i.loops, l)
-	}
-	i.loadMeter = loadmeter.New(len(i.loops))
+	i := m.createInstance(s.scenario.workerCount)
 	var err error
 	m.assignment = actor.NewAssignment(m.settings.ID, m.initialState, s.scenario.workerCount)
 	i.node, err = node.New(node.Config{
@@ -100,6 +91,21 @@ func (m *machine) start() {
 		i.loops[id].actor = target
 	}
 	i.startTicks()
+}
+
+// createInstance starts a process whose loops have no actors yet.
+func (m *machine) createInstance(workerCount int) *instance {
+	m.logger.Info("starting")
+	i := &instance{machine: m, settings: m.startSettings, startTime: m.sim.getClock()}
+	m.instance = i
+	m.startCount++
+	for id := range actor.FirstWorker + actor.ID(workerCount) {
+		l := &loop{instance: i, id: id}
+		l.startBatchEvent = l.startBatch
+		i.loops = append(i.loops, l)
+	}
+	i.loadMeter = loadmeter.New(len(i.loops))
+	return i
 }
 
 // listConfiguredNodes returns the site's nodes in the configuration file. Without Options.listsSpares, a spare machine is listed when it first starts.

@@ -18,7 +18,7 @@ const maxEventCount = 50_000
 // node pair delivers once and in order, as a TCP connection does.
 type network struct {
 	rules []*networkRule
-	// arrivalTimes has the time of the latest message, by sender, receiver and lane.
+	// arrivalTimes has the time of the latest message, by sender, receiver and lane. See getNetworkIndex.
 	arrivalTimes [][][wire.BulkLane + 1]time.Duration
 	digest       uint64
 }
@@ -32,9 +32,9 @@ type networkRule struct {
 }
 
 func newNetwork(nodeCount int) network {
-	n := network{arrivalTimes: make([][][wire.BulkLane + 1]time.Duration, nodeCount)}
+	n := network{arrivalTimes: make([][][wire.BulkLane + 1]time.Duration, nodeCount+1)}
 	for index := range n.arrivalTimes {
-		n.arrivalTimes[index] = make([][wire.BulkLane + 1]time.Duration, nodeCount)
+		n.arrivalTimes[index] = make([][wire.BulkLane + 1]time.Duration, nodeCount+1)
 	}
 	return n
 }
@@ -52,14 +52,32 @@ func (s *simulation) drawLatency(from, to *machine) time.Duration {
 	return s.drawDuration(s.scenario.siteLatency/4, s.scenario.siteLatency)
 }
 
+// getNetworkIndex returns the node's ID, or zero for the witness.
+func (m *machine) getNetworkIndex() int { return int(m.settings.ID % kv.WitnessNode) }
+
+// findMachineByID returns nil for an unknown ID.
+func (s *simulation) findMachineByID(id kv.NodeID) *machine {
+	switch {
+	case id == kv.WitnessNode && s.witness != nil:
+		return s.witness.machine
+	case id >= 1 && int(id) <= len(s.machines):
+		return s.machines[id-1]
+	default:
+		return nil
+	}
+}
+
 func (s *simulation) sendMessage(from *machine, toID kv.NodeID, message wire.Message) {
 	if s.options.LogsMessages {
 		from.logger.Debug("sending", "to", toID, "message", fmt.Sprintf("%T %v", message, message))
 	}
-	if toID == 0 || int(toID) > len(s.machines) {
+	to := s.findMachineByID(toID)
+	if to == nil {
 		s.fail("node failure", "node %d sent a %T to the unknown node %d", from.settings.ID, message, toID)
 	}
-	to := s.machines[toID-1]
+	if !message.Kind().IsAllowed(from.settings.ID, toID) {
+		s.fail("node failure", "node %d sent a %T to node %d, which the transport refuses", from.settings.ID, message, toID)
+	}
 	s.observeMessage(from, to, message)
 	if to == from {
 		from.instance.deliver(toID, message)
@@ -87,7 +105,7 @@ func (s *simulation) sendMessage(from *machine, toID kv.NodeID, message wire.Mes
 		}
 	}
 	if !isDelayed {
-		arrivalTime := &s.network.arrivalTimes[from.settings.ID-1][toID-1][wire.GetLane(message)]
+		arrivalTime := &s.network.arrivalTimes[from.getNetworkIndex()][to.getNetworkIndex()][wire.GetLane(message)]
 		*arrivalTime = max(*arrivalTime, s.now+latency)
 		latency = *arrivalTime - s.now
 	}
@@ -103,7 +121,7 @@ func (s *simulation) deliverFrame(from, to *machine, frame []byte) {
 		s.fail("node failure", "node %d cannot decode a message from node %d: %v", to.settings.ID, from.settings.ID, err)
 	}
 	messages := []wire.Message{message}
-	if to.instance.pauseCount == 0 {
+	if to.instance.pauseCount == 0 && !to.isWitness() {
 		to.instance.node.Appender.HandleMessages(from.settings.ID, messages)
 	}
 	if messages[0] != nil {
@@ -123,5 +141,5 @@ func (s *simulation) closeConnections(m *machine) {
 }
 
 func isBetweenSites(from, to *machine, _ wire.Message) bool {
-	return from.settings.Site != to.settings.Site
+	return from.settings.Site != to.settings.Site && !from.isWitness() && !to.isWitness()
 }

@@ -54,6 +54,9 @@ func (s *simulation) createDeployment() {
 	}
 	if shape := drawElement(s, standbyShapes...); shape.nodeCount > 0 {
 		addSite(deployment, west, config.Standby, shape)
+		if s.options.hasWitness {
+			deployment.Witness, s.witness = newWitnessConfig(), newWitnessMachine(s)
+		}
 	}
 	s.scenario = scenario{
 		deployment:        deployment,
@@ -82,6 +85,9 @@ func (s *simulation) createDeployment() {
 		if !m.settings.JoinsLater {
 			m.start()
 		}
+	}
+	if deployment.Witness != nil {
+		s.witness.start()
 	}
 }
 

@@ -22,6 +22,8 @@ type Options struct {
 	Seed uint64
 	// standbyShapes, unless nil, replaces the shapes from which the standby's is drawn.
 	standbyShapes []siteShape
+	// hasWitness gives a deployment with two sites a witness from its start.
+	hasWitness bool
 	// hasLargePrimary selects 5 to 7 nodes, enough for leader shedding, and up to 12 shards.
 	hasLargePrimary bool
 	// rereplicationDelay is that of every node. Zero turns automatic moves off.
@@ -73,10 +75,12 @@ type simulation struct {
 
 	// machines is indexed by node ID minus one.
 	machines []*machine
-	network  network
-	faults   faultState
-	monitor  monitor
-	history  history
+	// witness is nil unless the deployment has or may get one.
+	witness *witnessMachine
+	network network
+	faults  faultState
+	monitor monitor
+	history history
 }
 
 // Run executes one seed. Runs share nothing, so they may execute in parallel.

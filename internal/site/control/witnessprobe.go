@@ -1,0 +1,51 @@
+package control
+
+import (
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// witnessProber observes the witness for the status. No decision depends on it.
+type witnessProber struct {
+	// address is the one that the other fields describe.
+	address       string
+	nextProbeTime time.Duration
+	// contactTime is the arrival of report, or the first probe while report is nil.
+	contactTime, roundTrip time.Duration
+	report                 *wire.WitnessReport
+}
+
+func (a *Agent) maybeProbeWitness() {
+	now := a.env.Now()
+	if address := a.state.Witness.GetAddressFrom(a.state.Site); address != a.witness.address {
+		a.witness = witnessProber{address: address, contactTime: now}
+	}
+	if a.witness.address != "" && now >= a.witness.nextProbeTime {
+		a.witness.nextProbeTime = now + timing.WitnessProbeInterval
+		a.env.Send(kv.WitnessNode, &wire.WitnessProbe{Site: a.state.Site, SendTime: int64(now)})
+	}
+}
+
+func (p *witnessProber) recordReport(report *wire.WitnessReport, now time.Duration) {
+	p.report, p.contactTime, p.roundTrip = report, now, max(now-time.Duration(report.ProbeTime), 0)
+}
+
+// getWitnessStatus returns nil if the deployment has no witness.
+func (a *Agent) getWitnessStatus() *pb.WitnessStatus {
+	if a.state.Witness == nil {
+		return nil
+	}
+	status := &pb.WitnessStatus{PeerAddress: a.state.Witness.GetAddressFrom(a.state.Site)}
+	if p := &a.witness; p.address == status.PeerAddress {
+		silence := a.env.Now() - p.contactTime
+		status.Reachable = p.report != nil && silence < timing.WitnessSilenceTimeout
+		status.SilentMs, status.RoundTripUs = uint64(silence.Milliseconds()), uint64(p.roundTrip.Microseconds())
+		status.InstanceId, status.Build = p.report.GetInstanceId(), p.report.GetBuild()
+		status.CertificateExpiryUnixMs = p.report.GetCertificateExpiryUnixMs()
+	}
+	return status
+}

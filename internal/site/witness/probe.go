@@ -1,0 +1,46 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// probeResponder tells the nodes that the witness works.
+type probeResponder struct {
+	witness *Witness
+	section *section
+	// contactTimes is parallel to Config.Sites.
+	contactTimes []time.Duration
+}
+
+func newProbeResponder(w *Witness) probeResponder {
+	return probeResponder{witness: w, section: w.store.newSection(), contactTimes: make([]time.Duration, len(w.config.Sites))}
+}
+
+// answerProbe stays silent while the disk hangs, because the witness cannot vote then, and the status must show that.
+func (p *probeResponder) answerProbe(from kv.NodeID, probe *wire.WitnessProbe) {
+	w := p.witness
+	if index := slices.Index(w.config.Sites, probe.Site); index >= 0 {
+		p.contactTimes[index] = w.env.Now()
+	}
+	if w.store.getWriteStall() >= timing.WitnessSilenceTimeout {
+		return
+	}
+	report := &wire.WitnessReport{ProbeTime: probe.SendTime, InstanceId: w.state.InstanceId, Build: w.config.Build}
+	if w.config.GetCertificateExpiry != nil {
+		report.CertificateExpiryUnixMs = w.config.GetCertificateExpiry().UnixMilli()
+	}
+	p.section.sendWhenSynced(from, report)
+}
+
+func (p *probeResponder) getSiteSilence() map[string]time.Duration {
+	silence := map[string]time.Duration{}
+	for index, site := range p.witness.config.Sites {
+		silence[site] = p.witness.env.Now() - p.contactTimes[index]
+	}
+	return silence
+}

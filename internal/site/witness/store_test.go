@@ -1,0 +1,95 @@
+package witness
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+type memoryDisk struct {
+	data []byte
+	err  error
+}
+
+func (d *memoryDisk) Write(data []byte) error {
+	d.data = data
+	return d.err
+}
+
+func startWitness(t *testing.T, seed uint64, disk *memoryDisk) (*Witness, *actortest.Env) {
+	env := actortest.NewEnv(seed)
+	w, err := New(env, disk, disk.data, Config{})
+	require.NoError(t, err)
+	return w, env
+}
+
+func TestInstanceIDIsDurableBeforeAnyAnswer(t *testing.T) {
+	disk := &memoryDisk{}
+	w, env := startWitness(t, 1, disk)
+	env.HoldsJobs = true
+	env.Deliver(w, 1, &wire.WitnessProbe{})
+	require.Empty(t, env.Sent)
+	env.HoldsJobs = false
+	env.Flush(w)
+	reports := actortest.Take[*wire.WitnessReport](env)
+	require.Len(t, reports, 1)
+
+	restarted, _ := startWitness(t, 2, disk)
+	require.Equal(t, reports[0].Message.InstanceId, restarted.state.InstanceId)
+	wiped, _ := startWitness(t, 3, &memoryDisk{})
+	require.NotEqual(t, reports[0].Message.InstanceId, wiped.state.InstanceId)
+}
+
+func TestReplyWaitsForItsOwnChangeOnly(t *testing.T) {
+	w, env := startWitness(t, 1, &memoryDisk{})
+	env.Flush(w)
+	first, second := w.store.newSection(), w.store.newSection()
+	env.HoldsJobs = true
+	first.markChanged()
+	first.sendWhenSynced(1, &wire.WitnessReport{})
+	env.Flush(w)
+	second.sendWhenSynced(2, &wire.WitnessReport{})
+	require.Len(t, actortest.Take[*wire.WitnessReport](env), 1, "the unchanged section does not wait")
+
+	// The write in flight lacks this change.
+	second.markChanged()
+	second.sendWhenSynced(3, &wire.WitnessReport{})
+	env.HoldsJobs = false
+	env.Flush(idleActor{w})
+	released := actortest.Take[*wire.WitnessReport](env)
+	require.Len(t, released, 1)
+	require.EqualValues(t, 1, released[0].To)
+	env.Flush(w)
+	require.Len(t, env.Sent, 1)
+}
+
+// idleActor starts no write.
+type idleActor struct{ *Witness }
+
+func (idleActor) Flush() {}
+
+func TestStalledDiskBoundsRepliesAndSilencesProbes(t *testing.T) {
+	w, env := startWitness(t, 1, &memoryDisk{})
+	env.Flush(w)
+	env.HoldsJobs = true
+	changed := w.store.newSection()
+	changed.markChanged()
+	for range 2 * maxHeldReplyCount {
+		changed.sendWhenSynced(1, &wire.WitnessReport{})
+	}
+	require.Len(t, w.store.heldReplies, maxHeldReplyCount)
+	env.Advance(w, timing.WitnessSilenceTimeout+timing.TickInterval)
+	env.Deliver(w, 1, &wire.WitnessProbe{})
+	require.Empty(t, env.Sent)
+}
+
+func TestFailedWriteStopsTheWitness(t *testing.T) {
+	w, env := startWitness(t, 1, &memoryDisk{err: errors.New("input/output error")})
+	require.PanicsWithError(t, "write the state of the witness: input/output error", func() { env.Deliver(w, 1, &wire.WitnessProbe{}) })
+	require.Empty(t, env.Sent)
+}

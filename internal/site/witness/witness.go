@@ -1,0 +1,83 @@
+// Package witness implements the actor that runs in a third location. It holds no rows and is not on the commit path.
+//
+// Invariants:
+//   - It only answers: it starts no exchange, and needs no list of members.
+//   - A reply leaves only when the state that it depends on is durable.
+//   - An empty disk gets a new instance ID, so the sites can tell that it has lost its state.
+package witness
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// Config holds a Witness's settings.
+type Config struct {
+	// Sites are the names of the sites whose contact times the Stats include.
+	Sites []string
+	// Build is the version of the binary, for the status.
+	Build string
+	// GetCertificateExpiry is nil without TLS.
+	GetCertificateExpiry func() time.Time
+}
+
+// Witness is the actor of the witness process. All methods must run on its loop.
+type Witness struct {
+	env    actor.Env
+	config Config
+	// state may be ahead of the disk. Each part changes its own fields, and then marks its section.
+	state *wire.WitnessState
+	store *store
+
+	probes probeResponder
+}
+
+var _ actor.Actor = (*Witness)(nil)
+
+// New restores a witness from stored, which is the data of the last durable Disk.Write, or nil.
+func New(env actor.Env, disk Disk, stored []byte, config Config) (*Witness, error) {
+	w := &Witness{env: env, config: config, state: &wire.WitnessState{}}
+	if err := w.state.UnmarshalVT(stored); err != nil {
+		return nil, fmt.Errorf("decode the state of the witness: %w", err)
+	}
+	w.store = newStore(env, disk, w.state)
+	w.probes = newProbeResponder(w)
+	return w, nil
+}
+
+// Receive implements actor.Actor.
+func (w *Witness) Receive(from kv.NodeID, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.WitnessProbe:
+		w.probes.answerProbe(from, message)
+	}
+}
+
+// Tick implements actor.Actor.
+func (w *Witness) Tick() {}
+
+// Flush implements actor.Actor.
+func (w *Witness) Flush() { w.store.maybeStartWrite() }
+
+// Stats describes a running witness.
+type Stats struct {
+	// State is a copy, which may be ahead of the disk.
+	State *wire.WitnessState
+	// WriteCount is the number of finished writes, and WriteStall the age of the running one.
+	WriteCount uint64
+	WriteStall time.Duration
+	// SiteSilence has the time since the last probe of each of Config.Sites, or since the start without one.
+	SiteSilence map[string]time.Duration
+}
+
+// GetStats returns the current statistics.
+func (w *Witness) GetStats() Stats {
+	return Stats{
+		State: w.state.CloneVT(), WriteCount: w.store.writeCount, WriteStall: w.store.getWriteStall(),
+		SiteSilence: w.probes.getSiteSilence(),
+	}
+}
