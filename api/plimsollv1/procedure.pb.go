@@ -48,6 +48,10 @@ const (
 	ProcedureKind_DISCARD_COMMIT_ARCHIVE ProcedureKind = 220
 	// On the standby: report open-ended loss windows until the primary is heard again. See Procedure.announcement_id.
 	ProcedureKind_RECORD_SUSPENSION ProcedureKind = 70
+	// On the primary: make the process at ProcedureRequest.witness the witness, in place of any other. Both sites must answer.
+	ProcedureKind_ADD_WITNESS ProcedureKind = 300
+	// On the primary: continue without a witness. Both sites must answer.
+	ProcedureKind_REMOVE_WITNESS ProcedureKind = 301
 )
 
 // Enum value maps for ProcedureKind.
@@ -67,6 +71,8 @@ var (
 		10:  "FINALIZE_UPGRADE",
 		220: "DISCARD_COMMIT_ARCHIVE",
 		70:  "RECORD_SUSPENSION",
+		300: "ADD_WITNESS",
+		301: "REMOVE_WITNESS",
 	}
 	ProcedureKind_value = map[string]int32{
 		"PROCEDURE_KIND_UNSPECIFIED": 0,
@@ -83,6 +89,8 @@ var (
 		"FINALIZE_UPGRADE":           10,
 		"DISCARD_COMMIT_ARCHIVE":     220,
 		"RECORD_SUSPENSION":          70,
+		"ADD_WITNESS":                300,
+		"REMOVE_WITNESS":             301,
 	}
 )
 
@@ -343,8 +351,10 @@ type ProcedureRequest struct {
 	RecordedAnnouncementId uint64 `protobuf:"fixed64,71,opt,name=recorded_announcement_id,json=recordedAnnouncementId,proto3" json:"recorded_announcement_id,omitempty"`
 	// For PROMOTE on a primary that has lost commits: continue even if its shards cannot go back to one cut.
 	AllowPartialTransactions bool `protobuf:"varint,100,opt,name=allow_partial_transactions,json=allowPartialTransactions,proto3" json:"allow_partial_transactions,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// For ADD_WITNESS.
+	Witness       *WitnessAddress `protobuf:"bytes,300,opt,name=witness,proto3" json:"witness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProcedureRequest) Reset() {
@@ -459,6 +469,13 @@ func (x *ProcedureRequest) GetAllowPartialTransactions() bool {
 		return x.AllowPartialTransactions
 	}
 	return false
+}
+
+func (x *ProcedureRequest) GetWitness() *WitnessAddress {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
 }
 
 // Procedure is replicated in the site's control group, so it continues when the
@@ -702,14 +719,14 @@ var File_api_plimsollv1_procedure_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\n" +
-	"\x1eapi/plimsollv1/procedure.proto\x12\vplimsoll.v1\"\xdd\x01\n" +
+	"\x1eapi/plimsollv1/procedure.proto\x12\vplimsoll.v1\x1a\x1capi/plimsollv1/witness.proto\"\xdd\x01\n" +
 	"\x0fNodeDescription\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12!\n" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x125\n" +
 	"\x17cross_site_peer_address\x18\x04 \x01(\tR\x14crossSitePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12%\n" +
-	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\x8f\x04\n" +
+	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xc7\x04\n" +
 	"\x10ProcedureRequest\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -723,7 +740,8 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x14allow_fewer_replicas\x18\x14 \x01(\bR\x12allowFewerReplicas\x122\n" +
 	"\x15allow_unreported_loss\x18F \x01(\bR\x13allowUnreportedLoss\x128\n" +
 	"\x18recorded_announcement_id\x18G \x01(\x06R\x16recordedAnnouncementId\x12<\n" +
-	"\x1aallow_partial_transactions\x18d \x01(\bR\x18allowPartialTransactions\"\x87\x05\n" +
+	"\x1aallow_partial_transactions\x18d \x01(\bR\x18allowPartialTransactions\x126\n" +
+	"\awitness\x18\xac\x02 \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitness\"\x87\x05\n" +
 	"\tProcedure\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
@@ -760,7 +778,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x05FENCE\x10\x02\x12\r\n" +
 	"\tLAG_LIMIT\x10\x03\x12\x0e\n" +
 	"\n" +
-	"OPEN_ENDED\x10\x04*\xa8\x02\n" +
+	"OPEN_ENDED\x10\x04*\xcf\x02\n" +
 	"\rProcedureKind\x12\x1e\n" +
 	"\x1aPROCEDURE_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSUSPEND_STANDBY\x10\x01\x12\x12\n" +
@@ -778,7 +796,9 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x10FINALIZE_UPGRADE\x10\n" +
 	"\x12\x1b\n" +
 	"\x16DISCARD_COMMIT_ARCHIVE\x10\xdc\x01\x12\x15\n" +
-	"\x11RECORD_SUSPENSION\x10FB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
+	"\x11RECORD_SUSPENSION\x10F\x12\x10\n" +
+	"\vADD_WITNESS\x10\xac\x02\x12\x13\n" +
+	"\x0eREMOVE_WITNESS\x10\xad\x02B3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 
 var (
 	file_api_plimsollv1_procedure_proto_rawDescOnce sync.Once
@@ -802,19 +822,21 @@ var file_api_plimsollv1_procedure_proto_goTypes = []any{
 	(*ProcedureRequest)(nil), // 4: plimsoll.v1.ProcedureRequest
 	(*Procedure)(nil),        // 5: plimsoll.v1.Procedure
 	(*LossWindow)(nil),       // 6: plimsoll.v1.LossWindow
+	(*WitnessAddress)(nil),   // 7: plimsoll.v1.WitnessAddress
 }
 var file_api_plimsollv1_procedure_proto_depIdxs = []int32{
 	0, // 0: plimsoll.v1.ProcedureRequest.kind:type_name -> plimsoll.v1.ProcedureKind
 	3, // 1: plimsoll.v1.ProcedureRequest.nodes:type_name -> plimsoll.v1.NodeDescription
-	0, // 2: plimsoll.v1.Procedure.kind:type_name -> plimsoll.v1.ProcedureKind
-	1, // 3: plimsoll.v1.Procedure.state:type_name -> plimsoll.v1.Procedure.State
-	6, // 4: plimsoll.v1.Procedure.loss_window:type_name -> plimsoll.v1.LossWindow
-	2, // 5: plimsoll.v1.LossWindow.bound:type_name -> plimsoll.v1.LossWindow.Bound
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 2: plimsoll.v1.ProcedureRequest.witness:type_name -> plimsoll.v1.WitnessAddress
+	0, // 3: plimsoll.v1.Procedure.kind:type_name -> plimsoll.v1.ProcedureKind
+	1, // 4: plimsoll.v1.Procedure.state:type_name -> plimsoll.v1.Procedure.State
+	6, // 5: plimsoll.v1.Procedure.loss_window:type_name -> plimsoll.v1.LossWindow
+	2, // 6: plimsoll.v1.LossWindow.bound:type_name -> plimsoll.v1.LossWindow.Bound
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_procedure_proto_init() }
@@ -822,6 +844,7 @@ func file_api_plimsollv1_procedure_proto_init() {
 	if File_api_plimsollv1_procedure_proto != nil {
 		return
 	}
+	file_api_plimsollv1_witness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
