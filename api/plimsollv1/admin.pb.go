@@ -172,6 +172,10 @@ type SiteStatus struct {
 	PrimaryAwaitsRedundancy bool `protobuf:"varint,191,opt,name=primary_awaits_redundancy,json=primaryAwaitsRedundancy,proto3" json:"primary_awaits_redundancy,omitempty"`
 	// `node recover` has continued some shards, and the site serves nothing until PROMOTE has taken all back to one cut.
 	AwaitsRecoveryCut bool `protobuf:"varint,102,opt,name=awaits_recovery_cut,json=awaitsRecoveryCut,proto3" json:"awaits_recovery_cut,omitempty"`
+	// Set if timeline began without a fork, as after a restore: the last of timelines that began with one, or the first.
+	BaseTimeline uint64 `protobuf:"fixed64,400,opt,name=base_timeline,json=baseTimeline,proto3" json:"base_timeline,omitempty"`
+	// Set if `site detach` has made the deployment read-only: why.
+	ReadOnlyReason string `protobuf:"bytes,401,opt,name=read_only_reason,json=readOnlyReason,proto3" json:"read_only_reason,omitempty"`
 	// Unset if the deployment has no witness.
 	Witness       *WitnessStatus `protobuf:"bytes,300,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -451,6 +455,20 @@ func (x *SiteStatus) GetAwaitsRecoveryCut() bool {
 		return x.AwaitsRecoveryCut
 	}
 	return false
+}
+
+func (x *SiteStatus) GetBaseTimeline() uint64 {
+	if x != nil {
+		return x.BaseTimeline
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetReadOnlyReason() string {
+	if x != nil {
+		return x.ReadOnlyReason
+	}
+	return ""
 }
 
 func (x *SiteStatus) GetWitness() *WitnessStatus {
@@ -1723,7 +1741,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\x1a\x1capi/plimsollv1/witness.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x98\r\n" +
+	"\x10GetStatusRequest\"\xe9\r\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -1763,7 +1781,9 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x12differing_settings\x18\xb6\x01 \x03(\v2\x1d.plimsoll.v1.DifferingSettingR\x11differingSettings\x12(\n" +
 	"\x0fredundancy_wait\x18\xbe\x01 \x01(\tR\x0eredundancyWait\x12;\n" +
 	"\x19primary_awaits_redundancy\x18\xbf\x01 \x01(\bR\x17primaryAwaitsRedundancy\x12.\n" +
-	"\x13awaits_recovery_cut\x18f \x01(\bR\x11awaitsRecoveryCut\x125\n" +
+	"\x13awaits_recovery_cut\x18f \x01(\bR\x11awaitsRecoveryCut\x12$\n" +
+	"\rbase_timeline\x18\x90\x03 \x01(\x06R\fbaseTimeline\x12)\n" +
+	"\x10read_only_reason\x18\x91\x03 \x01(\tR\x0ereadOnlyReason\x125\n" +
 	"\awitness\x18\xac\x02 \x01(\v2\x1a.plimsoll.v1.WitnessStatusR\awitness\"<\n" +
 	"\x10DifferingSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

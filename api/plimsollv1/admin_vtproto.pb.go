@@ -70,6 +70,8 @@ func (m *SiteStatus) CloneVT() *SiteStatus {
 	r.RedundancyWait = m.RedundancyWait
 	r.PrimaryAwaitsRedundancy = m.PrimaryAwaitsRedundancy
 	r.AwaitsRecoveryCut = m.AwaitsRecoveryCut
+	r.BaseTimeline = m.BaseTimeline
+	r.ReadOnlyReason = m.ReadOnlyReason
 	r.Witness = m.Witness.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
@@ -572,6 +574,23 @@ func (m *SiteStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReadOnlyReason) > 0 {
+		i -= len(m.ReadOnlyReason)
+		copy(dAtA[i:], m.ReadOnlyReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReadOnlyReason)))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.BaseTimeline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BaseTimeline))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.Witness != nil {
 		size, err := m.Witness.MarshalToSizedBufferVT(dAtA[:i])
@@ -2300,6 +2319,13 @@ func (m *SiteStatus) SizeVT() (n int) {
 		l = m.Witness.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BaseTimeline != 0 {
+		n += 10
+	}
+	l = len(m.ReadOnlyReason)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3888,6 +3914,48 @@ func (m *SiteStatus) UnmarshalVT(dAtA []byte) error {
 			if err := m.Witness.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 400:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseTimeline", wireType)
+			}
+			m.BaseTimeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BaseTimeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 401:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadOnlyReason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadOnlyReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8144,6 +8212,52 @@ func (m *SiteStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Witness.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 400:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseTimeline", wireType)
+			}
+			m.BaseTimeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BaseTimeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 401:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadOnlyReason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ReadOnlyReason = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -79,6 +79,58 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{0}
 }
 
+// ReadOnlyCause says why `site detach` has made a deployment read-only.
+type ReadOnlyCause int32
+
+const (
+	ReadOnlyCause_READ_ONLY_NONE ReadOnlyCause = 0
+	// The shards may have different parts of a transaction.
+	ReadOnlyCause_READ_ONLY_NO_COMMON_CUT ReadOnlyCause = 1
+	// The deployment that the site has left may still accept writes.
+	ReadOnlyCause_READ_ONLY_NOT_AUTHORIZED ReadOnlyCause = 2
+)
+
+// Enum value maps for ReadOnlyCause.
+var (
+	ReadOnlyCause_name = map[int32]string{
+		0: "READ_ONLY_NONE",
+		1: "READ_ONLY_NO_COMMON_CUT",
+		2: "READ_ONLY_NOT_AUTHORIZED",
+	}
+	ReadOnlyCause_value = map[string]int32{
+		"READ_ONLY_NONE":           0,
+		"READ_ONLY_NO_COMMON_CUT":  1,
+		"READ_ONLY_NOT_AUTHORIZED": 2,
+	}
+)
+
+func (x ReadOnlyCause) Enum() *ReadOnlyCause {
+	p := new(ReadOnlyCause)
+	*p = x
+	return p
+}
+
+func (x ReadOnlyCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReadOnlyCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_base_wire_site_proto_enumTypes[1].Descriptor()
+}
+
+func (ReadOnlyCause) Type() protoreflect.EnumType {
+	return &file_internal_base_wire_site_proto_enumTypes[1]
+}
+
+func (x ReadOnlyCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReadOnlyCause.Descriptor instead.
+func (ReadOnlyCause) EnumDescriptor() ([]byte, []int) {
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{1}
+}
+
 type LimitState int32
 
 const (
@@ -126,11 +178,11 @@ func (x LimitState) String() string {
 }
 
 func (LimitState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_base_wire_site_proto_enumTypes[1].Descriptor()
+	return file_internal_base_wire_site_proto_enumTypes[2].Descriptor()
 }
 
 func (LimitState) Type() protoreflect.EnumType {
-	return &file_internal_base_wire_site_proto_enumTypes[1]
+	return &file_internal_base_wire_site_proto_enumTypes[2]
 }
 
 func (x LimitState) Number() protoreflect.EnumNumber {
@@ -139,7 +191,7 @@ func (x LimitState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LimitState.Descriptor instead.
 func (LimitState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{1}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{2}
 }
 
 // Refill is the progress of a standby shard's row diff from the primary.
@@ -177,11 +229,11 @@ func (x Refill) String() string {
 }
 
 func (Refill) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_base_wire_site_proto_enumTypes[2].Descriptor()
+	return file_internal_base_wire_site_proto_enumTypes[3].Descriptor()
 }
 
 func (Refill) Type() protoreflect.EnumType {
-	return &file_internal_base_wire_site_proto_enumTypes[2]
+	return &file_internal_base_wire_site_proto_enumTypes[3]
 }
 
 func (x Refill) Number() protoreflect.EnumNumber {
@@ -190,7 +242,7 @@ func (x Refill) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refill.Descriptor instead.
 func (Refill) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{3}
 }
 
 // Tombstones tell `reconcile apply` which keys were deleted after a fork. The
@@ -230,11 +282,11 @@ func (x Timeline_TombstoneState) String() string {
 }
 
 func (Timeline_TombstoneState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_base_wire_site_proto_enumTypes[3].Descriptor()
+	return file_internal_base_wire_site_proto_enumTypes[4].Descriptor()
 }
 
 func (Timeline_TombstoneState) Type() protoreflect.EnumType {
-	return &file_internal_base_wire_site_proto_enumTypes[3]
+	return &file_internal_base_wire_site_proto_enumTypes[4]
 }
 
 func (x Timeline_TombstoneState) Number() protoreflect.EnumNumber {
@@ -297,11 +349,11 @@ func (x Fence_Cause) String() string {
 }
 
 func (Fence_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_base_wire_site_proto_enumTypes[4].Descriptor()
+	return file_internal_base_wire_site_proto_enumTypes[5].Descriptor()
 }
 
 func (Fence_Cause) Type() protoreflect.EnumType {
-	return &file_internal_base_wire_site_proto_enumTypes[4]
+	return &file_internal_base_wire_site_proto_enumTypes[5]
 }
 
 func (x Fence_Cause) Number() protoreflect.EnumNumber {
@@ -310,7 +362,7 @@ func (x Fence_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fence_Cause.Descriptor instead.
 func (Fence_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Mode is a site's role and timeline. A shard leader that sees a Mode with a
@@ -429,7 +481,11 @@ type Timeline struct {
 	// Precedes its commits, in Unix nanoseconds. Zero if a binary below version 3 has started it.
 	StartWallTime int64 `protobuf:"varint,5,opt,name=start_wall_time,json=startWallTime,proto3" json:"start_wall_time,omitempty"`
 	// It began after a loss of history, below commits that the standby may have confirmed.
-	IsRollback    bool `protobuf:"varint,101,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
+	IsRollback bool `protobuf:"varint,101,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
+	// Oldest first. From deployment version 4.
+	Continuations []*Continuation `protobuf:"bytes,400,rep,name=continuations,proto3" json:"continuations,omitempty"`
+	// On the first timeline of a detached site: the timestamps up to this one were issued by the deployment that it has left.
+	InheritedUpTo uint64 `protobuf:"varint,401,opt,name=inherited_up_to,json=inheritedUpTo,proto3" json:"inherited_up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +569,85 @@ func (x *Timeline) GetIsRollback() bool {
 	return false
 }
 
+func (x *Timeline) GetContinuations() []*Continuation {
+	if x != nil {
+		return x.Continuations
+	}
+	return nil
+}
+
+func (x *Timeline) GetInheritedUpTo() uint64 {
+	if x != nil {
+		return x.InheritedUpTo
+	}
+	return 0
+}
+
+// Continuation is a timeline that a primary starts without a fork, where it may have lost commits unnoticed. Clients see
+// it like any other, so their earlier transaction IDs end. Shards and change streams stay on its base timeline.
+type Continuation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Its timestamps are above this one.
+	StartTimestamp uint64 `protobuf:"varint,2,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	// The standby's history has been found to be a prefix of it, so the standby enters it too.
+	IsConfirmed   bool `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Continuation) Reset() {
+	*x = Continuation{}
+	mi := &file_internal_base_wire_site_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Continuation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Continuation) ProtoMessage() {}
+
+func (x *Continuation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_site_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Continuation.ProtoReflect.Descriptor instead.
+func (*Continuation) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Continuation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Continuation) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *Continuation) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
 type Member struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -528,7 +663,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[2]
+	mi := &file_internal_base_wire_site_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +675,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[2]
+	mi := &file_internal_base_wire_site_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +688,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetId() uint32 {
@@ -610,7 +745,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[3]
+	mi := &file_internal_base_wire_site_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +757,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[3]
+	mi := &file_internal_base_wire_site_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +770,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Placement) GetNodes() []uint32 {
@@ -692,7 +827,8 @@ type SiteState struct {
 	// The NodeSettings.process_id of the nodes whose restored disks an operator has last accepted without the standby's check.
 	WaivedProcessIds []uint64 `protobuf:"fixed64,221,rep,packed,name=waived_process_ids,json=waivedProcessIds,proto3" json:"waived_process_ids,omitempty"`
 	// The timeline on which an operator has discarded the commit archive. Zero again once the lag limit is in force.
-	DiscardedArchiveTimeline uint64 `protobuf:"fixed64,220,opt,name=discarded_archive_timeline,json=discardedArchiveTimeline,proto3" json:"discarded_archive_timeline,omitempty"`
+	DiscardedArchiveTimeline uint64        `protobuf:"fixed64,220,opt,name=discarded_archive_timeline,json=discardedArchiveTimeline,proto3" json:"discarded_archive_timeline,omitempty"`
+	ReadOnlyCause            ReadOnlyCause `protobuf:"varint,400,opt,name=read_only_cause,json=readOnlyCause,proto3,enum=plimsoll.wire.ReadOnlyCause" json:"read_only_cause,omitempty"`
 	// Where the nodes dial kv.WitnessNode. Unset without a witness.
 	Witness *plimsollv1.WitnessAddress `protobuf:"bytes,300,opt,name=witness,proto3" json:"witness,omitempty"`
 	// Set exactly while the role is ROLE_FENCED_PRIMARY.
@@ -725,7 +861,7 @@ type SiteState struct {
 	Suspension           *Suspension `protobuf:"bytes,170,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// The failover.Observation.LeadershipID of the last control leader that has renewed Suspension.notice_id.
 	NoticeLeadershipId uint64 `protobuf:"fixed64,171,opt,name=notice_leadership_id,json=noticeLeadershipId,proto3" json:"notice_leadership_id,omitempty"`
-	// Restored disks have resumed without their standby's check above this epoch. They may lack the outcome of any ID up to it.
+	// The last Continuation, or a restore below deployment version 4, began above this epoch. The site may lack the outcome of any ID up to it.
 	RestoredEpoch uint64 `protobuf:"varint,240,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -733,7 +869,7 @@ type SiteState struct {
 
 func (x *SiteState) Reset() {
 	*x = SiteState{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[4]
+	mi := &file_internal_base_wire_site_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +881,7 @@ func (x *SiteState) String() string {
 func (*SiteState) ProtoMessage() {}
 
 func (x *SiteState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[4]
+	mi := &file_internal_base_wire_site_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +894,7 @@ func (x *SiteState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteState.ProtoReflect.Descriptor instead.
 func (*SiteState) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SiteState) GetVersion() uint64 {
@@ -899,6 +1035,13 @@ func (x *SiteState) GetDiscardedArchiveTimeline() uint64 {
 		return x.DiscardedArchiveTimeline
 	}
 	return 0
+}
+
+func (x *SiteState) GetReadOnlyCause() ReadOnlyCause {
+	if x != nil {
+		return x.ReadOnlyCause
+	}
+	return ReadOnlyCause_READ_ONLY_NONE
 }
 
 func (x *SiteState) GetWitness() *plimsollv1.WitnessAddress {
@@ -1059,7 +1202,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[5]
+	mi := &file_internal_base_wire_site_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1214,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[5]
+	mi := &file_internal_base_wire_site_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1227,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attachment) GetInstanceId() uint64 {
@@ -1154,7 +1297,7 @@ type Detachment struct {
 
 func (x *Detachment) Reset() {
 	*x = Detachment{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	mi := &file_internal_base_wire_site_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1309,7 @@ func (x *Detachment) String() string {
 func (*Detachment) ProtoMessage() {}
 
 func (x *Detachment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	mi := &file_internal_base_wire_site_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1322,7 @@ func (x *Detachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detachment.ProtoReflect.Descriptor instead.
 func (*Detachment) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Detachment) GetInstanceId() uint64 {
@@ -1201,7 +1344,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[7]
+	mi := &file_internal_base_wire_site_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1356,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[7]
+	mi := &file_internal_base_wire_site_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1369,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Maintenance) GetProcesses() []*Maintenance_Process {
@@ -1261,7 +1404,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	mi := &file_internal_base_wire_site_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1416,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	mi := &file_internal_base_wire_site_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1429,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Suspension) GetAnnouncementId() uint64 {
@@ -1344,7 +1487,7 @@ type LagLimit struct {
 
 func (x *LagLimit) Reset() {
 	*x = LagLimit{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[9]
+	mi := &file_internal_base_wire_site_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1499,7 @@ func (x *LagLimit) String() string {
 func (*LagLimit) ProtoMessage() {}
 
 func (x *LagLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[9]
+	mi := &file_internal_base_wire_site_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1512,7 @@ func (x *LagLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagLimit.ProtoReflect.Descriptor instead.
 func (*LagLimit) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LagLimit) GetEnforcedMs() uint64 {
@@ -1447,7 +1590,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[10]
+	mi := &file_internal_base_wire_site_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1602,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[10]
+	mi := &file_internal_base_wire_site_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1615,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fence) GetCause() Fence_Cause {
@@ -1606,7 +1749,7 @@ type SiteSummary struct {
 
 func (x *SiteSummary) Reset() {
 	*x = SiteSummary{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[11]
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1761,7 @@ func (x *SiteSummary) String() string {
 func (*SiteSummary) ProtoMessage() {}
 
 func (x *SiteSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[11]
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1774,7 @@ func (x *SiteSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSummary.ProtoReflect.Descriptor instead.
 func (*SiteSummary) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SiteSummary) GetVersion() uint64 {
@@ -1812,7 +1955,7 @@ type MembershipTarget struct {
 
 func (x *MembershipTarget) Reset() {
 	*x = MembershipTarget{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1967,7 @@ func (x *MembershipTarget) String() string {
 func (*MembershipTarget) ProtoMessage() {}
 
 func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1980,7 @@ func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipTarget.ProtoReflect.Descriptor instead.
 func (*MembershipTarget) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MembershipTarget) GetShards() []*Placement {
@@ -1922,7 +2065,7 @@ type SiteProgress struct {
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2077,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2090,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SiteProgress) GetTimeline() uint64 {
@@ -2090,7 +2233,7 @@ type RefillPacing struct {
 
 func (x *RefillPacing) Reset() {
 	*x = RefillPacing{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2245,7 @@ func (x *RefillPacing) String() string {
 func (*RefillPacing) ProtoMessage() {}
 
 func (x *RefillPacing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2258,7 @@ func (x *RefillPacing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillPacing.ProtoReflect.Descriptor instead.
 func (*RefillPacing) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RefillPacing) GetBytesPerSecond() uint64 {
@@ -2152,7 +2295,7 @@ type ShardBacklog struct {
 
 func (x *ShardBacklog) Reset() {
 	*x = ShardBacklog{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2307,7 @@ func (x *ShardBacklog) String() string {
 func (*ShardBacklog) ProtoMessage() {}
 
 func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2320,7 @@ func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBacklog.ProtoReflect.Descriptor instead.
 func (*ShardBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardBacklog) GetShard() uint32 {
@@ -2224,7 +2367,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2379,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2392,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Liveness) GetDead() []uint32 {
@@ -2319,7 +2462,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2474,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2487,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Load) GetPercent() uint32 {
@@ -2392,7 +2535,7 @@ type StateConfirmed struct {
 
 func (x *StateConfirmed) Reset() {
 	*x = StateConfirmed{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2547,7 @@ func (x *StateConfirmed) String() string {
 func (*StateConfirmed) ProtoMessage() {}
 
 func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2560,7 @@ func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateConfirmed.ProtoReflect.Descriptor instead.
 func (*StateConfirmed) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
 }
 
 // ConnectionLost tells the local agent that the transport lost its control
@@ -2433,7 +2576,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2588,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2601,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -2492,7 +2635,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2647,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2660,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -2573,14 +2716,16 @@ type EpochResponse struct {
 	Timeline          uint64   `protobuf:"fixed64,6,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	RequiresReadLease bool     `protobuf:"varint,200,opt,name=requires_read_lease,json=requiresReadLease,proto3" json:"requires_read_lease,omitempty"`
 	// The site is fenced, so the epoch may be older than a commit of the other site. False before deployment version 3.
-	IsFenced      bool `protobuf:"varint,201,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	IsFenced bool `protobuf:"varint,201,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	// The last Continuation of timeline, or zero.
+	Continuation  uint64 `protobuf:"fixed64,400,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2737,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2750,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -2685,6 +2830,13 @@ func (x *EpochResponse) GetIsFenced() bool {
 	return false
 }
 
+func (x *EpochResponse) GetContinuation() uint64 {
+	if x != nil {
+		return x.Continuation
+	}
+	return 0
+}
+
 // ShardReport describes a shard as its leader has applied it.
 type ShardReport struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2747,7 +2899,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[22]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2911,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[22]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2924,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -3010,7 +3162,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3174,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3187,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -3056,7 +3208,7 @@ type Maintenance_Process struct {
 
 func (x *Maintenance_Process) Reset() {
 	*x = Maintenance_Process{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[24]
+	mi := &file_internal_base_wire_site_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3220,7 @@ func (x *Maintenance_Process) String() string {
 func (*Maintenance_Process) ProtoMessage() {}
 
 func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[24]
+	mi := &file_internal_base_wire_site_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3233,7 @@ func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance_Process.ProtoReflect.Descriptor instead.
 func (*Maintenance_Process) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Maintenance_Process) GetNode() uint32 {
@@ -3111,7 +3263,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x10exports_prepares\x18\x05 \x01(\bR\x0fexportsPrepares\x12\x1f\n" +
 	"\vis_diverged\x18d \x01(\bR\n" +
 	"isDiverged\x12<\n" +
-	"\x1akeeps_partial_transactions\x18e \x01(\bR\x18keepsPartialTransactions\"\xd9\x02\n" +
+	"\x1akeeps_partial_transactions\x18e \x01(\bR\x18keepsPartialTransactions\"\xc6\x03\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x12\x1a\n" +
@@ -3122,11 +3274,17 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x14follows_lost_history\x18d \x01(\bR\x12followsLostHistory\x12&\n" +
 	"\x0fstart_wall_time\x18\x05 \x01(\x03R\rstartWallTime\x12\x1f\n" +
 	"\vis_rollback\x18e \x01(\bR\n" +
-	"isRollback\"7\n" +
+	"isRollback\x12B\n" +
+	"\rcontinuations\x18\x90\x03 \x03(\v2\x1b.plimsoll.wire.ContinuationR\rcontinuations\x12'\n" +
+	"\x0finherited_up_to\x18\x91\x03 \x01(\x04R\rinheritedUpTo\"7\n" +
 	"\x0eTombstoneState\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bOBSOLETE\x10\x01\x12\r\n" +
-	"\tRECORDING\x10\x02\"\xcd\x01\n" +
+	"\tRECORDING\x10\x02\"j\n" +
+	"\fContinuation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
+	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12!\n" +
+	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\"\xcd\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12!\n" +
@@ -3136,7 +3294,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\x8c\x0f\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xd3\x0f\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -3160,7 +3318,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\tlag_limit\x18) \x01(\v2\x17.plimsoll.wire.LagLimitR\blagLimit\x12#\n" +
 	"\rremoved_nodes\x18n \x03(\rR\fremovedNodes\x12-\n" +
 	"\x12waived_process_ids\x18\xdd\x01 \x03(\x06R\x10waivedProcessIds\x12=\n" +
-	"\x1adiscarded_archive_timeline\x18\xdc\x01 \x01(\x06R\x18discardedArchiveTimeline\x126\n" +
+	"\x1adiscarded_archive_timeline\x18\xdc\x01 \x01(\x06R\x18discardedArchiveTimeline\x12E\n" +
+	"\x0fread_only_cause\x18\x90\x03 \x01(\x0e2\x1c.plimsoll.wire.ReadOnlyCauseR\rreadOnlyCause\x126\n" +
 	"\awitness\x18\xac\x02 \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitness\x12*\n" +
 	"\x05fence\x18\f \x01(\v2\x14.plimsoll.wire.FenceR\x05fence\x122\n" +
 	"\x06remote\x18\r \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\x06remote\x12'\n" +
@@ -3340,7 +3499,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0esend_wall_time\x18\x03 \x01(\x10R\fsendWallTime\x12\x1d\n" +
 	"\n" +
 	"used_epoch\x18\x04 \x01(\x04R\tusedEpoch\x12\x1a\n" +
-	"\btimeline\x18\x05 \x01(\x06R\btimeline\"\xe6\x02\n" +
+	"\btimeline\x18\x05 \x01(\x06R\btimeline\"\x8b\x03\n" +
 	"\rEpochResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
@@ -3353,7 +3512,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\x12/\n" +
 	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\x12\x1c\n" +
-	"\tis_fenced\x18\xc9\x01 \x01(\bR\bisFenced\"\xeb\n" +
+	"\tis_fenced\x18\xc9\x01 \x01(\bR\bisFenced\x12#\n" +
+	"\fcontinuation\x18\x90\x03 \x01(\x06R\fcontinuation\"\xeb\n" +
 	"\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
@@ -3398,7 +3558,11 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fROLE_PRIMARY\x10\x01\x12\x17\n" +
 	"\x13ROLE_FENCED_PRIMARY\x10\x02\x12\x10\n" +
 	"\fROLE_STANDBY\x10\x03\x12\x17\n" +
-	"\x13ROLE_FENCED_STANDBY\x10\x04*\x94\x01\n" +
+	"\x13ROLE_FENCED_STANDBY\x10\x04*^\n" +
+	"\rReadOnlyCause\x12\x12\n" +
+	"\x0eREAD_ONLY_NONE\x10\x00\x12\x1b\n" +
+	"\x17READ_ONLY_NO_COMMON_CUT\x10\x01\x12\x1c\n" +
+	"\x18READ_ONLY_NOT_AUTHORIZED\x10\x02*\x94\x01\n" +
 	"\n" +
 	"LimitState\x12\x12\n" +
 	"\x0eLIMIT_ENFORCED\x10\x00\x12\x14\n" +
@@ -3424,90 +3588,94 @@ func file_internal_base_wire_site_proto_rawDescGZIP() []byte {
 	return file_internal_base_wire_site_proto_rawDescData
 }
 
-var file_internal_base_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_base_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_base_wire_site_proto_goTypes = []any{
 	(Role)(0),                         // 0: plimsoll.wire.Role
-	(LimitState)(0),                   // 1: plimsoll.wire.LimitState
-	(Refill)(0),                       // 2: plimsoll.wire.Refill
-	(Timeline_TombstoneState)(0),      // 3: plimsoll.wire.Timeline.TombstoneState
-	(Fence_Cause)(0),                  // 4: plimsoll.wire.Fence.Cause
-	(*Mode)(nil),                      // 5: plimsoll.wire.Mode
-	(*Timeline)(nil),                  // 6: plimsoll.wire.Timeline
-	(*Member)(nil),                    // 7: plimsoll.wire.Member
-	(*Placement)(nil),                 // 8: plimsoll.wire.Placement
-	(*SiteState)(nil),                 // 9: plimsoll.wire.SiteState
-	(*Attachment)(nil),                // 10: plimsoll.wire.Attachment
-	(*Detachment)(nil),                // 11: plimsoll.wire.Detachment
-	(*Maintenance)(nil),               // 12: plimsoll.wire.Maintenance
-	(*Suspension)(nil),                // 13: plimsoll.wire.Suspension
-	(*LagLimit)(nil),                  // 14: plimsoll.wire.LagLimit
-	(*Fence)(nil),                     // 15: plimsoll.wire.Fence
-	(*SiteSummary)(nil),               // 16: plimsoll.wire.SiteSummary
-	(*MembershipTarget)(nil),          // 17: plimsoll.wire.MembershipTarget
-	(*SiteProgress)(nil),              // 18: plimsoll.wire.SiteProgress
-	(*RefillPacing)(nil),              // 19: plimsoll.wire.RefillPacing
-	(*ShardBacklog)(nil),              // 20: plimsoll.wire.ShardBacklog
-	(*Liveness)(nil),                  // 21: plimsoll.wire.Liveness
-	(*Load)(nil),                      // 22: plimsoll.wire.Load
-	(*StateConfirmed)(nil),            // 23: plimsoll.wire.StateConfirmed
-	(*ConnectionLost)(nil),            // 24: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),              // 25: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),             // 26: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),               // 27: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),              // 28: plimsoll.wire.ShardReports
-	(*Maintenance_Process)(nil),       // 29: plimsoll.wire.Maintenance.Process
-	(*plimsollv1.WitnessAddress)(nil), // 30: plimsoll.v1.WitnessAddress
-	(*plimsollv1.Procedure)(nil),      // 31: plimsoll.v1.Procedure
-	(HistoryCheck)(0),                 // 32: plimsoll.wire.HistoryCheck
-	(*CommonHistory)(nil),             // 33: plimsoll.wire.CommonHistory
-	(*RestoreReport)(nil),             // 34: plimsoll.wire.RestoreReport
+	(ReadOnlyCause)(0),                // 1: plimsoll.wire.ReadOnlyCause
+	(LimitState)(0),                   // 2: plimsoll.wire.LimitState
+	(Refill)(0),                       // 3: plimsoll.wire.Refill
+	(Timeline_TombstoneState)(0),      // 4: plimsoll.wire.Timeline.TombstoneState
+	(Fence_Cause)(0),                  // 5: plimsoll.wire.Fence.Cause
+	(*Mode)(nil),                      // 6: plimsoll.wire.Mode
+	(*Timeline)(nil),                  // 7: plimsoll.wire.Timeline
+	(*Continuation)(nil),              // 8: plimsoll.wire.Continuation
+	(*Member)(nil),                    // 9: plimsoll.wire.Member
+	(*Placement)(nil),                 // 10: plimsoll.wire.Placement
+	(*SiteState)(nil),                 // 11: plimsoll.wire.SiteState
+	(*Attachment)(nil),                // 12: plimsoll.wire.Attachment
+	(*Detachment)(nil),                // 13: plimsoll.wire.Detachment
+	(*Maintenance)(nil),               // 14: plimsoll.wire.Maintenance
+	(*Suspension)(nil),                // 15: plimsoll.wire.Suspension
+	(*LagLimit)(nil),                  // 16: plimsoll.wire.LagLimit
+	(*Fence)(nil),                     // 17: plimsoll.wire.Fence
+	(*SiteSummary)(nil),               // 18: plimsoll.wire.SiteSummary
+	(*MembershipTarget)(nil),          // 19: plimsoll.wire.MembershipTarget
+	(*SiteProgress)(nil),              // 20: plimsoll.wire.SiteProgress
+	(*RefillPacing)(nil),              // 21: plimsoll.wire.RefillPacing
+	(*ShardBacklog)(nil),              // 22: plimsoll.wire.ShardBacklog
+	(*Liveness)(nil),                  // 23: plimsoll.wire.Liveness
+	(*Load)(nil),                      // 24: plimsoll.wire.Load
+	(*StateConfirmed)(nil),            // 25: plimsoll.wire.StateConfirmed
+	(*ConnectionLost)(nil),            // 26: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),              // 27: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),             // 28: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),               // 29: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),              // 30: plimsoll.wire.ShardReports
+	(*Maintenance_Process)(nil),       // 31: plimsoll.wire.Maintenance.Process
+	(*plimsollv1.WitnessAddress)(nil), // 32: plimsoll.v1.WitnessAddress
+	(*plimsollv1.Procedure)(nil),      // 33: plimsoll.v1.Procedure
+	(HistoryCheck)(0),                 // 34: plimsoll.wire.HistoryCheck
+	(*CommonHistory)(nil),             // 35: plimsoll.wire.CommonHistory
+	(*RestoreReport)(nil),             // 36: plimsoll.wire.RestoreReport
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
-	3,  // 1: plimsoll.wire.Timeline.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	5,  // 2: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
-	6,  // 3: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
-	7,  // 4: plimsoll.wire.SiteState.members:type_name -> plimsoll.wire.Member
-	8,  // 5: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
-	8,  // 6: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
-	1,  // 7: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
-	14, // 8: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
-	30, // 9: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
-	15, // 10: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
-	16, // 11: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
-	6,  // 12: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
-	31, // 13: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	31, // 14: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	31, // 15: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
-	17, // 16: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
-	12, // 17: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
-	10, // 18: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
-	13, // 19: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
-	29, // 20: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
-	4,  // 21: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 22: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	6,  // 23: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	8,  // 24: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	1,  // 25: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	15, // 26: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	14, // 27: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
-	11, // 28: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
-	13, // 29: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
-	8,  // 30: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	8,  // 31: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	20, // 32: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	19, // 33: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
-	2,  // 34: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	32, // 35: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	33, // 36: plimsoll.wire.ShardReport.common_history:type_name -> plimsoll.wire.CommonHistory
-	34, // 37: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
-	27, // 38: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	4,  // 1: plimsoll.wire.Timeline.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	8,  // 2: plimsoll.wire.Timeline.continuations:type_name -> plimsoll.wire.Continuation
+	6,  // 3: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
+	7,  // 4: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
+	9,  // 5: plimsoll.wire.SiteState.members:type_name -> plimsoll.wire.Member
+	10, // 6: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
+	10, // 7: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
+	2,  // 8: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
+	16, // 9: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
+	1,  // 10: plimsoll.wire.SiteState.read_only_cause:type_name -> plimsoll.wire.ReadOnlyCause
+	32, // 11: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
+	17, // 12: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
+	18, // 13: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
+	7,  // 14: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
+	33, // 15: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	33, // 16: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	33, // 17: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
+	19, // 18: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	14, // 19: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
+	12, // 20: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
+	15, // 21: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
+	31, // 22: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	5,  // 23: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 24: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	7,  // 25: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	10, // 26: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	2,  // 27: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	17, // 28: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	16, // 29: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
+	13, // 30: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
+	15, // 31: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
+	10, // 32: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	10, // 33: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	22, // 34: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	21, // 35: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
+	3,  // 36: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	34, // 37: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	35, // 38: plimsoll.wire.ShardReport.common_history:type_name -> plimsoll.wire.CommonHistory
+	36, // 39: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
+	29, // 40: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }
@@ -3516,15 +3684,15 @@ func file_internal_base_wire_site_proto_init() {
 		return
 	}
 	file_internal_base_wire_history_proto_init()
-	file_internal_base_wire_site_proto_msgTypes[13].OneofWrappers = []any{}
-	file_internal_base_wire_site_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_base_wire_site_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_base_wire_site_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_site_proto_rawDesc), len(file_internal_base_wire_site_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   25,
+			NumEnums:      6,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,9 +7,9 @@ import (
 )
 
 // ListDescendants returns the timelines of history after the one with the given
-// ID, and false if history does not contain it.
+// ID, and false if history does not contain it. A Continuation stands for its base timeline.
 func ListDescendants(history []*Timeline, id uint64) ([]*Timeline, bool) {
-	index := slices.IndexFunc(history, func(timeline *Timeline) bool { return timeline.Id == id })
+	index := slices.IndexFunc(history, func(timeline *Timeline) bool { return timeline.hasID(id) })
 	return history[index+1:], index >= 0
 }
 

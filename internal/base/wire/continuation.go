@@ -1,0 +1,54 @@
+package wire
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// hasID reports whether id is that of timeline or of one of its continuations.
+func (timeline *Timeline) hasID(id uint64) bool {
+	return timeline.Id == id || slices.ContainsFunc(timeline.Continuations, func(c *Continuation) bool { return c.Id == id })
+}
+
+// GetLastContinuation returns the newest continuation of the last timeline of history, or nil.
+func GetLastContinuation(history []*Timeline) *Continuation {
+	if len(history) == 0 {
+		return nil
+	}
+	if continuations := history[len(history)-1].Continuations; len(continuations) > 0 {
+		return continuations[len(continuations)-1]
+	}
+	return nil
+}
+
+// GetClientTimeline returns the ID of the current timeline as clients see it. state may be nil.
+func (state *SiteState) GetClientTimeline() uint64 {
+	return cmp.Or(GetLastContinuation(state.GetTimelines()).GetId(), state.GetMode().GetTimeline())
+}
+
+// ListClientTimelines returns the IDs of all timelines and continuations, oldest first. state may be nil.
+func (state *SiteState) ListClientTimelines() (ids []uint64) {
+	for _, timeline := range state.GetTimelines() {
+		ids = append(ids, timeline.Id)
+		for _, continuation := range timeline.Continuations {
+			ids = append(ids, continuation.Id)
+		}
+	}
+	return ids
+}
+
+// FindClientTimeline returns the ID of the continuation of the timeline baseID that has issued timestamp, or else baseID.
+func FindClientTimeline(history []*Timeline, baseID uint64, timestamp kv.Timestamp) uint64 {
+	index := slices.IndexFunc(history, func(timeline *Timeline) bool { return timeline.Id == baseID })
+	if index < 0 {
+		return baseID
+	}
+	for _, continuation := range slices.Backward(history[index].Continuations) {
+		if kv.Timestamp(continuation.StartTimestamp) < timestamp {
+			return continuation.Id
+		}
+	}
+	return baseID
+}
