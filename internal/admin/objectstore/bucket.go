@@ -37,17 +37,16 @@ type bucket struct {
 }
 
 func openBucket(location *url.URL) (Store, error) {
-	if location.User != nil || location.Host == "" {
-		return nil, errors.New("expected s3://BUCKET/PREFIX; credentials belong in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	if location.Host == "" || strings.Contains(location.Host, ":") {
+		return nil, errors.New("the URL of the backup has no valid bucket name, expected s3://BUCKET/PREFIX")
 	}
 	parameters, err := parseParameters(location)
 	if err != nil {
 		return nil, err
 	}
-	endpointText := cmp.Or(parameters.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint)
-	endpoint, err := url.Parse(endpointText)
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, fmt.Errorf("the S3 endpoint %q is not http://HOST:PORT or https://HOST:PORT", endpointText)
+	endpoint, err := parseEndpoint(cmp.Or(parameters.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint))
+	if err != nil {
+		return nil, err
 	}
 	transport, err := newTransport(endpoint.Scheme == "https")
 	if err != nil {
@@ -66,11 +65,29 @@ func openBucket(location *url.URL) (Store, error) {
 	return root, err
 }
 
+func parseEndpoint(text string) (*url.URL, error) {
+	if strings.Contains(text, "@") {
+		return nil, fmt.Errorf("the S3 endpoint %w", errCredentialsInURL)
+	}
+	if endpoint, err := url.Parse(text); err == nil {
+		isHTTP := endpoint.Scheme == "http" || endpoint.Scheme == "https"
+		endsAfterHost := strings.Trim(endpoint.Path, "/") == "" && endpoint.RawQuery == "" && endpoint.Fragment == ""
+		if isHTTP && endsAfterHost {
+			return endpoint, nil
+		}
+	}
+	return nil, errors.New("the S3 endpoint is not http://HOST:PORT or https://HOST:PORT")
+}
+
 // parseParameters refuses a query of which any part would be ignored, because the default endpoint would then get the backup.
 func parseParameters(location *url.URL) (url.Values, error) {
 	parameters, err := url.ParseQuery(location.RawQuery)
 	if err != nil {
 		return nil, fmt.Errorf("the parameters in the URL of the backup are malformed: %w", err)
+	}
+	// An ampersand in a password would make its rest the name of a parameter, which an error below quotes.
+	if strings.Contains(location.RawQuery, "@") {
+		return nil, fmt.Errorf("the URL of the backup %w", errCredentialsInURL)
 	}
 	if location.Fragment != "" {
 		return nil, errors.New("the URL of the backup has a fragment: write # as %23")

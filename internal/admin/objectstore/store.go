@@ -44,7 +44,12 @@ type Entry struct {
 	Size int64
 }
 
+var errCredentialsInURL = errors.New("has a user name or password; credentials belong in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+
 // Open returns the store at location: a path, a file:// URL, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME.
+//
+// It refuses every part of a URL that could hold a secret, and its errors quote none.
+// A location that it accepts may therefore go into logs.
 func Open(location string) (Store, error) {
 	if location == "" {
 		return nil, errors.New("the location of the backup is empty")
@@ -55,14 +60,16 @@ func Open(location string) (Store, error) {
 	parsed, err := url.Parse(location)
 	switch {
 	case err != nil:
-		// The outer error quotes the URL, which may have a secret.
-		return nil, fmt.Errorf("the URL of the backup is malformed: %w", errors.Unwrap(err))
+		// The library's error quotes parts of the URL, and takes a password with a slash for a port.
+		return nil, errors.New("the URL of the backup is malformed, expected file:///PATH or s3://BUCKET/PREFIX")
+	case parsed.User != nil:
+		return nil, fmt.Errorf("the URL of the backup %w", errCredentialsInURL)
 	case parsed.Scheme == "s3":
 		return openBucket(parsed)
-	case parsed.Scheme == "file" && parsed.Host == "" && parsed.Path != "":
+	case parsed.Scheme == "file" && parsed.Host == "" && parsed.Path != "" && parsed.RawQuery == "" && parsed.Fragment == "":
 		return directory(parsed.Path), nil
 	}
-	return nil, fmt.Errorf("%q is not a path, a file:///PATH URL or an s3://BUCKET/PREFIX URL", parsed.Redacted())
+	return nil, fmt.Errorf("the %s:// location is not a path, a file:///PATH URL or an s3://BUCKET/PREFIX URL", parsed.Scheme)
 }
 
 // acceptRepeatedCreate returns nil in place of createErr if an earlier attempt has already stored data.
