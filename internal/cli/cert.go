@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -92,6 +93,7 @@ func newCertIssueCommand(a *app) *cobra.Command {
 	var roleName string
 	var dayCount int
 	var hosts []string
+	var shouldReplace bool
 	command := &cobra.Command{
 		Use:     "issue NAME --role ROLE",
 		Short:   "Issue a client certificate, as client-NAME.pem in the TLS directory",
@@ -106,13 +108,20 @@ func newCertIssueCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := authority.IssueClientCertificate(arguments[0], role, time.Duration(dayCount)*day, hosts...); err != nil {
+			issue := authority.CreateClientCertificate
+			if shouldReplace {
+				issue = authority.IssueClientCertificate
+			}
+			if err := issue(arguments[0], role, time.Duration(dayCount)*day, hosts...); errors.Is(err, fs.ErrExist) {
+				return fmt.Errorf("%s exists: choose another name, or pass --replace", files.ClientPath(arguments[0]))
+			} else if err != nil {
 				return err
 			}
 			return a.printCertificates(files, []string{files.ClientPath(arguments[0])})
 		}),
 	}
 	command.Flags().StringSliceVar(&hosts, "host", nil, "host `names` or IP addresses at which the holder serves a backup's metrics")
+	command.Flags().BoolVar(&shouldReplace, "replace", false, "replace an existing file; copies of the old certificate stay valid")
 	registerRoleFlag(command, &roleName)
 	registerValidityFlag(command, &dayCount)
 	return command

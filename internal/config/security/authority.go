@@ -1,7 +1,6 @@
 package security
 
 import (
-	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -9,7 +8,6 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"io/fs"
 	"net"
@@ -39,15 +37,13 @@ type Authority struct {
 }
 
 // CreateCertificates fills the TLS directory of cfg with a new authority, a
-// certificate for each node and one for the admin client. It refuses to replace an authority.
+// certificate for each node and one for the admin client. It replaces no key or certificate.
 func CreateCertificates(cfg *config.Config) error {
 	a := &Authority{directory: Directory(cfg.Security.TLSDirectory), deploymentID: cfg.DeploymentID}
-	for _, path := range []string{a.directory.CABundlePath(), a.directory.AuthorityPath()} {
-		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-			return cmp.Or(err, fmt.Errorf("%s already exists", path))
-		}
-	}
 	if err := os.MkdirAll(string(a.directory), 0o700); err != nil {
+		return err
+	}
+	if err := a.directory.checkNoCertificates(); err != nil {
 		return err
 	}
 	if err := a.replaceSigner(nil); err != nil {
@@ -57,6 +53,18 @@ func CreateCertificates(cfg *config.Config) error {
 		return err
 	}
 	return a.IssueClientCertificate(AdminClientName, RoleAdmin, DefaultValidity)
+}
+
+// checkNoCertificates fails if d has any key or certificate. A node's or client's
+// machine has only some of the files, and a new authority would issue those again.
+func (d Directory) checkNoCertificates() error {
+	entries, err := os.ReadDir(string(d))
+	for _, entry := range entries {
+		if path := filepath.Join(string(d), entry.Name()); filepath.Ext(path) == ".pem" || path == d.CABundlePath() {
+			return fmt.Errorf("%s already exists", path)
+		}
+	}
+	return err
 }
 
 // LoadAuthority reads the signing key from the TLS directory of cfg.
@@ -99,11 +107,23 @@ func addServerHosts(template *x509.Certificate, hosts []string) *x509.Certificat
 
 // IssueClientCertificate writes a new key and a certificate that grants role. With hosts, it also serves TLS there.
 func (a *Authority) IssueClientCertificate(name string, role Role, validity time.Duration, hosts ...string) error {
+	return a.writeClientCertificate(name, role, validity, hosts, fsutil.ReplaceFile)
+}
+
+// CreateClientCertificate is IssueClientCertificate for a new name. Its error matches fs.ErrExist if name has a file.
+func (a *Authority) CreateClientCertificate(name string, role Role, validity time.Duration, hosts ...string) error {
+	return a.writeClientCertificate(name, role, validity, hosts, fsutil.CreateFile)
+}
+
+// fileWriter is fsutil.CreateFile or fsutil.ReplaceFile.
+type fileWriter func(path string, data []byte, permissions fs.FileMode) error
+
+func (a *Authority) writeClientCertificate(name string, role Role, validity time.Duration, hosts []string, writeFile fileWriter) error {
 	identity, err := newClientIdentity(name, role)
 	if err != nil {
 		return err
 	}
-	return a.issue(addServerHosts(a.newLeafTemplate(identity, validity), hosts), a.directory.ClientPath(name))
+	return a.writeKeyPair(addServerHosts(a.newLeafTemplate(identity, validity), hosts), a.directory.ClientPath(name), writeFile)
 }
 
 // RenewAll issues new certificates for nodes and for every client in the directory.
@@ -197,6 +217,10 @@ func (a *Authority) crossSign(nextPEM []byte) ([]byte, error) {
 }
 
 func (a *Authority) issue(template *x509.Certificate, path string) error {
+	return a.writeKeyPair(template, path, fsutil.ReplaceFile)
+}
+
+func (a *Authority) writeKeyPair(template *x509.Certificate, path string, writeFile fileWriter) error {
 	certificate, key, err := createKeyPair(template, a.signer)
 	if err != nil {
 		return err
@@ -204,7 +228,7 @@ func (a *Authority) issue(template *x509.Certificate, path string) error {
 	for _, intermediate := range a.signer.Certificate[1:] {
 		certificate = append(certificate, encodeCertificate(intermediate)...)
 	}
-	return fsutil.ReplaceFile(path, slices.Concat(certificate, key), 0o600)
+	return writeFile(path, slices.Concat(certificate, key), 0o600)
 }
 
 func (a *Authority) newLeafTemplate(identity Identity, validity time.Duration) *x509.Certificate {

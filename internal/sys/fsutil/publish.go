@@ -2,6 +2,7 @@ package fsutil
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,6 +15,40 @@ import (
 func ReplaceFile(path string, data []byte, permissions fs.FileMode) error {
 	directory := filepath.Dir(path)
 	if err := renameio.WriteFile(path, data, permissions, renameio.WithTempDir(directory)); err != nil {
+		return err
+	}
+	return SyncDirectory(vfs.Default, directory)
+}
+
+// CreateFile is ReplaceFile for a new file. Its error matches fs.ErrExist if path exists.
+func CreateFile(path string, data []byte, permissions fs.FileMode) error {
+	return WriteNewFile(path, permissions, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// WriteNewFile is CreateFile for the contents that write produces. The file appears only when it is complete.
+func WriteNewFile(path string, permissions fs.FileMode, write func(io.Writer) error) error {
+	existsErr := &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist}
+	if _, err := os.Lstat(path); err == nil {
+		return existsErr
+	}
+	directory := filepath.Dir(path)
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(permissions))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	if err := write(file); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if err := PublishFile(file.Name(), path); errors.Is(err, fs.ErrExist) {
+		return existsErr
+	} else if err != nil {
 		return err
 	}
 	return SyncDirectory(vfs.Default, directory)

@@ -34,7 +34,9 @@ func TestCredentialsGrantTheirRoles(t *testing.T) {
 	cluster := localclustertest.Start(t, localcluster.Options{UseTLS: true, PrimaryNodeCount: 1, OmitStandby: true})
 	c, files := commandLine{t: t, directory: cluster.Directory()}, security.Directory(cluster.Config().Security.TLSDirectory)
 
-	c.run("cert", "issue", "billing", "--role", "write")
+	c.run("cert", "issue", "billing", "--role", "read")
+	c.run("cert", "issue", "billing", "--role", "write", "--replace")
+	c.expectFailure("--replace", "cert", "issue", "billing", "--role", "read")
 	c.run("put", "key", "value", "--cert-file", files.ClientPath("billing"))
 	tokenPath := writeTemporaryFile(t, c.run("token", "create", "dashboard", "--role", "read"))
 	c.expectOutput("value", "get", "key", "--token-file", tokenPath)
