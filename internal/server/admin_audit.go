@@ -45,7 +45,13 @@ type auditor struct {
 }
 
 func newAuditor(node kv.NodeID, logger *slog.Logger, directory string) *auditor {
-	return &auditor{node: node, logger: logger, log: audit.NewLog(directory, audit.MaxFileBytes)}
+	log := audit.NewLog(directory, audit.MaxFileBytes)
+	for role := range security.RoleAdmin + 1 {
+		if err := log.ReserveSpace(cmp.Or(role.String(), unauthenticatedRole)); err != nil {
+			logger.Warn("the audit log has no reserved space", "error", err)
+		}
+	}
+	return &auditor{node: node, logger: logger, log: log}
 }
 
 // wrapService returns a description whose handlers record each command before it runs, and its result afterwards.
@@ -153,7 +159,7 @@ func isOutcomeUnknown(err error) bool {
 	})
 }
 
-// writeRecord cannot fail a command, because a full disk must not prevent a failover.
+// writeRecord cannot fail a command, because a full disk must not prevent a failover. The log reports any gap.
 func (a *auditor) writeRecord(message string, record *pb.AuditRecord) {
 	a.logger.Info(message, "command", record.Command, "arguments", record.Arguments,
 		"caller", record.Caller, "role", record.Role, "address", record.Address, "result", record.Result)

@@ -4,8 +4,9 @@
 // site that cannot commit: a standby, a fenced site or one without a quorum.
 //
 // Invariants:
-//   - A record is synced before Append returns.
-//   - Each role has its own two files of bounded size, and its own lock, so a caller can neither displace nor delay the records of another role.
+//   - A record is synced before Append returns nil, also on a full disk.
+//   - If Append cannot store a record, ListRecords returns a gap record in its place.
+//   - Each role has its own files of bounded size, and its own lock, so a caller can neither displace nor delay the records of another role.
 package audit
 
 import (
@@ -40,82 +41,113 @@ type line struct {
 	*pb.AuditRecord
 }
 
+// encodeLine puts the line break first, so that it also ends a line that a crash has torn.
+func encodeLine(record *pb.AuditRecord) ([]byte, error) {
+	encoded, err := json.Marshal(line{formatVersion, record})
+	return append([]byte{'\n'}, encoded...), err
+}
+
 // Log is a directory of records. It is safe for concurrent use.
 type Log struct {
 	directory    string
 	maxFileBytes int64
 
-	mutex       sync.Mutex
-	roleMutexes map[string]*sync.Mutex
+	mutex sync.Mutex
+	roles map[string]*roleLog
 }
 
-// NewLog returns the log in directory, which the first Append creates.
+// roleLog is the part of a Log that belongs to one role.
+type roleLog struct {
+	currentPath, previousPath string
+	// mutex guards the reserve and all writes.
+	mutex   sync.Mutex
+	reserve reserve
+}
+
+// NewLog returns the log in directory, which the first write creates.
 func NewLog(directory string, maxFileBytes int64) *Log {
-	return &Log{directory: directory, maxFileBytes: maxFileBytes, roleMutexes: map[string]*sync.Mutex{}}
+	return &Log{directory: directory, maxFileBytes: maxFileBytes, roles: map[string]*roleLog{}}
 }
 
-// getRoleMutex returns the lock for appends to the files of role.
-func (l *Log) getRoleMutex(role string) *sync.Mutex {
+func (l *Log) getRoleLog(role string) *roleLog {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.roleMutexes[role] == nil {
-		l.roleMutexes[role] = &sync.Mutex{}
+	if l.roles[role] == nil {
+		prefix := filepath.Join(l.directory, role)
+		l.roles[role] = &roleLog{
+			currentPath: prefix + ".jsonl", previousPath: prefix + ".previous.jsonl", reserve: reserve{path: prefix + ".reserve"},
+		}
 	}
-	return l.roleMutexes[role]
+	return l.roles[role]
 }
 
-func (l *Log) getPaths(role string) (current, previous string) {
-	return filepath.Join(l.directory, role+".jsonl"), filepath.Join(l.directory, role+".previous.jsonl")
+// ReserveSpace allocates the space in which role's records are stored while the disk is full.
+func (l *Log) ReserveSpace(role string) error {
+	files := l.getRoleLog(role)
+	files.mutex.Lock()
+	defer files.mutex.Unlock()
+	if err := fsutil.CreateDirectory(vfs.Default, l.directory); err != nil {
+		return err
+	}
+	return files.reserve.allocate()
 }
 
 // Append stores record. One with a result replaces the earlier record with the same time.
 func (l *Log) Append(record *pb.AuditRecord) error {
-	encoded, err := json.Marshal(line{formatVersion, record})
+	encoded, err := encodeLine(record)
 	if err != nil {
 		return err
 	}
-	mutex := l.getRoleMutex(record.Role)
-	mutex.Lock()
-	defer mutex.Unlock()
+	files := l.getRoleLog(record.Role)
+	files.mutex.Lock()
+	defer files.mutex.Unlock()
+	reserved, readErr := files.reserve.readLines()
+	if err := l.appendLines(files, slices.Concat(reserved, encoded)); err != nil {
+		return files.reserve.add(record, encoded, err)
+	}
+	if readErr == nil && len(reserved) > 0 {
+		// After a failure, the lines are appended again, and ListRecords merges the copies.
+		_ = files.reserve.clear()
+	}
+	return nil
+}
+
+func (l *Log) appendLines(files *roleLog, lines []byte) error {
 	if err := fsutil.CreateDirectory(vfs.Default, l.directory); err != nil {
 		return err
 	}
-	path, previousPath := l.getPaths(record.Role)
-	if info, err := os.Stat(path); err == nil && info.Size() >= l.maxFileBytes {
-		if err := os.Rename(path, previousPath); err != nil {
+	if info, err := os.Stat(files.currentPath); err == nil && info.Size() >= l.maxFileBytes {
+		if err := os.Rename(files.currentPath, files.previousPath); err != nil {
 			return err
 		}
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := os.OpenFile(files.currentPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
-	// The line break comes first, so that it also ends a line that a crash has torn.
-	_, err = fmt.Fprintf(file, "\n%s", encoded)
+	_, err = file.Write(lines)
 	return errors.Join(err, file.Sync(), file.Close(), fsutil.SyncDirectory(vfs.Default, l.directory))
 }
 
 // ListRecords returns the newest limit records of each role, in ascending order of time.
 func (l *Log) ListRecords(limit int) ([]*pb.AuditRecord, error) {
-	files, err := os.ReadDir(l.directory)
+	entries, err := os.ReadDir(l.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	roles := map[string]bool{}
-	for _, file := range files {
-		role, _, _ := strings.Cut(file.Name(), ".")
-		roles[role] = true
+	for _, entry := range entries {
+		role, _, _ := strings.Cut(entry.Name(), ".")
+		l.getRoleLog(role)
 	}
+	l.mutex.Lock()
+	roles := maps.Clone(l.roles)
+	l.mutex.Unlock()
 	compareTimes := func(left, right *pb.AuditRecord) int { return cmp.Compare(left.UnixNs, right.UnixNs) }
 	var selected []*pb.AuditRecord
-	for role := range roles {
-		recordsByTime := map[int64]*pb.AuditRecord{}
-		// In this order, a concurrent rotation hides no record that it keeps.
-		currentPath, previousPath := l.getPaths(role)
-		for _, path := range []string{currentPath, previousPath} {
-			if err := readRecords(path, recordsByTime); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return nil, err
-			}
+	for _, files := range roles {
+		recordsByTime, err := files.readRecords()
+		if err != nil {
+			return nil, err
 		}
 		records := slices.SortedFunc(maps.Values(recordsByTime), compareTimes)
 		selected = append(selected, records[max(len(records)-limit, 0):]...)
@@ -124,8 +156,22 @@ func (l *Log) ListRecords(limit int) ([]*pb.AuditRecord, error) {
 	return selected, nil
 }
 
-func readRecords(path string, recordsByTime map[int64]*pb.AuditRecord) error {
-	content, err := os.ReadFile(path)
+// readRecords reads the files in the order in which a record moves through them, so a concurrent move hides none.
+func (r *roleLog) readRecords() (map[int64]*pb.AuditRecord, error) {
+	recordsByTime := map[int64]*pb.AuditRecord{}
+	r.mutex.Lock()
+	reserved, err := r.reserve.readLines()
+	r.mutex.Unlock()
+	err = errors.Join(err, decodeLines(r.reserve.path, reserved, recordsByTime))
+	for _, path := range []string{r.currentPath, r.previousPath} {
+		if content, readErr := os.ReadFile(path); !errors.Is(readErr, fs.ErrNotExist) {
+			err = errors.Join(err, readErr, decodeLines(path, content, recordsByTime))
+		}
+	}
+	return recordsByTime, err
+}
+
+func decodeLines(path string, content []byte, recordsByTime map[int64]*pb.AuditRecord) error {
 	for encoded := range bytes.Lines(content) {
 		decoded := line{AuditRecord: &pb.AuditRecord{}}
 		switch isTorn := json.Unmarshal(encoded, &decoded) != nil; {
@@ -135,5 +181,5 @@ func readRecords(path string, recordsByTime map[int64]*pb.AuditRecord) error {
 			recordsByTime[decoded.UnixNs] = decoded.AuditRecord
 		}
 	}
-	return err
+	return nil
 }
