@@ -39,6 +39,8 @@ var (
 	// ErrHistoryDiverged reports that the position of a Watch is above a fork or in another history.
 	// A standby read returns it once if restored disks have lost the state of an earlier standby read of its Client.
 	ErrHistoryDiverged = errors.New("change history diverged")
+	// ErrStandbyBehind reports that the standby's state is older than SnapshotOptions.MaxAge.
+	ErrStandbyBehind = errors.New("standby is behind")
 	// ErrClosed reports use of a Client, Snapshot or Txn after its end.
 	ErrClosed = errors.New("closed")
 )

@@ -19,6 +19,8 @@ const renewalsPerTTL = 4
 type SnapshotOptions struct {
 	// Standby pins the snapshot on the standby site.
 	Standby bool
+	// MaxAge, if positive, refuses a standby snapshot that is older, or of unknown age, with ErrStandbyBehind.
+	MaxAge time.Duration
 	// Unconfirmed does not wait until the standby has a snapshot of the primary. A forced promotion can then lose its rows.
 	Unconfirmed bool
 	// TTL is how long the nodes keep the snapshot after this process has stopped
@@ -26,6 +28,18 @@ type SnapshotOptions struct {
 	TTL time.Duration
 	// Label says in at most 64 bytes what the snapshot is for. `plimsoll snapshot list` shows it.
 	Label string
+}
+
+func (o SnapshotOptions) checkAge(age time.Duration) *Error {
+	switch {
+	case !o.Standby || o.MaxAge <= 0:
+		return nil
+	case age == 0:
+		return newError(ErrStandbyBehind, "the age of its state is unknown")
+	case age > o.MaxAge:
+		return newError(ErrStandbyBehind, "its state is %v old, and the maximum age is %v", age, o.MaxAge)
+	}
+	return nil
 }
 
 // Snapshot is a read point that stays readable until Close, also while nodes restart and replicas
@@ -50,6 +64,10 @@ func (c *Client) OpenSnapshot(ctx context.Context, options SnapshotOptions) (*Sn
 	}
 	snapshot := &Snapshot{reader: reader{client: c, standby: options.Standby, pinned: true}, label: options.Label, isUnconfirmed: options.Unconfirmed}
 	if failure := snapshot.open(ctx, ttl); failure != nil {
+		return nil, failure
+	}
+	if failure := options.checkAge(snapshot.ReadPoint().Age); failure != nil {
+		_ = snapshot.release() // The pin also expires.
 		return nil, failure
 	}
 	renewalContext, stop := context.WithCancel(c.pool.ctx)

@@ -69,7 +69,7 @@ func (r Range) toProto() *pb.KeyRange {
 type ReadPoint struct {
 	Timestamp Timestamp
 	Timeline  TimelineID
-	// Age is the approximate age of a standby snapshot. It is zero on the primary.
+	// Age is the approximate age of a standby snapshot. It is zero on the primary, and if it is unknown.
 	Age time.Duration
 }
 

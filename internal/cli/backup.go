@@ -37,6 +37,7 @@ func runWithStore(action func(*cobra.Command, objectstore.Store) error) func(*co
 func newBackupCommand(a *app) *cobra.Command {
 	var isContinuous bool
 	var metrics metricsFlags
+	var source sourceFlags
 	options := continuous.Options{Retention: 7 * 24 * time.Hour, BaseInterval: 24 * time.Hour, SegmentInterval: 3 * time.Second}
 	continuousFlags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	continuousFlags.Var((*model.Duration)(&options.Retention), "retention", "how far back a restore must be able to go")
@@ -53,22 +54,25 @@ continue meanwhile. With --continuous, keep running and store every commit too, 
 		Args: cobra.ExactArgs(1),
 		RunE: runWithStore(func(command *cobra.Command, store objectstore.Store) error {
 			if isContinuous {
-				options.Standby = options.Standby || !command.Flags().Changed("standby")
+				if command.Flags().Changed(maxAgeFlag) {
+					return errors.New("--max-age and --continuous cannot be combined")
+				}
+				options.Standby = source.usesStandby || !command.Flags().Changed("standby")
 				return a.backUpContinuously(command.Context(), store, options, metrics)
 			}
 			if name := findChangedFlag(continuousFlags); name != "" {
 				return fmt.Errorf("--%s needs --continuous", name)
 			}
-			return a.withAuditedClient(command.Context(), func(ctx context.Context, db *client.Client) error {
+			return a.withSource(command.Context(), source, func(ctx context.Context, db *client.Client, snapshotOptions client.SnapshotOptions) error {
 				return a.runBackupTransfer("backed up", func(progress *bulk.Progress) (result backup.Result, err error) {
-					result.Summary, err = backup.Create(ctx, db, store, client.SnapshotOptions{Standby: options.Standby, Unconfirmed: true}, progress)
+					result.Summary, err = backup.Create(ctx, db, store, snapshotOptions, progress)
 					return result, err
 				})
 			})
 		}),
 	}
 	command.Flags().BoolVar(&isContinuous, "continuous", false, "keep the backup current until interrupted")
-	command.Flags().BoolVar(&options.Standby, "standby", false, "read from the standby site (the default with --continuous, which falls back to the primary)")
+	source.register(command, "read from the standby site (the default with --continuous, which falls back to the primary)")
 	command.Flags().AddFlagSet(continuousFlags)
 	return command
 }

@@ -6,13 +6,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/jinhai-freight/plimsoll/client"
@@ -52,8 +48,7 @@ func (a *app) trackProgress(verb string, transfer func(*bulk.Progress) error) (b
 
 func newExportCommand(a *app) *cobra.Command {
 	var prefix string
-	// An export must also work while the standby is stalled.
-	options := client.SnapshotOptions{Unconfirmed: true}
+	var source sourceFlags
 	command := &cobra.Command{
 		Use:   "export [FILE]",
 		Short: "Write one snapshot as JSON Lines",
@@ -63,7 +58,7 @@ standard output. The file appears only when it is complete.`,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			export := func(output io.Writer) (bulk.Counts, error) {
 				return a.trackProgress("exported", func(progress *bulk.Progress) error {
-					return a.exportRows(command.Context(), output, client.PrefixRange([]byte(prefix)), options, progress)
+					return a.exportRows(command.Context(), output, client.PrefixRange([]byte(prefix)), source, progress)
 				})
 			}
 			if len(arguments) == 0 || arguments[0] == "-" {
@@ -78,12 +73,12 @@ standard output. The file appears only when it is complete.`,
 		},
 	}
 	command.Flags().StringVar(&prefix, "prefix", "", "export only the keys that start with `prefix`")
-	command.Flags().BoolVar(&options.Standby, "standby", false, "read from the standby site")
+	source.register(command, "read from the standby site")
 	return command
 }
 
-func (a *app) exportRows(ctx context.Context, output io.Writer, keyRange client.Range, options client.SnapshotOptions, progress *bulk.Progress) error {
-	return a.withAuditedClient(ctx, func(ctx context.Context, db *client.Client) error {
+func (a *app) exportRows(ctx context.Context, output io.Writer, keyRange client.Range, source sourceFlags, progress *bulk.Progress) error {
+	return a.withSource(ctx, source, func(ctx context.Context, db *client.Client, options client.SnapshotOptions) error {
 		options.Label = "export"
 		snapshot, err := db.OpenSnapshot(ctx, options)
 		if err != nil {
@@ -94,27 +89,13 @@ func (a *app) exportRows(ctx context.Context, output io.Writer, keyRange client.
 	})
 }
 
-func exportToNewFile(path string, export func(io.Writer) (bulk.Counts, error)) (bulk.Counts, error) {
-	existsErr := fmt.Errorf("%s exists: remove it or choose another name", path)
-	if _, err := os.Lstat(path); err == nil {
-		return bulk.Counts{}, existsErr
+func exportToNewFile(path string, export func(io.Writer) (bulk.Counts, error)) (counts bulk.Counts, err error) {
+	err = fsutil.WriteNewFile(path, 0o600, func(file io.Writer) (err error) {
+		counts, err = export(file)
+		return err
+	})
+	if errors.Is(err, fs.ErrExist) {
+		err = fmt.Errorf("%s exists: remove it or choose another name", path)
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
-	if err != nil {
-		return bulk.Counts{}, err
-	}
-	defer func() { _ = file.Cleanup() }()
-	counts, err := export(file)
-	if err == nil {
-		err = file.Sync()
-	}
-	if err != nil {
-		return bulk.Counts{}, err
-	}
-	if err := fsutil.PublishFile(file.Name(), path); errors.Is(err, fs.ErrExist) {
-		return bulk.Counts{}, existsErr
-	} else if err != nil {
-		return bulk.Counts{}, err
-	}
-	return counts, fsutil.SyncDirectory(vfs.Default, filepath.Dir(path))
+	return counts, err
 }
