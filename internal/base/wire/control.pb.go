@@ -90,6 +90,8 @@ type ControlRecord struct {
 	RecoversQuorum bool `protobuf:"varint,6,opt,name=recovers_quorum,json=recoversQuorum,proto3" json:"recovers_quorum,omitempty"`
 	// The versions of the state and its Mode rise to this value, above those that only lost disks had.
 	MinStateVersion uint64 `protobuf:"varint,7,opt,name=min_state_version,json=minStateVersion,proto3" json:"min_state_version,omitempty"`
+	// With cut: raises ControlSnapshot.proven_timestamp. It needs deployment version 4.
+	ProvenTimestamp uint64 `protobuf:"varint,20,opt,name=proven_timestamp,json=provenTimestamp,proto3" json:"proven_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *ControlRecord) GetMinStateVersion() uint64 {
 	return 0
 }
 
+func (x *ControlRecord) GetProvenTimestamp() uint64 {
+	if x != nil {
+		return x.ProvenTimestamp
+	}
+	return 0
+}
+
 // ControlSnapshot is the control group's state machine at a log position.
 type ControlSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -183,9 +192,11 @@ type ControlSnapshot struct {
 	// No epoch above this value has been issued.
 	EpochCeiling uint64 `protobuf:"varint,4,opt,name=epoch_ceiling,json=epochCeiling,proto3" json:"epoch_ceiling,omitempty"`
 	// On a standby, the cut.
-	Cut           uint64 `protobuf:"varint,5,opt,name=cut,proto3" json:"cut,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cut uint64 `protobuf:"varint,5,opt,name=cut,proto3" json:"cut,omitempty"`
+	// On a standby: the shards' logs and staged refills are of one history up to this timestamp. It needs deployment version 4.
+	ProvenTimestamp uint64 `protobuf:"varint,20,opt,name=proven_timestamp,json=provenTimestamp,proto3" json:"proven_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ControlSnapshot) Reset() {
@@ -249,6 +260,13 @@ func (x *ControlSnapshot) GetEpochCeiling() uint64 {
 func (x *ControlSnapshot) GetCut() uint64 {
 	if x != nil {
 		return x.Cut
+	}
+	return 0
+}
+
+func (x *ControlSnapshot) GetProvenTimestamp() uint64 {
+	if x != nil {
+		return x.ProvenTimestamp
 	}
 	return 0
 }
@@ -1038,8 +1056,10 @@ type CrossSiteHeartbeat struct {
 	Sender *Member `protobuf:"bytes,110,opt,name=sender,proto3" json:"sender,omitempty"`
 	// From a primary: the standby's lag is unknown, or above that at which a lifted limit returns.
 	StandbyBehind bool `protobuf:"varint,11,opt,name=standby_behind,json=standbyBehind,proto3" json:"standby_behind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From a standby: the hash of the last DigestVector that all of its shards have matched, or zero.
+	MatchedVectorHash uint64 `protobuf:"fixed64,15,opt,name=matched_vector_hash,json=matchedVectorHash,proto3" json:"matched_vector_hash,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CrossSiteHeartbeat) Reset() {
@@ -1147,6 +1167,13 @@ func (x *CrossSiteHeartbeat) GetStandbyBehind() bool {
 		return x.StandbyBehind
 	}
 	return false
+}
+
+func (x *CrossSiteHeartbeat) GetMatchedVectorHash() uint64 {
+	if x != nil {
+		return x.MatchedVectorHash
+	}
+	return 0
 }
 
 // CrossSiteDetails is the large, slowly changing part of a CrossSiteHeartbeat.
@@ -2013,7 +2040,7 @@ var File_internal_base_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/control.proto\x12\rplimsoll.wire\x1a\x1aapi/plimsollv1/admin.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1dinternal/base/wire/raft.proto\x1a\x1dinternal/base/wire/site.proto\"\x95\x02\n" +
+	" internal/base/wire/control.proto\x12\rplimsoll.wire\x1a\x1aapi/plimsollv1/admin.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1dinternal/base/wire/raft.proto\x1a\x1dinternal/base/wire/site.proto\"\xc0\x02\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x05state\x18\x02 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
@@ -2021,13 +2048,15 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x03cut\x18\x04 \x01(\x04R\x03cut\x12!\n" +
 	"\fmode_version\x18\x05 \x01(\x04R\vmodeVersion\x12'\n" +
 	"\x0frecovers_quorum\x18\x06 \x01(\bR\x0erecoversQuorum\x12*\n" +
-	"\x11min_state_version\x18\a \x01(\x04R\x0fminStateVersion\"\xd7\x01\n" +
+	"\x11min_state_version\x18\a \x01(\x04R\x0fminStateVersion\x12)\n" +
+	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\"\x82\x02\n" +
 	"\x0fControlSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12.\n" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
-	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
+	"\x03cut\x18\x05 \x01(\x04R\x03cut\x12)\n" +
+	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\"\x18\n" +
 	"\x16ControlSnapshotRequest\"\xfa\f\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
@@ -2102,7 +2131,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x06status\x18\x04 \x01(\fR\x06status\x12#\n" +
 	"\rstate_version\x18\x05 \x01(\x04R\fstateVersion\x12!\n" +
 	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\x12#\n" +
-	"\rleadership_id\x18F \x01(\x06R\fleadershipId\"\xee\x03\n" +
+	"\rleadership_id\x18F \x01(\x06R\fleadershipId\"\x9e\x04\n" +
 	"\x12CrossSiteHeartbeat\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
 	"\asummary\x18\x02 \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\asummary\x122\n" +
@@ -2116,7 +2145,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"linkSilent\x12\x14\n" +
 	"\x05empty\x18\b \x01(\bR\x05empty\x12-\n" +
 	"\x06sender\x18n \x01(\v2\x15.plimsoll.wire.MemberR\x06sender\x12%\n" +
-	"\x0estandby_behind\x18\v \x01(\bR\rstandbyBehindJ\x04\b\x14\x10\x15\"\xff\x02\n" +
+	"\x0estandby_behind\x18\v \x01(\bR\rstandbyBehind\x12.\n" +
+	"\x13matched_vector_hash\x18\x0f \x01(\x06R\x11matchedVectorHashJ\x04\b\x14\x10\x15\"\xff\x02\n" +
 	"\x10CrossSiteDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
 	"\x03pin\x18\x02 \x01(\v2\x15.plimsoll.wire.CutPinR\x03pin\x12<\n" +

@@ -34,6 +34,7 @@ func (m *ControlRecord) CloneVT() *ControlRecord {
 	r.ModeVersion = m.ModeVersion
 	r.RecoversQuorum = m.RecoversQuorum
 	r.MinStateVersion = m.MinStateVersion
+	r.ProvenTimestamp = m.ProvenTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -55,6 +56,7 @@ func (m *ControlSnapshot) CloneVT() *ControlSnapshot {
 	r.State = m.State.CloneVT()
 	r.EpochCeiling = m.EpochCeiling
 	r.Cut = m.Cut
+	r.ProvenTimestamp = m.ProvenTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -308,6 +310,7 @@ func (m *CrossSiteHeartbeat) CloneVT() *CrossSiteHeartbeat {
 	r.Empty = m.Empty
 	r.Sender = m.Sender.CloneVT()
 	r.StandbyBehind = m.StandbyBehind
+	r.MatchedVectorHash = m.MatchedVectorHash
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -653,6 +656,13 @@ func (m *ControlRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProvenTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProvenTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MinStateVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinStateVersion))
 		i--
@@ -730,6 +740,13 @@ func (m *ControlSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProvenTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProvenTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Cut != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cut))
@@ -1604,6 +1621,12 @@ func (m *CrossSiteHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.MatchedVectorHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MatchedVectorHash))
+		i--
+		dAtA[i] = 0x79
 	}
 	if m.StandbyBehind {
 		i--
@@ -2523,6 +2546,9 @@ func (m *ControlRecord) SizeVT() (n int) {
 	if m.MinStateVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinStateVersion))
 	}
+	if m.ProvenTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProvenTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2549,6 +2575,9 @@ func (m *ControlSnapshot) SizeVT() (n int) {
 	}
 	if m.Cut != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cut))
+	}
+	if m.ProvenTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProvenTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2885,6 +2914,9 @@ func (m *CrossSiteHeartbeat) SizeVT() (n int) {
 	}
 	if m.StandbyBehind {
 		n += 2
+	}
+	if m.MatchedVectorHash != 0 {
+		n += 9
 	}
 	if m.Sender != nil {
 		l = m.Sender.SizeVT()
@@ -3391,6 +3423,25 @@ func (m *ControlRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenTimestamp", wireType)
+			}
+			m.ProvenTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProvenTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3567,6 +3618,25 @@ func (m *ControlSnapshot) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Cut |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenTimestamp", wireType)
+			}
+			m.ProvenTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProvenTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5756,6 +5826,16 @@ func (m *CrossSiteHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StandbyBehind = bool(v != 0)
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchedVectorHash", wireType)
+			}
+			m.MatchedVectorHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MatchedVectorHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sender", wireType)
@@ -7875,6 +7955,25 @@ func (m *ControlRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenTimestamp", wireType)
+			}
+			m.ProvenTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProvenTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8051,6 +8150,25 @@ func (m *ControlSnapshot) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Cut |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenTimestamp", wireType)
+			}
+			m.ProvenTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProvenTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10249,6 +10367,16 @@ func (m *CrossSiteHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StandbyBehind = bool(v != 0)
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchedVectorHash", wireType)
+			}
+			m.MatchedVectorHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MatchedVectorHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sender", wireType)

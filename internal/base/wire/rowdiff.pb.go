@@ -173,6 +173,8 @@ type DiffResponse struct {
 	WallTimes *RefillWallTimes `protobuf:"bytes,7,opt,name=wall_times,json=wallTimes,proto3" json:"wall_times,omitempty"`
 	// The source's, in the first response. The first release does not send it.
 	History *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
+	// With history, to the other site: the source's commit digest at the end of the request's history, or zero.
+	TargetEndDigest uint64 `protobuf:"fixed64,101,opt,name=target_end_digest,json=targetEndDigest,proto3" json:"target_end_digest,omitempty"`
 	// Answers a probe. The message follows every response that the source has sent, so those that have not arrived are lost.
 	ProbedTransmission uint32 `protobuf:"varint,60,opt,name=probed_transmission,json=probedTransmission,proto3" json:"probed_transmission,omitempty"`
 	// Answers a probe on the control lane, which a long response does not delay: the transfer is open.
@@ -271,6 +273,13 @@ func (x *DiffResponse) GetHistory() *History {
 		return x.History
 	}
 	return nil
+}
+
+func (x *DiffResponse) GetTargetEndDigest() uint64 {
+	if x != nil {
+		return x.TargetEndDigest
+	}
+	return 0
 }
 
 func (x *DiffResponse) GetProbedTransmission() uint32 {
@@ -388,7 +397,7 @@ const file_internal_base_wire_rowdiff_proto_rawDesc = "" +
 	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12\"\n" +
 	"\ftransmission\x18< \x01(\rR\ftransmission\x12%\n" +
 	"\x0efragment_bytes\x18n \x01(\rR\rfragmentBytes\x12'\n" +
-	"\x0ffragment_offset\x18o \x01(\rR\x0efragmentOffset\"\xfa\x03\n" +
+	"\x0ffragment_offset\x18o \x01(\rR\x0efragmentOffset\"\xa6\x04\n" +
 	"\fDiffResponse\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -399,7 +408,8 @@ const file_internal_base_wire_rowdiff_proto_rawDesc = "" +
 	"\x05stale\x18\x06 \x01(\bR\x05stale\x12=\n" +
 	"\n" +
 	"wall_times\x18\a \x01(\v2\x1e.plimsoll.wire.RefillWallTimesR\twallTimes\x120\n" +
-	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12/\n" +
+	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12*\n" +
+	"\x11target_end_digest\x18e \x01(\x06R\x0ftargetEndDigest\x12/\n" +
 	"\x13probed_transmission\x18< \x01(\rR\x12probedTransmission\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18= \x01(\bR\tkeepAlive\x12\x1d\n" +

@@ -63,6 +63,7 @@ func (m *DiffResponse) CloneVT() *DiffResponse {
 	r.Stale = m.Stale
 	r.WallTimes = m.WallTimes.CloneVT()
 	r.History = m.History.CloneVT()
+	r.TargetEndDigest = m.TargetEndDigest
 	r.ProbedTransmission = m.ProbedTransmission
 	r.KeepAlive = m.KeepAlive
 	r.ServiceUs = m.ServiceUs
@@ -244,6 +245,14 @@ func (m *DiffResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.TargetEndDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TargetEndDigest))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.History != nil {
 		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
@@ -484,6 +493,9 @@ func (m *DiffResponse) SizeVT() (n int) {
 	if m.History != nil {
 		l = m.History.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TargetEndDigest != 0 {
+		n += 10
 	}
 	if m.RemainingBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemainingBytes))
@@ -1101,6 +1113,16 @@ func (m *DiffResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 101:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetEndDigest", wireType)
+			}
+			m.TargetEndDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TargetEndDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemainingBytes", wireType)
@@ -1834,6 +1856,16 @@ func (m *DiffResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 101:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetEndDigest", wireType)
+			}
+			m.TargetEndDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TargetEndDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemainingBytes", wireType)

@@ -1948,9 +1948,11 @@ type MembershipTarget struct {
 	// The lower of the replica counts before and after the change.
 	EffectiveReplicaCount uint32 `protobuf:"varint,4,opt,name=effective_replica_count,json=effectiveReplicaCount,proto3" json:"effective_replica_count,omitempty"`
 	// Those of leaving that were down when the operator named them, and have not answered since. Their disks count as lost.
-	Lost          []uint32 `protobuf:"varint,130,rep,packed,name=lost,proto3" json:"lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lost []uint32 `protobuf:"varint,130,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	// On a standby: a shard that needs one of lost is re-formed only by a replica that has staged its refill. It needs deployment version 4.
+	RequiresStagedRefills bool `protobuf:"varint,131,opt,name=requires_staged_refills,json=requiresStagedRefills,proto3" json:"requires_staged_refills,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *MembershipTarget) Reset() {
@@ -2016,6 +2018,13 @@ func (x *MembershipTarget) GetLost() []uint32 {
 		return x.Lost
 	}
 	return nil
+}
+
+func (x *MembershipTarget) GetRequiresStagedRefills() bool {
+	if x != nil {
+		return x.RequiresStagedRefills
+	}
+	return false
 }
 
 // SiteProgress holds the site's watermarks. The agent sends it to its node's
@@ -2882,6 +2891,10 @@ type ShardReport struct {
 	IsStreaming bool `protobuf:"varint,62,opt,name=is_streaming,json=isStreaming,proto3" json:"is_streaming,omitempty"`
 	// The timestamp of the rows that are being fetched or are staged. Zero until the primary has answered, and from earlier releases.
 	RefillTimestamp uint64 `protobuf:"varint,130,opt,name=refill_timestamp,json=refillTimestamp,proto3" json:"refill_timestamp,omitempty"`
+	// With REFILL_STAGED: the commit digest at refill_timestamp, or zero.
+	RefillDigest uint64 `protobuf:"fixed64,131,opt,name=refill_digest,json=refillDigest,proto3" json:"refill_digest,omitempty"`
+	// On a standby: the primary's wall time before every commit above applied_timestamp.
+	AppliedEarliestWallTime int64 `protobuf:"varint,132,opt,name=applied_earliest_wall_time,json=appliedEarliestWallTime,proto3" json:"applied_earliest_wall_time,omitempty"`
 	// Set from a Recovery record to the next fork: the shard has every commit up to this timestamp, and may lack any later one.
 	RecoveredUpTo *uint64 `protobuf:"varint,102,opt,name=recovered_up_to,json=recoveredUpTo,proto3,oneof" json:"recovered_up_to,omitempty"`
 	// Precedes every commit above recovered_up_to, in Unix nanoseconds.
@@ -3105,6 +3118,20 @@ func (x *ShardReport) GetIsStreaming() bool {
 func (x *ShardReport) GetRefillTimestamp() uint64 {
 	if x != nil {
 		return x.RefillTimestamp
+	}
+	return 0
+}
+
+func (x *ShardReport) GetRefillDigest() uint64 {
+	if x != nil {
+		return x.RefillDigest
+	}
+	return 0
+}
+
+func (x *ShardReport) GetAppliedEarliestWallTime() int64 {
+	if x != nil {
+		return x.AppliedEarliestWallTime
 	}
 	return 0
 }
@@ -3436,13 +3463,14 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x11awaits_redundancy\x18\xbf\x01 \x01(\bR\x10awaitsRedundancy\x12:\n" +
 	"\n" +
 	"suspension\x18\xaa\x01 \x01(\v2\x19.plimsoll.wire.SuspensionR\n" +
-	"suspension\"\xdf\x01\n" +
+	"suspension\"\x98\x02\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\rR\aleaving\x126\n" +
 	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\x12\x13\n" +
-	"\x04lost\x18\x82\x01 \x03(\rR\x04lost\"\x85\x06\n" +
+	"\x04lost\x18\x82\x01 \x03(\rR\x04lost\x127\n" +
+	"\x17requires_staged_refills\x18\x83\x01 \x01(\bR\x15requiresStagedRefills\"\x85\x06\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +
@@ -3513,8 +3541,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\x12/\n" +
 	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\x12\x1c\n" +
 	"\tis_fenced\x18\xc9\x01 \x01(\bR\bisFenced\x12#\n" +
-	"\fcontinuation\x18\x90\x03 \x01(\x06R\fcontinuation\"\xeb\n" +
-	"\n" +
+	"\fcontinuation\x18\x90\x03 \x01(\x06R\fcontinuation\"\xcf\v\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -3543,7 +3570,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x15refill_received_bytes\x18< \x01(\x04R\x13refillReceivedBytes\x122\n" +
 	"\x15refill_expected_bytes\x18= \x01(\x04R\x13refillExpectedBytes\x12!\n" +
 	"\fis_streaming\x18> \x01(\bR\visStreaming\x12*\n" +
-	"\x10refill_timestamp\x18\x82\x01 \x01(\x04R\x0frefillTimestamp\x12+\n" +
+	"\x10refill_timestamp\x18\x82\x01 \x01(\x04R\x0frefillTimestamp\x12$\n" +
+	"\rrefill_digest\x18\x83\x01 \x01(\x06R\frefillDigest\x12<\n" +
+	"\x1aapplied_earliest_wall_time\x18\x84\x01 \x01(\x03R\x17appliedEarliestWallTime\x12+\n" +
 	"\x0frecovered_up_to\x18f \x01(\x04H\x00R\rrecoveredUpTo\x88\x01\x01\x12.\n" +
 	"\x13recovered_wall_time\x18g \x01(\x03R\x11recoveredWallTime\x12C\n" +
 	"\x0ecommon_history\x18h \x01(\v2\x1c.plimsoll.wire.CommonHistoryR\rcommonHistory\x12+\n" +

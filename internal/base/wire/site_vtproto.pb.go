@@ -500,6 +500,7 @@ func (m *MembershipTarget) CloneVT() *MembershipTarget {
 	r := new(MembershipTarget)
 	r.Control = m.Control.CloneVT()
 	r.EffectiveReplicaCount = m.EffectiveReplicaCount
+	r.RequiresStagedRefills = m.RequiresStagedRefills
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*Placement, len(rhs))
 		for k, v := range rhs {
@@ -792,6 +793,8 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.RefillExpectedBytes = m.RefillExpectedBytes
 	r.IsStreaming = m.IsStreaming
 	r.RefillTimestamp = m.RefillTimestamp
+	r.RefillDigest = m.RefillDigest
+	r.AppliedEarliestWallTime = m.AppliedEarliestWallTime
 	r.RecoveredWallTime = m.RecoveredWallTime
 	r.CommonHistory = m.CommonHistory.CloneVT()
 	r.ChallengeRequest = m.ChallengeRequest
@@ -2545,6 +2548,18 @@ func (m *MembershipTarget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiresStagedRefills {
+		i--
+		if m.RequiresStagedRefills {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.Lost) > 0 {
 		var pksize2 int
 		for _, num := range m.Lost {
@@ -3445,6 +3460,21 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.AppliedEarliestWallTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedEarliestWallTime))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.RefillDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RefillDigest))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x99
 	}
 	if m.RefillTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefillTimestamp))
@@ -4416,6 +4446,9 @@ func (m *MembershipTarget) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.RequiresStagedRefills {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4812,6 +4845,12 @@ func (m *ShardReport) SizeVT() (n int) {
 	}
 	if m.RefillTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefillTimestamp))
+	}
+	if m.RefillDigest != 0 {
+		n += 10
+	}
+	if m.AppliedEarliestWallTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedEarliestWallTime))
 	}
 	if m.AwaitsLostBatches {
 		n += 3
@@ -9253,6 +9292,26 @@ func (m *MembershipTarget) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
 			}
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresStagedRefills", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresStagedRefills = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11906,6 +11965,35 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RefillTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 131:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillDigest", wireType)
+			}
+			m.RefillDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefillDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedEarliestWallTime", wireType)
+			}
+			m.AppliedEarliestWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedEarliestWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16482,6 +16570,26 @@ func (m *MembershipTarget) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
 			}
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresStagedRefills", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresStagedRefills = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19139,6 +19247,35 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RefillTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 131:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillDigest", wireType)
+			}
+			m.RefillDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefillDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedEarliestWallTime", wireType)
+			}
+			m.AppliedEarliestWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedEarliestWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

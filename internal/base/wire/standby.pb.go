@@ -52,10 +52,13 @@ type ChangeBatch struct {
 	SampleTimestampOffsets []uint64 `protobuf:"varint,111,rep,packed,name=sample_timestamp_offsets,json=sampleTimestampOffsets,proto3" json:"sample_timestamp_offsets,omitempty"`
 	SampleWallTimeOffsets  []int64  `protobuf:"zigzag64,112,rep,packed,name=sample_wall_time_offsets,json=sampleWallTimeOffsets,proto3" json:"sample_wall_time_offsets,omitempty"`
 	// The commit digests at after and at up_to, or zero (H12). They need deployment version 3.
-	AfterDigest   uint64 `protobuf:"fixed64,12,opt,name=after_digest,json=afterDigest,proto3" json:"after_digest,omitempty"`
-	UpToDigest    uint64 `protobuf:"fixed64,13,opt,name=up_to_digest,json=upToDigest,proto3" json:"up_to_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterDigest uint64 `protobuf:"fixed64,12,opt,name=after_digest,json=afterDigest,proto3" json:"after_digest,omitempty"`
+	UpToDigest  uint64 `protobuf:"fixed64,13,opt,name=up_to_digest,json=upToDigest,proto3" json:"up_to_digest,omitempty"`
+	// In a record of the commit archive: the commits that it leaves out, as their timestamps and their terms of the digest.
+	OmittedTimestamps  []uint64 `protobuf:"varint,120,rep,packed,name=omitted_timestamps,json=omittedTimestamps,proto3" json:"omitted_timestamps,omitempty"`
+	OmittedDigestTerms []uint64 `protobuf:"fixed64,121,rep,packed,name=omitted_digest_terms,json=omittedDigestTerms,proto3" json:"omitted_digest_terms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ChangeBatch) Reset() {
@@ -212,6 +215,20 @@ func (x *ChangeBatch) GetUpToDigest() uint64 {
 		return x.UpToDigest
 	}
 	return 0
+}
+
+func (x *ChangeBatch) GetOmittedTimestamps() []uint64 {
+	if x != nil {
+		return x.OmittedTimestamps
+	}
+	return nil
+}
+
+func (x *ChangeBatch) GetOmittedDigestTerms() []uint64 {
+	if x != nil {
+		return x.OmittedDigestTerms
+	}
+	return nil
 }
 
 // StreamAck goes from a standby shard's leader to the primary. It subscribes
@@ -761,7 +778,7 @@ var File_internal_base_wire_standby_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\x91\x05\n" +
+	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\xf2\x05\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x14\n" +
@@ -782,7 +799,9 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\x18sample_wall_time_offsets\x18p \x03(\x12R\x15sampleWallTimeOffsets\x12!\n" +
 	"\fafter_digest\x18\f \x01(\x06R\vafterDigest\x12 \n" +
 	"\fup_to_digest\x18\r \x01(\x06R\n" +
-	"upToDigest\"\x9f\x03\n" +
+	"upToDigest\x12-\n" +
+	"\x12omitted_timestamps\x18x \x03(\x04R\x11omittedTimestamps\x120\n" +
+	"\x14omitted_digest_terms\x18y \x03(\x06R\x12omittedDigestTerms\"\x9f\x03\n" +
 	"\tStreamAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x1a\n" +
