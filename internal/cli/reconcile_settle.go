@@ -119,7 +119,7 @@ func (s *settleCommand) settleAll(ctx context.Context, connection *adminclient.C
 	request := &pb.SettleLostTransactionsRequest{State: s.state, OverwriteUnconditional: s.overwrite}
 	blockers, lastProgress := reconcile.Blockers{}, time.Now()
 	// Until the standby has caught up, entries can still be merged into the pages that have been passed.
-	isLogComplete := connection.Status.GetStandby().GetLimitLiftedReason() == "" && adminclient.DescribeMissingEntries(connection.Status) == ""
+	isLogComplete := !connection.Status.GetStandby().IsLimitLifted() && adminclient.DescribeMissingEntries(connection.Status) == ""
 	summary, err := connection.SummarizeLostTransactions(ctx, &pb.SummarizeLostTransactionsRequest{})
 	if err != nil {
 		return err

@@ -51,10 +51,10 @@ func (a *admissionControl) reset() {
 
 func (a *admissionControl) setSite(site *wire.SiteState) {
 	a.site = site
-	if a.lag.isEnforced && site.LimitLiftedReason != "" {
+	if a.lag.isEnforced && !site.IsLimitEnforced() {
 		a.cutStalls.endStall(a.env.Now())
 	}
-	a.lag.isEnforced = site.LimitLiftedReason == "" && len(site.ListRemoteNodes()) > 0
+	a.lag.isEnforced = site.IsLimitEnforced()
 	if limit := site.GetEnforcedLagLimit(a.config.LagLimit); limit != a.lag.limit {
 		a.lag.limit, a.backlog = limit, newBacklogLimiter(a.config.ShardCount, limit)
 	}
@@ -79,7 +79,11 @@ func (a *admissionControl) isAwaitingFirstMeasurement() bool {
 // failover then loses the commit, it lies within the reported window (P7).
 func (a *admissionControl) mayAcknowledge(commitTimestamp kv.Timestamp) bool {
 	now := a.env.Now()
-	return a.lag.isWithin(a.lag.limit, now) && a.isLimitStateCurrent(now) || uint64(commitTimestamp) <= a.progress.GetCut()
+	return a.lag.isWithin(a.lag.limit, now) && a.isLimitStateCurrent(now) || a.isIrrevocable(commitTimestamp)
+}
+
+func (a *admissionControl) isIrrevocable(timestamp kv.Timestamp) bool {
+	return timestamp <= a.site.GetLimitPolicy().GetIrrevocableTimestamp(a.progress)
 }
 
 // isLimitStateCurrent extends the exemption by the last fetch's round trip, so that a slow site still acknowledges commits.
@@ -98,7 +102,7 @@ func (a *admissionControl) getExemptionEnd() time.Duration {
 
 // isConfirmed reports whether the standby has timestamp, or the lag limit is lifted.
 func (a *admissionControl) isConfirmed(timestamp kv.Timestamp) bool {
-	return !a.lag.isEnforced || uint64(timestamp) <= a.progress.GetCut()
+	return !a.lag.isEnforced || a.isIrrevocable(timestamp)
 }
 
 // admitCommit returns an error if missing replicas, the standby's lag, or a participant's capacity or backlog forbid the commit.

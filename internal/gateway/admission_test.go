@@ -65,7 +65,7 @@ func TestCommitWaitsForFirstMeasurement(t *testing.T) {
 }
 
 func TestLiftedLimitAdmitsWithoutMeasurement(t *testing.T) {
-	h := newHarness(t, withStandbySite, func(_ *Config, site *wire.SiteState) { site.LimitLiftedReason = "suspended" })
+	h := newHarness(t, withStandbySite, func(_ *Config, site *wire.SiteState) { site.LimitState = wire.LimitState_LIMIT_SUSPENDED })
 	key, request := h.newCommit(0)
 	result := h.submit(request)
 	h.deliverVote(key, 0, committed, 9)

@@ -43,6 +43,7 @@ func newHarness(t testing.TB, configure ...func(*Config, *wire.SiteState)) *harn
 		Shards:    []*wire.Placement{nodes, nodes, nodes, nodes},
 		Control:   nodes,
 
+		LimitState:        wire.LimitState_LIMIT_NO_STANDBY,
 		DeploymentVersion: uint32(version.Latest),
 	}
 	config := Config{NodeID: 1, ShardCount: testShardCount}
@@ -59,6 +60,7 @@ func newHarness(t testing.TB, configure ...func(*Config, *wire.SiteState)) *harn
 
 func withStandbySite(_ *Config, site *wire.SiteState) {
 	site.Members = append(site.Members, &wire.Member{Id: 4, Site: "west"})
+	site.LimitState = wire.LimitState_LIMIT_ENFORCED
 }
 
 func withStandbyRole(_ *Config, site *wire.SiteState) { site.Mode.Role = wire.Role_ROLE_STANDBY }

@@ -106,7 +106,7 @@ func (a adminService) waitForStandby(ctx context.Context, timeline uint64) error
 			return err
 		case site.Timeline != timeline || site.Role != pb.SiteRole_PRIMARY:
 			return newError(fmt.Sprintf("site %q is no longer the primary of timeline %016x", site.Site, timeline))
-		case site.Standby.Cut >= begin.Begin.ReadPoint.Timestamp || site.Standby.LimitLiftedReason != "":
+		case site.Standby.Cut >= begin.Begin.ReadPoint.Timestamp || site.Standby.IsLimitLifted():
 			return nil
 		case time.Now().After(deadline):
 			return newError(cmp.Or(site.Standby.PinningCause, fmt.Sprintf("timed out after %v", timing.DismissalConfirmationTimeout)))

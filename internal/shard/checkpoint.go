@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 const (
@@ -137,10 +138,11 @@ func (c *checkpointer) getLimit(shipped kv.Timestamp) kv.Timestamp {
 	}
 	mustAdvance := c.budgets.isUnderPressure() || c.budgets.isDiskSpaceLow || c.env.Now()-c.last > timing.LiftedRetention ||
 		c.isRequested && c.site.AwaitsRedundancy
-	if len(c.site.remoteNodes) == 0 || c.site.LimitLiftedReason != "" && mustAdvance {
-		return min(kv.Timestamp(progress.GetWatermark()), c.getStreamLimit(shipped))
+	policy := c.site.GetLimitPolicy()
+	if policy == wire.LimitWithoutStandby || policy == wire.LimitLifted && mustAdvance {
+		return min(policy.GetFrontier(progress), c.getStreamLimit(shipped))
 	}
-	return kv.Timestamp(progress.GetCut())
+	return policy.GetIrrevocableTimestamp(progress)
 }
 
 // getStreamLimit keeps the commits that a standby is catching up on, until memory runs short.

@@ -43,7 +43,7 @@ type closingState struct {
 	// site's state, or change of frontier.
 	unusedCount int
 	// frontier is the cut or watermark that the site has derived from close records.
-	frontier uint64
+	frontier kv.Timestamp
 	// requested is the highest timestamp that a snapshot or a refill has had to wait for.
 	requested kv.Timestamp
 }
@@ -61,10 +61,7 @@ func (c *closingState) isPaused() bool { return c.unusedCount >= maxUnusedCloseC
 // isCloseNeeded is false while the standby or another shard has long held the frontier back.
 // This shard's closed timestamp is then above the frontier, so their return moves it without a further record.
 func (l *primaryLeader) isCloseNeeded() bool {
-	frontier := l.getProgress().GetWatermark()
-	if len(l.site.remoteNodes) > 0 && l.site.LimitLiftedReason == "" {
-		frontier = l.getProgress().GetCut()
-	}
+	frontier := l.site.GetLimitPolicy().GetFrontier(l.getProgress())
 	if frontier != l.closing.frontier || len(l.awaitingEpoch) > 0 {
 		l.closing.frontier, l.closing.unusedCount = frontier, 0
 	}

@@ -15,7 +15,7 @@ func TestReplacedStandbyReceivesNoCommits(t *testing.T) {
 	members := c.primary.state.Members
 	c.updateSite(c.primary, func(state *wire.SiteState) {
 		state.Members = append(slices.Clone(members[:3]), &wire.Member{Id: 7, Site: "west"})
-		state.Attachment, state.LimitLiftedReason = &wire.Attachment{ReplacedNodes: []uint32{4, 5, 6}}, "first copy"
+		state.Attachment, state.LimitState = &wire.Attachment{ReplacedNodes: []uint32{4, 5, 6}}, wire.LimitState_LIMIT_FIRST_COPY
 	})
 	c.advance(5 * time.Second)
 	timestamp := uint64(c.commit(newPut("after", "1")))

@@ -97,7 +97,7 @@ func (c *testCluster) requireLostKeys(site *testSite, expected ...string) {
 }
 
 func (c *testCluster) liftLimit() {
-	c.updateSite(c.primary, func(state *wire.SiteState) { state.LimitLiftedReason = "suspended" })
+	c.updateSite(c.primary, func(state *wire.SiteState) { state.LimitState = wire.LimitState_LIMIT_SUSPENDED })
 }
 
 func TestNewLeaderResumesStreamWithoutHearingFromStandby(t *testing.T) {

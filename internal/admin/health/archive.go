@@ -35,7 +35,7 @@ func GetArchiveSecondsLeft(node *pb.NodeStatus) float64 {
 
 // FindFullestArchive returns the node of a primary whose commit archive has the least time left, or nil if none has one.
 func FindFullestArchive(site *pb.SiteStatus) (fullest *pb.NodeStatus) {
-	if !isPrimary(site) || site.GetStandby().GetLimitLiftedReason() == "" {
+	if !isPrimary(site) || !site.GetStandby().IsLimitLifted() {
 		return nil
 	}
 	for _, node := range site.GetNodes() {

@@ -21,7 +21,7 @@ func isPrimary(site *pb.SiteStatus) bool { return site.GetRole() == pb.SiteRole_
 // formatSuspensionAdvice returns the end of a next step for a primary whose standby does not follow. It is empty if the limit is lifted.
 func formatSuspensionAdvice(site *pb.SiteStatus) string {
 	switch {
-	case site.GetStandby().GetLimitLiftedReason() != "":
+	case site.GetStandby().IsLimitLifted():
 		return ""
 	case site.GetLinkSilent():
 		return fmt.Sprintf("; if you are sure that site %s has not been promoted, `plimsoll standby suspend` keeps writes going, with an unbounded loss window; "+
@@ -49,7 +49,7 @@ func checkLink(site *pb.SiteStatus) (predicate, nextStep string) {
 
 func checkHighLag(site *pb.SiteStatus) (predicate, nextStep string) {
 	standby := site.GetStandby()
-	if !isPrimary(site) || lacksLeader(site) || isRefusingForLag(site) || standby.GetLimitLiftedReason() != "" || standby.GetLagMs() <= max(standby.GetLagLimitMs()/highLagDivisor, minHighLagMs) {
+	if !isPrimary(site) || lacksLeader(site) || isRefusingForLag(site) || standby.IsLimitLifted() || standby.GetLagMs() <= max(standby.GetLagLimitMs()/highLagDivisor, minHighLagMs) {
 		return "", ""
 	}
 	lag, limit := time.Duration(standby.GetLagMs())*time.Millisecond, time.Duration(standby.GetLagLimitMs())*time.Millisecond

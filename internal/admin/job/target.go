@@ -91,7 +91,7 @@ func CheckForFailover(ctx context.Context, config client.Config, timeline client
 func findUnprotectedPrimary(replies []adminclient.Reply, timeline client.TimelineID) (primary *pb.SiteStatus, _ error) {
 	for _, reply := range replies {
 		switch status := reply.Status; {
-		case status.GetRole() != pb.SiteRole_PRIMARY || status.GetStandby().GetLimitLiftedReason() == "":
+		case status.GetRole() != pb.SiteRole_PRIMARY || !status.GetStandby().IsLimitLifted():
 		case client.TimelineID(status.Timeline) != timeline && slices.Contains(status.Timelines, uint64(timeline)):
 			return nil, fmt.Errorf("a failover to site %s may have lost its last commits", status.Site)
 		// A node without a control leader may have missed the end of a suspension.

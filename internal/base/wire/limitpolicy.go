@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/jinhai-freight/plimsoll/internal/base/kv"
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
 
 // LimitPolicy is what a site's LimitState means for its commits. Only package failover, which changes that
 // state, tells the states of one policy apart. SiteState.LimitLiftedReason is for operators, and decides nothing.
@@ -28,13 +32,24 @@ func (limit LimitState) GetPolicy() LimitPolicy {
 }
 
 // GetLimitPolicy returns the site's policy. state may be nil.
-func (state *SiteState) GetLimitPolicy() LimitPolicy { return state.GetLimitState().GetPolicy() }
+func (state *SiteState) GetLimitPolicy() LimitPolicy {
+	policy := state.GetLimitState().GetPolicy()
+	if policy == LimitWithoutStandby && state.HasOtherSite() {
+		// Disks from before `standby attach` have learned of the other site, which may take over.
+		return LimitLifted
+	}
+	return policy
+}
 
 // IsLimitEnforced reports whether the site, as a primary, waits for its standby at the lag limit. state may be nil.
-func (state *SiteState) IsLimitEnforced() bool { return state.GetLimitPolicy() == LimitEnforced }
+func (state *SiteState) IsLimitEnforced() bool {
+	return state.GetLimitState().GetPolicy() == LimitEnforced
+}
 
 // HasOtherSite reports whether a second site is attached, in either role. state may be nil.
-func (state *SiteState) HasOtherSite() bool { return state.GetLimitPolicy() != LimitWithoutStandby }
+func (state *SiteState) HasOtherSite() bool {
+	return slices.ContainsFunc(state.GetMembers(), func(member *Member) bool { return member.Site != state.Site })
+}
 
 // GetIrrevocableTimestamp returns the highest timestamp that no failover can lose, or zero if that is unknown.
 // progress is nil, or a primary's progress on its current timeline.

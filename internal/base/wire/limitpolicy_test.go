@@ -38,3 +38,10 @@ func TestUnknownLimitStateIsEnforced(t *testing.T) {
 	require.True(t, (&SiteState{LimitState: 1000}).IsLimitEnforced())
 	require.True(t, (*SiteState)(nil).IsLimitEnforced())
 }
+
+func TestSiteThatLearnsOfOtherSiteHasLiftedLimit(t *testing.T) {
+	state := &SiteState{Site: "east", LimitState: LimitState_LIMIT_NO_STANDBY, Members: []*Member{{Id: 1, Site: "east"}}}
+	require.Equal(t, LimitWithoutStandby, state.GetLimitPolicy())
+	state.Members = append(state.Members, &Member{Id: 4, Site: "west"})
+	require.Equal(t, LimitLifted, state.GetLimitPolicy())
+}

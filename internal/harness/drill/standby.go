@@ -128,7 +128,7 @@ func (t *trial) liftLimit() {
 func (t *trial) waitUntilLimitEnforced() {
 	for _, node := range t.listPrimaryNodes() {
 		t.waitForStatus(node, "the return of the lag limit", func(status *pb.SiteStatus) bool {
-			return status.Role == pb.SiteRole_PRIMARY && status.Standby.GetLimitLiftedReason() == ""
+			return status.Role == pb.SiteRole_PRIMARY && !status.Standby.IsLimitLifted()
 		})
 	}
 	for index := range t.limitLifted {

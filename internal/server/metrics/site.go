@@ -67,7 +67,7 @@ func (s scrape) collectFindings(status *pb.SiteStatus) {
 func (s scrape) collectStandby(standby *pb.StandbyStatus) {
 	s.addGauge("standby_lag_seconds", "Age of the standby's visible cut.", convertMilliseconds(standby.LagMs))
 	s.addGauge("standby_lag_limit_seconds", "The configured lag limit.", convertMilliseconds(standby.LagLimitMs))
-	s.addFlag("standby_limit_lifted", "1 while the lag limit is not enforced.", standby.LimitLiftedReason != "")
+	s.addFlag("standby_limit_lifted", "1 while the lag limit is not enforced.", standby.IsLimitLifted())
 	s.addFlag("writes_refused", "1 while the lag limit refuses every write.", standby.WritesRefused)
 	s.addFlag("reads_refused", "1 while the lack of a read lease refuses every new read.", standby.ReadsRefused)
 }

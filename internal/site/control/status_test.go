@@ -80,7 +80,7 @@ func TestCanceledProcedureDoesNotStartWhenMajorityReturns(t *testing.T) {
 			// With only one other node, an entry in the survivor's log wins the election.
 			s.nodes[int(survivor.id)%len(s.nodes)].isPaused, s.drops = false, nil
 			s.advance(5 * time.Second)
-			require.Equal(t, isCanceled, s.getLeader().agent.GetState().LimitLiftedReason == "", "canceled: %t, delay: %v", isCanceled, delay)
+			require.Equal(t, isCanceled, s.getLeader().agent.GetState().IsLimitEnforced(), "canceled: %t, delay: %v", isCanceled, delay)
 		}
 	}
 }

@@ -642,8 +642,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "S1 a checkpoint passes the confirmed cut", test: "TestCheckpointDoesNotPassTheConfirmedCut",
-		original:    `kv.Timestamp(progress.GetCut())`,
-		replacement: `kv.Timestamp(progress.GetWatermark())`,
+		original:    `policy.GetIrrevocableTimestamp(progress) } // getStreamLimit`,
+		replacement: `kv.Timestamp(progress.GetWatermark()) } // getStreamLimit`,
 	},
 	{
 		name: "S1 a read below the checkpoint succeeds", test: "TestOutcomesOutliveRestartUntilTheGCThreshold",

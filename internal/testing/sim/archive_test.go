@@ -41,7 +41,7 @@ func (s *simulation) requireArchive(site string, expected bool) {
 
 // suspendAndCutLink lifts east's limit while the standby can still record that.
 func (s *simulation) suspendAndCutLink(p *process) (heal func()) {
-	s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, func(state *wire.SiteState) bool { return state.LimitLiftedReason != "" })
+	s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, func(state *wire.SiteState) bool { return !state.IsLimitEnforced() })
 	p.sleep(time.Second)
 	return s.dropMessages(isBetweenSites)
 }
@@ -139,7 +139,7 @@ func TestDiscardedArchiveReturnsWithNextSuspension(t *testing.T) {
 			s.passLiftedRetention(p)
 			s.requireArchive(east, false)
 			healLink()
-			s.waitForEast(p, "the lag limit", func(state *wire.SiteState) bool { return state.LimitLiftedReason == "" })
+			s.waitForEast(p, "the lag limit", func(state *wire.SiteState) bool { return state.IsLimitEnforced() })
 		}
 	}))
 }

@@ -57,7 +57,7 @@ func (c intactReplicaCase) checkExport(seed uint64) error {
 		s.requirePut(p, intact, common)
 		healLink := s.dropMessages(isBetweenSites)
 		if s.hasStandby() {
-			s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, func(state *wire.SiteState) bool { return state.LimitLiftedReason != "" })
+			s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, func(state *wire.SiteState) bool { return !state.IsLimitEnforced() })
 		}
 		p.sleep(time.Second)
 		backups := s.copyDisks(p, majority, false)

@@ -99,7 +99,7 @@ func (c *feedConsumer) receiveStream(i *instance, request *pb.WatchRequest) {
 		state   *wire.SiteState
 	}
 	s, loop, merger := c.sim, i.loops[actor.Gateway], feed.NewMerger(request)
-	wasLimitLifted, liftedStateCount := i.gatewayState.GetLimitLiftedReason() != "", i.liftedStateCount
+	wasLimitLifted, liftedStateCount := !i.gatewayState.IsLimitEnforced(), i.liftedStateCount
 	describeOrigin := func(state *wire.SiteState) origin {
 		return origin{
 			site: i.machine.settings.Site, timeline: s.monitor.timelines[state.GetMode().GetTimeline()],

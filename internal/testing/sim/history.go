@@ -253,7 +253,7 @@ func (s *simulation) recordAcknowledgment(c *call, commitTimestamp kv.Timestamp)
 		s.markReplacedTimelines(t)
 		s.counts["acknowledged commit"]++
 		t.isAcknowledged, t.acknowledgeClock = true, s.getClock()
-		t.wasLimitLifted = c.machine.instance.gatewayState.LimitLiftedReason != ""
+		t.wasLimitLifted = !c.machine.instance.gatewayState.IsLimitEnforced()
 	}
 }
 

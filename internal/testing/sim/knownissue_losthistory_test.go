@@ -29,7 +29,7 @@ func checkRepeatedCommit(diskKind string) error {
 		s.stopPrimary(p, false).survivor = west
 		startFromBackups(machines, diskKind, backups)
 		p.sleep(3 * time.Second)
-		s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, func(state *wire.SiteState) bool { return state.LimitLiftedReason != "" })
+		s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, func(state *wire.SiteState) bool { return !state.IsLimitEnforced() })
 		s.requirePut(p, machines[0], formatKey(paddingPrefix, 1))
 		response := s.callUnrecorded(p, machines[0], request)
 		healLink()

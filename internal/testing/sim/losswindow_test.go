@@ -30,7 +30,7 @@ func (s *simulation) requireSuccess(p *process, m *machine, request *pb.Procedur
 // requireAnnouncementRefusal returns the ID with which east refuses request.
 func (s *simulation) requireAnnouncementRefusal(p *process, request *pb.ProcedureRequest) uint64 {
 	procedure := s.runRequest(p, s.machines[0], request)
-	if procedure.GetAnnouncementId() == 0 || s.monitor.siteStates[east].LimitLiftedReason != "" {
+	if procedure.GetAnnouncementId() == 0 || !s.monitor.siteStates[east].IsLimitEnforced() {
 		s.fail("P7 loss window", "{%v} ended as {%v}, although the other site cannot know of it", request, procedure)
 	}
 	return procedure.AnnouncementId
@@ -83,7 +83,7 @@ func TestSuspensionOverLinkOpensWindowFirst(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkWindowScript(siteShape{1, 1}, func(s *simulation, p *process) {
 		s.dropMessages(func(from, to *machine, message wire.Message) bool {
-			return isBetweenSites(from, to, message) && s.monitor.siteStates[east].LimitLiftedReason != ""
+			return isBetweenSites(from, to, message) && !s.monitor.siteStates[east].IsLimitEnforced()
 		})
 		s.requireProcedure(p, s.machines[0], suspendKind)
 		s.cutLinkPastLagLimit(p)

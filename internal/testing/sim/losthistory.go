@@ -214,7 +214,7 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	}
 	hasSecondHistory := s.drawChance(0.6)
 	if hasSecondHistory {
-		s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, func(state *wire.SiteState) bool { return state.LimitLiftedReason != "" })
+		s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, func(state *wire.SiteState) bool { return !state.IsLimitEnforced() })
 		s.runWithCheckpoints(p)
 		if s.drawChance(0.4) {
 			s.returnThirdNode(p)

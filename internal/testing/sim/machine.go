@@ -241,7 +241,7 @@ func (l *loop) runBatch(eventCount int) {
 		}
 		if state, isState := event.message.(*wire.SiteState); isState && l == l.instance.loops[actor.Gateway] {
 			l.instance.gatewayState, l.instance.siteNodeCount = state, len(state.ListLocalNodes())
-			if state.LimitLiftedReason != "" {
+			if !state.IsLimitEnforced() {
 				l.instance.liftedStateCount++
 			}
 		}

@@ -155,7 +155,7 @@ func (s *simulation) observeSiteState(m *machine, state *wire.SiteState) {
 	if state.Fence.GetCause() == wire.Fence_LOST_HISTORY {
 		s.observeDivergence(m, state)
 	}
-	if state.LimitLiftedReason != "" {
+	if !state.IsLimitEnforced() {
 		t := monitor.timelines[state.Mode.Timeline]
 		t.wasLimitLifted, t.wasLiftedWithoutArchive = true, t.wasLiftedWithoutArchive || !hasCommitArchive(state)
 	}
@@ -215,7 +215,7 @@ func (s *simulation) observeInDoubt(key requestKey) {
 // checkLag runs when m acknowledges a commit of t.
 func (s *simulation) checkLag(m *machine, t *timeline, commitTimestamp kv.Timestamp) {
 	state := m.instance.gatewayState
-	if !s.hasStandby() || state.LimitLiftedReason != "" || state.Mode.Timeline != t.getID() {
+	if !s.hasStandby() || !state.IsLimitEnforced() || state.Mode.Timeline != t.getID() {
 		return
 	}
 	epochs := t.epochs

@@ -16,7 +16,7 @@ func (s *simulation) restoreDisksOfLiftedLimit(p *process, key []byte) (healLink
 	s.suspendAndCutLink(p)()
 	backups := s.copyDisks(p, machines, false)
 	s.runRequest(p, machines[0], &pb.ProcedureRequest{Kind: pb.ProcedureKind_RESUME_STANDBY})
-	s.waitForEast(p, "the lag limit", func(state *wire.SiteState) bool { return state.LimitLiftedReason == "" })
+	s.waitForEast(p, "the lag limit", func(state *wire.SiteState) bool { return state.IsLimitEnforced() })
 	s.requirePut(p, machines[0], key)
 	p.sleep(2 * time.Second)
 	healLink = s.dropMessages(isBetweenSites)

@@ -95,7 +95,7 @@ func (o *Observer) pollStatuses(ctx context.Context) {
 		start, isLifted := o.recorder.getTime(), false
 		for _, status := range o.fetchStatuses(ctx) {
 			o.recordPromotion(status)
-			isLifted = isLifted || status.GetRole() == pb.SiteRole_PRIMARY && status.Standby.GetLimitLiftedReason() != ""
+			isLifted = isLifted || status.GetRole() == pb.SiteRole_PRIMARY && status.Standby.IsLimitLifted()
 		}
 		if isLifted && !wasLifted {
 			o.limitLifted = append(o.limitLifted, checker.Interval{Start: previousStart})
