@@ -11,7 +11,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
@@ -36,12 +35,6 @@ func (r *recoverCommand) planCut(ctx context.Context, survivors []adminclient.Re
 		replicas = append(replicas, response.Replicas...)
 	}
 	obstacle := describeCutObstacle(replicas)
-	// The nodes of an earlier release do not set MaySplitTransactions.
-	if isOldVersion := version.Deployment(site.DeploymentVersion) < version.V3; isOldVersion && len(site.Shards) == 1 {
-		return "", nil
-	} else if isOldVersion || plan.MaySplitTransactions {
-		obstacle = failover.OldVersionCause
-	}
 	switch {
 	case obstacle == "":
 		return ", and all shards go back to one cut and move their later commits to the reconciliation log", nil

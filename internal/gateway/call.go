@@ -49,8 +49,6 @@ type Call struct {
 	operation operation
 	// rejection is set in place of operation if the request is invalid.
 	rejection *pb.Error
-	// isValidForOlderRelease means that rejection comes from a check that a binary without version.V3 lacks.
-	isValidForOlderRelease bool
 	// readPoint is as requested, and may be nil.
 	readPoint   *pb.ReadPoint
 	priority    callPriority
@@ -113,10 +111,7 @@ func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *
 		call.operation = nil
 	}
 	if request.GetCommit().GetRepeatable() {
-		repeatable := &repeatableCommit{site: &g.siteView, followUps: &g.followUps, sink: sink, commit: call}
-		if call.sink = repeatable; call.isValidForOlderRelease {
-			repeatable.rejected = planner.planRejectedTransaction(call, request.Commit)
-		}
+		call.sink = &repeatableCommit{site: &g.siteView, followUps: &g.followUps, sink: sink, commit: call}
 	}
 	return call
 }

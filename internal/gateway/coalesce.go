@@ -34,9 +34,6 @@ type writePlan struct {
 	writes []write
 	// steps is the result of listSteps.
 	steps []write
-	// stepsError is set if a write stands for Adds that only the steps can evaluate. It is
-	// the result before version.V3, because a leader that ignores the steps would commit that write.
-	stepsError *pb.Error
 }
 
 func (p planner) parseMutation(mutation *pb.Mutation) (write, *pb.Error) {
@@ -87,12 +84,9 @@ func coalesceWrites(writes []write) (writePlan, *pb.Error) {
 			if combined.isAdd() && combined.hasBound && !next.isAdd() {
 				return writePlan{}, newKeyError(pb.Error_INVALID_ARGUMENT, next.key, "an ADD with a minimum or maximum is followed by a PUT or DELETE of the same key")
 			}
-			if failure := combined.absorb(next); failure != wire.Failure_FAILURE_NONE {
+			if combined.absorb(next) != wire.Failure_FAILURE_NONE {
 				// The leader either refuses a step, or gives this Put its value.
 				combined.kind, combined.value, combined.hasBound = kv.Put, nil, combined.hasBound || next.hasBound
-				if plan.stepsError == nil {
-					plan.stepsError = convertFailure(failure, next.key)
-				}
 			}
 		}
 		plan.writes = append(plan.writes, combined)

@@ -5,7 +5,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -31,8 +30,6 @@ type commitOperation struct {
 	isExpired bool
 	// isBlind means that the commit has neither a condition nor a bound.
 	isBlind bool
-	// stepsError is writePlan.stepsError.
-	stepsError *pb.Error
 	// prepares is parallel to transaction.participants.
 	prepares   []wire.Prepare
 	voteShards []uint32
@@ -43,10 +40,6 @@ type commitOperation struct {
 }
 
 func (commit *commitOperation) start(s *services, call *Call) {
-	if commit.stepsError != nil && !s.site.Allows(version.V3) {
-		s.calls.finishCall(call, commit.stepsError)
-		return
-	}
 	if commit.isEarly = commit.canPrepareEarly(s, call); !commit.isEarly {
 		s.timestamps.acquireTimestamp(call)
 		return

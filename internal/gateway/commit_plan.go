@@ -22,7 +22,6 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 		return err
 	}
 	if err := p.checkJobRows(request); err != nil {
-		call.isValidForOlderRelease = true
 		return err
 	}
 	writes := make([]write, 0, 8)
@@ -49,7 +48,6 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 	}
 	copyBytes := measureRangeCopies(ranges)
 	if copyBytes > kv.MaxTransactionBytes {
-		call.isValidForOlderRelease = true
 		return newError(pb.Error_LIMIT_EXCEEDED, "the copies of read_ranges for all shards that they cover take %d bytes, and the limit is %d; "+
 			"read fewer ranges, or ranges within a hash tag", copyBytes, kv.MaxTransactionBytes)
 	}
@@ -65,7 +63,7 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 		return newError(pb.Error_INVALID_ARGUMENT, "read_keys lacks the keys of shard %d, whose direct read returned read_point", binding.Shard)
 	}
 
-	commit := &commitOperation{prepares: make([]wire.Prepare, len(shards)), voteShards: request.VoteShards, stepsError: plan.stepsError}
+	commit := &commitOperation{prepares: make([]wire.Prepare, len(shards)), voteShards: request.VoteShards}
 	commit.transaction.setParticipants(shards)
 	commit.transaction.id, commit.hasID = kv.DecodeTxnID(request.TransactionId)
 	commit.transaction.fingerprint = computeFingerprint(request)

@@ -173,7 +173,7 @@ func (c *coordinator) countVotes(t *transaction) {
 	highestVote, counts := t.summarizeVotes()
 	switch {
 	case t.failure != nil:
-		c.maybeReportFailure(t)
+		c.reportFailure(t)
 	case counts[wire.TxnState_TXN_STATE_UNKNOWN] > 0:
 		if len(c.site.GetDestroyedShards()) > 0 {
 			c.maybeReportUnresolvable(t)

@@ -36,10 +36,6 @@ func (commit *commitOperation) markLateParticipants(writes []write, shards shard
 
 // canPrepareEarly reports whether call may start at the newest known epoch.
 func (commit *commitOperation) canPrepareEarly(s *services, call *Call) bool {
-	// A gateway of version.V1 chooses the late participant of a blind commit by its own routes.
-	if commit.isBlind && (s.upgradeFetch == 0 || !s.epochs.isServed(s.upgradeFetch)) {
-		return false
-	}
 	t := &commit.transaction
 	return len(t.participants) > 1 && call.readPoint.GetTimestamp() == 0 && commit.hasID && t.id.Epoch() <= s.epochs.newest && s.epochs.isHealthy()
 }

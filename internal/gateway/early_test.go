@@ -6,7 +6,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -40,25 +39,6 @@ func TestOnlyLatePreparesWaitForFreshEpoch(t *testing.T) {
 			requireEqual(t, "Priority", late.Priority, early.Priority)
 		})
 	}
-}
-
-func TestBlindCommitIsNotEarlyBesideGatewaysOfFirstRelease(t *testing.T) {
-	h := newHarness(t, func(_ *Config, site *wire.SiteState) { site.DeploymentVersion = 0 })
-	requireEarlyPrepares := func(count int) {
-		t.Helper()
-		_, request := h.newCommit(0, 1)
-		h.submitWithoutEpoch(request)
-		takeMessages[*wire.Prepare](h, count)
-		h.answerEpochFetch()
-		h.answerEpochFetch()
-		takeMessages[*wire.Prepare](h, 2-count)
-	}
-	requireEarlyPrepares(0)
-	upgraded := h.site.CloneVT()
-	upgraded.DeploymentVersion = uint32(version.V2)
-	h.deliver(1, upgraded)
-	requireEarlyPrepares(0)
-	requireEarlyPrepares(1)
 }
 
 func TestNoEarlyPrepareWhileSequencerIsSilent(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -262,9 +261,7 @@ func (f *epochFetcher) isFetchDue(callCount int) bool {
 func (f *epochFetcher) sendRequest(usesDataLane bool) {
 	f.sendTime = f.env.Now()
 	request := &wire.EpochRequest{Sequence: f.getSequence(f.started), UsesDataLane: usesDataLane, SendWallTime: f.initialOrigin + int64(f.sendTime)}
-	if f.site.Allows(version.V3) {
-		request.UsedEpoch, request.Timeline = uint64(f.used.Epoch), f.used.Timeline
-	}
+	request.UsedEpoch, request.Timeline = uint64(f.used.Epoch), f.used.Timeline
 	placed := f.site.GetControl().GetNodes()
 	for _, node := range placed {
 		f.env.Send(kv.NodeID(node), request)
@@ -357,7 +354,7 @@ func (f *epochFetcher) answerWorkers(fetch *epochFetch, leader *wire.EpochRespon
 
 // allowsDirectReads is false while a fetch would keep the writers of the keys waiting.
 func (f *epochFetcher) allowsDirectReads() bool {
-	return f.newest != 0 && f.isHealthy() && f.site.Allows(version.V2)
+	return f.newest != 0 && f.isHealthy()
 }
 
 // isIDExpired reports whether id is too old for a first prepare. An ID expires with its

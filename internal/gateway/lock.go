@@ -8,7 +8,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -151,7 +150,7 @@ func (get *getOperation) mayKeepPreviousPoint(s *services, call *Call) bool {
 	point := get.lock.previousPoint
 	isValid := point.GetTimestamp() != 0 && point.Timeline == s.getTimeline() && kv.Timestamp(point.Timestamp).Epoch() <= s.epochs.newest
 	isFirstRequest := get.lock.phase == lockPhaseDone && call.readPoint.GetTimestamp() == 0
-	return isValid && isFirstRequest && !get.isBound && s.site.Allows(version.V2) &&
+	return isValid && isFirstRequest && !get.isBound &&
 		!slices.ContainsFunc(get.parts, func(part getPart) bool { return part.unlockedKeyCount+len(part.rangeLocks) > 0 })
 }
 

@@ -12,8 +12,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
-	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 func TestInvalidRequestsAreRefusedWithoutMessages(t *testing.T) {
@@ -64,17 +62,6 @@ func TestInvalidRequestsAreRefusedWithoutMessages(t *testing.T) {
 	} {
 		h := newHarness(t)
 		h.requireError(h.submitWithoutEpoch(test.request), test.code, test.messagePart)
-		requireEqual(t, "message count", len(h.env.Sent), 0)
-	}
-}
-
-// A leader of an earlier release ignores the steps, and would commit the Put that stands for them.
-func TestAddsThatNeedStepsAreRefusedBeforeVersion3(t *testing.T) {
-	key := []byte("k")
-	add := &pb.Mutation{Kind: pb.Mutation_ADD, Key: key, Amount: 1 << 62}
-	for messagePart, first := range map[string]*pb.Mutation{"integer": {Kind: pb.Mutation_PUT, Key: key, Value: []byte("text")}, "overflows": add} {
-		h := newHarness(t, func(_ *Config, site *wire.SiteState) { site.DeploymentVersion = uint32(version.V2) })
-		h.requireError(h.submitWithoutEpoch(&pb.Request{Commit: &pb.CommitRequest{Mutations: []*pb.Mutation{first, add}}}), pb.Error_INVALID_ARGUMENT, messagePart)
 		requireEqual(t, "message count", len(h.env.Sent), 0)
 	}
 }
@@ -142,8 +129,12 @@ func TestCoalescedMutationsMatchSequentialApplication(t *testing.T) {
 			return
 		}
 		commit := call.operation.(*commitOperation)
-		prepares, success, seen := commit.prepares, commit.stepsError == nil, map[string]bool{}
+		prepares, success, seen := commit.prepares, true, map[string]bool{}
 		for index := range prepares {
+			stepRows := maps.Clone(actual)
+			for step := range kv.Mutations(prepares[index].Steps).All() {
+				success = applyMutation(stepRows, step.Kind, step.Key, step.Payload, step.Operand()) && success
+			}
 			for mutation := range kv.Mutations(prepares[index].Mutations).All() {
 				if seen[string(mutation.Key)] || kv.ShardOfKey(mutation.Key, testShardCount) != kv.ShardID(prepares[index].Shard) {
 					generator.Fatalf("key %q is repeated or on the wrong shard", mutation.Key)

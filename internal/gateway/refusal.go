@@ -8,15 +8,12 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // A shard evaluates conditions and Adds on its latest rows, and validates only its own reads. Its
 // failure is the transaction's result only if the other shards' reads were valid, and no earlier
-// condition or Add fails there. See startFailureCheck (C9). Before version.V3, a leader may be unable
-// to answer that check. The coordinator then relies on the votes, and sends no decision until it has all, because
-// that would release the read locks, and replace the missing votes by aborts without a reason.
+// condition or Add fails there. See startFailureCheck (C9).
 
 // requestElement is a condition or a mutation.
 type requestElement struct {
@@ -105,22 +102,19 @@ func (c *coordinator) receiveRefusal(t *transaction, p *participant, vote *wire.
 	default:
 		t.recordValueFailure(vote)
 		c.stopParticipant(t, p)
-		c.maybeReportFailure(t)
+		c.reportFailure(t)
 	}
 }
 
-// maybeReportFailure finishes t, which has a value failure, once the other votes allow it. Before version.V3 it awaits
-// even the shards without reads and checks: after a no vote of one, another gateway may have released the read locks too early.
-func (c *coordinator) maybeReportFailure(t *transaction) {
+// reportFailure finishes t, which has a value failure.
+func (c *coordinator) reportFailure(t *transaction) {
 	switch _, counts := t.summarizeVotes(); {
 	case counts[wire.TxnState_TXN_STATE_FORGOTTEN] > 0:
 		c.abort(t, t.defaultFailure, nil)
 	case t.isFailureSelfContained():
 		c.decide(t, outcome{err: t.failure.err})
-	case c.site.Allows(version.V3):
+	default:
 		c.decide(t, outcome{err: markAborted(convertFailure(wire.Failure_FAILURE_NONE, nil)), uncheckedFailure: t.failure})
-	case counts[wire.TxnState_TXN_STATE_UNKNOWN] == 0:
-		c.decide(t, outcome{err: t.failure.err})
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -20,48 +18,12 @@ func (h *harness) submitPayment() (transactionKey, *reply) {
 	return key, h.submit(request)
 }
 
-func withVersion2(_ *Config, site *wire.SiteState) { site.DeploymentVersion = uint32(version.V2) }
-
 func TestValueFailureIsFinalOnlyAfterValidReads(t *testing.T) {
 	for failure, code := range map[wire.Failure]pb.Error_Code{
 		wire.Failure_FAILURE_OUT_OF_BOUNDS: pb.Error_CONDITION_FAILED,
 		wire.Failure_FAILURE_OVERFLOW:      pb.Error_INVALID_ARGUMENT,
 		wire.Failure_FAILURE_NOT_INTEGER:   pb.Error_INVALID_ARGUMENT,
 	} {
-		for name, test := range map[string]struct {
-			finish func(*harness, transactionKey)
-			code   pb.Error_Code
-		}{
-			"valid reads": {func(h *harness, key transactionKey) {
-				h.deliverVote(key, 0, prepared, 9)
-				h.deliverVote(key, 2, prepared, 9)
-			}, code},
-			"stale read": {func(h *harness, key transactionKey) {
-				h.deliverRefusal(key, 0, wire.Failure_FAILURE_CONFLICT, findKey(0))
-			}, pb.Error_CONFLICT},
-			"abort without a reason": {func(h *harness, key transactionKey) { h.deliverVote(key, 0, aborted, 0) }, pb.Error_CONFLICT},
-			"read lock released by another abort": {func(h *harness, key transactionKey) {
-				h.deliverVote(key, 0, prepared, 9)
-				h.deliverVote(key, 2, aborted, 0)
-			}, pb.Error_CONFLICT},
-			"forgotten ID": {func(h *harness, key transactionKey) {
-				h.deliverVote(key, 0, forgotten, 0)
-				h.deliverVote(key, 2, prepared, 9)
-			}, pb.Error_CONFLICT},
-			"silent shard": {func(h *harness, _ transactionKey) { h.advance(timing.PrepareTimeout) }, pb.Error_CONFLICT},
-		} {
-			t.Run(failure.String()+"/"+name, func(t *testing.T) {
-				h := newHarness(t, withVersion2)
-				key, result := h.submitPayment()
-				h.deliverRefusal(key, 1, failure, findKey(1))
-				h.deliverVote(key, 1, aborted, 0) // The answer to a repeated prepare has no reason.
-				h.requirePending(result)
-				takeMessages[*wire.Decide](h, 0)
-				test.finish(h, key)
-				h.requireError(result, test.code, "")
-				requireEqual(t, "aborted", result.Error.Aborted, true)
-			})
-		}
 		for name, test := range map[string]struct {
 			verdict *wire.Vote
 			code    pb.Error_Code
@@ -70,7 +32,7 @@ func TestValueFailureIsFinalOnlyAfterValidReads(t *testing.T) {
 			"stale read":  {&wire.Vote{Failure: wire.Failure_FAILURE_CONFLICT, Key: findKey(0)}, pb.Error_CONFLICT},
 			"no verdict":  {nil, pb.Error_CONFLICT},
 		} {
-			t.Run(failure.String()+"/version 3/"+name, func(t *testing.T) {
+			t.Run(failure.String()+"/"+name, func(t *testing.T) {
 				h := newHarness(t)
 				key, result := h.submitPayment()
 				read := h.refuseAndTakeCheck(key, failure, 2)
@@ -124,30 +86,24 @@ func TestFirstFailureInRequestOrderIsReported(t *testing.T) {
 		{refusal{0, overflow, 0}, refusal{1, overflow, 0}},
 		{refusal{1, overflow, 1}, refusal{0, overflow, 0}},
 	} {
-		for _, deploymentVersion := range []uint32{uint32(version.V2), uint32(version.V3)} {
-			h := newHarness(t, func(_ *Config, site *wire.SiteState) { site.DeploymentVersion = deploymentVersion })
-			key, request := h.newCommit()
-			for _, shard := range []kv.ShardID{1, 0, 1} {
-				request.Commit.Conditions = append(request.Commit.Conditions, &pb.Condition{Kind: pb.Condition_PRESENT, Key: findKey(shard)})
-				request.Commit.Mutations = append(request.Commit.Mutations, &pb.Mutation{Kind: pb.Mutation_ADD, Key: findKey(shard), Amount: 1})
-			}
-			key.fingerprint = computeFingerprint(request.Commit)
-			result := h.submit(request)
-			newRefusal := func(refused refusal) *wire.Vote {
-				vote := newVote(key, uint32(refused.shard), aborted, uint64(h.epoch.Timestamp())+7)
-				vote.Failure, vote.Key, vote.KeyOccurrence = refused.failure, findKey(refused.shard), refused.occurrence
-				return vote
-			}
-			h.deliver(2, newRefusal(test.later))
-			h.requirePending(result)
-			if deploymentVersion == uint32(version.V2) {
-				h.deliver(2, newRefusal(test.earlier))
-			} else {
-				read := takeMessages[*wire.Read](h, 1)[0].Message
-				requireEqual(t, "checked shard", read.Shard, uint32(test.earlier.shard))
-				h.deliver(2, &wire.ReadResult{Shard: read.Shard, RequestId: read.RequestId, Check: newRefusal(test.earlier)})
-			}
-			requireEqual(t, "key", string(result.GetError().GetKey()), string(findKey(test.earlier.shard)))
+		h := newHarness(t)
+		key, request := h.newCommit()
+		for _, shard := range []kv.ShardID{1, 0, 1} {
+			request.Commit.Conditions = append(request.Commit.Conditions, &pb.Condition{Kind: pb.Condition_PRESENT, Key: findKey(shard)})
+			request.Commit.Mutations = append(request.Commit.Mutations, &pb.Mutation{Kind: pb.Mutation_ADD, Key: findKey(shard), Amount: 1})
 		}
+		key.fingerprint = computeFingerprint(request.Commit)
+		result := h.submit(request)
+		newRefusal := func(refused refusal) *wire.Vote {
+			vote := newVote(key, uint32(refused.shard), aborted, uint64(h.epoch.Timestamp())+7)
+			vote.Failure, vote.Key, vote.KeyOccurrence = refused.failure, findKey(refused.shard), refused.occurrence
+			return vote
+		}
+		h.deliver(2, newRefusal(test.later))
+		h.requirePending(result)
+		read := takeMessages[*wire.Read](h, 1)[0].Message
+		requireEqual(t, "checked shard", read.Shard, uint32(test.earlier.shard))
+		h.deliver(2, &wire.ReadResult{Shard: read.Shard, RequestId: read.RequestId, Check: newRefusal(test.earlier)})
+		requireEqual(t, "key", string(result.GetError().GetKey()), string(findKey(test.earlier.shard)))
 	}
 }

@@ -13,18 +13,6 @@ type repeatableCommit struct {
 	followUps *list[Call]
 	sink      Sink
 	commit    *Call
-	// rejected is set if this node rejects a request that a node of an older release may have committed.
-	rejected *transaction
-}
-
-// planRejectedTransaction returns the transaction of request for its resolution, or nil if no release accepts request.
-func (p planner) planRejectedTransaction(call *Call, request *pb.CommitRequest) *transaction {
-	var resolution Call
-	if p.planResolve(&resolution, &pb.ResolveRequest{Request: request}) != nil {
-		return nil
-	}
-	call.readPoint = resolution.readPoint
-	return &resolution.operation.(*resolveOperation).transaction
 }
 
 func checkRepeatable(request *pb.CommitRequest) *pb.Error {
@@ -39,9 +27,6 @@ func (r *repeatableCommit) Reply(response *pb.Response) {
 	operation, isValid := r.commit.operation.(*commitOperation)
 	switch failure := response.Error; {
 	case failure == nil || failure.Code == pb.Error_OUTCOME_UNKNOWN:
-	case r.rejected != nil:
-		r.resolve(r.rejected, failure)
-		return
 	case !isValid || len(operation.transaction.participants) == 0:
 		// Both depend only on the request, so no other call has written anything.
 		response.Error = markAborted(failure)

@@ -1,15 +1,12 @@
 package gateway
 
 import (
-	"slices"
-	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -100,34 +97,4 @@ func TestRepeatableCommitWithoutKeysGetsFinalAnswerAfterSwitchover(t *testing.T)
 	result := h.submit(request)
 	h.requireError(result, pb.Error_SNAPSHOT_EXPIRED, "has been succeeded")
 	requireEqual(t, "aborted", result.Error.Aborted, true)
-}
-
-func TestRepeatableCommitThatOlderReleaseAcceptsIsResolvedBeforeItsRejection(t *testing.T) {
-	bound := strings.Repeat("k", kv.MaxKeyBytes-1)
-	for code, modify := range map[pb.Error_Code]func(*pb.CommitRequest){
-		pb.Error_LIMIT_EXCEEDED: func(commit *pb.CommitRequest) {
-			id, _ := kv.DecodeTxnID(commit.TransactionId)
-			commit.ReadPoint.Timestamp = uint64(id.Epoch().Timestamp())
-			commit.ReadRanges = slices.Repeat([]*pb.KeyRange{{Start: []byte(bound + "a"), End: []byte(bound + "b")}}, 2040)
-		},
-		pb.Error_PERMISSION_DENIED: func(commit *pb.CommitRequest) { commit.Mutations[0].Key = []byte(kv.FirstReleaseJobKeyPrefix + "row") },
-	} {
-		for _, state := range []wire.TxnState{committed, aborted} {
-			h := newHarness(t)
-			_, request := h.newRepeatableCommit()
-			modify(request.Commit)
-			result := h.submit(request)
-			h.requirePending(result)
-			id, _ := kv.DecodeTxnID(request.Commit.TransactionId)
-			for _, query := range actortest.Take[*wire.Query](h.env) {
-				h.deliverVote(transactionKey{id, computeFingerprint(request.Commit)}, query.Message.Shard, state, 9)
-			}
-			if state == committed {
-				requireEqual(t, "commit timestamp", result.GetCommit().GetCommitTimestamp(), 9)
-				continue
-			}
-			h.requireError(result, code, "")
-			requireEqual(t, "aborted", result.Error.Aborted, true)
-		}
-	}
 }

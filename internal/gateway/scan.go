@@ -9,7 +9,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -156,7 +155,7 @@ func (p planner) planScan(call *Call, request *pb.ScanRequest) *pb.Error {
 }
 
 func (scan *scanOperation) start(s *services, call *Call) {
-	if scan.isBound = scan.isBound && s.site.Allows(version.V2); scan.isBound {
+	if scan.isBound {
 		s.boundReadShards = s.boundReadShards.addShard(call.requests[0].shard)
 	}
 	s.timestamps.acquireTimestamp(call)

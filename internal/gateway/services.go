@@ -22,8 +22,6 @@ type services struct {
 	calls       *callTable
 	timestamps  timestampSource
 
-	// upgradeFetch, unless it is zero, began after the last gateway of version.V1 had stopped.
-	upgradeFetch fetchNumber
 	// boundReadShards has the shards of the bound reads that wait for the next fetch.
 	boundReadShards shardSet
 	// lagWaiters has the commits that wait for the lag to fall, and the snapshots that wait for the standby.

@@ -5,7 +5,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -21,9 +20,6 @@ func (g *Gateway) handleSiteState(site *wire.SiteState) {
 	g.site, g.coordinator.site, g.router.placements = site, site, site.Shards
 	g.epochs.setSite(site)
 	g.admission.setSite(site)
-	if g.upgradeFetch == 0 && site.Allows(version.V2) {
-		g.upgradeFetch = g.epochs.requestFetch()
-	}
 	if g.getTimeline() != previousTimeline || g.getRole().IsPrimary() != wasPrimary {
 		g.leaveTimeline()
 	}

@@ -7,7 +7,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -67,7 +66,7 @@ func (pin *pinOperation) resume(s *services, call *Call) {
 		s.calls.finishCall(call, newError(pb.Error_UNAVAILABLE, "the standby was stalled while the snapshot waited for it; repeat the request"))
 		return
 	}
-	pin.awaitsStandby = pin.awaitsStandby && s.site.Allows(version.V3) && !s.admission.isConfirmed(call.timestamp)
+	pin.awaitsStandby = pin.awaitsStandby && !s.admission.isConfirmed(call.timestamp)
 	if pin.awaitsStandby {
 		pin.hasWaited = true
 		s.lagWaiters.pushBack(&call.waitLink, call)
@@ -80,7 +79,7 @@ func (pin *pinOperation) resume(s *services, call *Call) {
 		request.includesFollowers = true
 		pin.send(s, request)
 	}
-	if call.readPoint.GetPinned() && s.site.Allows(version.V2) {
+	if call.readPoint.GetPinned() {
 		for _, node := range s.site.ListLocalNodes() {
 			s.env.Send(node, &wire.PinRenewal{PinId: pin.pinID, Timestamp: uint64(call.timestamp), TtlMs: pin.ttlMilliseconds})
 		}

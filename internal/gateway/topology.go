@@ -6,7 +6,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // publishedTopology is what a gateway's loop tells other goroutines of its site.
@@ -63,7 +62,7 @@ func (g *Gateway) publishTopology() {
 		if route := &g.router.routes[shard]; route.isActive {
 			topology.ShardLeaders[shard] = uint32(route.leader)
 		}
-		if g.site.Allows(version.V2) && slices.Contains(g.router.listReplicas(kv.ShardID(shard)), uint32(g.config.NodeID)) {
+		if g.site != nil && slices.Contains(g.router.listReplicas(kv.ShardID(shard)), uint32(g.config.NodeID)) {
 			topology.ReplicaShards = append(topology.ReplicaShards, uint32(shard))
 		}
 	}

@@ -28,7 +28,7 @@ func (l *primaryLeader) answerLock(received lockRequest) {
 			// The previous owner may have written only other keys, for which this read does not wait.
 			rd.at = max(rd.at, l.lastOwnerCommit)
 		}
-		if mayRelay(request, l.site.SiteState) {
+		if mayRelay(request) {
 			rd.relayedLock = request
 		}
 		rd.serveAsLeader(received.round)

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
@@ -18,9 +17,9 @@ const (
 // getArchiveStart returns the timestamp above which the archive must have every commit, or kv.MaxTimestamp.
 // That is zero until the standby has confirmed a cut to this process on this timeline, which deletes nothing.
 func (s *localShard) getArchiveStart() kv.Timestamp {
-	isAllowed := s.site.Allows(version.V3) || s.store.HasArchive()
 	isUnused := s.site.Mode != nil && (len(s.site.remoteNodes) == 0 || s.site.IsArchiveDiscarded())
-	if !isAllowed || isUnused || !s.state.Mode().Role.IsPrimary() {
+	lacksSiteState := s.site.Mode == nil
+	if lacksSiteState && !s.store.HasArchive() || isUnused || !s.state.Mode().Role.IsPrimary() {
 		return kv.MaxTimestamp
 	}
 	return kv.Timestamp(s.getProgress().GetCut())

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
@@ -19,11 +18,9 @@ const archivedRowCount = 3000
 
 // writeWithoutStandby checkpoints commits that the standby lacks, and returns their keys in commit
 // order. An export of rows would have each key once, in key order.
-func writeWithoutStandby(t *testing.T, deployment version.Deployment) (c *testCluster, keys []string) {
+func writeWithoutStandby(t *testing.T, hasArchive bool) (c *testCluster, keys []string) {
 	c = newCluster(t, 1)
-	for _, site := range []*testSite{c.primary, c.standby} {
-		c.updateSite(site, func(state *wire.SiteState) { state.DeploymentVersion = uint32(deployment) })
-	}
+	c.setArchiveDiscarded(!hasArchive)
 	c.commit(newPut("kept", "1"), newPut("twice", "1"))
 	c.advance(time.Second)
 	c.crash(c.getNode(4))
@@ -38,6 +35,14 @@ func writeWithoutStandby(t *testing.T, deployment version.Deployment) (c *testCl
 		keys = append(keys, fmt.Sprintf("row/%05d", index))
 	}
 	return c, append(keys, "twice")
+}
+
+func (c *testCluster) setArchiveDiscarded(isDiscarded bool) {
+	c.updateSite(c.primary, func(state *wire.SiteState) {
+		if state.DiscardedArchiveTimeline = 0; isDiscarded {
+			state.DiscardedArchiveTimeline = state.Mode.Timeline
+		}
+	})
 }
 
 // promoteStandby leaves the old primary with stale bases.
@@ -83,7 +88,7 @@ func TestArchivedCommitsAreExportedWhole(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, expected := writeWithoutStandby(t, version.V3)
+			c, expected := writeWithoutStandby(t, true)
 			c.truncateLogs()
 			disturb(c)
 			c.promoteStandby()
@@ -102,7 +107,7 @@ func TestArchivedCommitsAreExportedWhole(t *testing.T) {
 
 func TestCommitsWithoutArchiveAreExportedFromLog(t *testing.T) {
 	t.Parallel()
-	c, expected := writeWithoutStandby(t, version.V2)
+	c, expected := writeWithoutStandby(t, false)
 	c.requireNoArchive(c.primary.nodes...)
 	c.promoteStandby()
 	keys, _ := c.collectLostRows()
@@ -111,8 +116,8 @@ func TestCommitsWithoutArchiveAreExportedFromLog(t *testing.T) {
 
 func TestArchiveWithLateStartIsExportedWithRows(t *testing.T) {
 	t.Parallel()
-	c, _ := writeWithoutStandby(t, version.V2)
-	c.updateSite(c.primary, func(state *wire.SiteState) { state.DeploymentVersion = uint32(version.V3) })
+	c, _ := writeWithoutStandby(t, false)
+	c.setArchiveDiscarded(false)
 	c.commit(newPut("archived", "1"), newDelete("kept"))
 	c.commit(newAdd("counter", kv.Operand{Amount: 1, Maximum: 1}))
 	c.advance(12 * time.Minute)
@@ -126,7 +131,7 @@ func TestArchiveWithLateStartIsExportedWithRows(t *testing.T) {
 
 func TestArchiveEndsWhenStandbyHasItsCommits(t *testing.T) {
 	t.Parallel()
-	c, _ := writeWithoutStandby(t, version.V3)
+	c, _ := writeWithoutStandby(t, true)
 	require.False(t, slices.ContainsFunc(c.primary.nodes, func(n *testNode) bool { return n.stats.ArchiveBytes.Load() < archivedRowCount*rowBytes }))
 	c.start(c.getNode(4))
 	c.advance(20 * time.Second)
@@ -135,7 +140,7 @@ func TestArchiveEndsWhenStandbyHasItsCommits(t *testing.T) {
 
 func TestDiscardedArchiveIsDeletedAtOnce(t *testing.T) {
 	t.Parallel()
-	c, _ := writeWithoutStandby(t, version.V3)
+	c, _ := writeWithoutStandby(t, true)
 	c.updateSite(c.primary, func(state *wire.SiteState) { state.DiscardedArchiveTimeline = state.Mode.Timeline })
 	c.advance(time.Second)
 	c.requireNoArchive(c.primary.nodes...)
@@ -155,7 +160,7 @@ func (c *testCluster) countSegments(n *testNode) int {
 
 func TestExportedArchiveIsDeletedIfRowDiffNeedsItsSpace(t *testing.T) {
 	t.Parallel()
-	c, expected := writeWithoutStandby(t, version.V3)
+	c, expected := writeWithoutStandby(t, true)
 	c.promoteStandby()
 	leader := c.waitForLeader(c.standby)
 	setSpareBytes := func(spareBytes uint64) {
@@ -192,7 +197,7 @@ func TestExportedArchiveIsDeletedIfRowDiffNeedsItsSpace(t *testing.T) {
 
 func TestMovedReplicaWithSnapshotDeletesItsArchive(t *testing.T) {
 	t.Parallel()
-	c, _ := writeWithoutStandby(t, version.V3)
+	c, _ := writeWithoutStandby(t, true)
 	former := c.getNode(3)
 	pin := c.pinValue("pinned", former)
 	c.advance(2 * time.Second)
@@ -207,7 +212,7 @@ func TestMovedReplicaWithSnapshotDeletesItsArchive(t *testing.T) {
 
 func TestIntactReplicaExportsIfPreferredOnesAreDamaged(t *testing.T) {
 	t.Parallel()
-	c, expected := writeWithoutStandby(t, version.V3)
+	c, expected := writeWithoutStandby(t, true)
 	c.truncateLogs()
 	c.damageArchives(c.primary.nodes[:2]...)
 	c.promoteStandby()
@@ -224,7 +229,7 @@ func TestIntactReplicaExportsIfPreferredOnesAreDamaged(t *testing.T) {
 
 func TestNodeStopsIfEveryArchiveIsDamaged(t *testing.T) {
 	t.Parallel()
-	c, _ := writeWithoutStandby(t, version.V3)
+	c, _ := writeWithoutStandby(t, true)
 	c.damageArchives(c.primary.nodes...)
 	defer func() {
 		err, _ := recover().(error)

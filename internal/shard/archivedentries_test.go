@@ -16,7 +16,7 @@ const entryKey = kv.ReconciliationKeyPrefix + "entry"
 
 // exportReconciliationCommits commits each of mutations as the reconciliation log does, and returns the keys that a fork below the checkpoint exports.
 func exportReconciliationCommits(t *testing.T, hasArchive bool, mutations ...kv.Mutation) []string {
-	c := newClusterAtVersion3(t)
+	c := newCluster(t, 1)
 	if !hasArchive {
 		c.updateSite(c.primary, func(state *wire.SiteState) { state.DiscardedArchiveTimeline = state.Mode.Timeline })
 	}

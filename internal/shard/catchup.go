@@ -10,8 +10,8 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
@@ -178,7 +178,7 @@ func (i *importer) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) 
 			c.initialPosition, c.wallTimes = response.InitialPosition.CloneVT(), response.WallTimes.CloneVT()
 			if response.Sequence == 1 {
 				c.sourceHistory = response.History
-				c.target.LimitCommonTimestamp(i.site.findProvenTimestamp(history, response.History))
+				c.target.LimitCommonTimestamp(incarnation.FindCommonTimestamp(history, response.History))
 			}
 			if c.refill != nil {
 				c.refill.rowsTimestamp = c.target.Timestamp()
@@ -195,7 +195,7 @@ func (i *importer) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) 
 // source must be alive. A voter has no other source than its leader. For the others, each stall doubles the next timeout.
 func (i *importer) mayWaitForSource(c *catchUp, source kv.NodeID) bool {
 	if c.refill != nil {
-		return i.scratch.Version >= version.V2 && c.refill.isSource(source)
+		return c.refill.isSource(source)
 	}
 	leader, isBehindLog := i.raft.Snapshot.GetSource()
 	isOnlySource := isBehindLog && source == leader && i.raft.Snapshot.IsNeededAsVoter()

@@ -16,7 +16,7 @@ import (
 // exportAfterRollback returns the keys that a restored primary exports, after it has merged its commits into its tables
 // and rolled back to the standby's history. Both histories have the commit of shared.
 func exportAfterRollback(t *testing.T, shared kv.Mutation, hasArchive bool) []string {
-	c := newClusterAtVersion3(t)
+	c := newCluster(t, 1)
 	if !hasArchive {
 		c.updateSite(c.primary, func(state *wire.SiteState) { state.DiscardedArchiveTimeline = state.Mode.Timeline })
 	}

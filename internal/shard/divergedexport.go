@@ -7,7 +7,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changehistory"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
@@ -50,7 +49,7 @@ type divergedExport struct {
 
 // mayExportDiverged reports whether the replica can have the last copy of a commit. That depends on its own role, not on its site's.
 func (s *localShard) mayExportDiverged() bool {
-	return s.site.Allows(version.V3) && (s.hasPrimaryCommits() || len(s.state.LostBatches()) > 0)
+	return s.hasPrimaryCommits() || len(s.state.LostBatches()) > 0
 }
 
 // hasPrimaryCommits is false for a standby's replica, whose store is a copy of the other site's.

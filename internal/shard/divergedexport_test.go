@@ -50,7 +50,7 @@ func (c *testCluster) describeLostCommits() (descriptions []string) {
 func TestDivergedReplicaExportsUnappliedCommitAsUncertain(t *testing.T) {
 	t.Parallel()
 	for _, isAcknowledged := range []bool{true, false} {
-		c := newClusterAtVersion3(t)
+		c := newCluster(t, 1)
 		c.rollBackMajority(func() {
 			c.commit(newPut("applied", "1"))
 			if isAcknowledged {
@@ -72,7 +72,7 @@ func TestDivergedReplicaExportsItsCommitsAfterSwitchover(t *testing.T) {
 	for _, finalNodes := range [][]uint32{{2, 3}, {2, 3, 1}} {
 		t.Run(fmt.Sprint(finalNodes), func(t *testing.T) {
 			t.Parallel()
-			c := newClusterAtVersion3(t)
+			c := newCluster(t, 1)
 			c.rollBackMajority(func() {
 				c.commit(newPut("order", "1"))
 				c.advance(time.Second)
@@ -107,7 +107,7 @@ func TestDivergedReplicaExportsItsLostBatches(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newClusterAtVersion3(t)
+			c := newCluster(t, 1)
 			c.rollBackMajority(func() {
 				c.commit(newPut("order", "1"))
 				fork(c)
@@ -125,7 +125,7 @@ func TestDivergedReplicaExportsItsLostBatches(t *testing.T) {
 // The rolled-back majority has every entry that node 1 knows to be committed, so Raft overwrites the next one.
 func TestOnlyUnappliedCommitSurvivesRolledBackMajority(t *testing.T) {
 	t.Parallel()
-	c := newClusterAtVersion3(t)
+	c := newCluster(t, 1)
 	c.rollBackMajority(func() { c.commit(newPut("only", "1")) })
 	var err error
 	if exported := c.describeLostCommits(); len(exported) != 1 {
@@ -137,7 +137,7 @@ func TestOnlyUnappliedCommitSurvivesRolledBackMajority(t *testing.T) {
 // With OutcomeUnknown, the collector would take the prepare for possibly live, and no other shard's decision could complete its entry.
 func TestDivergedReplicaExportsUndecidedPrepareAsUncertain(t *testing.T) {
 	t.Parallel()
-	c := newClusterAtVersion3(t)
+	c := newCluster(t, 1)
 	c.rollBackMajority(func() {
 		c.requireVote(c.requestVote(c.newCrossShardPrepare(newPut("in-doubt", "1"))), prepared, noFailure)
 		c.advance(time.Second)
@@ -149,7 +149,7 @@ func TestDivergedReplicaExportsUndecidedPrepareAsUncertain(t *testing.T) {
 func TestDivergedReplicaWithoutCommonIncarnationExportsItsRows(t *testing.T) {
 	t.Parallel()
 	const leaderChangeCount = 1100
-	c := newClusterAtVersion3(t)
+	c := newCluster(t, 1)
 	c.rollBackMajority(func() {
 		c.liftLimit()
 		c.commit(newPut("order", "1"))

@@ -3,7 +3,6 @@ package shard
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -73,7 +72,7 @@ func (r *replica) spoolDivergedExport(from kv.NodeID, request *wire.DivergedExpo
 }
 
 func (s *localShard) acceptsDivergedExport(from kv.NodeID) bool {
-	return s.site.Allows(version.V3) && !s.state.IsStale() && s.site.FindMember(uint32(from)).GetSite() == s.site.Site
+	return !s.state.IsStale() && s.site.FindMember(uint32(from)).GetSite() == s.site.Site
 }
 
 // resolveDivergedBatch returns what the collector gets for lost, which has an Origin. It returns nil

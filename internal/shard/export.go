@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
 )
@@ -62,7 +63,7 @@ func (e *exporter) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) 
 	}
 	e.requestClose(at)
 	if !e.state.Mode().Role.IsPrimary() || !e.isOnTimeline(request.Timeline) || e.state.Applied() < at ||
-		e.isShippingHeld() || request.History.GetEnd() > history.End || !e.site.isCommonHistory(request.History, history) {
+		e.isShippingHeld() || request.History.GetEnd() > history.End || !incarnation.IsPrefix(request.History, history) {
 		return rowdiff.Offer{}, false
 	}
 	if e.refillPin.isAt(requested) {

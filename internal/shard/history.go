@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 )
@@ -10,17 +9,16 @@ import (
 func (s *localShard) newIncarnation() *wire.Incarnation {
 	checkpoint := uint64(s.state.GetUnloggedCheckpoint())
 	return &wire.Incarnation{
-		Id: s.env.Random() | 1, Site: s.site.Site, IsAlwaysRecorded: s.site.Allows(version.V2), CheckpointTimestamp: checkpoint,
-		LeaderNode: uint32(s.site.self), LastVote: uint64(s.state.GetLastVote()), AwaitsRestoreCheck: s.site.awaitsRestoreCheck(),
-		HasDigest: s.site.Allows(version.V3),
+		Id: s.env.Random() | 1, Site: s.site.Site, IsAlwaysRecorded: true, CheckpointTimestamp: checkpoint,
+		LeaderNode: uint32(s.site.self), LastVote: uint64(s.state.GetLastVote()), AwaitsRestoreCheck: s.site.hasUncheckedRestore,
+		HasDigest: true,
 	}
 }
 
-// maybeBeginIncarnation appends a primary leader's first record, and another when the deployment version rises (H1),
-// or the wait for the check of restored disks begins or ends (H10).
+// maybeBeginIncarnation appends a primary leader's first record (H1), and another when
+// the wait for the check of restored disks begins or ends (H10).
 func (l *primaryLeader) maybeBeginIncarnation() {
-	isDue := l.incarnation == nil || l.site.Allows(version.V2) && !l.incarnation.IsAlwaysRecorded ||
-		l.incarnation.AwaitsRestoreCheck != l.site.awaitsRestoreCheck() || l.site.Allows(version.V3) && !l.incarnation.HasDigest
+	isDue := l.incarnation == nil || l.incarnation.AwaitsRestoreCheck != l.site.hasUncheckedRestore
 	if isDue && !l.isForking() {
 		l.incarnation = l.newIncarnation()
 		l.appendRecords().AddIncarnation(l.incarnation, l.state.DescribeHistory(0, kv.MaxTimestamp).Incarnations)
@@ -58,11 +56,11 @@ func (l *leader) HasApplied(index uint64) bool { return l.raft.AppliedPosition()
 func (l *standbyLeader) receiveHistoryMismatch(mismatch *wire.HistoryMismatch) {
 	// The plan must describe the state to which its record is applied.
 	isLogApplied := l.entry.Len() == 0 && l.raft.UnappliedCount() == 0
-	if !isLogApplied || !l.isInRole(wire.Role_ROLE_STANDBY) || mismatch.Timeline != l.mode.Timeline || !l.site.Allows(version.V2) {
+	if !isLogApplied || !l.isInRole(wire.Role_ROLE_STANDBY) || mismatch.Timeline != l.mode.Timeline {
 		return
 	}
 	own := l.state.GetHistory()
-	if own.End > mismatch.History.GetEnd() || l.site.isCommonHistory(own, mismatch.History) {
+	if own.End > mismatch.History.GetEnd() || incarnation.IsPrefix(own, mismatch.History) {
 		return
 	}
 	rollback := incarnation.PlanRollback(l.site.Site, own, mismatch.History)

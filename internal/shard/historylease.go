@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -11,7 +10,7 @@ import (
 // lacks (H11). That majority issues the timestamps and IDs of the lost history again, so the request does not show it.
 func (r *replica) mayAnswerFromLostHistory(message wire.Message) bool {
 	isValid, renewedAt := r.raft.GetHistoryLease()
-	if isValid || !r.state.Mode().Role.IsPrimary() || !r.site.Allows(version.V3) {
+	if isValid || !r.state.Mode().Role.IsPrimary() {
 		return false
 	}
 	// A snapshot that was opened under the lease belongs to this replica's history, and stays readable without a majority.

@@ -63,7 +63,7 @@ func TestVoterThatDivergedUnderEqualTermIsRebuilt(t *testing.T) {
 // newResumedCluster lets a primary continue from a memory snapshot that lacks a commit of its standby, which is left isolated.
 // runIsolated precedes the primary's own commit.
 func newResumedCluster(t *testing.T, runIsolated func(*testCluster)) (resumed *testCluster, standbyCut uint64) {
-	original, resumed := newClusterAtVersion3(t), newClusterAtVersion3(t)
+	original, resumed := newCluster(t, 1), newCluster(t, 1)
 	original.advance(time.Second)
 	original.commit(newPut("order", "accepted"))
 	original.advance(time.Second)
@@ -130,7 +130,7 @@ func TestResumedPrimaryExportsItsCommitBelowTheFork(t *testing.T) {
 // The standby's acknowledgments are lost, and the primary still streams.
 func TestStandbyRefusesBatchOfResumedPrimary(t *testing.T) {
 	t.Parallel()
-	original, resumed := newClusterAtVersion3(t), newClusterAtVersion3(t)
+	original, resumed := newCluster(t, 1), newCluster(t, 1)
 	original.advance(time.Second)
 	resumed.advance(time.Second)
 	original.commit(newPut("order", "accepted"))

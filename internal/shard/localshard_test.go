@@ -6,7 +6,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -29,7 +28,7 @@ func newTestShard(t *testing.T) (*localShard, *actortest.Env) {
 // newTestSite returns node 1's view of a primary whose node 3 is dead.
 func newTestSite() *siteView {
 	return &siteView{
-		SiteState: &wire.SiteState{Mode: &wire.Mode{Role: wire.Role_ROLE_PRIMARY}, DeploymentVersion: uint32(version.V2)},
+		SiteState: &wire.SiteState{Mode: &wire.Mode{Role: wire.Role_ROLE_PRIMARY}},
 		self:      1, progress: &wire.SiteProgress{}, isDead: func(node kv.NodeID) bool { return node == 3 },
 	}
 }

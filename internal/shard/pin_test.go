@@ -9,7 +9,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
@@ -21,9 +20,6 @@ const expired = wire.Failure_FAILURE_EXPIRED
 
 func newClusterWithDurablePins(t *testing.T) *testCluster {
 	c := newCluster(t, 1)
-	for _, site := range []*testSite{c.primary, c.standby} {
-		c.updateSite(site, func(state *wire.SiteState) { state.DeploymentVersion = uint32(version.V2) })
-	}
 	c.advance(time.Second)
 	return c
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
@@ -41,7 +40,7 @@ func formatPinsKey(worker actor.ID) string { return fmt.Sprintf("pins/%d", worke
 // save writes the pins to the log's metadata if they have changed. A renewal
 // writes nothing, because a restart gives every pin its whole TTL again.
 func (s *pinStore) save() {
-	if !s.isChanged || !s.site.Allows(version.V2) {
+	if !s.isChanged {
 		return
 	}
 	s.isChanged = false

@@ -63,6 +63,7 @@ func TestPrimaryRecoversQuorumOnlyOnOperatorsOrder(t *testing.T) {
 		c.send(c.getNode(id), &wire.QuorumRecoveryOrder{LostNodes: []uint32{2}})
 	}
 	c.waitForVoters(c.primary, 1, 3)
+	c.forkPrimary(77, kv.Timestamp(c.waitForLeader(c.primary).report.GetRecoveredUpTo()))
 	c.requireValue("key", "1")
 }
 

@@ -86,13 +86,14 @@ func TestStalledDiffFreesLogAndSlowDiffJoinsIt(t *testing.T) {
 		}
 	}
 	var responseCount, lostCount int
-	isLost := func() bool { return true }
+	isLost := func(*wire.DiffResponse) bool { return true }
 	c.drops = func(_ *testNode, message wire.Message) bool {
-		if _, isResponse := message.(*wire.DiffResponse); !isResponse {
+		response, isResponse := message.(*wire.DiffResponse)
+		if !isResponse {
 			return false
 		}
 		responseCount++
-		return isLost()
+		return isLost(response)
 	}
 
 	leader := c.waitForLeader(c.primary)
@@ -104,9 +105,12 @@ func TestStalledDiffFreesLogAndSlowDiffJoinsIt(t *testing.T) {
 	}
 
 	// Each part now takes 7 seconds, in which the leader writes and checkpoints.
-	isLost = func() bool {
+	isLost = func(response *wire.DiffResponse) bool {
+		if len(response.Body) == 0 {
+			return false
+		}
 		lostCount++
-		return lostCount%4 != 0
+		return lostCount%8 != 0
 	}
 	missedRowCount := rowCount
 	writeAndCompact(60)

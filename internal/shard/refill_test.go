@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -88,9 +87,6 @@ func TestRefillAfterRestartOfPrimaryReportsLaterRowsAndFollowsNextRound(t *testi
 // stageRefillAndLosePrimary leaves a standby of the latest version with a staged diff, and returns its leader.
 func stageRefillAndLosePrimary(t *testing.T, standbyReplicaCount int) (*testCluster, *testNode) {
 	c := newCluster(t, standbyReplicaCount)
-	for _, site := range []*testSite{c.primary, c.standby} {
-		c.updateSite(site, func(state *wire.SiteState) { state.DeploymentVersion = uint32(version.V3) })
-	}
 	c.beginDelayedRound()
 	c.waitForStagedRefill()
 	for _, n := range c.primary.nodes {

@@ -6,15 +6,11 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 func newClusterOfVersion3(t *testing.T, standbyReplicaCount int) *testCluster {
 	c := newCluster(t, standbyReplicaCount)
-	for _, site := range []*testSite{c.primary, c.standby} {
-		c.updateSite(site, func(state *wire.SiteState) { state.DeploymentVersion = uint32(version.V3) })
-	}
 	return c
 }
 

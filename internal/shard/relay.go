@@ -7,7 +7,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -25,8 +24,8 @@ const (
 
 // mayRelay reports whether the read of lock may be a relayed one. A request with several locks must
 // end at its gateway first, where a wound would otherwise release them under the running transaction.
-func mayRelay(lock *wire.Lock, site *wire.SiteState) bool {
-	return lock.Relay != nil && !lock.HoldsLocks && lock.Read.FetchSequence != 0 && !lock.Read.ReadPendingWrites && site.Allows(version.V2)
+func mayRelay(lock *wire.Lock) bool {
+	return lock.Relay != nil && !lock.HoldsLocks && lock.Read.FetchSequence != 0 && !lock.Read.ReadPendingWrites
 }
 
 // relayedReads holds a leader's finished reads until their pending writes have committed. The zero value is empty.

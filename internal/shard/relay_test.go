@@ -5,14 +5,12 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // startRelayedRead queues owner 2 for "key", and lets owner 1 write it while nothing is replicated.
-func startRelayedRead(t *testing.T, deployment version.Deployment) (*testCluster, *testNode, *wire.Lock) {
+func startRelayedRead(t *testing.T) (*testCluster, *testNode, *wire.Lock) {
 	c, leader := startWithQueue(t, 1)
-	c.updateSite(c.primary, func(state *wire.SiteState) { state.DeploymentVersion = uint32(deployment) })
 	lock := &wire.Lock{Owner: 2, Priority: 20, Read: c.announceRead(leader), Relay: &plimsollv1.RelayAddress{Id: 7}}
 	c.lockKey(leader, lock)
 	c.dropReplication()
@@ -24,7 +22,7 @@ func startRelayedRead(t *testing.T, deployment version.Deployment) (*testCluster
 }
 
 func TestRelayedReadNeedsSyncedEntryOnMajority(t *testing.T) {
-	c, _, _ := startRelayedRead(t, version.V2)
+	c, _, _ := startRelayedRead(t)
 	if len(c.relayed) != 1 || c.relayed[0].IsProvenBy(c.relayed) {
 		t.Fatalf("got the copies %v before the replication, expected only the leader's, which proves nothing", c.relayed)
 	}
@@ -39,15 +37,9 @@ func TestRelayedReadNeedsSyncedEntryOnMajority(t *testing.T) {
 }
 
 func TestRepeatedLockDoesNotOutliveRelayedOwner(t *testing.T) {
-	c, leader, lock := startRelayedRead(t, version.V2)
+	c, leader, lock := startRelayedRead(t)
 	c.unlockKey(leader, 2)
 	c.send(leader, lock)
 	c.lockKey(leader, &wire.Lock{Owner: 3, Priority: 30})
 	c.requireLockAnswer(3, noFailure)
-}
-
-func TestNoReadIsRelayedBeforeUpgrade(t *testing.T) {
-	if c, _, _ := startRelayedRead(t, version.V1); len(c.relayed) > 0 {
-		t.Fatalf("got the copies %v, expected none", c.relayed)
-	}
 }

@@ -78,7 +78,7 @@ func (r *replica) getRoleProgress() roleProgress {
 	if l := r.primary; l != nil {
 		return roleProgress{inDoubtCount: uint32(l.transactions.countResolvable()), historyCheck: l.shipper.getHistoryVerdict(), historyChallenge: l.shipper.fencingTokens.GetAnsweredChallenge()}
 	}
-	return roleProgress{historyCheck: wire.HistoryCheck_HISTORY_ASSUMED, refill: r.standby.getRefillProgress(r.imports.catchUp)}
+	return roleProgress{refill: r.standby.getRefillProgress(r.imports.catchUp)}
 }
 
 func (r *replica) isReportDue() bool {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -32,9 +31,6 @@ func (r *replica) isAtUnconfirmedFork() bool {
 	mode := r.state.Mode()
 	return mode.Role.IsStandby() && mode.ForkTimestamp != 0 && uint64(r.state.ResolvedTimestamp()) == mode.ForkTimestamp
 }
-
-// awaitsRestoreCheck returns wire.Incarnation.AwaitsRestoreCheck for a leader on this node.
-func (s *siteView) awaitsRestoreCheck() bool { return s.hasUncheckedRestore && s.Allows(version.V3) }
 
 // restoreChecksum caches the checksum of the commits in (after, lastCommit], which takes a pass over the delta.
 type restoreChecksum struct {

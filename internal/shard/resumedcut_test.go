@@ -9,16 +9,12 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 func newTwoShardCluster(t *testing.T) *testCluster {
 	c := newClusterWithShards(t, 1, 2)
-	for _, site := range []*testSite{c.standby, c.primary} {
-		c.updateSite(site, func(state *wire.SiteState) { state.DeploymentVersion = uint32(version.V3) })
-	}
 	c.advance(time.Second)
 	// The harness derives the cut from shard 0 alone.
 	c.isCutFrozen = true

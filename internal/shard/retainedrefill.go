@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
@@ -20,7 +19,7 @@ var errRefillObsolete = errors.New("the shard no longer needs the staged rows")
 // stageRefill is called once the fetch is complete. A stale shard has no cut to preserve.
 func (i *importer) stageRefill(c *catchUp) {
 	c.refill.rowsTimestamp, c.refill.outcomes = c.target.Timestamp(), shardstate.DecodeRefillOutcomes(c.target.Meta())
-	if i.state.IsStale() || !i.site.Allows(version.V3) {
+	if i.state.IsStale() {
 		c.refill.phase = refillStaged
 		return
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
@@ -17,19 +16,17 @@ const maxBlockedVoterCount = 4
 
 // addRecoveryRecords adds what a primary's replica logs first when it becomes the only voter of its group.
 func (s *localShard) addRecoveryRecords(entry *shardstate.EntryBuilder) {
-	if s.site.Allows(version.V3) {
-		descendants, _ := wire.ListDescendants(s.site.Timelines, s.state.Mode().Timeline)
-		record := &wire.Recovery{Timeline: s.site.Mode.Timeline, CommittedUpTo: uint64(s.getCompleteTimestamp()), MissedFork: uint64(wire.FindLowestFork(descendants))}
-		record.LastCommittedVote = uint64(s.state.GetLastVote())
-		if s.state.Mode().Version == 0 {
-			// A replica that has applied nothing has no timeline yet.
-			record.MissedFork = uint64(wire.FindLowestFork(s.site.Timelines[1:]))
-		}
-		if voters := s.raft.AppliedPosition().Voters; len(voters) <= maxBlockedVoterCount && slices.Contains(voters, s.raft.ID()) {
-			record.BlockingVoter = uint32(s.site.self)
-		}
-		entry.AddRecovery(record)
+	descendants, _ := wire.ListDescendants(s.site.Timelines, s.state.Mode().Timeline)
+	record := &wire.Recovery{Timeline: s.site.Mode.Timeline, CommittedUpTo: uint64(s.getCompleteTimestamp()), MissedFork: uint64(wire.FindLowestFork(descendants))}
+	record.LastCommittedVote = uint64(s.state.GetLastVote())
+	if s.state.Mode().Version == 0 {
+		// A replica that has applied nothing has no timeline yet.
+		record.MissedFork = uint64(wire.FindLowestFork(s.site.Timelines[1:]))
 	}
+	if voters := s.raft.AppliedPosition().Voters; len(voters) <= maxBlockedVoterCount && slices.Contains(voters, s.raft.ID()) {
+		record.BlockingVoter = uint32(s.site.self)
+	}
+	entry.AddRecovery(record)
 	recovered := s.newIncarnation()
 	// The survivor has not applied the end of its log, so it does not know its last vote.
 	recovered.FollowsRecovery, recovered.LeaderNode, recovered.LastVote = true, 0, 0

@@ -7,17 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
-
-func newClusterAtVersion3(t *testing.T) *testCluster {
-	c := newCluster(t, 1)
-	for _, site := range []*testSite{c.standby, c.primary} {
-		c.updateSite(site, func(state *wire.SiteState) { state.DeploymentVersion = uint32(version.V3) })
-	}
-	return c
-}
 
 // recoverFrom wipes the other replicas of the primary, and returns the timestamp up to which survivor then claims every commit.
 func (c *testCluster) recoverFrom(survivor *testNode) kv.Timestamp {
@@ -43,7 +34,7 @@ func (c *testCluster) forkPrimary(timeline uint64, fork kv.Timestamp) {
 }
 
 func TestRecoveredShardAnswersNothingUntilAForkBelowItsLoss(t *testing.T) {
-	c := newClusterAtVersion3(t)
+	c := newCluster(t, 1)
 	c.commit(newPut("key", "1"))
 	c.advance(time.Second)
 	survivor := c.getNode(3)
@@ -75,7 +66,7 @@ func TestRecoveredShardAnswersNothingUntilAForkBelowItsLoss(t *testing.T) {
 
 // The leader is paused while its successor commits. It then logs a close record above that commit, and survives alone.
 func TestRecoveryDistrustsUncommittedCloseOfDeposedLeader(t *testing.T) {
-	c := newClusterAtVersion3(t)
+	c := newCluster(t, 1)
 	survivor := c.waitForLeader(c.primary)
 	worker := survivor.worker
 	survivor.worker = nil

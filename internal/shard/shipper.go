@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
@@ -67,19 +66,19 @@ func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 	}
 	primary := changestream.Primary{
 		History: history, ForkTimestamp: kv.Timestamp(s.state.Mode().ForkTimestamp),
-		RequiresProof: s.site.requiresHistoryProof(), IsShippingHeld: s.isSiteUnchecked(),
+		IsShippingHeld: s.isSiteUnchecked(),
 	}
 	if ack.FullHistory != nil && s.state.Mode().Role == wire.Role_ROLE_FENCED_PRIMARY {
 		s.commonHistory = incarnation.DescribeCommonHistory(ack.FullHistory, primary.History, s.state.GetLastVote())
 	}
-	switch verdict := s.historyChecker.CheckAck(ack, primary); {
-	case verdict == wire.HistoryCheck_HISTORY_PROVEN, verdict == wire.HistoryCheck_HISTORY_ASSUMED:
+	switch s.historyChecker.CheckAck(ack, primary) {
+	case wire.HistoryCheck_HISTORY_PROVEN:
 		s.fencingTokens.ReceiveToken(ack.FencingToken)
 		s.recordAcceptedAck(ack, primary.History)
 		s.sender.ReceiveAck(subscriber, ack)
-	case verdict == wire.HistoryCheck_HISTORY_LOST:
+	case wire.HistoryCheck_HISTORY_LOST:
 		s.divergedTimeline = ack.Timeline
-	case verdict == wire.HistoryCheck_HISTORY_DIVERGED && s.site.Allows(version.V2):
+	case wire.HistoryCheck_HISTORY_DIVERGED:
 		s.env.Send(subscriber, &wire.HistoryMismatch{Shard: ack.Shard, Timeline: ack.Timeline, History: primary.History})
 	}
 }

@@ -4,9 +4,7 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 )
 
 // siteView is what a worker knows about its site.
@@ -35,26 +33,6 @@ func (s *siteView) isSplit() bool { return len(s.GetFence().GetSplitShards()) > 
 
 func (s *siteView) isPlacedHere(shard kv.ShardID) bool {
 	return int(shard) < len(s.Shards) && slices.Contains(s.Shards[shard].Nodes, uint32(s.self))
-}
-
-// requiresHistoryProof is false while nodes of the first release, which record no
-// incarnations, may take part, unless the sites are known to have had different histories.
-func (s *siteView) requiresHistoryProof() bool {
-	return s.Allows(version.V2) || slices.ContainsFunc(s.Timelines, (*wire.Timeline).GetFollowsLostHistory)
-}
-
-// isCommonHistory reports whether target may continue from source without a comparison of rows.
-func (s *siteView) isCommonHistory(target, source *wire.History) bool {
-	relation := incarnation.Compare(target, source)
-	return relation == incarnation.Prefix || relation == incarnation.Unknown && !s.requiresHistoryProof()
-}
-
-// findProvenTimestamp returns how far a row diff from source may take the commits of target for its own.
-func (s *siteView) findProvenTimestamp(target, source *wire.History) kv.Timestamp {
-	if !s.requiresHistoryProof() && incarnation.Compare(target, source) == incarnation.Unknown {
-		return kv.MaxTimestamp
-	}
-	return incarnation.FindCommonTimestamp(target, source)
 }
 
 // findSuccessor returns the node that campaigns first if leader fails, or zero.

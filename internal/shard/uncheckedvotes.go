@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 )
@@ -37,7 +36,7 @@ func (s *siteView) isProcessUnchecked() bool {
 // mayBeRolledBack returns the mark of the leader's votes. An open challenge counts, because a rolled-back follower can elect a leader that has kept running.
 func (s *localShard) mayBeRolledBack() bool {
 	return !s.votes.isLeaderChecked && (s.site.isProcessUnchecked() || s.site.progress.HistoryChallenge != 0) &&
-		len(s.site.remoteNodes) > 0 && s.site.Allows(version.V3)
+		len(s.site.remoteNodes) > 0
 }
 
 // mayHaveUncheckedOutcome reports whether the decision for id may have been marked. Comparing
@@ -48,10 +47,6 @@ func (s *localShard) mayHaveUncheckedOutcome(id kv.TxnID) bool {
 
 // holdShipping precedes the record of a marked decision for id.
 func (l *primaryLeader) holdShipping(id kv.TxnID) {
-	// A gateway can hear of version 3 before this node.
-	if !l.site.Allows(version.V3) {
-		return
-	}
 	if epoch := max(id.Epoch(), 1); epoch > l.votes.heldEpoch {
 		l.votes.heldEpoch = epoch
 		l.appendRecords().AddShippingHold(epoch)

@@ -6,7 +6,7 @@
 //     deployment version is, because nodes learn of a raise at different times.
 //   - A node writes a format only once the deployment version allows it, so the
 //     previous release can take over its disks and communicate with it until then.
-//   - The deployment version never falls.
+//   - The deployment version never falls, and no node runs below Oldest.
 package version
 
 import "sync/atomic"
@@ -23,6 +23,8 @@ const (
 	V3 Deployment = 3
 	// V4 has the formats that docs/internals/formats.md lists for it.
 	V4 Deployment = 4
+	// Oldest is the lowest version at which a node runs. Stored data of a lower one is migrated to it.
+	Oldest = V3
 	// Latest is the highest version that this binary supports.
 	Latest = V4
 )

@@ -25,9 +25,9 @@ const (
 type HistoryCheck int32
 
 const (
-	// The first release has left no proof, and the deployment version does not require any yet.
-	HistoryCheck_HISTORY_ASSUMED HistoryCheck = 0
-	HistoryCheck_HISTORY_PENDING HistoryCheck = 1
+	// The leader is not a primary's.
+	HistoryCheck_HISTORY_UNSPECIFIED HistoryCheck = 0
+	HistoryCheck_HISTORY_PENDING     HistoryCheck = 1
 	// The standby has a prefix of the primary's commits.
 	HistoryCheck_HISTORY_PROVEN HistoryCheck = 2
 	// The standby has commits that the timeline has given up, or may have. It must roll back.
@@ -43,7 +43,7 @@ const (
 // Enum value maps for HistoryCheck.
 var (
 	HistoryCheck_name = map[int32]string{
-		0: "HISTORY_ASSUMED",
+		0: "HISTORY_UNSPECIFIED",
 		1: "HISTORY_PENDING",
 		2: "HISTORY_PROVEN",
 		3: "HISTORY_DIVERGED",
@@ -52,7 +52,7 @@ var (
 		6: "HISTORY_SPLIT",
 	}
 	HistoryCheck_value = map[string]int32{
-		"HISTORY_ASSUMED":          0,
+		"HISTORY_UNSPECIFIED":      0,
 		"HISTORY_PENDING":          1,
 		"HISTORY_PROVEN":           2,
 		"HISTORY_DIVERGED":         3,
@@ -1074,9 +1074,9 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12$\n" +
 	"\x0ecomplete_up_to\x18\x03 \x01(\x04R\fcompleteUpTo\x12&\n" +
 	"\x0ffloor_wall_time\x18\x04 \x01(\x03R\rfloorWallTime\x12,\n" +
-	"\x12complete_wall_time\x18\x05 \x01(\x03R\x10completeWallTime*\xa5\x01\n" +
-	"\fHistoryCheck\x12\x13\n" +
-	"\x0fHISTORY_ASSUMED\x10\x00\x12\x13\n" +
+	"\x12complete_wall_time\x18\x05 \x01(\x03R\x10completeWallTime*\xa9\x01\n" +
+	"\fHistoryCheck\x12\x17\n" +
+	"\x13HISTORY_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fHISTORY_PENDING\x10\x01\x12\x12\n" +
 	"\x0eHISTORY_PROVEN\x10\x02\x12\x14\n" +
 	"\x10HISTORY_DIVERGED\x10\x03\x12\x10\n" +

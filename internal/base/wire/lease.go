@@ -2,8 +2,6 @@ package wire
 
 import (
 	"slices"
-
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 func init() {
@@ -20,7 +18,7 @@ func (*LeaseGrant) Kind() Kind { return 201 }
 // UsesReadLease reports whether the site requests read leases as a primary. It does so
 // while its lag limit is lifted too, so that it has one when the limit returns. state may be nil.
 func (state *SiteState) UsesReadLease() bool {
-	return state.Allows(version.V3) && !state.LagLimit.GetAllowsStaleReads() &&
+	return state != nil && !state.LagLimit.GetAllowsStaleReads() &&
 		slices.ContainsFunc(state.Members, func(member *Member) bool { return member.Site != state.Site })
 }
 

@@ -3084,7 +3084,7 @@ func (x *ShardReport) GetHistoryCheck() HistoryCheck {
 	if x != nil {
 		return x.HistoryCheck
 	}
-	return HistoryCheck_HISTORY_ASSUMED
+	return HistoryCheck_HISTORY_UNSPECIFIED
 }
 
 func (x *ShardReport) GetHistoryChallenge() uint64 {

@@ -2,9 +2,9 @@ package wire
 
 import "github.com/jinhai-freight/plimsoll/internal/base/version"
 
-// ToDeploymentVersion converts a version field. The first release leaves those fields unset.
+// ToDeploymentVersion converts a version field. A stored value below version.Oldest, or none, is migrated by reading it.
 func ToDeploymentVersion(field uint32) version.Deployment {
-	return max(version.Deployment(field), version.V1)
+	return max(version.Deployment(field), version.Oldest)
 }
 
 // Allows reports whether the formats of required may be written and sent. state may be nil.

@@ -7,7 +7,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -28,8 +27,6 @@ type Window struct {
 	Start, End kv.FeedPosition
 	// Replies has, together with those of earlier Windows, every commit up to End.
 	Replies []*wire.Changes
-	// SeparatesReusedIDs means that every node can resume between two requests that share a timestamp and an ID.
-	SeparatesReusedIDs bool
 }
 
 // Feed fetches the commits for one Watch call. Its methods must be called on the Hub's loop.
@@ -284,7 +281,7 @@ func (f *Feed) buildWindow() (*Window, *pb.Error) {
 		return nil, nil
 	}
 	end.Timeline = f.view.findTimeline(end.Timestamp)
-	window := &Window{Start: f.position, End: end, SeparatesReusedIDs: f.view.site.Allows(version.V3)}
+	window := &Window{Start: f.position, End: end}
 	if isFirst {
 		if window.Start = f.describeStart(end); f.start.hasProof && window.Start.Proof != f.start.Proof {
 			return nil, f.newOtherHistoryError()

@@ -56,7 +56,7 @@ func (m *Merger) Merge(window *Window, send func(*pb.WatchResponse) error) (isDo
 	defer m.wallTimes.discard(window.End.Timestamp)
 	end, isDone := m.findEnd(window)
 	defer func() { clear(m.parts) }()
-	if err := m.decodeParts(end.Timestamp, window.SeparatesReusedIDs && m.request.AcceptsFingerprints || window.Start.NextFingerprint != 0); err != nil {
+	if err := m.decodeParts(end.Timestamp, m.request.AcceptsFingerprints || window.Start.NextFingerprint != 0); err != nil {
 		return false, err
 	}
 	start := window.Start

@@ -91,7 +91,7 @@ func TestTokenWithinTimestampResumesAtNextTransaction(t *testing.T) {
 // newReusedIDWindow returns three requests with id and timestamp 10, which have four mutations.
 func newReusedIDWindow(id kv.TxnID) *Window {
 	window := newWindow(1)
-	window.Replies, window.SeparatesReusedIDs = nil, true
+	window.Replies = nil
 	for shard, fingerprint := range []kv.Fingerprint{9, 7, 8, 7} {
 		mutations := kv.Mutations{}.Append(kv.Mutation{Kind: kv.Put, Key: fmt.Append(nil, shard)})
 		commit := kv.Commit{Timestamp: 10, ID: id, Fingerprint: fingerprint, Mutations: mutations}

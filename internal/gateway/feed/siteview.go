@@ -6,7 +6,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -26,8 +25,6 @@ func (v *siteView) checkServing() *pb.Error {
 		return newError(pb.Error_UNAVAILABLE, "node %d does not serve clients at present", v.config.Node)
 	case role != wire.Role_ROLE_PRIMARY && role != wire.Role_ROLE_STANDBY:
 		return newError(pb.Error_WRONG_SITE, "site %q is fenced", v.site.Site)
-	case !v.site.Allows(version.V2):
-		return newError(pb.Error_UNAVAILABLE, "the change feed needs deployment version 2, which a new deployment reaches by itself and an upgraded one with `plimsoll upgrade finalize`")
 	}
 	return nil
 }

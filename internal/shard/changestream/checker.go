@@ -19,8 +19,6 @@ type Primary struct {
 	History *wire.History
 	// ForkTimestamp is where the current timeline began.
 	ForkTimestamp kv.Timestamp
-	// RequiresProof is false while nodes of the first release, which keep no history, may take part.
-	RequiresProof bool
 	// IsShippingHeld means that the site ships nothing yet, because it has just started.
 	IsShippingHeld bool
 }
@@ -66,8 +64,6 @@ func (c *HistoryChecker) CheckAck(ack *wire.StreamAck, primary Primary) wire.His
 		}
 	case relation == incarnation.Prefix:
 		c.verdict = wire.HistoryCheck_HISTORY_PROVEN
-	case relation == incarnation.Unknown && !primary.RequiresProof:
-		c.verdict = wire.HistoryCheck_HISTORY_ASSUMED
 	default:
 		c.verdict = wire.HistoryCheck_HISTORY_DIVERGED
 	}

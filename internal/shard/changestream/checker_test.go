@@ -24,13 +24,12 @@ func TestHistoryCheckerVerdicts(t *testing.T) {
 		primary  Primary
 		expected wire.HistoryCheck
 	}{
-		"empty":                  {&wire.StreamAck{History: &wire.History{}}, Primary{RequiresProof: true}, wire.HistoryCheck_HISTORY_PROVEN},
+		"empty":                  {&wire.StreamAck{History: &wire.History{}}, Primary{}, wire.HistoryCheck_HISTORY_PROVEN},
 		"behind":                 {&wire.StreamAck{History: newHistory(1, 50)}, Primary{}, wire.HistoryCheck_HISTORY_PROVEN},
 		"beyond its incarnation": {&wire.StreamAck{History: newHistory(1, 51)}, Primary{}, wire.HistoryCheck_HISTORY_LOST},
 		"ahead":                  {&wire.StreamAck{History: newHistory(2, 101)}, Primary{}, wire.HistoryCheck_HISTORY_LOST},
 		"other below the fork":   {&wire.StreamAck{History: newHistory(3, 20)}, Primary{}, wire.HistoryCheck_HISTORY_DIVERGED},
-		"older than the chain":   {&wire.StreamAck{History: newHistory(3, 10)}, Primary{RequiresProof: true}, wire.HistoryCheck_HISTORY_DIVERGED},
-		"first release":          {&wire.StreamAck{Received: 50}, Primary{IsShippingHeld: true}, wire.HistoryCheck_HISTORY_ASSUMED},
+		"older than the chain":   {&wire.StreamAck{History: newHistory(3, 10)}, Primary{}, wire.HistoryCheck_HISTORY_DIVERGED},
 		"never shipped":          {&wire.StreamAck{Received: 51}, Primary{IsShippingHeld: true}, wire.HistoryCheck_HISTORY_LOST},
 	} {
 		test.primary.History, test.primary.ForkTimestamp = history, 20

@@ -19,8 +19,11 @@ const (
 	Diverged
 )
 
+// IsPrefix reports whether target may continue from source without a comparison of rows.
+func IsPrefix(target, source *wire.History) bool { return Compare(target, source) == Prefix }
+
 // Compare returns the relation of the history of target, which receives commits or rows, to that of their source.
-// Either is nil if it is from the first release.
+// Either may be nil.
 func Compare(target, source *wire.History) Relation {
 	if target == nil || source == nil {
 		return Unknown

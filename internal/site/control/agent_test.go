@@ -148,7 +148,7 @@ func TestRefillsInstallOnlyWhenAllShardsReachOneTimestamp(t *testing.T) {
 		})
 		s.report(resolved, 10, func(shards []*wire.ShardReport) {
 			for index, refill := range refills {
-				shards[index].Refill, shards[index].ResolvedTimestamp = refill, 10
+				shards[index].Refill, shards[index].ResolvedTimestamp, shards[index].RefillTimestamp = refill, 10, expectedTimestamp
 			}
 		})
 		if progress := getLast[*wire.SiteProgress](s.nodes[2]); progress.RefillTimestamp != expectedTimestamp || progress.RefillsStaged != isInstallable {

@@ -55,7 +55,7 @@ func (s *testSite) runProcedure(request *pb.ProcedureRequest) (result *pb.Proced
 func (s *testSite) attach(remote remoteSite) {
 	s.t.Helper()
 	m := remote.member
-	s.runProcedure(&pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY})
+	s.runProcedure(&pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true})
 	result := s.runProcedure(&pb.ProcedureRequest{Kind: pb.ProcedureKind_ATTACH_STANDBY, Nodes: []*pb.NodeDescription{
 		{Id: m.Id, Site: m.Site, PeerAddress: m.PeerAddress, CrossSitePeerAddress: m.RemotePeerAddress, ClientAddress: m.ClientAddress},
 	}})

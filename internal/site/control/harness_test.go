@@ -191,6 +191,8 @@ func (s *testSite) report(resolved, applied uint64, edit func(shards []*wire.Sha
 	for shard := range uint32(testShardCount) {
 		reports = append(reports, &wire.ShardReport{
 			Shard: shard, Term: 1, ModeVersion: 1, Timeline: s.initial.Mode.Timeline, ResolvedTimestamp: resolved, AppliedTimestamp: applied,
+			HistoryCheck: wire.HistoryCheck_HISTORY_PROVEN, HistoryChallenge: s.nodes[len(s.nodes)-1].agent.progress.HistoryChallenge,
+			Restore: &wire.RestoreReport{CompleteUpTo: 1, CheckedAfter: new(uint64(1))},
 		})
 	}
 	if edit != nil {

@@ -80,9 +80,8 @@ func (a *Agent) isCheckedByLeader() bool {
 	if a.leader != nil {
 		return a.leader.monitor.hasCommonHistory()
 	}
-	// The first release sends no settings, and checks nothing.
 	p := a.detector.findPeer(a.view.leader)
-	return p != nil && p.last != nil && (p.last.Settings == nil || p.last.CheckedProcessId == a.settings.ProcessId)
+	return p != nil && p.last != nil && p.last.CheckedProcessId == a.settings.ProcessId
 }
 
 // updateUncheckedMajority stops a node that has kept running from shipping while a shard's majority may have been

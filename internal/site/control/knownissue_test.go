@@ -9,7 +9,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // checkOutdatedVerdict restarts a node, while every shard repeats the verdict that it gave before that start.
@@ -37,8 +36,7 @@ func checkOutdatedVerdict(t *testing.T, verdict wire.HistoryCheck) error {
 	return nil
 }
 
-// A leader of release 4d6bfe6, or one whose standby runs that release, reports HISTORY_ASSUMED.
-func TestStartedNodeDistrustsOutdatedVerdictOfFirstRelease(t *testing.T) {
+func TestStartedNodeDistrustsOutdatedVerdict(t *testing.T) {
 	require.NoError(t, checkOutdatedVerdict(t, wire.HistoryCheck_HISTORY_PROVEN))
-	knownissue.RequireFailure(t, `^a started node ships after the outdated verdict`, checkOutdatedVerdict(t, wire.HistoryCheck_HISTORY_ASSUMED))
+	require.NoError(t, checkOutdatedVerdict(t, wire.HistoryCheck_HISTORY_UNSPECIFIED))
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -21,7 +20,7 @@ type outageNotices struct {
 
 func (a *Agent) maybeSendOutageNotice() {
 	now, dead := a.env.Now(), a.detector.liveness.Dead
-	if len(dead) == 0 || now < a.outages.nextSend || !isStandby(a.state) || a.getControlLeader() != 0 || !a.state.Allows(version.V2) {
+	if len(dead) == 0 || now < a.outages.nextSend || !isStandby(a.state) || a.getControlLeader() != 0 {
 		return
 	}
 	a.outages.nextSend = now + outageNoticeInterval

@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
@@ -44,9 +43,7 @@ type pendingGrant struct {
 
 func (l *leader) maybeRequestLease() {
 	now, state := l.env.Now(), l.state
-	// A binary below version 3 knows no wire.LeaseRequest.
-	isSupported := wire.ToDeploymentVersion(state.Remote.GetDeploymentVersion()) >= version.V3
-	if now < l.leases.nextRequest || state.Mode.Role != wire.Role_ROLE_PRIMARY || !state.UsesReadLease() || !isSupported {
+	if now < l.leases.nextRequest || state.Mode.Role != wire.Role_ROLE_PRIMARY || !state.UsesReadLease() {
 		return
 	}
 	l.leases.nextRequest = now.Truncate(timing.LeaseRequestInterval) + timing.LeaseRequestInterval

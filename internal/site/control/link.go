@@ -136,7 +136,7 @@ func (a *Agent) receiveCrossSiteHeartbeat(from kv.NodeID, heartbeat *wire.CrossS
 	}
 	isFromOtherSite := a.detector.findPeer(from) == nil
 	if isFromOtherSite {
-		a.checkContact(from, heartbeat)
+		a.checkContact(from)
 		// A control group without a majority cannot record new members, and needs a term from one.
 		a.host.AddRemoteNode(from)
 	}

@@ -1,35 +1,26 @@
 package control
 
 import (
-	"cmp"
-
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // checkContact follows a heartbeat from the other site's control leader. That proves only one direction, and a node
-// that cannot send must drain too. So from version.V3 on, only the reply to a probe counts as contact.
-func (a *Agent) checkContact(leader kv.NodeID, heartbeat *wire.CrossSiteHeartbeat) {
-	if !a.allowsLinkProbes(heartbeat.Summary) {
-		a.detector.recordOtherSite()
-	} else if now := a.env.Now(); now >= a.link.nextLinkProbe && a.state.Mode.Role.IsStandby() {
+// that cannot send must drain too. So only the reply to a probe counts as contact.
+func (a *Agent) checkContact(leader kv.NodeID) {
+	if now := a.env.Now(); now >= a.link.nextLinkProbe && a.state.Mode.Role.IsStandby() {
 		// Half of the interval skips none of the heartbeats that a node outside the control group gets.
 		a.link.nextLinkProbe = now + timing.CrossSiteProbeInterval/2
 		a.env.Send(leader, &wire.LinkProbe{})
 	}
 }
 
-func (a *Agent) allowsLinkProbes(remote *wire.SiteSummary) bool {
-	return a.state.Allows(version.V3) && wire.ToDeploymentVersion(remote.GetDeploymentVersion()) >= version.V3
-}
-
 // maybeProbeStandbyNodes probes all of the standby's nodes, because each may have to receive a stream from this node.
 // It waits for no heartbeat, because none arrives while both control leaders have lost the other site.
 func (a *Agent) maybeProbeStandbyNodes() {
 	now := a.env.Now()
-	if now < a.link.nextLinkProbe || !a.hasState || a.state.Mode.Role.IsStandby() || !a.allowsLinkProbes(cmp.Or(a.link.heartbeat.GetSummary(), a.state.Remote)) {
+	if now < a.link.nextLinkProbe || !a.hasState || a.state.Mode.Role.IsStandby() {
 		return
 	}
 	a.link.nextLinkProbe = now + timing.CrossSiteProbeInterval/2

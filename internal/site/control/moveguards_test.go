@@ -23,7 +23,7 @@ func TestRestoredShardMovesOnlyOnceChecked(t *testing.T) {
 	if hasMoved() {
 		t.Fatalf("shard %d has moved before its check", shard)
 	}
-	s.runProcedure(&pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY})
+	s.runProcedure(&pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true})
 	s.advance(time.Second)
 	reportVoters()
 	if !hasMoved() {

@@ -22,7 +22,7 @@ func (s *testSite) sendProcedureRequest(request *pb.ProcedureRequest) (result *p
 func TestRepeatedRequestDoesNotUndoLaterProcedure(t *testing.T) {
 	s := newSite(t, config.Primary, 3)
 	s.advance(time.Second)
-	suspension := &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, RequestId: 1}
+	suspension := &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true, RequestId: 1}
 	require.Equal(t, pb.Procedure_SUCCEEDED, s.sendProcedureRequest(suspension).State)
 	require.Equal(t, pb.Procedure_SUCCEEDED, s.sendProcedureRequest(&pb.ProcedureRequest{Kind: pb.ProcedureKind_RESUME_STANDBY, RequestId: 2}).State)
 	require.Equal(t, pb.Procedure_SUCCEEDED, s.sendProcedureRequest(suspension).State)

@@ -129,7 +129,10 @@ func TestRestoredFirstNodeWaitsForConfiguredNodes(t *testing.T) {
 func (s *testSite) reportVoters(getVoters func(shard int) []uint32) {
 	reports := &wire.ShardReports{}
 	for shard := range testShardCount {
-		reports.Reports = append(reports.Reports, &wire.ShardReport{Shard: uint32(shard), Term: 1, ModeVersion: 1, Timeline: s.initial.Mode.Timeline, Voters: getVoters(shard)})
+		reports.Reports = append(reports.Reports, &wire.ShardReport{
+			Shard: uint32(shard), Term: 1, ModeVersion: 1, Timeline: s.initial.Mode.Timeline, Voters: getVoters(shard),
+			Restore: &wire.RestoreReport{CompleteUpTo: 1, CheckedAfter: new(uint64(1))},
+		})
 	}
 	s.route(1, 1, reports)
 	s.advance(100 * time.Millisecond)

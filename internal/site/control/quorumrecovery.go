@@ -1,17 +1,14 @@
 package control
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
-	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
@@ -31,12 +28,9 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 	}
 	response := a.planRecovery(request.LostNodes)
 	if a.state.Mode.Role.IsPrimary() {
-		response.Replicas, response.MaySplitTransactions = a.listSurvivingReplicas(), a.maySplitTransactions(request.LostNodes, response)
+		response.Replicas = a.listSurvivingReplicas()
 	}
 	if !request.DryRun {
-		if response.MaySplitTransactions && !request.AllowPartialTransactions {
-			return nil, errors.New(failover.DescribeSplitRefusal(failover.OldVersionCause, len(a.state.ListRemoteNodes()) > 0))
-		}
 		a.env.Logger().Warn("an operator has declared nodes lost", "nodes", request.LostNodes)
 		a.lifecycle.orderExpiry = a.env.Now() + timing.QuorumRecoveryOrderLifetime
 		a.env.Send(a.config.Self, &wire.QuorumRecoveryOrder{LostNodes: request.LostNodes, IsNew: a.recordRecoveryRequest(request.RequestId)})
@@ -56,13 +50,6 @@ func (a *Agent) recordRecoveryRequest(requestID uint64) bool {
 	}
 	a.recoveryRequestIDs = append(ids[max(len(ids)+1-maxRequestCount, 0):], requestID)
 	return true
-}
-
-// maySplitTransactions reports whether a primary would continue recovered shards without a fork.
-// One that the other site has superseded can only rejoin it.
-func (a *Agent) maySplitTransactions(lostNodes []uint32, plan *pb.ReformGroupsResponse) bool {
-	mayRecoverShard := len(lostNodes) == 0 || len(plan.MinorityShards) > 0
-	return mayRecoverShard && len(a.state.Shards) > 1 && !a.state.Allows(version.V3) && a.state.Fence.GetCause() != wire.Fence_SUPERSEDED
 }
 
 // planRecovery lists the groups that may have no majority without lostNodes. Only their replicas know the

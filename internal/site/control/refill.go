@@ -80,8 +80,7 @@ func (table shardTable) hasLaterRefill(timestamp kv.Timestamp) bool {
 // canReach reports whether every shard has received timestamp, or has staged the rows as of exactly that timestamp.
 func (table shardTable) canReach(timestamp kv.Timestamp) bool {
 	return !slices.ContainsFunc(table, func(entry shardEntry) bool {
-		// A release before deployment version 3 reports no timestamp.
-		isStaged := entry.GetRefill() == wire.Refill_REFILL_STAGED && (entry.RefillTimestamp == uint64(timestamp) || entry.RefillTimestamp == 0)
+		isStaged := entry.GetRefill() == wire.Refill_REFILL_STAGED && entry.RefillTimestamp == uint64(timestamp)
 		return !isStaged && entry.GetResolvedTimestamp() < uint64(timestamp)
 	})
 }

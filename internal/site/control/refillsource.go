@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
@@ -13,9 +12,6 @@ import (
 // countUnreadyRefillSources returns a primary's CrossSiteHeartbeat.UnreadyGroupCount.
 // It is positive if a shard has no leader in the current Mode, or is on unchecked restored disks.
 func (l *leader) countUnreadyRefillSources() uint32 {
-	if !l.state.Allows(version.V3) {
-		return 0
-	}
 	shards := &l.monitor.shards
 	return uint32(max(shards.PendingCount, len(shards.Leaderless), shards.RestoredCount))
 }

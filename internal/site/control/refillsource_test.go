@@ -56,7 +56,7 @@ func TestRemovalKeepsLastCopyUnlessPrimaryCanRefill(t *testing.T) {
 }
 
 func TestPrimaryReportsLeaderlessShardsToStandby(t *testing.T) {
-	s := newVersion3Primary(t)
+	s := newPrimaryWithCut(t)
 	getUnreadyCount := func() uint32 { return s.crossSiteHeartbeats[len(s.crossSiteHeartbeats)-1].UnreadyGroupCount }
 	for range 30 {
 		s.report(20, 20, nil)

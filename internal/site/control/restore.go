@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
@@ -41,9 +40,8 @@ func (a *Agent) maybeMarkReplacement(next *wire.SiteState) {
 	if a.hasState && !isReinitialized {
 		return
 	}
-	if a.detector.restore.isReplacement = next.Allows(version.V3); a.detector.restore.isReplacement {
-		a.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: uncheckedReplacementKey, Value: []byte{1}}}}, nil)
-	}
+	a.detector.restore.isReplacement = true
+	a.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: uncheckedReplacementKey, Value: []byte{1}}}}, nil)
 }
 
 // restoreCheck is a node's knowledge of the restored disks of its site.
@@ -131,7 +129,7 @@ func countMatchingNodes(nodes []uint32, matches func(kv.NodeID) bool) (count int
 // A replacement inherits the mark, because its replica is a copy of the restored ones.
 func (a *Agent) maybeRecordRestoredMajority() {
 	check := &a.detector.restore
-	if check.hasRestoredMajority || !check.isMarked && !check.isReplacement || !a.hasState || !a.state.Allows(version.V3) {
+	if check.hasRestoredMajority || !check.isMarked && !check.isReplacement || !a.hasState {
 		return
 	}
 	if a.hasLocalShard(a.detector.isRestoredShard) {

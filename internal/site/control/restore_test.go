@@ -8,10 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 func (s *testSite) restartRestored(nodes ...*testNode) {
@@ -45,16 +43,6 @@ func newPrimaryWithCut(t *testing.T) *testSite {
 	return s
 }
 
-func newVersion3Primary(t *testing.T) *testSite {
-	s := newPrimaryWithCut(t)
-	l := s.getLeader().agent.leader
-	next := l.state.CloneSuccessor()
-	next.DeploymentVersion = uint32(version.V3)
-	l.proposeState(next)
-	s.advance(time.Second)
-	return s
-}
-
 func TestRememberedCutDoesNotCheckRestoredMajority(t *testing.T) {
 	s := newPrimaryWithCut(t)
 	s.restartRestored(s.nodes[1:]...)
@@ -83,17 +71,11 @@ func (s *testSite) checkReplacementOfRestoredDisks() error {
 }
 
 func TestReplacedDisksInheritTheMarkOfRestoredMajority(t *testing.T) {
-	require.NoError(t, newVersion3Primary(t).checkReplacementOfRestoredDisks())
-}
-
-func TestReplacedDisksKeepRestoreCheckBelowVersion3(t *testing.T) {
-	s := newPrimaryWithCut(t)
-	require.False(t, s.nodes[0].agent.GetState().Allows(version.V3))
-	knownissue.RequireFailure(t, `^node 1 serves clients after the disk of node \d was replaced$`, s.checkReplacementOfRestoredDisks())
+	require.NoError(t, newPrimaryWithCut(t).checkReplacementOfRestoredDisks())
 }
 
 func TestRestartWithoutOneRestoredNodeDoesNotCheckRestoredMajority(t *testing.T) {
-	s := newVersion3Primary(t)
+	s := newPrimaryWithCut(t)
 	s.restartRestored(s.nodes[1:]...)
 	s.nodes[2].isPaused = true
 	s.restart(s.nodes[0])
@@ -103,7 +85,7 @@ func TestRestartWithoutOneRestoredNodeDoesNotCheckRestoredMajority(t *testing.T)
 }
 
 func TestDiskReplacedAmongTrustedPeersChecksRestoredMinority(t *testing.T) {
-	s := newVersion3Primary(t)
+	s := newPrimaryWithCut(t)
 	s.wipe(s.nodes[1])
 	s.advance(5 * time.Second)
 	s.restart(s.nodes[1])

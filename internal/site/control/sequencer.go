@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -58,7 +57,6 @@ func (a *Agent) answerEpochRequests() {
 	replica, mode := a.lifecycle.group.replica, a.lifecycle.group.machine.State.Mode
 	isIssuing := a.leader != nil && replica.IsLeading() && mode.Role.IsPrimary()
 	hasLease, _ := replica.GetHistoryLease()
-	mayHaveLostHistory := !hasLease && a.state.Allows(version.V3)
 	voters, wallTime := replica.AppliedPosition().Voters, a.env.WallTime().UnixNano()
 	a.epochRequests = slices.DeleteFunc(a.epochRequests, func(request epochRequest) bool {
 		response := &wire.EpochResponse{
@@ -71,12 +69,12 @@ func (a *Agent) answerEpochRequests() {
 				// A shard can have kept timestamps that a rollback of the control group has lost (T7).
 				s.raiseFloor(request.used.Epoch)
 			}
-			if s.next > s.limit || mayHaveLostHistory {
+			if s.next > s.limit || !hasLease {
 				return false
 			}
 			response.Epoch, response.Voters, response.Timeline = uint64(s.next), voters, mode.Timeline
 			response.RequiresReadLease = a.lifecycle.group.machine.State.RequiresReadLease()
-			response.IsFenced = mode.Role == wire.Role_ROLE_FENCED_PRIMARY && a.lifecycle.group.machine.State.Allows(version.V3)
+			response.IsFenced = mode.Role == wire.Role_ROLE_FENCED_PRIMARY
 			s.next++
 		}
 		a.env.Send(request.from, response)

@@ -41,8 +41,7 @@ func (table shardTable) record(from kv.NodeID, report *wire.ShardReport, now tim
 	if order >= 0 || isNewlyStale || now-entry.receivedAt >= timing.ReportReorderWindow {
 		entry.ShardReport, entry.receivedAt, entry.leader = report, now, from
 	}
-	// The first release answers no challenge, and its verdict has no proof to renew.
-	if report.HistoryChallenge == entry.challenge || report.HistoryCheck == wire.HistoryCheck_HISTORY_ASSUMED {
+	if report.HistoryChallenge == entry.challenge {
 		entry.challenge = 0
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
@@ -52,7 +51,7 @@ func differsOnlyInRemote(known, newer *wire.SiteState) bool {
 // The node ends its term. Once half of the voters have, only a leader with a new continuity can promote the site, and that starts with an open loss window.
 func (a *Agent) maybeRecordSuspensionLocally(request *pb.ProcedureRequest, done func(*pb.Procedure, error)) bool {
 	g := a.lifecycle.group
-	if request.Kind != pb.ProcedureKind_RECORD_SUSPENSION || a.getControlLeader() != 0 || g == nil || !a.state.Allows(version.V3) {
+	if request.Kind != pb.ProcedureKind_RECORD_SUSPENSION || a.getControlLeader() != 0 || g == nil {
 		return false
 	}
 	procedure := &pb.Procedure{Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED}

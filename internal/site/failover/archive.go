@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -14,8 +13,6 @@ func (t *transition) discardCommitArchive(request *pb.ProcedureRequest) (*pb.Pro
 		return nil, err
 	}
 	switch {
-	case !t.state.Allows(version.V3):
-		return newSuccess("the site has no commit archive before `plimsoll upgrade finalize`"), nil
 	case t.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY:
 		return newSuccess("a site without a standby has no commit archive"), nil
 	case t.state.LimitLiftedReason == "":

@@ -3,14 +3,13 @@ package failover
 import (
 	"fmt"
 
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // advanceAutoSuspension follows auto_suspend_delay. As with a higher lag limit, the other site
 // must have replicated the announcement first, because it takes the end from its loss window.
 func (t *transition) advanceAutoSuspension() {
-	current, isConfigured := t.state.LagLimit, t.Nodes.AutoSuspendDelay != 0 && t.state.Allows(version.V2)
+	current, isConfigured := t.state.LagLimit, t.Nodes.AutoSuspendDelay != 0
 	switch {
 	case current == nil:
 	case !isConfigured && current.AutoSuspensionEnabled:

@@ -120,6 +120,7 @@ func TestPromotionReportsLossWindow(t *testing.T) {
 		}
 		confirmedCut := east.cut
 		east.runBoth(timing.FenceTimeout + 4*stepTime)
+		west.runUntilLeaseEnds()
 		west.requireResult(pb.Procedure_SUCCEEDED)
 		west.requireLimit(wire.LimitState_LIMIT_CATCHING_UP)
 		procedure := west.state.SiteProcedure
@@ -174,12 +175,20 @@ func TestPromotionNeedsCompleteCut(t *testing.T) {
 	east.requireRole(primaryRole)
 }
 
+// runUntilLeaseEnds runs both sites for as long as a promoted site waits for the old primary's read lease.
+func (s *testSite) runUntilLeaseEnds() {
+	if wait := time.Duration(s.state.LeaseWaitMs) * time.Millisecond; wait > 0 {
+		s.runBoth(wait + stepTime)
+	}
+}
+
 // failOver promotes the standby while the link is cut, and lets both sites write.
 func failOver(standby *testSite) {
 	standby.setLinkCut(true)
 	standby.runBoth(2 * time.Second)
 	standby.start(promote)
 	standby.runBoth(time.Second)
+	standby.runUntilLeaseEnds()
 	standby.requireResult(pb.Procedure_SUCCEEDED)
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -80,7 +79,7 @@ func (t *transition) fenceForTimeline(relation relation) {
 	case relation == descendant:
 		t.supersede(wire.Fence_SUPERSEDED)
 		// Only this site can have been the primary of a standby's later timeline, so its disks have lost it.
-		if remote.Role.IsStandby() && t.state.Allows(version.V3) && !t.state.Fence.DiffersFromStandby {
+		if remote.Role.IsStandby() && !t.state.Fence.DiffersFromStandby {
 			t.edit().Fence.DiffersFromStandby = true
 		}
 	case t.Remote == nil:

@@ -12,10 +12,10 @@ import (
 
 func TestFinalizeSucceedsOnlyAfterStandbyHasConfirmedVersion(t *testing.T) {
 	east, west := newSites(t)
-	east.state.DeploymentVersion, west.state.DeploymentVersion = uint32(version.V2), uint32(version.V2)
+	east.state.DeploymentVersion, west.state.DeploymentVersion = uint32(version.V3), uint32(version.V3)
 	observe := func(site *testSite) Observation {
 		observation := site.observe()
-		observation.Nodes = Nodes{LowestVersion: version.V3, HighestVersion: version.V3}
+		observation.Nodes = Nodes{LowestVersion: version.V4, HighestVersion: version.V4}
 		return observation
 	}
 	finalize := func(isForced bool) (*pb.Procedure, error) {
@@ -26,7 +26,7 @@ func TestFinalizeSucceedsOnlyAfterStandbyHasConfirmedVersion(t *testing.T) {
 	for range 2 {
 		_, err := finalize(false)
 		require.ErrorAs(t, err, &TransientError{})
-		require.True(t, east.state.Allows(version.V3))
+		require.True(t, east.state.Allows(version.V4))
 	}
 	procedure, err := finalize(true)
 	require.NoError(t, err)
@@ -37,5 +37,5 @@ func TestFinalizeSucceedsOnlyAfterStandbyHasConfirmedVersion(t *testing.T) {
 	east.runBoth(time.Second)
 	procedure, err = finalize(false)
 	require.NoError(t, err)
-	require.Contains(t, procedure.Message, "is 3 on both sites")
+	require.Contains(t, procedure.Message, "is 4 on both sites")
 }

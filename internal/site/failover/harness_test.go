@@ -65,7 +65,7 @@ func (s *testSite) observe() Observation {
 			InDoubtCount: s.inDoubtCount},
 		Redundancy: Redundancy{DeficientGroupCount: s.deficientGroupCount},
 		Cut:        s.cut, RemoteCut: s.cut, LinkSilence: s.silence, Lag: s.lag, IsLagMeasured: s.cut > 0, LagLimit: lagLimit, ProcedureTime: s.procedureTime,
-		WallTime: time.Unix(0, 0).Add(time.Hour + time.Second), LeadershipTime: time.Hour,
+		WallTime: time.Unix(0, 0).Add(time.Hour + time.Second), LeadershipTime: time.Hour, LeaseWaitTime: s.procedureTime,
 		Random: func() uint64 { s.timelineCount++; return s.firstTimelineID + s.timelineCount },
 	}
 	if len(s.state.Timelines) == 1 {

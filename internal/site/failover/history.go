@@ -5,14 +5,13 @@ import (
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // HistoryChecks aggregates the verdicts of a primary's shard leaders on the standby's history.
 type HistoryChecks struct {
-	// PendingCount shards have no verdict, and AssumedCount one without proof.
-	PendingCount, AssumedCount int
+	// PendingCount shards have no verdict.
+	PendingCount int
 	// DivergedShards have commits in the standby that they lack in the primary, whichever site is right.
 	DivergedShards []uint32
 	// LostCount of those have lost a part of the current timeline, RecoveredCount of them by `node recover`.
@@ -25,9 +24,7 @@ type HistoryChecks struct {
 func (checks *HistoryChecks) AddVerdict(shard uint32, verdict wire.HistoryCheck) {
 	switch verdict {
 	case wire.HistoryCheck_HISTORY_PROVEN:
-	case wire.HistoryCheck_HISTORY_ASSUMED:
-		checks.AssumedCount++
-	case wire.HistoryCheck_HISTORY_PENDING:
+	case wire.HistoryCheck_HISTORY_UNSPECIFIED, wire.HistoryCheck_HISTORY_PENDING:
 		checks.PendingCount++
 	case wire.HistoryCheck_HISTORY_SPLIT:
 		checks.LostCount++
@@ -56,14 +53,6 @@ func (checks *HistoryChecks) newError() error {
 	return fmt.Errorf("%d shards have not compared their history with the standby's yet", checks.PendingCount)
 }
 
-// countUnprovenShards returns how many standby shards deployment version 2 could send into a comparison of all rows.
-func (t *transition) countUnprovenShards() int {
-	if t.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY {
-		return 0
-	}
-	return t.Shards.Histories.AssumedCount + t.Shards.Histories.PendingCount
-}
-
 // hasLostHistory reports whether the standby or a second majority holds a part of this primary's timeline that the primary lacks.
 func (t *transition) hasLostHistory() bool {
 	return t.Shards.Histories.LostCount > 0 || t.differsFromStandby()
@@ -89,7 +78,7 @@ func (t *transition) fenceForLostHistory() {
 	checks := &t.Shards.Histories
 	isAccepted := t.state.Fence == nil && t.state.Remote.GetPromotionId() == 0 && checks.LostCount > 0 && checks.LostCount == checks.RecoveredCount
 	t.supersede(wire.Fence_LOST_HISTORY)
-	if t.state.Allows(version.V3) && !t.state.Fence.DiffersFromStandby && t.differsFromStandby() {
+	if !t.state.Fence.DiffersFromStandby && t.differsFromStandby() {
 		t.edit().Fence.DiffersFromStandby = true
 	}
 	for _, shard := range checks.SplitShards {

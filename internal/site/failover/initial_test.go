@@ -53,6 +53,7 @@ func TestReinitializedPrimaryFencesItselfAndBoundsNoLoss(t *testing.T) {
 	east.requireRole(wire.Role_ROLE_FENCED_PRIMARY)
 	west.start(pb.ProcedureKind_PROMOTE)
 	east.runBoth(2 * time.Second)
+	west.runUntilLeaseEnds()
 	west.requireResult(pb.Procedure_SUCCEEDED)
 	if window := west.state.SiteProcedure.LossWindow; window.Bound != pb.LossWindow_OPEN_ENDED {
 		t.Fatalf("the loss window is {%v}, expected one without an end", window)

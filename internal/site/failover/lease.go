@@ -7,7 +7,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -25,7 +24,7 @@ func MayGrantLease(state *wire.SiteState, request *wire.LeaseRequest) bool {
 }
 
 func (t *transition) isRemoteUsingLease() bool {
-	return t.state.Allows(version.V3) && !t.state.Remote.GetLagLimit().GetAllowsStaleReads()
+	return !t.state.Remote.GetLagLimit().GetAllowsStaleReads()
 }
 
 // advanceStaleReads follows allow_stale_reads. A silent node may have the setting off.
@@ -40,8 +39,8 @@ func (t *transition) advanceStaleReads() {
 func (t *transition) computeLeaseWait() time.Duration {
 	// A fenced primary has granted leases only after a handover, or as the standby that its restored disks have forgotten.
 	mayHaveGranted := t.getRole().IsStandby() || t.state.Fence.GetCause() == wire.Fence_HANDOVER || t.state.Remote.GetRole() == wire.Role_ROLE_PRIMARY
-	// Restored disks can be older than the deployment version, or than the removal of allow_stale_reads.
-	mayHaveOutdatedState := t.LinkSilence == math.MaxInt64 && t.Nodes.LowestVersion >= version.V3
+	// Restored disks can be older than the removal of allow_stale_reads.
+	mayHaveOutdatedState := t.LinkSilence == math.MaxInt64
 	mayUseLease := t.isRemoteUsingLease() || mayHaveOutdatedState
 	if !mayHaveGranted || !mayUseLease || t.Nodes.AllowStaleReads || t.hasRemoteStoppedServing() || t.findRemoteFence() != nil {
 		return 0

@@ -7,7 +7,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -90,7 +89,7 @@ func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure
 	if t.waiveRestoreChecks(); isAlreadyLifted {
 		return newSuccess("the lag limit is already lifted: %s", t.state.LimitLiftedReason), nil
 	}
-	if len(request.Nodes) > 0 && t.state.Allows(version.V2) {
+	if len(request.Nodes) > 0 {
 		return t.beginMaintenance(maintenance), nil
 	}
 	t.setLimit(wire.LimitState_LIMIT_SUSPENDED, "suspended by an operator")

@@ -7,7 +7,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -49,8 +48,6 @@ func (t *transition) describeStep() string {
 		return fmt.Sprintf("waiting for the replicas of %d groups on nodes %v", t.Redundancy.DeficientGroupCount, t.Redundancy.AwaitedNodes)
 	case t.state.LeaseWaitMs != 0:
 		return t.describeLeaseWait()
-	case len(t.DivergedShards) > 0 && !t.state.Allows(version.V2):
-		return fmt.Sprintf("%d shards must roll back commits that the primary lacks, which needs `plimsoll upgrade finalize`", len(t.DivergedShards))
 	case t.Shards.FetchingCount > 0:
 		return fmt.Sprintf("%d of %d shards are fetching the rows that differ", t.Shards.FetchingCount, len(t.state.Shards))
 	case t.getRole() == wire.Role_ROLE_STANDBY:

@@ -17,6 +17,7 @@ func TestStandbyWithCutIsPromotedBeforeItHearsThatItsFirstCopyHasEnded(t *testin
 	for range 10 {
 		west.step()
 	}
+	west.runUntilLeaseEnds()
 	west.requireResult(pb.Procedure_SUCCEEDED)
 	if window := west.state.SiteProcedure.LossWindow; window.Bound != pb.LossWindow_OPEN_ENDED {
 		t.Fatalf("the window is {%v}, expected no end while the lag limit was lifted", window)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -15,9 +14,6 @@ import (
 // FindRequiredReplicaCount returns the old primary's replica count that a promoted primary waits for, or that
 // a promotion of another site would wait for. It is zero if the site needs only its own count.
 func FindRequiredReplicaCount(state *wire.SiteState) uint32 {
-	if !state.Allows(version.V3) {
-		return 0
-	}
 	relation, _ := compareHistories(state.Timelines, state.Remote.GetTimelines())
 	if state.Mode.Role == wire.Role_ROLE_PRIMARY || state.Mode.Role.IsPrimary() && (relation == same || relation == ancestor) {
 		// The site is the latest primary itself.
@@ -36,9 +32,7 @@ func GetRemoteReplicaCount(state *wire.SiteState) uint32 {
 
 // summarizeRedundancy completes the summary of state.
 func summarizeRedundancy(state *wire.SiteState, summary *wire.SiteSummary) {
-	if state.Allows(version.V3) {
-		summary.TargetReplicaCount, summary.AwaitsRedundancy = max(state.ReplicaCount, state.RequiredReplicaCount), state.AwaitsRedundancy
-	}
+	summary.TargetReplicaCount, summary.AwaitsRedundancy = max(state.ReplicaCount, state.RequiredReplicaCount), state.AwaitsRedundancy
 }
 
 // beginRedundancyWait follows the fork of a promotion. requiredCount is from FindRequiredReplicaCount before the fork.

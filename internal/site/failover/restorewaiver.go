@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -26,7 +25,7 @@ const restoreEpochGap = epochStripeSize / 8
 // expireIDsBeforeRestore precedes an operator's waiver. The standby may have commits whose outcomes the restored
 // disks lack, and a repeated request would commit again. So the sequencer skips the epochs of their IDs.
 func (t *transition) expireIDsBeforeRestore() {
-	if t.state.Allows(version.V3) && t.Shards.RestoredCount > 0 && t.hasUnwaivedRestore() {
+	if t.Shards.RestoredCount > 0 && t.hasUnwaivedRestore() {
 		t.edit().RestoredEpoch = uint64(max(t.NextEpoch, t.EpochCeiling) + restoreEpochGap)
 	}
 }
@@ -48,7 +47,7 @@ func (t *transition) isLimitKnownLifted() bool {
 
 // NeedsRestoreWaiver reports whether restored disks wait for wire.SiteState.WaivedProcessIds although the lag limit is lifted.
 func NeedsRestoreWaiver(state *wire.SiteState) bool {
-	return state.Allows(version.V3) && state.LimitState != wire.LimitState_LIMIT_NO_STANDBY || NeedsRestoreComparison(state)
+	return state.LimitState != wire.LimitState_LIMIT_NO_STANDBY || NeedsRestoreComparison(state)
 }
 
 // NeedsRestoreComparison reports whether a restore can give a primary's shards different ages. That is possible even if
@@ -57,7 +56,7 @@ func NeedsRestoreComparison(state *wire.SiteState) bool {
 	hasOtherNode := func(shard *wire.Placement) bool {
 		return len(shard.Nodes) > 1 || !slices.Equal(shard.Nodes, state.Shards[0].Nodes)
 	}
-	return state.Allows(version.V3) && state.Mode.Role.IsPrimary() && len(state.Shards) > 1 && slices.ContainsFunc(state.Shards, hasOtherNode)
+	return state.Mode.Role.IsPrimary() && len(state.Shards) > 1 && slices.ContainsFunc(state.Shards, hasOtherNode)
 }
 
 // RestoreComparison says whether the shards of a primary with restored disks have the same cross-shard commits (H10).
@@ -79,7 +78,7 @@ func (t *transition) isPartlyRestored() bool {
 
 // requireWholeRestore refuses a waiver that can leave partial transactions.
 func (t *transition) requireWholeRestore() error {
-	if !t.state.Allows(version.V3) || !t.hasUnwaivedRestore() {
+	if !t.hasUnwaivedRestore() {
 		return nil
 	}
 	switch comparison := t.Shards.Restore; {

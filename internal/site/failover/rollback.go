@@ -9,7 +9,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -50,9 +49,6 @@ type Rollback struct {
 	// IsFloorUnknown means that a live replica may still checkpoint.
 	IsFloorUnknown bool
 }
-
-// OldVersionCause is the cause for DescribeSplitRefusal below deployment version 3.
-const OldVersionCause = "that needs deployment version 3"
 
 // DescribeSplitRefusal returns the error of a command that refuses for cause to keep partial transactions.
 func DescribeSplitRefusal(cause string, hasStandby bool) string {
@@ -137,9 +133,6 @@ func (t *transition) planRollback(request *pb.ProcedureRequest) (plan string, er
 		return "", TransientError{errors.New(DescribeFence(t.state))}
 	}
 	cut, err := t.findWholeCut()
-	if !t.state.Allows(version.V3) && t.mayHaveSplitTransactions() {
-		err = errors.New(OldVersionCause)
-	}
 	_, isTransient := errors.AsType[TransientError](err)
 	switch {
 	case isTransient && t.MayWait:
@@ -162,11 +155,6 @@ const (
 	rollbackNotice            = "all shards have gone back to that cut, and the later commits that survive in either site go to the reconciliation log"
 	wallTimeLayout            = "2006-01-02T15:04:05.000Z"
 )
-
-// mayHaveSplitTransactions needs no field of deployment version 3.
-func (t *transition) mayHaveSplitTransactions() bool {
-	return len(t.state.Shards) > 1 && HasPrimaryLostHistory(t.state) && t.Shards.LastCommit != 0
-}
 
 // advanceRollback takes the next step of a fenced primary's promotion. It returns false if the site keeps all of its commits.
 func (t *transition) advanceRollback() bool {

@@ -9,34 +9,30 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 func TestPromotionAfterLostHistoryKeepsWholeTransactions(t *testing.T) {
 	const resolved = 100
 	for name, test := range map[string]struct {
-		version       version.Deployment
 		rollback      Rollback
 		allowsPartial bool
 		// expectedFork is zero for a refusal.
 		expectedFork   kv.Timestamp
 		expectsPartial bool
 	}{
-		"kept votes above the common end": {version.V3, Rollback{CommonEnd: 50, LastKeptVote: 51, Floor: 50}, false, 50, false},
-		"the flag is not needed":          {version.V3, Rollback{CommonEnd: 50, LastKeptVote: 51, Floor: 50}, true, 50, false},
-		"only new commits above it":       {version.V3, Rollback{CommonEnd: 50, LastKeptVote: 50, Floor: 90}, false, resolved, false},
-		"tables above it":                 {version.V3, Rollback{CommonEnd: 50, LastKeptVote: 51, Floor: 51}, false, 0, false},
-		"the same with the flag":          {version.V3, Rollback{CommonEnd: 50, LastKeptVote: 51, Floor: 51}, true, resolved, true},
-		"a running checkpoint":            {version.V3, Rollback{CommonEnd: 50, LastKeptVote: 51, IsFloorUnknown: true}, false, 0, false},
-		"a silent standby":                {version.V3, Rollback{UncomparedCount: 1}, false, 0, false},
-		"version 2":                       {version.V2, Rollback{}, false, 0, false},
-		"version 2 with the flag":         {version.V2, Rollback{}, true, resolved, true},
+		"kept votes above the common end": {Rollback{CommonEnd: 50, LastKeptVote: 51, Floor: 50}, false, 50, false},
+		"the flag is not needed":          {Rollback{CommonEnd: 50, LastKeptVote: 51, Floor: 50}, true, 50, false},
+		"only new commits above it":       {Rollback{CommonEnd: 50, LastKeptVote: 50, Floor: 90}, false, resolved, false},
+		"tables above it":                 {Rollback{CommonEnd: 50, LastKeptVote: 51, Floor: 51}, false, 0, false},
+		"the same with the flag":          {Rollback{CommonEnd: 50, LastKeptVote: 51, Floor: 51}, true, resolved, true},
+		"a running checkpoint":            {Rollback{CommonEnd: 50, LastKeptVote: 51, IsFloorUnknown: true}, false, 0, false},
+		"a silent standby":                {Rollback{UncomparedCount: 1}, false, 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			state := &wire.SiteState{
 				Version: 1, Site: "east", Mode: &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1}, Timelines: []*wire.Timeline{{Id: 1}},
-				Shards: []*wire.Placement{{}, {}}, ReplicaCount: 3, DeploymentVersion: uint32(test.version),
+				Shards: []*wire.Placement{{}, {}}, ReplicaCount: 3,
 			}
 			observation := Observation{
 				Shards: Shards{ResolvedTimestamp: resolved, LastCommit: 90}, Rollback: test.rollback,
@@ -62,19 +58,17 @@ func TestPromotionAfterLostHistoryKeepsWholeTransactions(t *testing.T) {
 }
 
 func TestPrimaryRestoredToEarlierTimelineNeedsWholeCut(t *testing.T) {
-	for deploymentVersion, expectedCause := range map[version.Deployment]string{version.V2: OldVersionCause, version.V3: "has merged later ones"} {
-		state := &wire.SiteState{
-			Version: 1, Site: "east", Mode: &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1}, Timelines: []*wire.Timeline{{Id: 1}},
-			Shards: []*wire.Placement{{}, {}}, ReplicaCount: 3, DeploymentVersion: uint32(deploymentVersion),
-			Remote: &wire.SiteSummary{Version: 1, Role: wire.Role_ROLE_STANDBY, Timelines: []*wire.Timeline{{Id: 1}, {Id: 2, ForkTimestamp: 200}}},
-		}
-		observation := Observation{
-			Shards: Shards{ResolvedTimestamp: 100, LastCommit: 90}, Rollback: Rollback{CommonEnd: 50, LastKeptVote: 90, Floor: 90}, LinkSilence: time.Hour,
-		}
-		request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowUnreportedLoss: true}
-		_, _, err := Start(Advance(state, observation), request, observation)
-		require.ErrorContains(t, err, expectedCause)
+	state := &wire.SiteState{
+		Version: 1, Site: "east", Mode: &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1}, Timelines: []*wire.Timeline{{Id: 1}},
+		Shards: []*wire.Placement{{}, {}}, ReplicaCount: 3,
+		Remote: &wire.SiteSummary{Version: 1, Role: wire.Role_ROLE_STANDBY, Timelines: []*wire.Timeline{{Id: 1}, {Id: 2, ForkTimestamp: 200}}},
 	}
+	observation := Observation{
+		Shards: Shards{ResolvedTimestamp: 100, LastCommit: 90}, Rollback: Rollback{CommonEnd: 50, LastKeptVote: 90, Floor: 90}, LinkSilence: time.Hour,
+	}
+	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowUnreportedLoss: true}
+	_, _, err := Start(Advance(state, observation), request, observation)
+	require.ErrorContains(t, err, "has merged later ones")
 }
 
 func TestStandbyOfEarlierTimelineDefersToOtherStandby(t *testing.T) {

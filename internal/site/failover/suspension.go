@@ -6,7 +6,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -29,9 +28,7 @@ type AnnouncementError struct {
 
 // announceSuspension returns an error until request may lift the limit. It changes the state even if it returns an error.
 func (t *transition) announceSuspension(request *pb.ProcedureRequest) error {
-	// A new primary chooses its deployment version when it lifts the limit.
-	isRequired := t.state.Allows(version.V3) || t.state.IsAwaitingStandby() && t.Nodes.LowestVersion >= version.V3
-	if !isRequired || len(t.state.ListMembers(false)) == 0 {
+	if len(t.state.ListMembers(false)) == 0 {
 		return nil
 	}
 	if t.state.Suspension.GetAnnouncementId() == 0 {
@@ -108,26 +105,19 @@ func (t *transition) advanceSuspension() {
 }
 
 func (t *transition) lacksLeadershipNotice() bool {
-	return t.state.Allows(version.V3) && t.state.NoticeLeadershipId != t.LeadershipID
+	return t.state.NoticeLeadershipId != t.LeadershipID
 }
 
 // mayRemoteHaveLiftedLimit reports whether the limit and the fence in the primary's last summary may have ended since.
 func (t *transition) mayRemoteHaveLiftedLimit() bool {
-	if !t.state.Allows(version.V3) && t.LinkSilence > t.LeadershipTime {
-		// The disks may be older than the primary's deployment version.
-		return true
-	}
 	remote := t.state.Remote.GetSuspension()
 	return remote.GetAnnouncementId() != 0 || remote.GetKnownNoticeId() != t.state.Suspension.GetNoticeId() || t.lacksLeadershipNotice()
 }
 
 // getLeadershipWallTime returns a time after the start of this standby's leadership, in Unix nanoseconds.
-// From version.V3 on it is the primary's, so that the standby's clock does not affect a loss window.
+// It is the primary's, so that the standby's clock does not affect a loss window.
 func (t *transition) getLeadershipWallTime() int64 {
-	if t.state.Allows(version.V3) {
-		return t.state.Remote.GetSuspension().GetKnownNoticeWallTime() + int64(wallTimeMargin)
-	}
-	return t.WallTime.Add(-t.LeadershipTime).UnixNano()
+	return t.state.Remote.GetSuspension().GetKnownNoticeWallTime() + int64(wallTimeMargin)
 }
 
 func (t *transition) editSuspension() *wire.Suspension {

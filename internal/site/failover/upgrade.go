@@ -37,14 +37,8 @@ func (t *transition) finalizeUpgrade(request *pb.ProcedureRequest) (*pb.Procedur
 	case len(nodes.Silent) > 0 && !request.Force:
 		return nil, TransientError{fmt.Errorf("nodes %v are silent, so their versions are unknown: start or remove them, "+
 			"or pass --force, after which they can return only with the new binary", nodes.Silent)}
-	case t.countUnprovenShards() > 0 && !request.Force:
-		return nil, TransientError{fmt.Errorf("%d shards of the other site have received nothing from the new binary: let it rejoin and catch up, "+
-			"or pass --force, after which they compare all of their rows with the primary's", t.countUnprovenShards())}
 	default:
-		hadLease, warning := t.state.RequiresReadLease(), ""
-		if t.raiseVersion(nodes.HighestVersion); !hadLease && t.state.RequiresReadLease() && t.requireLink() != nil {
-			warning = "; the standby is silent and has granted no read lease, so reads stop until it returns or `plimsoll standby suspend` has run"
-		}
-		return newSuccess("the deployment version rises to %d, after which no earlier binary can open the data directories%s", nodes.HighestVersion, warning), nil
+		t.raiseVersion(nodes.HighestVersion)
+		return newSuccess("the deployment version rises to %d, after which no earlier binary can open the data directories", nodes.HighestVersion), nil
 	}
 }

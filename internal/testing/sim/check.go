@@ -284,9 +284,7 @@ func (s *simulation) checkFailedCondition(m *model, t *transaction) {
 	if !slices.ContainsFunc(candidates, func(v rowVersion) bool { return !isSatisfied(t.request, key, v) }) {
 		s.fail("P4 failed condition", "transaction %v got %v, but the key had only the versions %+v: %v", t.id, t.abortReason, candidates, t.request)
 	}
-	if t.wasFailureChecked {
-		s.checkFailedKey(m, t, begin)
-	}
+	s.checkFailedKey(m, t, begin)
 }
 
 // checkFailedKey requires one state since begin in which t's reads are valid, and its first failure is on the reported key.

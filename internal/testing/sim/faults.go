@@ -75,7 +75,7 @@ type faultState struct {
 	// These sets are keyed by site. mayLackRedundancy means that a disk loss could
 	// be that of a majority, which P1 does not cover.
 	mayLackRedundancy, hasChangedMembers, hasClockJumped map[string]bool
-	// mayExceedLagLimit means that an operator has used AllowUnreportedLoss, or has lifted the limit before version.V3.
+	// mayExceedLagLimit means that an operator has used AllowUnreportedLoss.
 	mayExceedLagLimit                   bool
 	hasChangedRoles, hasLostStandbyData bool
 	// destroyedShards of a primary have lost their only replica.

@@ -11,7 +11,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -163,13 +162,12 @@ func (c *feedConsumer) checkDelivery(d *delivery, commits []*transaction) {
 	c.sim.counts[checkedFeedCountName] += len(actual)
 	sortReusedIDs(actual)
 	expected := c.describeCommits(commits, c.ignoresFingerprints)
-	startsBeforeV3 := cmp.Or(c.sim.options.initialBinaryVersion, version.Latest) < version.V3
-	if !slices.Equal(actual, expected) && (!startsBeforeV3 || !slices.Equal(actual, c.describeCommits(commits, true))) {
+	if !slices.Equal(actual, expected) {
 		c.sim.fail("F1 feed", "from %+v to %+v, a feed delivered %.400q, expected %.400q", d.previous.position, d.position, actual, expected)
 	}
 }
 
-// describeCommits returns what the feed must deliver. Below version.V3 or with ignoresFingerprints, it mergesReusedIDs that have one timestamp.
+// describeCommits returns what the feed must deliver. With ignoresFingerprints, it mergesReusedIDs that have one timestamp.
 func (c *feedConsumer) describeCommits(commits []*transaction, mergesReusedIDs bool) (descriptions []string) {
 	var mutations []*pb.Mutation
 	for index, t := range commits {

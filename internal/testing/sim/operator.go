@@ -6,7 +6,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
@@ -20,9 +19,6 @@ func (s *simulation) startProcedure(site string, request *pb.ProcedureRequest) b
 	request.RequestId = s.random.Uint64() | 1
 	s.maybeAllowFewerReplicas(site, request)
 	i.machine.logger.Info("requesting a procedure", "request", request)
-	if state := s.monitor.siteStates[site]; !state.Allows(version.V3) && state.GetMode().GetRole().IsPrimary() {
-		s.faults.mayExceedLagLimit = s.faults.mayExceedLagLimit || request.Kind == pb.ProcedureKind_SUSPEND_STANDBY || request.Kind == pb.ProcedureKind_PROMOTE
-	}
 	i.pendingRequestCount++
 	i.loops[actor.Agent].Post(func() {
 		i.node.Agent.StartProcedure(request, func(procedure *pb.Procedure, err error) {

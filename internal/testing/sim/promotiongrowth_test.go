@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -157,14 +156,6 @@ func TestOldPrimaryRejoinsAndTakesOverDuringWait(t *testing.T) {
 			s.fail("status", "the rejoined site does not report the wait of its primary")
 		}
 		s.requireProcedure(p, s.listMachines(west)[0], pb.ProcedureKind_SWITCHOVER)
-	})
-}
-
-func TestPromotionBelowVersion3DoesNotWait(t *testing.T) {
-	t.Parallel()
-	runWithSmallerStandby(t, Options{initialBinaryVersion: version.V2}, siteShape{2, 1}, func(s *simulation, p *process) {
-		s.promoteWithoutLink(p)
-		s.requireWrites(p, true)
 	})
 }
 

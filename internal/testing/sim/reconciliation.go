@@ -9,7 +9,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
 )
@@ -101,7 +100,7 @@ func (s *simulation) lacksDestroyedPart(entry *pb.LostTransaction, entries []*pb
 }
 
 func hasCommitArchive(state *wire.SiteState) bool {
-	return state.Allows(version.V3) && !state.IsArchiveDiscarded()
+	return !state.IsArchiveDiscarded()
 }
 
 // mayLoseCheckpointedCommits reports whether a fork of t can be below a checkpoint, or below what a feed has delivered.

@@ -8,6 +8,6 @@ import (
 )
 
 func TestRollingUpgrades(t *testing.T) {
-	options := Options{initialBinaryVersion: version.V1}
+	options := Options{initialBinaryVersion: version.Oldest}
 	runSeeds(t, options, (*simulation).injectFaultsDuringUpgrade, min(100, 10*runtime.GOMAXPROCS(0)), upgradeCountName)
 }

@@ -8,8 +8,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
-	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
 var mergedCommitsPattern = regexp.MustCompile(`up to timestamp (\d+)\.(\d+) are known to be whole, and shard (\d+) has merged later ones`)
@@ -17,7 +15,7 @@ var mergedCommitsPattern = regexp.MustCompile(`up to timestamp (\d+)\.(\d+) are 
 // checkSplitRefusal reports whether procedure is a lasting refusal to keep partial transactions. It fails the run if the cause is false.
 // A refusal for a missing report does not count, so the operator repeats the command, which must make progress.
 func (s *simulation) checkSplitRefusal(procedure *pb.Procedure) bool {
-	message, state := procedure.GetMessage(), s.monitor.siteStates[east]
+	message := procedure.GetMessage()
 	if procedure.GetState() != pb.Procedure_FAILED || !strings.Contains(message, "--allow-partial-transactions") {
 		return false
 	}
@@ -29,8 +27,6 @@ func (s *simulation) checkSplitRefusal(procedure *pb.Procedure) bool {
 		shard, _ := strconv.Atoi(match[3])
 		cut := kv.Epoch(epoch).Timestamp() + kv.Timestamp(counter)
 		isTrue = slices.ContainsFunc(s.listMachines(east), func(m *machine) bool { return s.readBaseTimestamp(m, kv.ShardID(shard)) > cut })
-	case strings.Contains(message, failover.OldVersionCause):
-		isTrue = !state.Allows(version.V3)
 	case strings.Contains(message, "two majorities"):
 		isTrue = s.faults.historyLoss.isSplit
 	default:
