@@ -129,14 +129,16 @@ func newCertIssueCommand(a *app) *cobra.Command {
 
 func newCertRenewCommand(a *app) *cobra.Command {
 	var nodeID uint16
+	var isWitness bool
 	var dayCount int
 	command := &cobra.Command{
 		Use:   "renew",
-		Short: "Replace the certificates and keys of all nodes and clients, or of one node",
+		Short: "Replace the certificates and keys of all nodes, clients and the witness, or only one",
 		Long: `Replace the certificate and key of every node in the configuration and of every
-client in the TLS directory, or with --node those of one node, which may be new.
+client and the witness in the TLS directory. --node and --witness select one, which
+may be new.
 
-A running node uses its new file from its next handshake on. No restart is needed.`,
+A running process uses its new file from its next handshake on. No restart is needed.`,
 		Args: cobra.NoArgs,
 		RunE: a.runWithTLSFiles(func(files tlsFiles, _ []string) error {
 			authority, err := security.LoadAuthority(files.config)
@@ -144,6 +146,16 @@ A running node uses its new file from its next handshake on. No restart is neede
 				return err
 			}
 			validity := time.Duration(dayCount) * day
+			if isWitness {
+				witness, err := files.config.FindWitness()
+				if err != nil {
+					return err
+				}
+				if err := authority.IssueWitnessCertificate(witness, validity); err != nil {
+					return err
+				}
+				return a.printCertificates(files, []string{files.WitnessPath()})
+			}
 			if nodeID == 0 {
 				if err := authority.RenewAll(files.config.Nodes, validity); err != nil {
 					return err
@@ -161,6 +173,8 @@ A running node uses its new file from its next handshake on. No restart is neede
 		}),
 	}
 	command.Flags().Uint16Var(&nodeID, "node", 0, "renew only the node with this `ID`")
+	command.Flags().BoolVar(&isWitness, "witness", false, "renew only the witness")
+	command.MarkFlagsMutuallyExclusive("node", "witness")
 	registerValidityFlag(command, &dayCount)
 	return command
 }
@@ -184,7 +198,9 @@ func (a *app) printCertificates(files tlsFiles, paths []string) error {
 			continue
 		}
 		role := certificate.Identity.Role.String()
-		if certificate.Identity.Node != 0 {
+		if certificate.Identity.IsWitness() {
+			role = "witness"
+		} else if certificate.Identity.Node != 0 {
 			role = "node"
 		}
 		entries = append(entries, entry{certificate.Identity.Name, role, certificate.Expiry, certificate.Path})

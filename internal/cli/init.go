@@ -34,7 +34,7 @@ type deploymentFlags struct {
 	primaryName, standbyName                 string
 	primaryReplicaCount, standbyReplicaCount int
 	shardCount, port                         int
-	dataRoot                                 string
+	witnessHost, dataRoot                    string
 	omitTLS, allowInsecure                   bool
 }
 
@@ -42,6 +42,7 @@ func (f *deploymentFlags) newFlagSet() *pflag.FlagSet {
 	flags := pflag.NewFlagSet("deployment", pflag.ContinueOnError)
 	flags.StringSliceVar(&f.primaryHosts, "primary-hosts", nil, "`hosts` of the primary site, one per node (default: 3 nodes on loopback in each site)")
 	flags.StringSliceVar(&f.standbyHosts, "standby-hosts", nil, "`hosts` of the standby site, one per node")
+	flags.StringVar(&f.witnessHost, "witness", "", "`host` of the witness, in a third location")
 	flags.StringVar(&f.primaryName, "primary-name", localcluster.East, "`name` of the site that starts as the primary")
 	flags.StringVar(&f.standbyName, "standby-name", localcluster.West, "`name` of the site that starts as the standby")
 	flags.IntVar(&f.primaryReplicaCount, "primary-replicas", config.DefaultPrimaryReplicaCount, "replicas per shard in the primary site")
@@ -77,7 +78,7 @@ addresses, also initialize every data directory.
 With --node, initialize that node's data directory. Do this once per node, on its
 machine, before the deployment first starts. Do not do it for a node that replaces
 a lost disk or joins later: start that node on an empty directory.`,
-		Example: `  plimsoll init --dir deployment --primary-hosts a1,a2,a3 --standby-hosts b1
+		Example: `  plimsoll init --dir deployment --primary-hosts a1,a2,a3 --standby-hosts b1 --witness c1
   plimsoll init --config /etc/plimsoll/plimsoll.toml --node 1`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -137,7 +138,8 @@ func (a *app) createDeployment(path string, flags deploymentFlags) error {
 }
 
 func (f deploymentFlags) isOneMachine() bool {
-	return !slices.ContainsFunc(slices.Concat(f.primaryHosts, f.standbyHosts), func(host string) bool { return !config.IsLoopback(host) })
+	hosts := slices.Concat(f.primaryHosts, f.standbyHosts, strings.Fields(f.witnessHost))
+	return !slices.ContainsFunc(hosts, func(host string) bool { return !config.IsLoopback(host) })
 }
 
 func (f deploymentFlags) buildConfig() (*config.Config, error) {
@@ -156,27 +158,30 @@ func (f deploymentFlags) buildConfig() (*config.Config, error) {
 	} else if f.isOneMachine() {
 		dataRoot = "data"
 	}
-	nodeCountByHost := map[string]int{}
+	processCountByHost := map[string]int{}
+	allocateAddresses := func(host string) (client, http, peer string) {
+		host = strings.TrimSpace(host)
+		port := f.port + portStride*processCountByHost[host]
+		processCountByHost[host]++
+		formatAddress := func(offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+offset)) }
+		return formatAddress(0), formatAddress(1), formatAddress(2)
+	}
 	addSite := func(site config.Site, hosts []string) {
 		cfg.Sites = append(cfg.Sites, site)
 		for _, host := range hosts {
-			host = strings.TrimSpace(host)
-			port := f.port + portStride*nodeCountByHost[host]
-			nodeCountByHost[host]++
 			id := kv.NodeID(len(cfg.Nodes) + 1)
-			cfg.Nodes = append(cfg.Nodes, config.Node{
-				ID:            id,
-				Site:          site.Name,
-				ClientAddress: net.JoinHostPort(host, strconv.Itoa(port)),
-				HTTPAddress:   net.JoinHostPort(host, strconv.Itoa(port+1)),
-				PeerAddress:   net.JoinHostPort(host, strconv.Itoa(port+2)),
-				DataDirectory: filepath.Join(dataRoot, fmt.Sprintf("node-%d", id)),
-			})
+			node := config.Node{ID: id, Site: site.Name, DataDirectory: filepath.Join(dataRoot, fmt.Sprintf("node-%d", id))}
+			node.ClientAddress, node.HTTPAddress, node.PeerAddress = allocateAddresses(host)
+			cfg.Nodes = append(cfg.Nodes, node)
 		}
 	}
 	addSite(config.Site{Name: f.primaryName, Role: config.Primary, ReplicaCount: f.primaryReplicaCount}, f.primaryHosts)
 	if len(f.standbyHosts) > 0 {
 		addSite(config.Site{Name: f.standbyName, Role: config.Standby, ReplicaCount: f.standbyReplicaCount}, f.standbyHosts)
+	}
+	if f.witnessHost != "" {
+		cfg.Witness = &config.Witness{DataDirectory: filepath.Join(dataRoot, "witness")}
+		_, cfg.Witness.HTTPAddress, cfg.Witness.PeerAddress = allocateAddresses(f.witnessHost)
 	}
 	return cfg, cfg.Validate()
 }
@@ -221,6 +226,9 @@ func (a *app) printDeployment(path string, cfg *config.Config, initialized []kv.
 		writeNodeTable(w, cfg)
 		if len(initialized) > 0 {
 			fmt.Fprintf(w, "\nThe data directories are initialized. Start each node with:\n  plimsoll start --config %s --node ID\n", path)
+			if cfg.Witness != nil {
+				fmt.Fprintf(w, "Start the witness with:\n  plimsoll witness start --config %s\n", path)
+			}
 			return
 		}
 		fmt.Fprint(w, "\nCopy the configuration to each node's machine")
@@ -228,6 +236,13 @@ func (a *app) printDeployment(path string, cfg *config.Config, initialized []kv.
 			fmt.Fprint(w, ", with ca.crt and its node-ID.pem in the TLS directory")
 		}
 		fmt.Fprint(w, ". There, run:\n  plimsoll init --config FILE --node ID\n  plimsoll start --config FILE --node ID\n")
+		if cfg.Witness != nil {
+			fmt.Fprint(w, "Copy it to the witness's machine too")
+			if cfg.UsesTLS() {
+				fmt.Fprint(w, ", with ca.crt and witness.pem")
+			}
+			fmt.Fprint(w, ". There, run:\n  plimsoll witness start --config FILE\n")
+		}
 	})
 }
 
@@ -235,6 +250,10 @@ func writeNodeTable(w io.Writer, cfg *config.Config) {
 	var rows [][]string
 	for _, node := range cfg.Nodes {
 		rows = append(rows, []string{fmt.Sprint(node.ID), node.Site, node.ClientAddress, cfg.FormatHTTPURL(node), node.PeerAddress, node.DataDirectory})
+	}
+	if witness := cfg.Witness; witness != nil {
+		url := cfg.FormatHTTPURL(config.Node{HTTPAddress: witness.HTTPAddress})
+		rows = append(rows, []string{"witness", "-", "-", url, witness.PeerAddress, witness.DataDirectory})
 	}
 	writeTable(w, []string{"NODE", "SITE", "CLIENT", "HTTP", "PEER", "DATA"}, rows)
 }

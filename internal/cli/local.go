@@ -77,6 +77,7 @@ func newClusterFlagSet(options *localcluster.Options) *pflag.FlagSet {
 	flags.IntVar(&options.PrimaryReplicaCount, "primary-replicas", 0, "replicas per shard in the primary site (default 3, or its node count if lower)")
 	flags.IntVar(&options.StandbyReplicaCount, "standby-replicas", config.DefaultStandbyReplicaCount, "replicas per shard in the standby site")
 	flags.BoolVar(&options.OmitStandby, "no-standby", false, "run only the primary site")
+	flags.BoolVar(&options.HasWitness, "witness", false, "also run a witness, as far from both sites as they are from each other")
 	flags.IntVar(&options.ShardCount, "shards", config.DefaultShardCount, "number of shards")
 	options.RereplicationDelay = flags.Duration("rereplication-delay", config.DefaultRereplicationDelay, "time until a dead node's replicas are rebuilt on others; 0 means never")
 	flags.DurationVar(&options.LagLimit, "lag-limit", timing.DefaultLagLimit, "standby lag before which writes are refused")
@@ -108,7 +109,7 @@ link between them has a delay of 60 ms each way.`,
 			if err != nil {
 				return err
 			}
-			if err := a.printLocalNodes(cluster, cluster.NodeIDs()); err != nil {
+			if err := a.printLocalNodes(cluster, cluster.ProcessIDs()); err != nil {
 				return err
 			}
 			if !a.isJSON() {
@@ -196,22 +197,27 @@ func newLocalListCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.printLocalNodes(cluster, cluster.NodeIDs())
+			return a.printLocalNodes(cluster, cluster.ProcessIDs())
 		},
 	}
 }
 
 func newLocalAddCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "add SITE",
-		Short: `Start an extra node, which "plimsoll node add" can then add to the site`,
+		Use:   "add SITE|witness",
+		Short: `Start an extra node for "plimsoll node add", or a witness for "plimsoll witness add"`,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			cluster, err := a.openLocalCluster()
 			if err != nil {
 				return err
 			}
-			id, err := cluster.AddNode(command.Context(), arguments[0])
+			id := kv.WitnessNode
+			if strings.EqualFold(arguments[0], localcluster.Witness) {
+				err = cluster.AddWitness(command.Context())
+			} else {
+				id, err = cluster.AddNode(command.Context(), arguments[0])
+			}
 			if err != nil {
 				return err
 			}
@@ -225,7 +231,7 @@ func newLocalAddCommand(a *app) *cobra.Command {
 
 func newLocalNodeCommand(a *app, name, short string, action nodeAction) *cobra.Command {
 	return &cobra.Command{
-		Use:     name + " NODE|SITE...",
+		Use:     name + " NODE|SITE|witness...",
 		Short:   short,
 		Example: fmt.Sprintf("  plimsoll local %[1]s 2\n  plimsoll local %[1]s %[2]s", name, localcluster.West),
 		Args:    cobra.MinimumNArgs(1),
@@ -246,7 +252,7 @@ func newLocalNodeCommand(a *app, name, short string, action nodeAction) *cobra.C
 	}
 }
 
-// resolveNodeArguments expands node IDs and site names to the IDs of nodes in cfg.
+// resolveNodeArguments expands node IDs, site names and "witness" to the IDs of processes in cfg.
 func resolveNodeArguments(cfg *config.Config, arguments []string) ([]kv.NodeID, error) {
 	var ids []kv.NodeID
 	for _, argument := range arguments {
@@ -256,6 +262,10 @@ func resolveNodeArguments(cfg *config.Config, arguments []string) ([]kv.NodeID, 
 				return nil, err
 			}
 			ids = append(ids, node.ID)
+			continue
+		}
+		if strings.EqualFold(argument, localcluster.Witness) {
+			ids = append(ids, kv.WitnessNode)
 			continue
 		}
 		site, err := cfg.FindSite(strings.ToLower(argument))
@@ -268,11 +278,11 @@ func resolveNodeArguments(cfg *config.Config, arguments []string) ([]kv.NodeID, 
 }
 
 type localNode struct {
-	ID            kv.NodeID              `json:"id"`
-	Site          string                 `json:"site"`
+	ID            kv.NodeID              `json:"id,omitempty"`
+	Site          string                 `json:"site,omitempty"`
 	State         localcluster.NodeState `json:"state"`
 	PID           int                    `json:"pid,omitempty"`
-	ClientAddress string                 `json:"client_address"`
+	ClientAddress string                 `json:"client_address,omitempty"`
 	HTTPURL       string                 `json:"http_url"`
 	LogPath       string                 `json:"log_path"`
 }
@@ -281,15 +291,21 @@ func (a *app) printLocalNodes(cluster *localcluster.Cluster, ids []kv.NodeID) er
 	result := struct {
 		Directory string      `json:"directory"`
 		Nodes     []localNode `json:"nodes"`
-	}{Directory: cluster.Directory()}
+		Witness   *localNode  `json:"witness,omitempty"`
+	}{Directory: cluster.Directory(), Nodes: []localNode{}}
 	var rows [][]string
 	for _, id := range ids {
-		node, err := cluster.Config().FindNode(id)
+		node, err := cluster.FindProcess(id)
 		if err != nil {
 			return err
 		}
 		state, pid := cluster.GetState(id)
 		url := cluster.Config().FormatHTTPURL(node)
+		if id == kv.WitnessNode {
+			result.Witness = &localNode{State: state, PID: pid, HTTPURL: url, LogPath: cluster.LogPath(id)}
+			rows = append(rows, []string{localcluster.Witness, "-", string(state), formatOptional(pid), "-", url})
+			continue
+		}
 		result.Nodes = append(result.Nodes, localNode{id, node.Site, state, pid, node.ClientAddress, url, cluster.LogPath(id)})
 		rows = append(rows, []string{fmt.Sprint(id), node.Site, string(state), formatOptional(pid), node.ClientAddress, url})
 	}

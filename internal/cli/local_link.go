@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -17,7 +19,8 @@ import (
 type linkFlags struct {
 	settings  linkemu.Settings
 	bandwidth config.ByteSize
-	fromSite  string
+	between   []string
+	from      string
 	heal      bool
 	reset     bool
 }
@@ -26,13 +29,15 @@ func newLocalLinkCommand(a *app) *cobra.Command {
 	var link linkFlags
 	command := &cobra.Command{
 		Use:   "link",
-		Short: "Show or change the link between the sites",
-		Long: `Show or change the link between the sites, while it carries traffic.
+		Short: "Show or change the links between the sites and to the witness",
+		Long: `Show or change the links between the sites and to the witness, while they carry traffic.
 
-Each flag changes one setting and keeps the others. Changes apply to both
-directions, or with --from only to what that site sends.`,
+Each flag changes one setting and keeps the others. Changes apply to the link
+between the sites, or to the links among the locations of --between. They apply
+to both directions, or with --from only to what that location sends.`,
 		Example: `  plimsoll local link --loss 1 --jitter 10ms
   plimsoll local link --cut --from west
+  plimsoll local link --cut --between east,witness
   plimsoll local link --reset`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -40,26 +45,24 @@ directions, or with --from only to what that site sends.`,
 			if err != nil {
 				return err
 			}
-			from := strings.ToLower(link.fromSite)
-			if _, err := cluster.Config().FindSite(from); from != "" && err != nil {
-				return fmt.Errorf("--from: %w", err)
+			routes, err := link.selectRoutes(cluster)
+			if err != nil {
+				return err
 			}
 			status, err := cluster.UpdateLink(command.Context(), func(current *localcluster.Link) {
-				if from != localcluster.West {
-					link.apply(command.Flags(), &current.EastToWest)
-				}
-				if from != localcluster.East {
-					link.apply(command.Flags(), &current.WestToEast)
+				for _, route := range routes {
+					link.apply(command.Flags(), current.GetSettings(route))
 				}
 			})
 			if err != nil {
 				return err
 			}
+			var rows [][]string
+			for _, route := range cluster.ListRoutes() {
+				rows = append(rows, formatLinkRow(route.From, route.To, *status.GetSettings(route), *status.GetByteCount(route)))
+			}
 			return a.print(status, func(w io.Writer) {
-				writeTable(w, []string{"FROM", "TO", "STATE", "DELAY", "JITTER", "LOSS", "BANDWIDTH", "DELIVERED"}, [][]string{
-					formatLinkRow(localcluster.East, localcluster.West, status.EastToWest, status.EastToWestBytes),
-					formatLinkRow(localcluster.West, localcluster.East, status.WestToEast, status.WestToEastBytes),
-				})
+				writeTable(w, []string{"FROM", "TO", "STATE", "DELAY", "JITTER", "LOSS", "BANDWIDTH", "DELIVERED"}, rows)
 			})
 		},
 	}
@@ -71,9 +74,32 @@ directions, or with --from only to what that site sends.`,
 	flags.BoolVar(&link.settings.IsCut, "cut", false, "deliver nothing, without closing connections")
 	flags.BoolVar(&link.heal, "heal", false, "end a cut")
 	flags.BoolVar(&link.reset, "reset", false, "return to a delay of 60 ms and no faults, before applying other flags")
-	flags.StringVar(&link.fromSite, "from", "", "change only the direction that leaves this `site`")
+	flags.StringSliceVar(&link.between, "between", []string{localcluster.East, localcluster.West}, "two or three `locations` of east, west and witness")
+	flags.StringVar(&link.from, "from", "", "change only the directions that leave this `location`")
 	command.MarkFlagsMutuallyExclusive("cut", "heal")
 	return command
+}
+
+// selectRoutes returns the routes of cluster that --between and --from name.
+func (l linkFlags) selectRoutes(cluster *localcluster.Cluster) ([]localcluster.Route, error) {
+	routes, isSelected := cluster.ListRoutes(), map[string]bool{}
+	for _, location := range l.between {
+		location = strings.ToLower(strings.TrimSpace(location))
+		if !slices.ContainsFunc(routes, func(route localcluster.Route) bool { return route.From == location }) {
+			return nil, fmt.Errorf("--between: this cluster has no location %q", location)
+		}
+		isSelected[location] = true
+	}
+	from := strings.ToLower(l.from)
+	switch {
+	case len(isSelected) < 2:
+		return nil, errors.New("--between needs at least two locations, such as east,witness")
+	case from != "" && !isSelected[from]:
+		return nil, fmt.Errorf("--from: %q is not one of the locations %q; see --between", from, l.between)
+	}
+	return slices.DeleteFunc(routes, func(route localcluster.Route) bool {
+		return !isSelected[route.From] || !isSelected[route.To] || from != "" && route.From != from
+	}), nil
 }
 
 // apply copies to settings the values that the command line set.

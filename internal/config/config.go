@@ -69,7 +69,7 @@ type Config struct {
 	Sites []Site `toml:"sites"`
 	Nodes []Node `toml:"nodes"`
 	// Witness is nil if the file has none.
-	Witness *Witness `toml:"-"`
+	Witness *Witness `toml:"witness"`
 }
 
 // Security selects transport security.

@@ -123,4 +123,7 @@ func (c *Config) applyDefaults(baseDirectory string) {
 		node.HTTPListenAddress = cmp.Or(node.HTTPListenAddress, node.HTTPAddress)
 		node.DataDirectory = resolvePath(node.DataDirectory)
 	}
+	if c.Witness != nil {
+		c.Witness.applyDefaults(resolvePath)
+	}
 }

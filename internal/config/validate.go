@@ -78,6 +78,7 @@ func (c *Config) Validate() error {
 	for index, node := range c.Nodes {
 		v.checkNode(c, fmt.Sprintf("nodes[%d].", index), node)
 	}
+	v.checkWitness(c)
 	return errors.Join(v.errs...)
 }
 
@@ -156,9 +157,10 @@ func (v *validator) checkNode(c *Config, prefix string, node Node) {
 	} else if slices.ContainsFunc(c.NodesOf(node.Site), func(other Node) bool { return other.FailureDomain != "" }) {
 		v.reject(prefix+"failure_domain", "missing, although other nodes of site %q have one", node.Site)
 	}
-	v.checkEndpoint(c, node.Site, prefix+"peer", node.PeerAddress, node.PeerListenAddress)
-	v.checkEndpoint(c, node.Site, prefix+"client", node.ClientAddress, node.ClientListenAddress)
-	v.checkEndpoint(c, node.Site, prefix+"http", node.HTTPAddress, node.HTTPListenAddress)
+	location := fmt.Sprintf("site %q", node.Site)
+	v.checkEndpoint(c, location, prefix+"peer", node.PeerAddress, node.PeerListenAddress)
+	v.checkEndpoint(c, location, prefix+"client", node.ClientAddress, node.ClientListenAddress)
+	v.checkEndpoint(c, location, prefix+"http", node.HTTPAddress, node.HTTPListenAddress)
 	if node.CrossSitePeerAddress != "" {
 		if err := checkDialAddress(node.CrossSitePeerAddress); err != nil {
 			v.reject(prefix+"cross_site_peer_address", "%v", err)
@@ -173,15 +175,15 @@ func (v *validator) checkNode(c *Config, prefix string, node Node) {
 	v.checkBudgets(prefix+"budgets.", node.Budgets)
 }
 
-// checkEndpoint checks the fields NAME_address and NAME_listen_address. Sites
-// may be separate networks, so an address need only be unique within its site.
-func (v *validator) checkEndpoint(c *Config, site, name, address, listenAddress string) {
+// checkEndpoint checks the fields NAME_address and NAME_listen_address. Locations
+// may be separate networks, so an address need only be unique within its location.
+func (v *validator) checkEndpoint(c *Config, location, name, address, listenAddress string) {
 	field := name + "_address"
 	if err := checkDialAddress(address); err != nil {
 		v.reject(field, "%v", err)
 		return
 	}
-	v.claim(field, fmt.Sprintf("address %s of site %q", strings.ToLower(address), site))
+	v.claim(field, fmt.Sprintf("address %s of %s", strings.ToLower(address), location))
 
 	listenAddress = cmp.Or(listenAddress, address)
 	if listenAddress != address {

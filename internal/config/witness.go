@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -41,4 +42,34 @@ func (w *Witness) applyDefaults(resolvePath func(string) string) {
 	w.PeerListenAddress = cmp.Or(w.PeerListenAddress, w.PeerAddress)
 	w.HTTPListenAddress = cmp.Or(w.HTTPListenAddress, w.HTTPAddress)
 	w.DataDirectory = resolvePath(w.DataDirectory)
+}
+
+// FindWitness returns the witness, or an error that says how to describe one.
+func (c *Config) FindWitness() (*Witness, error) {
+	if c.Witness == nil {
+		return nil, errors.New("the configuration has no witness: add a [witness] section with peer_address, http_address and " +
+			"data_directory, or run `plimsoll local add witness` for a local cluster")
+	}
+	return c.Witness, nil
+}
+
+func (v *validator) checkWitness(c *Config) {
+	w := c.Witness
+	if w == nil {
+		return
+	}
+	if len(c.Sites) < 2 {
+		v.reject("witness", "a witness decides between two sites, and the configuration has no standby site")
+	}
+	v.checkEndpoint(c, "the witness", "witness.peer", w.PeerAddress, w.PeerListenAddress)
+	v.checkEndpoint(c, "the witness", "witness.http", w.HTTPAddress, w.HTTPListenAddress)
+	for _, site := range slices.Sorted(maps.Keys(w.SitePeerAddresses)) {
+		_, siteErr := c.FindSite(site)
+		if err := cmp.Or(siteErr, checkDialAddress(w.SitePeerAddresses[site])); err != nil {
+			v.reject("witness.site_peer_addresses", "%v", err)
+		}
+	}
+	if w.DataDirectory == "" {
+		v.reject("witness.data_directory", "missing")
+	}
 }

@@ -27,7 +27,6 @@ import (
 // The contents of a data directory. The identity file is written before any data.
 const (
 	identityFileName = "identity.json"
-	lockFileName     = "LOCK"
 	logDirectoryName = "wal"
 	// The last log that was found damaged. It is kept for inspection and never read.
 	damagedLogDirectoryName = "wal.damaged"
@@ -97,16 +96,11 @@ func openDataDirectory(deployment *config.Config, self config.Node) (*dataDirect
 
 // lockDataDirectory stores initial, which may be nil, if the directory is new.
 func lockDataDirectory(deployment *config.Config, self config.Node, initial *initialSettings) (*dataDirectory, error) {
-	d := &dataDirectory{path: self.DataDirectory}
-	if err := fsutil.CreateDirectory(vfs.Default, d.path); err != nil {
-		return nil, fmt.Errorf("create the data directory: %w", err)
+	lock, err := fsutil.LockDataDirectory(self.DataDirectory)
+	if err != nil {
+		return nil, err
 	}
-	d.lock = flock.New(d.joinPath(lockFileName))
-	if locked, err := d.lock.TryLock(); err != nil {
-		return nil, fmt.Errorf("lock data directory %s: %w", d.path, err)
-	} else if !locked {
-		return nil, fmt.Errorf("data directory %s is in use by another process", d.path)
-	}
+	d := &dataDirectory{path: self.DataDirectory, lock: lock}
 	expected := identity{version.V1, deployment.DeploymentID, self.ID, self.Site, deployment.ShardCount, initial}
 	if err := d.establishIdentity(expected); err != nil {
 		d.close()

@@ -219,6 +219,7 @@ func (s *server) observeSiteState(state *wire.SiteState) {
 	}
 	s.transport.DisconnectOlderPeers()
 	s.addMemberAddresses(state)
+	s.transport.SetWitness(state.Witness.GetAddressFrom(s.self.Site))
 }
 
 // addMemberAddresses adds the members that joined after the configuration file

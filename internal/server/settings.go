@@ -66,6 +66,10 @@ func (s *server) describeNode(settings *transport.Config) {
 // addSettingsStatus adds what only the server knows about the node's settings.
 func (s *server) addSettingsStatus(status *pb.SiteStatus) {
 	refusals := s.transport.ListRefusals()
+	if status.Witness != nil {
+		status.Witness.Refusal = refusals[kv.WitnessNode]
+	}
+	delete(refusals, kv.WitnessNode)
 	for _, node := range slices.Sorted(maps.Keys(refusals)) {
 		status.PeerRefusals = append(status.PeerRefusals, &pb.PeerRefusal{Node: uint32(node), Reason: refusals[node]})
 	}

@@ -37,7 +37,7 @@ type Authority struct {
 }
 
 // CreateCertificates fills the TLS directory of cfg with a new authority, a
-// certificate for each node and one for the admin client. It replaces no key or certificate.
+// certificate for each node, the witness and the admin client. It replaces no key or certificate.
 func CreateCertificates(cfg *config.Config) error {
 	a := &Authority{directory: Directory(cfg.Security.TLSDirectory), deploymentID: cfg.DeploymentID}
 	if err := os.MkdirAll(string(a.directory), 0o700); err != nil {
@@ -51,6 +51,11 @@ func CreateCertificates(cfg *config.Config) error {
 	}
 	if err := a.RenewAll(cfg.Nodes, DefaultValidity); err != nil {
 		return err
+	}
+	if cfg.Witness != nil {
+		if err := a.IssueWitnessCertificate(cfg.Witness, DefaultValidity); err != nil {
+			return err
+		}
 	}
 	return a.IssueClientCertificate(AdminClientName, RoleAdmin, DefaultValidity)
 }
@@ -126,7 +131,7 @@ func (a *Authority) writeClientCertificate(name string, role Role, validity time
 	return a.writeKeyPair(addServerHosts(a.newLeafTemplate(identity, validity), hosts), a.directory.ClientPath(name), writeFile)
 }
 
-// RenewAll issues new certificates for nodes and for every client in the directory.
+// RenewAll issues new certificates for nodes, and for every client and the witness in the directory.
 func (a *Authority) RenewAll(nodes []config.Node, validity time.Duration) error {
 	for _, node := range nodes {
 		if err := a.IssueNodeCertificate(node, validity); err != nil {
@@ -138,7 +143,7 @@ func (a *Authority) RenewAll(nodes []config.Node, validity time.Duration) error 
 		return err
 	}
 	for _, certificate := range certificates {
-		if certificate.Identity.Node != 0 {
+		if certificate.Identity.Node != 0 && !certificate.Identity.IsWitness() {
 			continue
 		}
 		hosts := slices.Clone(certificate.leaf.DNSNames)
@@ -234,7 +239,9 @@ func (a *Authority) writeKeyPair(template *x509.Certificate, path string, writeF
 func (a *Authority) newLeafTemplate(identity Identity, validity time.Duration) *x509.Certificate {
 	template := newTemplate(identity.Name, validity)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
-	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	if !identity.IsWitness() {
+		template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	}
 	template.URIs = []*url.URL{identity.formatURI(a.deploymentID)}
 	return template
 }

@@ -48,7 +48,7 @@ func loadCredentials(cfg *config.Config, keyPairPath string, node kv.NodeID) (*C
 	c.keyPair, err = watchFile(keyPairPath, func(path string) (*tls.Certificate, error) {
 		return c.readNodeKeyPair(path, node)
 	})
-	if err != nil && node == 0 {
+	if err != nil && (node == 0 || node == kv.WitnessNode) {
 		return nil, fmt.Errorf("load the certificate: %w", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("load the certificate of node %d: %w", node, err)
@@ -116,7 +116,12 @@ func (c *Credentials) PeerDialConfig(peer kv.NodeID) *tls.Config {
 
 // IdentifyPeer returns the node at the other end of a completed peer handshake, if its certificate is still valid.
 func (c *Credentials) IdentifyPeer(state tls.ConnectionState) (kv.NodeID, error) {
-	return c.verifyAnyNode(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+	node, err := c.verifyAnyNode(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+	if errors.Is(err, errWitnessAsCaller) {
+		// The listener has refused that certificate, so this process has dialed.
+		return c.verifyAnyNode(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
+	}
+	return node, err
 }
 
 // ClientServerConfig is for the gRPC and HTTP listeners. A client certificate
@@ -197,6 +202,9 @@ func (c *Credentials) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUs
 	identity, err := extractIdentity(chain[0], c.deploymentID)
 	if err != nil {
 		return Identity{}, err
+	}
+	if identity.IsWitness() && usage != x509.ExtKeyUsageServerAuth {
+		return Identity{}, errWitnessAsCaller
 	}
 	if err := c.chains.verifyChain(chain, usage, c.authorities.get()); err != nil {
 		return Identity{}, fmt.Errorf("certificate of %q: %w", identity.Name, err)

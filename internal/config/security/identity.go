@@ -56,7 +56,7 @@ func (r *Role) UnmarshalText(text []byte) (err error) {
 
 // Identity is an authenticated node or client.
 type Identity struct {
-	// Node is zero for a client.
+	// Node is zero for a client, and kv.WitnessNode for the witness.
 	Node kv.NodeID
 	// Name identifies the holder in logs and errors.
 	Name string
@@ -87,10 +87,12 @@ func newClientIdentity(name string, role Role) (Identity, error) {
 	return Identity{Name: name, Role: role}, nil
 }
 
-// formatURI returns plimsoll://DEPLOYMENT/node/ID or plimsoll://DEPLOYMENT/client/ROLE/NAME.
+// formatURI returns plimsoll://DEPLOYMENT followed by /node/ID, /client/ROLE/NAME or /witness.
 func (i Identity) formatURI(deploymentID string) *url.URL {
 	path := fmt.Sprintf("/client/%s/%s", i.Role, i.Name)
-	if i.Node != 0 {
+	if i.IsWitness() {
+		path = "/witness"
+	} else if i.Node != 0 {
 		path = fmt.Sprintf("/node/%d", i.Node)
 	}
 	return &url.URL{Scheme: uriScheme, Host: deploymentID, Path: path}
@@ -112,6 +114,8 @@ func extractIdentity(certificate *x509.Certificate, deploymentID string) (Identi
 
 func parseIdentityPath(path string) (Identity, error) {
 	switch parts := strings.Split(strings.TrimPrefix(path, "/"), "/"); {
+	case path == "/witness":
+		return witnessIdentity, nil
 	case len(parts) == 2 && parts[0] == "node":
 		if id, err := strconv.ParseUint(parts[1], 10, 16); err == nil && id != 0 {
 			return newNodeIdentity(kv.NodeID(id)), nil
@@ -121,5 +125,5 @@ func parseIdentityPath(path string) (Identity, error) {
 			return newClientIdentity(parts[2], role)
 		}
 	}
-	return Identity{}, fmt.Errorf("certificate URI path %q is neither /node/ID nor /client/ROLE/NAME", path)
+	return Identity{}, fmt.Errorf("certificate URI path %q is not /node/ID, /client/ROLE/NAME or /witness", path)
 }

@@ -8,7 +8,7 @@
 //	plimsoll.toml  the deployment's configuration
 //	local.json     the port range and process settings
 //	link.json      the link's settings
-//	data/, logs/   one entry per node
+//	data/, logs/   one entry per node, and one for the witness
 //	run/           PID files
 //
 // A Cluster is safe for concurrent use. Methods that take several nodes act on
@@ -181,7 +181,7 @@ func (c *Cluster) createFiles(ctx context.Context, options Options, layouts []si
 
 // Up starts every process that is not running, resumes paused ones, and waits until the sites are available.
 func (c *Cluster) Up(ctx context.Context) error {
-	if err := c.StartNodes(ctx, c.NodeIDs()...); err != nil {
+	if err := c.StartNodes(ctx, c.ProcessIDs()...); err != nil {
 		return err
 	}
 	return c.WaitUntilAvailable(ctx)
@@ -190,7 +190,8 @@ func (c *Cluster) Up(ctx context.Context) error {
 // Close kills every process, and removes the directory if it is temporary.
 // Acknowledged commits are durable, so the cluster can be opened and started again.
 func (c *Cluster) Close() error {
-	err := errors.Join(c.Kill(c.NodeIDs()...), c.link.kill())
+	// The witness may run although an operator has deleted it from the configuration.
+	err := errors.Join(c.Kill(c.NodeIDs()...), c.getNodeProcess(kv.WitnessNode).kill(), c.link.kill())
 	c.takeReservation().release()
 	return errors.Join(err, c.removeIfTemporary())
 }
@@ -246,7 +247,7 @@ func (c *Cluster) takeReservation() reservation {
 // Cluster started has failed or was killed by something else.
 func (c *Cluster) CheckCrashes() error {
 	errs := []error{c.link.getCrashes()}
-	for _, id := range c.NodeIDs() {
+	for _, id := range c.ProcessIDs() {
 		errs = append(errs, c.getNodeProcess(id).getCrashes())
 	}
 	return errors.Join(errs...)

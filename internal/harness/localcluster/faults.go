@@ -14,7 +14,7 @@ const httpTimeout = 10 * time.Second
 
 // NewHTTPClient returns a client with the admin's credentials, and the base URL of a node's HTTP address.
 func (c *Cluster) NewHTTPClient(id kv.NodeID) (httpClient *http.Client, baseURL string, err error) {
-	node, err := c.Config().FindNode(id)
+	node, err := c.FindProcess(id)
 	if err != nil {
 		return nil, "", err
 	}

@@ -8,13 +8,13 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/harness/linkemu"
 )
@@ -32,23 +32,45 @@ const (
 // DefaultLinkDelay is the default one-way delay between the sites.
 const DefaultLinkDelay = 60 * time.Millisecond
 
-// Link describes both directions between the sites.
+// Link describes both directions between the sites, and between each site and the witness.
 type Link struct {
 	EastToWest linkemu.Settings `json:"east_to_west"`
 	WestToEast linkemu.Settings `json:"west_to_east"`
+
+	EastToWitness linkemu.Settings `json:"east_to_witness"`
+	WitnessToEast linkemu.Settings `json:"witness_to_east"`
+	WestToWitness linkemu.Settings `json:"west_to_witness"`
+	WitnessToWest linkemu.Settings `json:"witness_to_west"`
 }
 
-// NewSymmetricLink returns a link with the same settings in both directions.
-func NewSymmetricLink(settings linkemu.Settings) Link { return Link{settings, settings} }
+// Route is one direction between two of East, West and Witness.
+type Route struct{ From, To string }
+
+// Routes lists all routes.
+var Routes = []Route{{East, West}, {West, East}, {East, Witness}, {Witness, East}, {West, Witness}, {Witness, West}}
+
+// GetSettings returns the field of route, which must be one of Routes.
+func (l *Link) GetSettings(route Route) *linkemu.Settings {
+	fields := []*linkemu.Settings{&l.EastToWest, &l.WestToEast, &l.EastToWitness, &l.WitnessToEast, &l.WestToWitness, &l.WitnessToWest}
+	return fields[slices.Index(Routes, route)]
+}
+
+// NewSymmetricLink returns a link with settings in both directions between the sites. The witness gets only their delay.
+func NewSymmetricLink(settings linkemu.Settings) Link {
+	delayed := linkemu.Settings{Delay: settings.Delay}
+	return Link{settings, settings, delayed, delayed, delayed, delayed}
+}
 
 // DefaultLink returns a link with DefaultLinkDelay and no faults.
 func DefaultLink() Link { return NewSymmetricLink(linkemu.Settings{Delay: DefaultLinkDelay}) }
 
-func (l Link) validate() error {
-	if err := l.EastToWest.Validate(); err != nil {
-		return err
+func (l *Link) validate() error {
+	for _, route := range Routes {
+		if err := l.GetSettings(route).Validate(); err != nil {
+			return err
+		}
 	}
-	return l.WestToEast.Validate()
+	return nil
 }
 
 // LinkStatus is the link's settings, and its traffic since the emulator started.
@@ -56,6 +78,20 @@ type LinkStatus struct {
 	Link
 	EastToWestBytes int64 `json:"east_to_west_bytes"`
 	WestToEastBytes int64 `json:"west_to_east_bytes"`
+
+	EastToWitnessBytes int64 `json:"east_to_witness_bytes"`
+	WitnessToEastBytes int64 `json:"witness_to_east_bytes"`
+	WestToWitnessBytes int64 `json:"west_to_witness_bytes"`
+	WitnessToWestBytes int64 `json:"witness_to_west_bytes"`
+}
+
+// GetByteCount returns the field of route, which must be one of Routes.
+func (s *LinkStatus) GetByteCount(route Route) *int64 {
+	fields := []*int64{
+		&s.EastToWestBytes, &s.WestToEastBytes,
+		&s.EastToWitnessBytes, &s.WitnessToEastBytes, &s.WestToWitnessBytes, &s.WitnessToWestBytes,
+	}
+	return fields[slices.Index(Routes, route)]
 }
 
 type linkRequest struct {
@@ -154,12 +190,9 @@ func (c *Cluster) RunLink(ctx context.Context) error {
 	signal.Notify(requests, syscall.SIGHUP)
 	defer signal.Stop(requests)
 	proxies, ctx := errgroup.WithContext(ctx)
-	emulator := &linkEmulator{
-		cluster:    c,
-		eastToWest: linkemu.NewDirection(),
-		westToEast: linkemu.NewDirection(),
-		proxies:    proxies,
-		hasProxy:   map[kv.NodeID]bool{},
+	emulator := &linkEmulator{cluster: c, directions: map[Route]*linkemu.Direction{}, proxies: proxies, hasProxy: map[string]bool{}}
+	for _, route := range Routes {
+		emulator.directions[route] = linkemu.NewDirection()
 	}
 	proxies.Go(func() error {
 		for {
@@ -177,10 +210,11 @@ func (c *Cluster) RunLink(ctx context.Context) error {
 }
 
 type linkEmulator struct {
-	cluster                *Cluster
-	eastToWest, westToEast *linkemu.Direction
-	proxies                *errgroup.Group
-	hasProxy               map[kv.NodeID]bool
+	cluster    *Cluster
+	directions map[Route]*linkemu.Direction
+	proxies    *errgroup.Group
+	// hasProxy is keyed by the listening address.
+	hasProxy map[string]bool
 }
 
 func (e *linkEmulator) handleRequest(ctx context.Context) error {
@@ -191,35 +225,49 @@ func (e *linkEmulator) handleRequest(ctx context.Context) error {
 	if err := request.validate(); err != nil {
 		return err
 	}
-	e.eastToWest.Set(request.EastToWest)
-	e.westToEast.Set(request.WestToEast)
+	status := LinkStatus{Link: request.Link}
+	for route, direction := range e.directions {
+		direction.Set(*request.GetSettings(route))
+		*status.GetByteCount(route) = direction.DeliveredBytes()
+	}
+	if err := e.openProxies(ctx); err != nil {
+		return err
+	}
+	return writeJSON(e.cluster.getPath("run", linkReplyFileName), linkReply{request.Sequence, status})
+}
+
+func (e *linkEmulator) openProxies(ctx context.Context) error {
 	cfg, err := config.Load(e.cluster.ConfigPath())
 	if err != nil {
 		return err
 	}
+	var errs []error
 	for _, node := range cfg.Nodes {
-		if err := e.openProxy(ctx, node); err != nil {
-			return err
+		route := Route{East, West}
+		if node.Site == East {
+			route = Route{West, East}
+		}
+		errs = append(errs, e.openProxy(ctx, route, node.CrossSitePeerAddress, node.PeerAddress))
+	}
+	if witness := cfg.Witness; witness != nil {
+		for _, site := range []string{East, West} {
+			errs = append(errs, e.openProxy(ctx, Route{site, Witness}, witness.SitePeerAddresses[site], witness.PeerAddress))
 		}
 	}
-	status := LinkStatus{request.Link, e.eastToWest.DeliveredBytes(), e.westToEast.DeliveredBytes()}
-	return writeJSON(e.cluster.getPath("run", linkReplyFileName), linkReply{request.Sequence, status})
+	return errors.Join(errs...)
 }
 
-// openProxy starts forwarding the other site's connections to node, unless it does so already.
-func (e *linkEmulator) openProxy(ctx context.Context, node config.Node) error {
-	if e.hasProxy[node.ID] || node.CrossSitePeerAddress == "" {
+// openProxy starts forwarding the connections to address along route to target, unless it does so already.
+func (e *linkEmulator) openProxy(ctx context.Context, route Route, address, target string) error {
+	if e.hasProxy[address] || address == "" {
 		return nil
 	}
-	listener, err := net.Listen("tcp", node.CrossSitePeerAddress)
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
 	}
-	e.hasProxy[node.ID] = true
-	proxy := linkemu.Proxy{Target: node.PeerAddress, Forward: e.eastToWest, Reverse: e.westToEast}
-	if node.Site == East {
-		proxy.Forward, proxy.Reverse = proxy.Reverse, proxy.Forward
-	}
+	e.hasProxy[address] = true
+	proxy := linkemu.Proxy{Target: target, Forward: e.directions[route], Reverse: e.directions[Route{route.To, route.From}]}
 	e.proxies.Go(func() error { return proxy.Serve(ctx, listener) })
 	return nil
 }

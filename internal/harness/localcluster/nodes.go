@@ -65,6 +65,9 @@ func (c *Cluster) startNodes(ctx context.Context, ids []kv.NodeID, flags ...stri
 			return nil
 		}
 		command := exec.Command(c.binary, append([]string{"start", "--config", c.ConfigPath(), "--node", fmt.Sprint(node.ID)}, flags...)...)
+		if node.ID == kv.WitnessNode {
+			command = exec.Command(c.binary, "witness", "start", "--config", c.ConfigPath())
+		}
 		maxProcs := cmp.Or(c.state.MaxProcs, computeMaxProcs(c.Config(), node.Site))
 		command.Env = slices.Concat(os.Environ(), []string{fmt.Sprintf("GOMAXPROCS=%d", maxProcs)}, c.state.Environment)
 		return p.start(command, c.isDetached)
@@ -127,7 +130,7 @@ func (c *Cluster) Wipe(ids ...kv.NodeID) error {
 // SaveDisk copies a node's data directory for RestoreDisk. A running node is
 // paused meanwhile, so the copy is what a crash would have left.
 func (c *Cluster) SaveDisk(id kv.NodeID) (err error) {
-	node, err := c.Config().FindNode(id)
+	node, err := c.FindProcess(id)
 	if err != nil {
 		return err
 	}
@@ -145,7 +148,7 @@ func (c *Cluster) SaveDisk(id kv.NodeID) (err error) {
 
 // RestoreDisk kills a node and replaces its data directory with the copy from SaveDisk. It leaves the node stopped.
 func (c *Cluster) RestoreDisk(id kv.NodeID) error {
-	node, err := c.Config().FindNode(id)
+	node, err := c.FindProcess(id)
 	if err != nil {
 		return err
 	}
@@ -169,20 +172,27 @@ func (c *Cluster) AddNode(ctx context.Context, site string) (kv.NodeID, error) {
 	if err != nil {
 		return 0, err
 	}
+	return node.ID, c.startAddedProcess(ctx, node.ID, func(authority *security.Authority) error {
+		return authority.IssueNodeCertificate(node, security.DefaultValidity)
+	})
+}
+
+// startAddedProcess starts a process that is new in the configuration.
+func (c *Cluster) startAddedProcess(ctx context.Context, id kv.NodeID, issueCertificate func(*security.Authority) error) error {
 	if c.Config().UsesTLS() {
 		authority, err := security.LoadAuthority(c.Config())
 		if err != nil {
-			return 0, err
+			return err
 		}
-		if err := authority.IssueNodeCertificate(node, security.DefaultValidity); err != nil {
-			return 0, err
+		if err := issueCertificate(authority); err != nil {
+			return err
 		}
 	}
-	if err := c.StartNodes(ctx, node.ID); err != nil {
-		return 0, err
+	if err := c.StartNodes(ctx, id); err != nil {
+		return err
 	}
-	_, err = c.FetchLinkStatus(ctx) // Any request makes the emulator open the proxies of new nodes.
-	return node.ID, err
+	_, err := c.FetchLinkStatus(ctx) // Any request makes the emulator open the proxies of new processes.
+	return err
 }
 
 func (c *Cluster) appendNodeToConfig(site string) (config.Node, error) {
@@ -223,14 +233,19 @@ func (c *Cluster) getNodeProcess(id kv.NodeID) *process {
 	return c.nodes[id]
 }
 
-func formatNodeName(id kv.NodeID) string { return fmt.Sprintf("node-%d", id) }
+func formatNodeName(id kv.NodeID) string {
+	if id == kv.WitnessNode {
+		return Witness
+	}
+	return fmt.Sprintf("node-%d", id)
+}
 
 // applyToNodes calls action for each distinct node, or for none if an ID is unknown.
 func (c *Cluster) applyToNodes(ids []kv.NodeID, action func(config.Node, *process) error) error {
 	nodes := make(map[kv.NodeID]config.Node, len(ids))
 	for _, id := range ids {
 		var err error
-		if nodes[id], err = c.Config().FindNode(id); err != nil {
+		if nodes[id], err = c.FindProcess(id); err != nil {
 			return err
 		}
 	}

@@ -45,7 +45,7 @@ type Options struct {
 	PrimaryNodeCount, StandbyNodeCount int
 	// The defaults are 3 (or the node count, if lower) and 1.
 	PrimaryReplicaCount, StandbyReplicaCount int
-	OmitStandby                              bool
+	OmitStandby, HasWitness                  bool
 	ShardCount                               int
 	LagLimit                                 time.Duration
 	// RereplicationDelay is rereplication_delay. Nil selects the default.
@@ -121,6 +121,9 @@ func (o Options) buildConfig(directory string, layouts []siteLayout, ports portR
 			}
 			cfg.Nodes = append(cfg.Nodes, node)
 		}
+	}
+	if o.HasWitness {
+		cfg.Witness = buildWitness(directory, ports)
 	}
 	var err error
 	cfg.Budgets, err = shareDisk(o.Budgets, directory, len(cfg.Nodes))

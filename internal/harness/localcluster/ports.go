@@ -76,16 +76,23 @@ func listenAsFile(address string) (*os.File, error) {
 	return listener.(*net.TCPListener).File()
 }
 
-// checkUnused returns an error if another program is bound to a node's port.
+// checkUnused returns an error if another program is bound to a port of a node or the witness.
 func (r portRange) checkUnused() error {
+	var addresses []string
 	for id := kv.NodeID(1); id <= r.getMaxNodeID(); id++ {
 		for offset := range linkPort + 1 {
-			listener, err := net.Listen("tcp", r.getAddress(id, offset))
-			if err != nil {
-				return err
-			}
-			listener.Close()
+			addresses = append(addresses, r.getAddress(id, offset))
 		}
+	}
+	for offset := witnessHTTPPort; offset <= witnessWestLinkPort; offset++ {
+		addresses = append(addresses, r.getWitnessAddress(offset))
+	}
+	for _, address := range addresses {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return err
+		}
+		listener.Close()
 	}
 	return nil
 }

@@ -111,10 +111,7 @@ func (c *Cluster) waitForNode(ctx context.Context, abort context.CancelCauseFunc
 			abort(fmt.Errorf("%s %w; %s", p.name, errNotRunning, p.describeLog()))
 			return false
 		}
-		status, err := c.FetchStatus(ctx, id)
-		if err == nil {
-			err = check(status)
-		}
+		err := c.checkProcess(ctx, id, check)
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
@@ -124,6 +121,18 @@ func (c *Cluster) waitForNode(ctx context.Context, abort context.CancelCauseFunc
 		return fmt.Errorf("wait for node %d: %w (last status: %w)", id, err, lastErr)
 	}
 	return nil
+}
+
+// checkProcess applies check to the status of a node. The witness has none, and only needs to listen.
+func (c *Cluster) checkProcess(ctx context.Context, id kv.NodeID, check func(*plimsollv1.SiteStatus) error) error {
+	if id == kv.WitnessNode {
+		return c.checkWitnessListens()
+	}
+	status, err := c.FetchStatus(ctx, id)
+	if err != nil {
+		return err
+	}
+	return check(status)
 }
 
 // isExpectedToRun includes a node that has crashed, so that waiting reports it.

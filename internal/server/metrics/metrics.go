@@ -45,10 +45,13 @@ type Sources struct {
 }
 
 // NewHandler returns the handler of /metrics.
-func NewHandler(sources Sources) http.Handler {
+func NewHandler(sources Sources) http.Handler { return newProcessHandler(nodeCollector{sources}) }
+
+// newProcessHandler adds the metrics of the process and the Go runtime to those of collector.
+func newProcessHandler(collector prometheus.Collector) http.Handler {
 	schedulerLatency := collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile("^/sched/latencies:")})
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(nodeCollector{sources},
+	registry.MustRegister(collector,
 		collectors.NewGoCollector(schedulerLatency), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes})
 }
@@ -72,14 +75,18 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	s.collectStages(c.sources)
 	s.collectBackground(background.GetStats())
 	s.addCounter("held_commits_total", "Prepared commits that fault injection has left undecided.", float64(c.sources.GetHeldCommitCount()))
-	if getExpiry := c.sources.GetCertificateExpiry; getExpiry != nil {
-		s.addGauge("certificate_expiry_timestamp_seconds", "When the node's certificate, or one that it depends on, expires.", float64(getExpiry().Unix()))
-	}
+	s.collectCertificateExpiry(c.sources.GetCertificateExpiry)
 	ctx, cancel := context.WithTimeout(context.Background(), timing.MetricsStatusTimeout)
 	defer cancel()
 	// If the agent does not answer, status is nil and the site counts as unavailable.
 	status, _ := c.sources.GetStatus(ctx)
 	s.collectSite(status)
+}
+
+func (s scrape) collectCertificateExpiry(getExpiry func() time.Time) {
+	if getExpiry != nil {
+		s.addGauge("certificate_expiry_timestamp_seconds", "When the process's certificate, or one that it depends on, expires.", float64(getExpiry().Unix()))
+	}
 }
 
 // scrape receives the metrics of one collection. Labels are given as name, value, name, value.

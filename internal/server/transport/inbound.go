@@ -221,6 +221,9 @@ func (t *Transport) receiveFrames(key inboundKey, reader *bufio.Reader) error {
 		byteCount := 0
 		for hasFrame := true; hasFrame; hasFrame = isFrameBuffered(reader) {
 			length, err := frames.readMessages(&delivery)
+			if err == nil {
+				err = t.checkWitnessKinds(&delivery)
+			}
 			if errors.Is(err, errProtocol) {
 				t.config.Logger.Error("closing a peer connection", "peer", key.from, "error", err)
 			}

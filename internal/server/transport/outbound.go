@@ -157,6 +157,10 @@ func (c *outbound) run() {
 			delay, loggedError = timing.MinPeerRedialDelay, ""
 			continue
 		}
+		if !c.mayDial() {
+			c.stats.DroppedBytes.Add(uint64(c.swapQueue(nil).byteCount))
+			continue
+		}
 		established, err := c.dialAndSend()
 		if errors.Is(err, errMoved) {
 			wakeup.Notify(c.queueFilled)
@@ -223,12 +227,13 @@ func (c *outbound) sendOnSharedSocket(shared *session) {
 
 // dialAndSend sends on a socket of its own until that fails or the peer's replaces it. The error is never nil.
 func (c *outbound) dialAndSend() (established bool, err error) {
-	socket, err := c.peer.dial(c.transport.lifetime)
+	lifetime := c.transport.getSocketLifetime(c.peer.node)
+	socket, err := c.peer.dial(lifetime)
 	if err != nil {
 		return false, err
 	}
 	defer socket.Close()
-	defer context.AfterFunc(c.transport.lifetime, func() { socket.Close() })()
+	defer context.AfterFunc(lifetime, func() { socket.Close() })()
 	if err := setAcknowledgeTimeout(socket, c.peer.profile.acknowledgeTimeout); err != nil {
 		return false, err
 	}

@@ -118,6 +118,8 @@ type Transport struct {
 	// peers is replaced, never modified.
 	peers  atomic.Pointer[map[kv.NodeID]*peer]
 	filter atomic.Pointer[Filter]
+	// witnessScope ends when the address of the witness changes.
+	witnessScope atomic.Pointer[dialScope]
 
 	compatibility *compatibility
 
@@ -136,6 +138,7 @@ func New(config Config, handler Handler) *Transport {
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[kv.NodeID]*peer{})
 	t.filter.Store(&Filter{})
+	t.witnessScope.Store(t.newDialScope())
 	return t
 }
 
