@@ -170,6 +170,10 @@ type SiteStatus struct {
 	RedundancyWait string `protobuf:"bytes,190,opt,name=redundancy_wait,json=redundancyWait,proto3" json:"redundancy_wait,omitempty"`
 	// On a standby: its primary serves only reads, because it lacks replicas since its promotion.
 	PrimaryAwaitsRedundancy bool `protobuf:"varint,191,opt,name=primary_awaits_redundancy,json=primaryAwaitsRedundancy,proto3" json:"primary_awaits_redundancy,omitempty"`
+	// The error that the answering node gives every new read of its site's role. Empty if it admits them.
+	ReadRefusal string `protobuf:"bytes,192,opt,name=read_refusal,json=readRefusal,proto3" json:"read_refusal,omitempty"`
+	// On a primary: the error that it gives every write. Empty if it admits them.
+	WriteRefusal string `protobuf:"bytes,193,opt,name=write_refusal,json=writeRefusal,proto3" json:"write_refusal,omitempty"`
 	// `node recover` has continued some shards, and the site serves nothing until PROMOTE has taken all back to one cut.
 	AwaitsRecoveryCut bool `protobuf:"varint,102,opt,name=awaits_recovery_cut,json=awaitsRecoveryCut,proto3" json:"awaits_recovery_cut,omitempty"`
 	// Set if timeline began without a fork, as after a restore: the last of timelines that began with one, or the first.
@@ -448,6 +452,20 @@ func (x *SiteStatus) GetPrimaryAwaitsRedundancy() bool {
 		return x.PrimaryAwaitsRedundancy
 	}
 	return false
+}
+
+func (x *SiteStatus) GetReadRefusal() string {
+	if x != nil {
+		return x.ReadRefusal
+	}
+	return ""
+}
+
+func (x *SiteStatus) GetWriteRefusal() string {
+	if x != nil {
+		return x.WriteRefusal
+	}
+	return ""
 }
 
 func (x *SiteStatus) GetAwaitsRecoveryCut() bool {
@@ -1741,7 +1759,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\x1a\x1capi/plimsollv1/witness.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xe9\r\n" +
+	"\x10GetStatusRequest\"\xb3\x0e\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -1780,7 +1798,9 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0enode_withdrawn\x18\xb5\x01 \x01(\bR\rnodeWithdrawn\x12M\n" +
 	"\x12differing_settings\x18\xb6\x01 \x03(\v2\x1d.plimsoll.v1.DifferingSettingR\x11differingSettings\x12(\n" +
 	"\x0fredundancy_wait\x18\xbe\x01 \x01(\tR\x0eredundancyWait\x12;\n" +
-	"\x19primary_awaits_redundancy\x18\xbf\x01 \x01(\bR\x17primaryAwaitsRedundancy\x12.\n" +
+	"\x19primary_awaits_redundancy\x18\xbf\x01 \x01(\bR\x17primaryAwaitsRedundancy\x12\"\n" +
+	"\fread_refusal\x18\xc0\x01 \x01(\tR\vreadRefusal\x12$\n" +
+	"\rwrite_refusal\x18\xc1\x01 \x01(\tR\fwriteRefusal\x12.\n" +
 	"\x13awaits_recovery_cut\x18f \x01(\bR\x11awaitsRecoveryCut\x12$\n" +
 	"\rbase_timeline\x18\x90\x03 \x01(\x06R\fbaseTimeline\x12)\n" +
 	"\x10read_only_reason\x18\x91\x03 \x01(\tR\x0ereadOnlyReason\x125\n" +

@@ -16,8 +16,6 @@ const (
 	// refusalPercent is the share of the lag limit at which new writes are refused.
 	// The rest is the margin in which admitted commits can still be acknowledged.
 	refusalPercent = 80
-
-	lagRemedy = "`plimsoll standby suspend` lets writes go on without the standby"
 )
 
 // admissionControl decides which commits may start, and which may be acknowledged (P6, P7).
@@ -105,8 +103,7 @@ func (a *admissionControl) isConfirmed(timestamp kv.Timestamp) bool {
 	return !a.lag.isEnforced || a.isIrrevocable(timestamp)
 }
 
-// admitCommit returns an error if missing replicas, the standby's lag, or a participant's capacity or backlog forbid the commit.
-func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) *pb.Error {
+func (a *admissionControl) checkPromotionWaits() *pb.Error {
 	if a.site.GetAwaitsRedundancy() {
 		return newError(pb.Error_THROTTLED, "site %q has been promoted, and accepts writes once its replicas have caught up, or after `%s`",
 			a.site.Site, wire.FormatFewerReplicasCommand(a.site.Site))
@@ -114,9 +111,24 @@ func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) 
 	if a.site.GetLeaseWaitMs() != 0 {
 		return newError(pb.Error_THROTTLED, "site %q has been promoted, and accepts writes once the old primary's read lease has expired", a.site.Site)
 	}
-	if !a.isLagAdmissible() {
+	return nil
+}
+
+func (a *admissionControl) checkLag() *pb.Error {
+	if a.isLagAdmissible() {
+		return nil
+	}
+	return a.newLagError()
+}
+
+// admitCommit returns an error if missing replicas, the standby's lag, or a participant's capacity or backlog forbid the commit.
+func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) *pb.Error {
+	if err := a.checkPromotionWaits(); err != nil {
+		return err
+	}
+	if err := a.checkLag(); err != nil {
 		a.stats.LagRefusalCount.Add(1)
-		return a.newLagError()
+		return err
 	}
 	transactionBytes, isOversized := measureMutations(prepares), false
 	for index := range prepares {
@@ -133,7 +145,7 @@ func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) 
 		if shard := prepares[index].Shard; !a.backlog.hasCapacity(kv.ShardID(shard)) {
 			a.stats.BacklogRefusalCount.Add(1)
 			return newError(pb.Error_THROTTLED, "writes to shard %d are slowed, because its standby replica is behind (node %d); %s",
-				shard, a.backlog.trends[shard].node, lagRemedy)
+				shard, a.backlog.trends[shard].node, wire.StandbyLagRemedy)
 		}
 	}
 	if isOversized && !a.oversized.tryAdmit(prepares[0].Priority, transactionBytes, a.env.Now()) {
@@ -152,10 +164,10 @@ func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) 
 func (a *admissionControl) newLagError() *pb.Error {
 	cause := cmp.Or(a.progress.GetLagCause(), "`plimsoll status` shows the cause")
 	if !a.lag.isMeasured {
-		return newError(pb.Error_THROTTLED, "node %d has not measured the standby's lag yet: %s; %s", a.config.NodeID, cause, lagRemedy)
+		return newError(pb.Error_THROTTLED, "node %d has not measured the standby's lag yet: %s", a.config.NodeID, cause)
 	}
-	return newError(pb.Error_THROTTLED, "the standby's lag is %v, and writes are refused from %d%% of the limit %v: %s; %s",
-		a.lag.getAge(0, a.env.Now()).Round(time.Millisecond), refusalPercent, a.lag.limit, cause, lagRemedy)
+	return newError(pb.Error_THROTTLED, "the standby's lag is %v, and writes are refused from %d%% of the limit %v: %s",
+		a.lag.getAge(0, a.env.Now()).Round(time.Millisecond), refusalPercent, a.lag.limit, cause)
 }
 
 // predictRefusal returns the failure that the leader has announced for prepare. The

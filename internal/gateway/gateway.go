@@ -146,6 +146,7 @@ func (g *Gateway) Tick() {
 	g.router.retransmitExpired()
 	g.admission.tick()
 	g.tickLease()
+	g.publishRefusals()
 	if !g.admission.lag.isMeasured && !g.admission.isAwaitingFirstMeasurement() {
 		g.resumeLagWaiters()
 	}

@@ -34,6 +34,7 @@ type Stats struct {
 	IsAtLagLimit atomic.Bool
 	// ReadsRefused is true while the lack of a read lease refuses every new read.
 	ReadsRefused atomic.Bool
+	refusals     atomic.Pointer[Refusals]
 	// SlowedShardCount is the number of shards whose backlog limits their write rate.
 	SlowedShardCount atomic.Int64
 

@@ -31,6 +31,8 @@ func (s *server) getSiteStatus(ctx context.Context) (*pb.SiteStatus, error) {
 		siteStatus.Standby.LagMs = uint64(time.Duration(stats.LagNanoseconds.Load()).Milliseconds())
 		siteStatus.Standby.WritesRefused, siteStatus.Standby.ReadsRefused = stats.WritesRefused.Load(), stats.ReadsRefused.Load()
 	}
+	refusals := stats.GetRefusals()
+	siteStatus.ReadRefusal, siteStatus.WriteRefusal = refusals.Read, refusals.Write
 	siteStatus.Available = siteStatus.Available && !s.frontend.isDraining.Load()
 	return siteStatus, nil
 }

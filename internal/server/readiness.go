@@ -39,6 +39,9 @@ func (s *server) checkReadiness(ctx context.Context) readiness {
 	if err = errors.Join(statusErr, err); err == nil {
 		err = checkCaughtUp(siteStatus, state)
 	}
+	if err == nil && siteStatus.ReadRefusal != "" {
+		err = errors.New(siteStatus.ReadRefusal)
+	}
 	if err == nil && siteStatus.Role != pb.SiteRole_PRIMARY {
 		return readiness{primary: fmt.Errorf("the site has the role %v", siteStatus.Role)}
 	}

@@ -18,10 +18,11 @@ const (
 
 func isPrimary(site *pb.SiteStatus) bool { return site.GetRole() == pb.SiteRole_PRIMARY }
 
-// formatSuspensionAdvice returns the end of a next step for a primary whose standby does not follow. It is empty if the limit is lifted.
+// formatSuspensionAdvice returns the end of a next step for a primary whose standby does not follow.
+// It is empty if the limit is lifted, or if the primary itself holds the cut back.
 func formatSuspensionAdvice(site *pb.SiteStatus) string {
 	switch {
-	case site.GetStandby().IsLimitLifted():
+	case site.GetStandby().IsLimitLifted() || lacksLeader(site):
 		return ""
 	case site.GetLinkSilent():
 		return fmt.Sprintf("; if you are sure that site %s has not been promoted, `plimsoll standby suspend` keeps writes going, with an unbounded loss window; "+

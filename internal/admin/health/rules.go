@@ -30,6 +30,7 @@ var siteRules = []siteRule{
 	{Kind{"under_replicated_shards", Problem}, checkShardReplicas},
 	{Kind{"lagging_control_replicas", Problem}, checkControlReplicas},
 	{Kind{"link_silent", Problem}, checkLink},
+	{Kind{"reads_refused", Problem}, checkReadRefusal},
 	{Kind{"writes_refused_for_lag", Problem}, checkLagRefusal},
 	{Kind{"writes_refused_for_redundancy", Problem}, checkRedundancyRefusal},
 	{Kind{"commit_archive_full", Problem}, checkFullArchive},

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,6 +34,15 @@ func checkAvailability(site *pb.SiteStatus) (predicate, nextStep string) {
 		return appendCause("is unavailable", site.GetFenceReason()), formatPartialViewStep(site)
 	}
 	return appendCause("is unavailable", site.GetFenceReason()), "see which shards it waits for with `plimsoll status --shards`"
+}
+
+func checkReadRefusal(site *pb.SiteStatus) (predicate, nextStep string) {
+	// Other rules name the cause if the site is unavailable, or is a standby without a cut.
+	if site.GetReadRefusal() == "" || !isPrimary(site) || !IsServing(site) || isRefusingForLag(site) {
+		return "", ""
+	}
+	reason, nextStep, _ := strings.Cut(site.GetReadRefusal(), "; ")
+	return "refuses writes and new reads: " + reason, cmp.Or(nextStep, "inspect that node's log")
 }
 
 func checkLagRefusal(site *pb.SiteStatus) (predicate, nextStep string) {

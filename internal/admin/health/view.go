@@ -42,9 +42,6 @@ type Availability struct {
 
 // DescribeAvailability returns what is known about site, which is one of sites.
 func DescribeAvailability(site *pb.SiteStatus, sites []*pb.SiteStatus) Availability {
-	hasLowDiskSpace := func(shard *pb.ShardStatus) bool {
-		return slices.Contains(findNodes(site, isLowOnDiskSpace), shard.GetLeader())
-	}
 	switch {
 	case isPartialView(site) || adminclient.IsFromNonMember(site):
 		return Availability{Label: fmt.Sprintf("unavailable through node %d", site.GetNodeId())}
@@ -52,11 +49,23 @@ func DescribeAvailability(site *pb.SiteStatus, sites []*pb.SiteStatus) Availabil
 		return Availability{Label: "unavailable"}
 	case isReplacedPrimary(site, sites):
 		return Availability{Label: "replaced by a promotion"}
-	case isPrimary(site) && (isRefusingForLag(site) || isAwaitingRedundancy(site) || slices.ContainsFunc(site.GetShards(), hasLowDiskSpace)):
+	case site.GetReadRefusal() != "" && isPrimary(site):
+		return Availability{Label: "refusing reads and writes"}
+	case site.GetReadRefusal() != "":
+		return Availability{Label: "refusing reads"}
+	case isPrimary(site) && isRefusingWrites(site):
 		return Availability{Label: "available for reads, refusing writes"}
 	default:
 		return Availability{Label: "available", IsComplete: true}
 	}
+}
+
+// isRefusingWrites also covers what other nodes and the shards' leaders refuse.
+func isRefusingWrites(site *pb.SiteStatus) bool {
+	hasFullLeader := slices.ContainsFunc(site.GetShards(), func(shard *pb.ShardStatus) bool {
+		return slices.Contains(findNodes(site, isLowOnDiskSpace), shard.GetLeader())
+	})
+	return site.GetWriteRefusal() != "" || isRefusingForLag(site) || isAwaitingRedundancy(site) || hasFullLeader
 }
 
 // IsFromNonMember reports whether site is the status of a node outside the site, which the site does not keep current.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -38,13 +40,25 @@ func (n *nodeView) findOutagePin() *wire.CutPin {
 	return &wire.CutPin{Node: dead[0], Cause: fmt.Sprintf("the standby has no control leader, because it has lost contact with %d of its nodes", len(dead))}
 }
 
-// describeLagCause returns what a primary's gateways tell the clients that they refuse. It is empty while the lag is low.
+// describeLagCause returns the cause and the remedy that a primary's gateways tell the clients that they refuse.
+// It is empty while the lag is low.
 func (l *leader) describeLagCause() string {
 	isLagLow := l.lag.isMeasured && l.lag.getLag(l.env.Now()) < l.getLagLimit()/4
 	if !l.state.Mode.Role.IsPrimary() || l.state.LimitLiftedReason != "" || isLagLow {
 		return ""
 	}
-	switch pin := l.monitor.findPin(); {
+	if shards := l.monitor.shards.Leaderless; len(shards) > 0 {
+		return fmt.Sprintf("shard %d of site %q has no leader; start or reconnect its nodes %v", shards[0], l.state.Site, l.state.Shards[shards[0]].Nodes)
+	}
+	pin := l.monitor.findPin()
+	if isPrimaryShard := pin != nil && proto.Equal(pin, l.monitor.findShardPin()); isPrimaryShard {
+		return l.describePin(pin) + "; inspect that node"
+	}
+	return l.describePin(pin) + "; " + wire.StandbyLagRemedy
+}
+
+func (l *leader) describePin(pin *wire.CutPin) string {
+	switch {
 	case pin == nil:
 		return fmt.Sprintf("all shards are equally far behind, so the link or the whole standby is too slow (nodes %v)", l.state.ListRemoteNodes())
 	case pin.Node == 0:
