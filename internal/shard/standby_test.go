@@ -290,7 +290,7 @@ func TestRefilledShardReportsWallTimesWithoutChangeBatch(t *testing.T) {
 	c.advance(time.Second)
 	c.drops = func(_ *testNode, message wire.Message) bool {
 		batch, isBatch := message.(*wire.ChangeBatch)
-		return isBatch && !batch.Truncated
+		return isBatch && !batch.Truncated && batch.UpTo > batch.After
 	}
 	before := c.waitForLeader(c.standby).report
 	c.liftLimit()
@@ -323,6 +323,7 @@ func TestWipedStandbyRecoversQuorumFromPrimary(t *testing.T) {
 
 func TestBasePastForkIsExportedAsRowsAndRestored(t *testing.T) {
 	c := newCluster(t, 1)
+	c.setArchiveDiscarded(true)
 	c.commit(newPut("kept", "1"), newPut("overwritten", "1"), newPut("deleted", "1"))
 	c.advance(time.Second)
 	c.crash(c.getNode(4))
@@ -332,7 +333,7 @@ func TestBasePastForkIsExportedAsRowsAndRestored(t *testing.T) {
 	const rowCount = 3000
 	c.writeRows(0, rowCount)
 	c.advance(7 * time.Minute)
-	// Deployment version 1 has no archive, so the transactions are gone with the log.
+	// Without an archive, the transactions are gone with the log.
 	c.truncateLogs()
 	c.commit(newPut("tail", "3"))
 	c.isCutFrozen = true

@@ -73,7 +73,7 @@ func TestCanceledProcedureDoesNotStartWhenMajorityReturns(t *testing.T) {
 				}
 			}
 			s.advance(delay)
-			cancel := survivor.agent.StartProcedure(&pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, func(*pb.Procedure, error) {})
+			cancel := survivor.agent.StartProcedure(&pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true}, func(*pb.Procedure, error) {})
 			if s.advance(100 * time.Millisecond); isCanceled {
 				cancel()
 			}

@@ -6,7 +6,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // history records every call at its gateway. That interval lies inside the
@@ -80,8 +79,6 @@ type transaction struct {
 	abortReason *pb.Response
 	// abortLimit is above every timestamp that had been issued at that response.
 	abortLimit kv.Timestamp
-	// wasFailureChecked means that the deployment version of that response's gateway makes it the result of one state (C9).
-	wasFailureChecked bool
 	// isFinal means that a Resolve has excluded a later commit.
 	isFinal bool
 	// isPart means that request has only the mutations that one history has kept of a transaction.
@@ -280,7 +277,6 @@ func isShardVerdict(response *pb.Response) bool {
 // recordRejection records the error of c, a transaction's only Commit call.
 func (s *simulation) recordRejection(c *call, response *pb.Response) {
 	t := c.transaction
-	t.wasFailureChecked = c.machine.instance.gatewayState.Allows(version.V3)
 	if epochs := t.timeline.epochs; len(epochs) > 0 {
 		t.abortLimit = (epochs[len(epochs)-1].epoch + 1).Timestamp()
 	}
