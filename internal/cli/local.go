@@ -82,7 +82,6 @@ func newClusterFlagSet(options *localcluster.Options) *pflag.FlagSet {
 	options.RereplicationDelay = flags.Duration("rereplication-delay", config.DefaultRereplicationDelay, "time until a dead node's replicas are rebuilt on others; 0 means never")
 	flags.DurationVar(&options.LagLimit, "lag-limit", timing.DefaultLagLimit, "standby lag before which writes are refused")
 	flags.DurationVar(&options.AutoSuspendDelay, "auto-suspend-delay", 0, "time without progress of the standby until the lag limit is lifted (default: never)")
-	flags.BoolVar(&options.AllowStaleReads, "allow-stale-reads", false, "use no read lease, so that a cut-off primary goes on serving reads")
 	flags.Var(&options.RefillRate, "refill-rate", "bytes per second for refilling the standby (default: the link's spare bandwidth)")
 	flags.BoolVar(&options.UseTLS, "tls", false, "create certificates, and require TLS and authentication")
 	flags.TextVar(&options.LogLevel, "log-level", slog.LevelInfo, "`level` of the nodes' logs: debug, info, warn or error")

@@ -60,9 +60,6 @@ type Config struct {
 	// the primary writing without an operator, but leaves a forced failover's loss unbounded, so the default is
 	// zero, for never. Set it where availability matters more. See journal/standby-machines.md.
 	AutoSuspendDelay Duration `toml:"auto_suspend_delay"`
-	// AllowStaleReads turns the read lease off. Reads then continue during any outage of the standby, and a forced promotion
-	// does not wait, but a cut-off old primary serves stale reads, so the default is false. See journal/bugs/stale-reads-on-old-primary.md.
-	AllowStaleReads bool `toml:"allow_stale_reads"`
 	// Budgets applies to every node that does not set its own. See BudgetsOf.
 	Budgets Budgets `toml:"budgets"`
 	// Sites has one primary and at most one standby.

@@ -57,13 +57,18 @@ func readText(path string) ([]byte, error) {
 func Parse(text []byte, baseDirectory string) (*Config, error) {
 	// The version is checked first, because a newer format is likely to have unknown fields.
 	var header struct {
-		FormatVersion int `toml:"format_version"`
+		FormatVersion   int `toml:"format_version"`
+		AllowStaleReads any `toml:"allow_stale_reads"`
 	}
 	if err := toml.Unmarshal(text, &header); err != nil {
 		return nil, describeDecodeError(err, text)
 	}
 	if err := checkFormatVersion(header.FormatVersion); err != nil {
 		return nil, err
+	}
+	if header.AllowStaleReads != nil {
+		return nil, errors.New("allow_stale_reads: this setting has been removed, because it let a replaced primary return stale values; " +
+			"delete the line before upgrading. To keep reads going without the standby, add a witness after `plimsoll upgrade finalize`")
 	}
 
 	c := &Config{ShardCount: DefaultShardCount, LagLimit: Duration{timing.DefaultLagLimit}, RereplicationDelay: Duration{DefaultRereplicationDelay}}

@@ -56,6 +56,10 @@ func (c *Config) FindWitness() (*Witness, error) {
 func (v *validator) checkWitness(c *Config) {
 	w := c.Witness
 	if w == nil {
+		if c.AutoSuspendDelay.Duration != 0 {
+			v.reject("auto_suspend_delay", "it needs a [witness] section, because both sites could otherwise accept writes; when upgrading, "+
+				"delete the line, and set it again after `plimsoll upgrade finalize` and `plimsoll witness add`")
+		}
 		return
 	}
 	if len(c.Sites) < 2 {

@@ -40,3 +40,16 @@ func TestInvalidWitnessIsNamed(t *testing.T) {
 		require.ErrorContains(t, err, test.expected)
 	}
 }
+
+func TestUnsafeSettingsNameTheUpgradeStep(t *testing.T) {
+	for setting, expected := range map[string]string{
+		"allow_stale_reads = true":  "delete the line before upgrading",
+		"allow_stale_reads = false": "delete the line before upgrading",
+		`auto_suspend_delay = "5s"`: "set it again after `plimsoll upgrade finalize` and `plimsoll witness add`",
+	} {
+		_, err := Parse([]byte(setting+"\n"+minimalFile), "/")
+		require.ErrorContains(t, err, expected)
+	}
+	mustParse(t, "auto_suspend_delay = \"0s\"\n"+minimalFile, "/")
+	mustParse(t, "auto_suspend_delay = \"5s\"\n"+minimalFile+witnessSection, "/")
+}

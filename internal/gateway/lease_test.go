@@ -99,9 +99,8 @@ func TestLowerLagLimitShortensLease(t *testing.T) {
 
 func TestSiteWithoutLeaseRequirementServesReads(t *testing.T) {
 	for name, change := range map[string]func(*wire.SiteState){
-		"lifted limit":      func(site *wire.SiteState) { site.LimitLiftedReason = "suspended" },
-		"allow_stale_reads": func(site *wire.SiteState) { site.LagLimit = &wire.LagLimit{EnforcedMs: 10_000, AllowsStaleReads: true} },
-		"version 2":         func(site *wire.SiteState) { site.DeploymentVersion = uint32(version.V2) },
+		"lifted limit": func(site *wire.SiteState) { site.LimitLiftedReason = "suspended" },
+		"version 2":    func(site *wire.SiteState) { site.DeploymentVersion = uint32(version.V2) },
 	} {
 		h := newLeaseHarness(t)
 		h.advance(timing.DefaultLagLimit)
@@ -122,17 +121,4 @@ func TestCallUnderOutdatedExemptionIsRefused(t *testing.T) {
 	h.requirePending(result)
 	h.deliver(1, h.site)
 	h.requireError(result, pb.Error_UNAVAILABLE, "has no read lease")
-}
-
-// A standby that knows of allow_stale_reads waits for no lease, so none may outlast that setting.
-func TestAllowStaleReadsDiscardsLease(t *testing.T) {
-	h := newLeaseHarness(t)
-	h.grantLease()
-	for _, isAllowed := range []bool{true, false} {
-		h.changeSite(func(site *wire.SiteState) {
-			site.LagLimit = &wire.LagLimit{EnforcedMs: 10_000, AllowsStaleReads: isAllowed}
-		})
-		h.advance(timing.IdleFetchInterval)
-	}
-	h.requirePending(h.submit(newBegin(nil)))
 }

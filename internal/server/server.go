@@ -299,8 +299,7 @@ func (s *server) startActors() (err error) {
 		GetWorkerMemoryLimit: s.workerMemory.GetLimitBytes, RowCacheBytes: s.budgets.rowCacheBytes, RequestBytes: int(s.budgets.requestBytes),
 		GetUnsentPercent: func() int { return s.frontend.getUnsentPercent() }, RereplicationDelay: s.deployment.RereplicationDelay.Duration,
 		RefillBytesPerSecond: uint64(s.deployment.RefillRate), AutoSuspendDelay: s.deployment.AutoSuspendDelay.Duration,
-		AllowStaleReads: s.deployment.AllowStaleReads,
-		FeedBytes:       int(s.budgets.feedBytes), CommitArchiveBytes: uint64(s.budgets.CommitArchive),
+		FeedBytes: int(s.budgets.feedBytes), CommitArchiveBytes: uint64(s.budgets.CommitArchive),
 	}, node.Host{
 		GetEnv: s.getEnv, DeliverRelay: relays.deliver,
 		Log: s.log, Engine: s.engine, RunInParallel: s.runtime.RunInParallel,

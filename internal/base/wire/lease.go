@@ -18,7 +18,7 @@ func (*LeaseGrant) Kind() Kind { return 201 }
 // UsesReadLease reports whether the site requests read leases as a primary. It does so
 // while its lag limit is lifted too, so that it has one when the limit returns. state may be nil.
 func (state *SiteState) UsesReadLease() bool {
-	return state != nil && !state.LagLimit.GetAllowsStaleReads() &&
+	return state != nil &&
 		slices.ContainsFunc(state.Members, func(member *Member) bool { return member.Site != state.Site })
 }
 

@@ -31,7 +31,6 @@ var failoverScenarios = []Scenario{
 	{Name: "crash-during-rejoin", Description: "kill nodes of both sites while the old primary rejoins", script: runCrashDuringRejoin},
 	{Name: "switchover", Description: "exchange the roles of the sites twice", script: runSwitchover},
 	{Name: "switchover-broken-link", Description: "request a switchover that cannot finish", script: runBrokenSwitchover},
-	{Name: "switchover-stale-reads", Description: "the same with allow_stale_reads, measuring resolution during the outage", script: runBrokenSwitchover, configure: allowStaleReads},
 }
 
 // fork is a forced promotion.
@@ -254,9 +253,6 @@ func (t *trial) switchOver() {
 	t.waitUntilHealthy()
 }
 
-// allowStaleReads lets a scenario measure resolution by reads during an outage of the link that outlasts the read lease.
-func allowStaleReads(options *localcluster.Options) { options.AllowStaleReads = true }
-
 // runBrokenSwitchover requests a switchover at the moment at which shipping breaks, and again later.
 func runBrokenSwitchover(t *trial) {
 	before := t.waitForCommit()
@@ -265,13 +261,12 @@ func runBrokenSwitchover(t *trial) {
 		if _, err := t.tryProcedure(t.primarySite, switchoverRequest); err == nil {
 			t.fail("the switchover succeeded although the standby received nothing")
 		}
-		if t.cluster.Config().AllowStaleReads {
+		if t.hasWitness() {
+			// This takes reads, which outlast the outage only under the witness's lease.
 			t.measureResolution(t.getTime(), t.listPrimaryNodes()[0])
 		}
 	}
-	if !t.cluster.Config().AllowStaleReads {
-		t.waitPastLagLimit(true)
-	}
+	t.waitPastLagLimit(true)
 	t.cutLink(false, false)
 	t.measureWriteResumption()
 	if after := t.waitForCommit(); after.Timeline != before.Timeline {

@@ -21,7 +21,7 @@ var standbyMachineScenarios = []Scenario{
 		Name: "auto-suspend", Description: "cut the link with auto_suspend_delay set", script: runAutoSuspend,
 		configure: func(options *localcluster.Options) {
 			configureTwoNodeStandby(options)
-			options.AutoSuspendDelay = 2 * time.Second
+			options.AutoSuspendDelay, options.HasWitness = 2*time.Second, true
 		},
 	},
 }

@@ -50,9 +50,8 @@ type Options struct {
 	LagLimit                                 time.Duration
 	// RereplicationDelay is rereplication_delay. Nil selects the default.
 	RereplicationDelay *time.Duration
-	// RefillRate, AutoSuspendDelay and AllowStaleReads are as in config.Config.
+	// RefillRate and AutoSuspendDelay are as in config.Config.
 	AutoSuspendDelay time.Duration
-	AllowStaleReads  bool
 	RefillRate       config.ByteSize
 	// FailureDomainCount, unless it is zero, divides the nodes of each site among that many racks.
 	FailureDomainCount int
@@ -105,7 +104,7 @@ func (o Options) buildConfig(directory string, layouts []siteLayout, ports portR
 	cfg.ShardCount = cmp.Or(o.ShardCount, cfg.ShardCount)
 	cfg.LagLimit.Duration = cmp.Or(o.LagLimit, cfg.LagLimit.Duration)
 	cfg.LogLevel, cfg.Debug = o.LogLevel, o.Debug
-	cfg.RefillRate, cfg.AutoSuspendDelay.Duration, cfg.AllowStaleReads = o.RefillRate, o.AutoSuspendDelay, o.AllowStaleReads
+	cfg.RefillRate, cfg.AutoSuspendDelay.Duration = o.RefillRate, o.AutoSuspendDelay
 	if o.RereplicationDelay != nil {
 		cfg.RereplicationDelay.Duration = *o.RereplicationDelay
 	}

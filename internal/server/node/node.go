@@ -53,7 +53,6 @@ type Config struct {
 	RereplicationDelay   time.Duration
 	RefillBytesPerSecond uint64
 	AutoSuspendDelay     time.Duration
-	AllowStaleReads      bool
 	// GetUnsentPercent is that of gateway.Config.
 	GetUnsentPercent func() int
 	// ShardStats, which may be nil, receives the statistics of the workers.
@@ -132,7 +131,6 @@ func (n *Node) createAgent(config Config, host Host) (err error) {
 		Self: config.Self, InitialState: config.InitialState, LagLimit: config.LagLimit, GetCounters: n.getCounters,
 		Member: config.Member, Build: config.Build, BinaryVersion: config.BinaryVersion, RereplicationDelay: config.RereplicationDelay,
 		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelay: config.AutoSuspendDelay, ConfiguredNodes: config.ConfiguredNodes,
-		AllowStaleReads:   config.AllowStaleReads,
 		ListHeldSnapshots: n.ShardStats.Snapshots.List,
 	})
 	if err != nil {

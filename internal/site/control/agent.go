@@ -47,8 +47,6 @@ type Config struct {
 	RefillBytesPerSecond uint64
 	// AutoSuspendDelay is auto_suspend_delay in the configuration file.
 	AutoSuspendDelay time.Duration
-	// AllowStaleReads is allow_stale_reads in the configuration file.
-	AllowStaleReads bool
 	// Build is the version of the binary, for the status.
 	Build string
 	// GetCounters, which may be nil, returns the node's counters for the status.

@@ -20,7 +20,6 @@ func newNodeSettings(config Config, processID uint64) *wire.NodeSettings {
 		Node: uint32(config.Self), BinaryVersion: uint32(cmp.Or(config.BinaryVersion, version.Latest)),
 		LagLimitMs: uint64(config.LagLimit.Milliseconds()), RereplicationDelayMs: uint64(config.RereplicationDelay.Milliseconds()),
 		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelayMs: uint64(config.AutoSuspendDelay.Milliseconds()), ProcessId: processID,
-		AllowStaleReads: config.AllowStaleReads,
 	}
 }
 
@@ -76,7 +75,6 @@ func (n *nodeView) surveyNodes() failover.Nodes {
 	all := n.listSettings()
 	nodes.RestoredProcessIDs = n.listRestoredProcessIDs()
 	nodes.Live, nodes.AutoSuspendDelay = all, findSafestDelay(all, (*wire.NodeSettings).GetAutoSuspendDelayMs)
-	nodes.AllowStaleReads = !slices.ContainsFunc(all, func(settings *wire.NodeSettings) bool { return !settings.AllowStaleReads })
 	for _, settings := range all {
 		supported := version.Deployment(settings.BinaryVersion)
 		if supported < nodes.LowestVersion {
@@ -131,12 +129,6 @@ func (n *nodeView) listDifferingSettings() (differing []*pb.DifferingSetting) {
 	compareField("refill_rate", n.listSettings(), (*wire.NodeSettings).GetRefillBytesPerSecond)
 	withAutoSuspension := slices.DeleteFunc(n.listSettings(), func(settings *wire.NodeSettings) bool { return settings.AutoSuspendDelayMs == 0 })
 	compareField("auto_suspend_delay", withAutoSuspension, (*wire.NodeSettings).GetAutoSuspendDelayMs)
-	compareField("allow_stale_reads", n.listSettings(), func(settings *wire.NodeSettings) uint64 {
-		if settings.AllowStaleReads {
-			return 1
-		}
-		return 0
-	})
 	return differing
 }
 

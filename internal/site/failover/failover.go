@@ -195,7 +195,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	t.advanceLimit()
 	t.advanceLagLimit()
 	t.advanceAutoSuspension()
-	t.advanceStaleReads()
+	t.clearStaleReads()
 	t.advanceTombstones()
 	t.advanceArchive()
 	if !t.state.HasStartedShards && t.Shards.PendingCount == 0 {

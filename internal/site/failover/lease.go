@@ -2,7 +2,6 @@ package failover
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -13,7 +12,7 @@ import (
 // MayGrantLease reports whether a promotion that follows state would wait for a lease that answers request.
 func MayGrantLease(state *wire.SiteState, request *wire.LeaseRequest) bool {
 	t := &transition{state: state}
-	if !t.isRemoteUsingLease() || t.isRunning(pb.ProcedureKind_PROMOTE) {
+	if t.isRunning(pb.ProcedureKind_PROMOTE) {
 		return false
 	}
 	if state.Fence.GetCause() == wire.Fence_HANDOVER {
@@ -23,15 +22,11 @@ func MayGrantLease(state *wire.SiteState, request *wire.LeaseRequest) bool {
 	return state.Mode.Role.IsStandby() && request.Timeline == state.Mode.Timeline
 }
 
-func (t *transition) isRemoteUsingLease() bool {
-	return !t.state.Remote.GetLagLimit().GetAllowsStaleReads()
-}
-
-// advanceStaleReads follows allow_stale_reads. A silent node may have the setting off.
-func (t *transition) advanceStaleReads() {
-	isConfigured := t.Nodes.AllowStaleReads
-	if current := t.state.LagLimit; current != nil && current.AllowsStaleReads != isConfigured && (!isConfigured || len(t.Nodes.Silent) == 0) {
-		t.edit().LagLimit.AllowsStaleReads = isConfigured
+// clearStaleReads serves a rolling upgrade from a release that had allow_stale_reads. Until the flag is
+// cleared, that release's standby grants no lease, and the upgraded gateways of the primary serve nothing.
+func (t *transition) clearStaleReads() {
+	if t.state.LagLimit.GetAllowsStaleReads() {
+		t.edit().LagLimit.AllowsStaleReads = false
 	}
 }
 
@@ -39,10 +34,7 @@ func (t *transition) advanceStaleReads() {
 func (t *transition) computeLeaseWait() time.Duration {
 	// A fenced primary has granted leases only after a handover, or as the standby that its restored disks have forgotten.
 	mayHaveGranted := t.getRole().IsStandby() || t.state.Fence.GetCause() == wire.Fence_HANDOVER || t.state.Remote.GetRole() == wire.Role_ROLE_PRIMARY
-	// Restored disks can be older than the removal of allow_stale_reads.
-	mayHaveOutdatedState := t.LinkSilence == math.MaxInt64
-	mayUseLease := t.isRemoteUsingLease() || mayHaveOutdatedState
-	if !mayHaveGranted || !mayUseLease || t.Nodes.AllowStaleReads || t.hasRemoteStoppedServing() || t.findRemoteFence() != nil {
+	if !mayHaveGranted || t.hasRemoteStoppedServing() || t.findRemoteFence() != nil {
 		return 0
 	}
 	// The nodes' own values cover a state from an old disk.
@@ -73,13 +65,13 @@ func (t *transition) getRemainingLeaseWait() time.Duration {
 	return time.Duration(t.state.LeaseWaitMs)*time.Millisecond - t.LeaseWaitTime
 }
 
-// advanceLeaseWait ends the wait when the lease has expired, the other site has fenced itself, or an operator accepts stale reads.
+// advanceLeaseWait ends the wait when the lease has expired, or the other site has fenced itself.
 func (t *transition) advanceLeaseWait() {
 	if t.state.LeaseWaitMs == 0 {
 		return
 	}
 	relation, _ := t.compareWithRemote()
-	if t.getRemainingLeaseWait() <= 0 || t.Nodes.AllowStaleReads || t.hasRemoteStoppedServing() || relation == same && t.state.Remote.Role.IsStandby() {
+	if t.getRemainingLeaseWait() <= 0 || t.hasRemoteStoppedServing() || relation == same && t.state.Remote.Role.IsStandby() {
 		t.edit().LeaseWaitMs = 0
 	}
 }

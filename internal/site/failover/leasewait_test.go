@@ -1,9 +1,7 @@
 package failover
 
 import (
-	"math"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,13 +10,17 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-func TestStandbyThatNeverHeardPrimaryWaitsForLease(t *testing.T) {
-	for silence, expected := range map[time.Duration]time.Duration{time.Minute: 0, math.MaxInt64: timing.ComputeMaxLeaseWait(lagLimit)} {
-		_, west := newSites(t)
-		west.state.Remote.LagLimit = &wire.LagLimit{AllowsStaleReads: true}
-		observation := west.observe()
-		observation.LinkSilence, observation.Nodes = silence, Nodes{LowestVersion: version.V3, LowestLagLimit: lagLimit}
-		wait := (&transition{Observation: observation, state: west.state}).computeLeaseWait()
-		require.Equal(t, expected, wait, "silence %v", silence)
-	}
+func TestStaleReadsOfThePreviousReleaseShortenNoWait(t *testing.T) {
+	_, west := newSites(t)
+	west.state.Remote.LagLimit = &wire.LagLimit{AllowsStaleReads: true}
+	observation := west.observe()
+	observation.Nodes = Nodes{LowestVersion: version.V3, LowestLagLimit: lagLimit}
+	require.Equal(t, timing.ComputeMaxLeaseWait(lagLimit), (&transition{Observation: observation, state: west.state}).computeLeaseWait())
+}
+
+func TestStaleReadsOfThePreviousReleaseAreTurnedOff(t *testing.T) {
+	east, _ := newSites(t)
+	east.state.LagLimit = &wire.LagLimit{AllowsStaleReads: true}
+	next := Advance(east.state, east.observe())
+	require.False(t, next.LagLimit.AllowsStaleReads)
 }

@@ -16,9 +16,7 @@ type Nodes struct {
 	LowestLagLimit, HighestLagLimit time.Duration
 	// AutoSuspendDelay is the longest auto_suspend_delay, or zero unless all have one.
 	AutoSuspendDelay time.Duration
-	// AllowStaleReads means that all have allow_stale_reads.
-	AllowStaleReads bool
-	Live            []*wire.NodeSettings
+	Live             []*wire.NodeSettings
 	// RestoredProcessIDs are the processes of this site whose restored disks nothing has checked.
 	RestoredProcessIDs []uint64
 	// Silent are the other members, in the order of wire.SiteState.Members.

@@ -18,11 +18,6 @@ var mutants = []mutant{
 		replacement: `t.beginLeaseWait(leaseWait / 2)`,
 	},
 	{
-		name: "P4 old standby disks skip the wait for the read lease", test: "TestStandbyThatNeverHeardPrimaryWaitsForLease",
-		original:    `t.isRemoteUsingLease() || mayHaveOutdatedState`,
-		replacement: `t.isRemoteUsingLease() || mayHaveOutdatedState && false`,
-	},
-	{
 		name: "P7 a removed node records a suspension", test: "TestLocalRecordNeedsHalfOfEveryVoterSet",
 		original:    `voterSets: [][]uint32{announcement.ControlVoters},`,
 		replacement: ``,

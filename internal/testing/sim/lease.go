@@ -2,15 +2,13 @@ package sim
 
 import (
 	"cmp"
-	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
 // isLeasePromised reports whether m must give no stale answer now. The site's state decides that, whatever m knows of it.
 func (s *simulation) isLeasePromised(m *machine) bool {
-	return s.monitor.siteStates[m.settings.Site].RequiresReadLease() &&
-		!slices.ContainsFunc(s.machines, func(other *machine) bool { return other.startSettings.allowStaleReads })
+	return s.monitor.siteStates[m.settings.Site].RequiresReadLease()
 }
 
 // markReplacedTimelines follows the first acknowledgment of t.

@@ -273,29 +273,6 @@ func killStandbyLeader(s *simulation, _ *process) (heal func()) {
 	return m.start
 }
 
-func TestAllowStaleReadsNeedsEveryNode(t *testing.T) {
-	runOnDeployments(t, 1, siteShape{2, 1}, func(s *simulation, p *process) {
-		requireReads := func(expected bool, situation string) {
-			heal := s.dropMessages(isBetweenSites)
-			p.sleep(s.scenario.deployment.LagLimit.Duration + time.Second)
-			if response := s.callOnce(p, s.listMachines(east)[0], newFreshRead()); response.GetGet() != nil != expected {
-				s.fail("allow_stale_reads", "%s, a read got {%v}; expected a value: %t", situation, response, expected)
-			}
-			heal()
-			p.sleep(2 * time.Second)
-		}
-		allow := func(settings *startSettings) { settings.allowStaleReads = true }
-		restartWithSettings(p, s.listBothSites()[1:], allow)
-		requireReads(false, "with the setting off on one node")
-		restartWithSettings(p, s.listBothSites()[:1], allow)
-		requireReads(true, "with the setting on all nodes")
-		restartWithSettings(p, s.listBothSites(), func(settings *startSettings) { settings.allowStaleReads = false })
-		requireReads(false, "after the setting was removed")
-		defer s.dropMessages(isBetweenSites)()
-		s.failOverUnderReads(p)
-	})
-}
-
 func TestIsolatedPrimaryWithLiftedLimitServesNoStaleRead(t *testing.T) {
 	t.Parallel()
 	checkRead := func(suspends bool) error {

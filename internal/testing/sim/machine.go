@@ -82,7 +82,6 @@ func (m *machine) start() {
 		Self: m.settings.ID, DeploymentID: s.scenario.deployment.DeploymentID, InitialState: m.initialState,
 		LagLimit: i.settings.lagLimit, AutoSuspendDelay: i.settings.autoSuspendDelay, BinaryVersion: i.settings.binaryVersion, ConfiguredNodes: m.listConfiguredNodes(),
 		Assignment: m.assignment, WorkerMemoryBytes: s.scenario.workerMemoryBytes, RereplicationDelay: s.options.rereplicationDelay,
-		AllowStaleReads: i.settings.allowStaleReads,
 	}, node.Host{GetEnv: func(id actor.ID) actor.Env { return i.loops[id] }, Log: m.disk, Engine: m.disk.engine, Encoder: s.encodeWithFaults, DeliverRelay: s.deliverRelay})
 	if err != nil {
 		s.fail("node failure", "node %d cannot start: %v", m.settings.ID, err)

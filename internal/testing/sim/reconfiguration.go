@@ -15,7 +15,6 @@ const finalizeInterval = 300 * time.Millisecond
 type startSettings struct {
 	binaryVersion              version.Deployment
 	lagLimit, autoSuspendDelay time.Duration
-	allowStaleReads            bool
 }
 
 // changeLagLimit gives one site or both another lag_limit and auto_suspend_delay, and restarts most of their nodes.

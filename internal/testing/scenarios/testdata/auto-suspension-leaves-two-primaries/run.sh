@@ -6,7 +6,7 @@ source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 insert_key() { send_http_request "$1" /v1/keys/order/1 --fail --request PUT --header 'If-None-Match: *' --data-binary "node $1"; }
 
-flags=(--auto-suspend-delay 3s)
+flags=(--auto-suspend-delay 3s --witness)
 ! is_control_run || flags=()
 run_step run_cli local up --memory 512MiB --shards 4 "${flags[@]}"
 run_step run_cli put replication-marker value
