@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
@@ -17,12 +18,13 @@ const (
 // getArchiveStart returns the timestamp above which the archive must have every commit, or kv.MaxTimestamp.
 // That is zero until the standby has confirmed a cut to this process on this timeline, which deletes nothing.
 func (s *localShard) getArchiveStart() kv.Timestamp {
-	isUnused := s.site.Mode != nil && (len(s.site.remoteNodes) == 0 || s.site.IsArchiveDiscarded())
+	policy := s.site.GetLimitPolicy()
+	isUnused := policy == wire.LimitWithoutStandby || s.site.IsArchiveDiscarded()
 	lacksSiteState := s.site.Mode == nil
 	if lacksSiteState && !s.store.HasArchive() || isUnused || !s.state.Mode().Role.IsPrimary() {
 		return kv.MaxTimestamp
 	}
-	return kv.Timestamp(s.getProgress().GetCut())
+	return policy.GetIrrevocableTimestamp(s.getProgress())
 }
 
 func (c *checkpointer) getRetention() shardstate.Retention {
@@ -73,7 +75,7 @@ func (r *replica) measureArchive(gauges *publishedStats) {
 	current, previous := r.store.GetCommitCounters(), r.publishedCounters
 	r.publishedCounters = current
 	gauges.archiveBytes += r.store.MeasureArchiveBytes(start)
-	if start == kv.MaxTimestamp || r.site.LimitLiftedReason == "" {
+	if start == kv.MaxTimestamp || r.site.IsLimitEnforced() {
 		return
 	}
 	gauges.archivingCount++

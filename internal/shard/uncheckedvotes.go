@@ -73,7 +73,7 @@ func (s *shipper) recordAcceptedAck(ack *wire.StreamAck, own *wire.History) {
 // limitToCheckedChanges returns request without the timestamps that a rolled-back replica may have resolved
 // a second time, or nil if none is left. The gateway's confirmed cut can be from before the rollback (F2).
 func (r *replica) limitToCheckedChanges(request *wire.FetchChanges) *wire.FetchChanges {
-	isConfirmed := !request.IsUnconfirmed && r.site.LimitLiftedReason == "" && request.WallTime == 0
+	isConfirmed := !request.IsUnconfirmed && r.site.IsLimitEnforced() && request.WallTime == 0
 	if !isConfirmed || !r.state.Mode().Role.IsPrimary() || !r.site.isProcessUnchecked() || request.UpTo <= uint64(r.checkedTimestamp) {
 		return request
 	}

@@ -101,7 +101,7 @@ func TestFeedWaitsForStandbyUnlessLimitIsLifted(t *testing.T) {
 		t.Error("a feed at a constant cut is not stalled")
 	}
 	f.requireNext(f.open(&pb.WatchRequest{Timeline: testTimeline, Unconfirmed: true}), 150, 0)
-	f.site.LimitLiftedReason = "suspended"
+	f.site.LimitState = wire.LimitState_LIMIT_SUSPENDED
 	f.requireNext(opened, 150, 0)
 }
 
@@ -133,7 +133,7 @@ func TestOnlyAdvancingPrimaryRefusesUnknownPosition(t *testing.T) {
 
 func TestPrimaryWithLiftedLimitRefusesUnknownTimelineOnlyWithProofFromStandby(t *testing.T) {
 	f := newFixture(t)
-	f.site.LimitLiftedReason, f.epoch = "suspended", 2
+	f.site.LimitState, f.epoch = wire.LimitState_LIMIT_SUSPENDED, 2
 	opened := f.open(newResumeRequest(99, 1, 10))
 	for ; f.epoch < 5; f.epoch++ {
 		f.env.Deliver(f.hub, 1, &wire.SiteProgress{Timeline: testTimeline, Cut: 100, Watermark: uint64(f.epoch.Timestamp()), LeaseEpoch: 1})

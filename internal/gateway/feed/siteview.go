@@ -36,16 +36,16 @@ func (v *siteView) getLimit(isUnconfirmed bool) kv.Timestamp {
 		return 0
 	case v.site.Mode.Role.IsStandby():
 		return kv.Timestamp(v.progress.VisibleCut)
-	case isUnconfirmed || v.site.LimitLiftedReason != "":
+	case isUnconfirmed:
 		return kv.Timestamp(v.progress.Watermark)
 	}
-	return kv.Timestamp(min(v.progress.Cut, v.progress.Watermark))
+	return min(v.site.GetLimitPolicy().GetFrontier(v.progress), kv.Timestamp(v.progress.Watermark))
 }
 
 // wasOnlyPrimaryAt reports whether the other site, if there is one, was still a standby of this timeline after epoch was issued.
 // The watermark proves nothing, because it also rises on a primary that has been superseded.
 func (v *siteView) wasOnlyPrimaryAt(epoch kv.Epoch) bool {
-	if len(v.site.ListRemoteNodes()) == 0 {
+	if !v.site.HasOtherSite() {
 		return true
 	}
 	return v.progress.GetTimeline() == v.site.Mode.Timeline && max(kv.Timestamp(v.progress.Cut).Epoch(), kv.Epoch(v.progress.LeaseEpoch)) >= epoch

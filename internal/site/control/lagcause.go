@@ -44,7 +44,7 @@ func (n *nodeView) findOutagePin() *wire.CutPin {
 // It is empty while the lag is low.
 func (l *leader) describeLagCause() string {
 	isLagLow := l.lag.isMeasured && l.lag.getLag(l.env.Now()) < l.getLagLimit()/4
-	if !l.state.Mode.Role.IsPrimary() || l.state.LimitLiftedReason != "" || isLagLow {
+	if !l.state.Mode.Role.IsPrimary() || !l.state.IsLimitEnforced() || isLagLow {
 		return ""
 	}
 	if shards := l.monitor.shards.Leaderless; len(shards) > 0 {

@@ -175,7 +175,7 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 	} else {
 		heartbeat.Progress = &wire.SiteProgress{Timeline: p.Timeline, Watermark: p.Watermark, DivergedShards: l.monitor.listDivergedShards()}
 		heartbeat.UnreadyGroupCount = l.countUnreadyRefillSources()
-		heartbeat.StandbyBehind = l.state.LimitLiftedReason != "" && !failover.IsLagCaughtUp(l.lag.getLag(now), l.lag.isMeasured, l.getLagLimit())
+		heartbeat.StandbyBehind = !l.state.IsLimitEnforced() && !failover.IsLagCaughtUp(l.lag.getLag(now), l.lag.isMeasured, l.getLagLimit())
 	}
 	recipients := toNodeIDs(l.state.Remote.GetControl().GetNodes())
 	// The primary must know of lost batches before it sees this site catch up.

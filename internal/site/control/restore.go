@@ -166,7 +166,7 @@ func (a *Agent) isCheckedByOtherSite() bool {
 
 // isCheckWaived takes a lifted lag limit for a waiver only if the site needs no recorded one.
 func (a *Agent) isCheckWaived(processIDs []uint64) bool {
-	return a.state.Mode.Role == wire.Role_ROLE_PRIMARY && a.state.LimitLiftedReason != "" &&
+	return a.state.Mode.Role == wire.Role_ROLE_PRIMARY && !a.state.IsLimitEnforced() &&
 		(!failover.NeedsRestoreWaiver(a.state) || failover.IsRestoreWaived(a.state.WaivedProcessIds, processIDs))
 }
 

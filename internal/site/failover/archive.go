@@ -15,7 +15,7 @@ func (t *transition) discardCommitArchive(request *pb.ProcedureRequest) (*pb.Pro
 	switch {
 	case t.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY:
 		return newSuccess("a site without a standby has no commit archive"), nil
-	case t.state.LimitLiftedReason == "":
+	case t.state.IsLimitEnforced():
 		return nil, errors.New("the lag limit is in force, so the site archives no commits; if the standby's lag stops writes, run `plimsoll standby suspend`")
 	case !request.Force && !request.DryRun:
 		return nil, errors.New("without the commit archive, a promotion's lost commits may be exported only as rows: pass --force")
@@ -28,7 +28,7 @@ func (t *transition) discardCommitArchive(request *pb.ProcedureRequest) (*pb.Pro
 
 // advanceArchive ends the effect of discardCommitArchive, so that the next suspension has an archive again.
 func (t *transition) advanceArchive() {
-	if t.state.DiscardedArchiveTimeline != 0 && (t.state.LimitLiftedReason == "" || !t.state.IsArchiveDiscarded()) {
+	if t.state.DiscardedArchiveTimeline != 0 && (t.state.IsLimitEnforced() || !t.state.IsArchiveDiscarded()) {
 		t.edit().DiscardedArchiveTimeline = 0
 	}
 }

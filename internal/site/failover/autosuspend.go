@@ -21,7 +21,7 @@ func (t *transition) advanceAutoSuspension() {
 	case isConfigured && !current.AutoSuspensionEnabled && t.isAnnouncementKnown():
 		t.edit().LagLimit.AutoSuspensionEnabled = true
 	case !isConfigured && current.AutoSuspensionAnnounced && !t.isChanged && t.Nodes.HaveCurrentState &&
-		(t.getRole().IsStandby() || t.state.LimitLiftedReason == "" && t.hasStandbyCaughtUp()):
+		(t.getRole().IsStandby() || t.state.IsLimitEnforced() && t.hasStandbyCaughtUp()):
 		t.announceAutoSuspension(false)
 	}
 }

@@ -130,7 +130,7 @@ func (t *transition) attachStandby(request *pb.ProcedureRequest) (*pb.Procedure,
 			return nil, fmt.Errorf("node %d is a member of site %q", member.Id, t.state.Site)
 		}
 	}
-	if t.state.LimitLiftedReason == "" {
+	if t.state.IsLimitEnforced() {
 		return nil, errors.New("a standby is attached and the lag limit is in force: to replace it, run `plimsoll standby suspend` first")
 	}
 	if err := t.requireWholeRestore(); err != nil {

@@ -42,7 +42,7 @@ func IsRestoreWaived(waivedIDs, restoredIDs []uint64) bool {
 // isLimitKnownLifted is false while a shard on restored disks awaits its check. The
 // limit may have returned after those disks were copied, and the standby would then rely on it.
 func (t *transition) isLimitKnownLifted() bool {
-	return t.state.LimitLiftedReason != "" && (t.Shards.RestoredCount == 0 || !t.hasUnwaivedRestore())
+	return !t.state.IsLimitEnforced() && (t.Shards.RestoredCount == 0 || !t.hasUnwaivedRestore())
 }
 
 // NeedsRestoreWaiver reports whether restored disks wait for wire.SiteState.WaivedProcessIds although the lag limit is lifted.
