@@ -52,6 +52,8 @@ const (
 	ProcedureKind_ADD_WITNESS ProcedureKind = 300
 	// On the primary: continue without a witness. Both sites must answer.
 	ProcedureKind_REMOVE_WITNESS ProcedureKind = 301
+	// On the standby or a fenced site, from `site detach` of the other one: refuse promotions until that site returns.
+	ProcedureKind_RECORD_OTHER_SITE_DETACHED ProcedureKind = 400
 )
 
 // Enum value maps for ProcedureKind.
@@ -73,6 +75,7 @@ var (
 		70:  "RECORD_SUSPENSION",
 		300: "ADD_WITNESS",
 		301: "REMOVE_WITNESS",
+		400: "RECORD_OTHER_SITE_DETACHED",
 	}
 	ProcedureKind_value = map[string]int32{
 		"PROCEDURE_KIND_UNSPECIFIED": 0,
@@ -91,6 +94,7 @@ var (
 		"RECORD_SUSPENSION":          70,
 		"ADD_WITNESS":                300,
 		"REMOVE_WITNESS":             301,
+		"RECORD_OTHER_SITE_DETACHED": 400,
 	}
 )
 
@@ -778,7 +782,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x05FENCE\x10\x02\x12\r\n" +
 	"\tLAG_LIMIT\x10\x03\x12\x0e\n" +
 	"\n" +
-	"OPEN_ENDED\x10\x04*\xcf\x02\n" +
+	"OPEN_ENDED\x10\x04*\xf0\x02\n" +
 	"\rProcedureKind\x12\x1e\n" +
 	"\x1aPROCEDURE_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSUSPEND_STANDBY\x10\x01\x12\x12\n" +
@@ -798,7 +802,8 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x16DISCARD_COMMIT_ARCHIVE\x10\xdc\x01\x12\x15\n" +
 	"\x11RECORD_SUSPENSION\x10F\x12\x10\n" +
 	"\vADD_WITNESS\x10\xac\x02\x12\x13\n" +
-	"\x0eREMOVE_WITNESS\x10\xad\x02B3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
+	"\x0eREMOVE_WITNESS\x10\xad\x02\x12\x1f\n" +
+	"\x1aRECORD_OTHER_SITE_DETACHED\x10\x90\x03B3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 
 var (
 	file_api_plimsollv1_procedure_proto_rawDescOnce sync.Once
