@@ -69,7 +69,7 @@ func (x ExpiringCertificate_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ExpiringCertificate_Kind.Descriptor instead.
 func (ExpiringCertificate_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{5, 0}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type GetStatusRequest struct {
@@ -182,6 +182,7 @@ type SiteStatus struct {
 	ReadOnlyReason string `protobuf:"bytes,401,opt,name=read_only_reason,json=readOnlyReason,proto3" json:"read_only_reason,omitempty"`
 	// Unset if the deployment has no witness.
 	Witness       *WitnessStatus `protobuf:"bytes,300,opt,name=witness,proto3" json:"witness,omitempty"`
+	WaitingNodes  []*WaitingNode `protobuf:"bytes,500,rep,name=waiting_nodes,json=waitingNodes,proto3" json:"waiting_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +497,67 @@ func (x *SiteStatus) GetWitness() *WitnessStatus {
 	return nil
 }
 
+func (x *SiteStatus) GetWaitingNodes() []*WaitingNode {
+	if x != nil {
+		return x.WaitingNodes
+	}
+	return nil
+}
+
+// WaitingNode has started, and neither votes nor answers until more of its observers vouch for its disk.
+type WaitingNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The silent observers: nodes of either site, and 65536 for the witness.
+	AwaitedObservers []uint32 `protobuf:"varint,2,rep,packed,name=awaited_observers,json=awaitedObservers,proto3" json:"awaited_observers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *WaitingNode) Reset() {
+	*x = WaitingNode{}
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingNode) ProtoMessage() {}
+
+func (x *WaitingNode) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingNode.ProtoReflect.Descriptor instead.
+func (*WaitingNode) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WaitingNode) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WaitingNode) GetAwaitedObservers() []uint32 {
+	if x != nil {
+		return x.AwaitedObservers
+	}
+	return nil
+}
+
 type DifferingSetting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The field's name in the configuration file.
@@ -508,7 +570,7 @@ type DifferingSetting struct {
 
 func (x *DifferingSetting) Reset() {
 	*x = DifferingSetting{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[2]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +582,7 @@ func (x *DifferingSetting) String() string {
 func (*DifferingSetting) ProtoMessage() {}
 
 func (x *DifferingSetting) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[2]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +595,7 @@ func (x *DifferingSetting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DifferingSetting.ProtoReflect.Descriptor instead.
 func (*DifferingSetting) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DifferingSetting) GetName() string {
@@ -560,7 +622,7 @@ type PeerRefusal struct {
 
 func (x *PeerRefusal) Reset() {
 	*x = PeerRefusal{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[3]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +634,7 @@ func (x *PeerRefusal) String() string {
 func (*PeerRefusal) ProtoMessage() {}
 
 func (x *PeerRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[3]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +647,7 @@ func (x *PeerRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRefusal.ProtoReflect.Descriptor instead.
 func (*PeerRefusal) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PeerRefusal) GetNode() uint32 {
@@ -641,7 +703,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +715,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +728,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -801,7 +863,7 @@ type ExpiringCertificate struct {
 
 func (x *ExpiringCertificate) Reset() {
 	*x = ExpiringCertificate{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +875,7 @@ func (x *ExpiringCertificate) String() string {
 func (*ExpiringCertificate) ProtoMessage() {}
 
 func (x *ExpiringCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +888,7 @@ func (x *ExpiringCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiringCertificate.ProtoReflect.Descriptor instead.
 func (*ExpiringCertificate) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExpiringCertificate) GetKind() ExpiringCertificate_Kind {
@@ -877,7 +939,7 @@ type AdmissionStatus struct {
 
 func (x *AdmissionStatus) Reset() {
 	*x = AdmissionStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +951,7 @@ func (x *AdmissionStatus) String() string {
 func (*AdmissionStatus) ProtoMessage() {}
 
 func (x *AdmissionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +964,7 @@ func (x *AdmissionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmissionStatus.ProtoReflect.Descriptor instead.
 func (*AdmissionStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AdmissionStatus) GetLowDiskSpace() bool {
@@ -962,7 +1024,7 @@ type CommitArchiveStatus struct {
 
 func (x *CommitArchiveStatus) Reset() {
 	*x = CommitArchiveStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1036,7 @@ func (x *CommitArchiveStatus) String() string {
 func (*CommitArchiveStatus) ProtoMessage() {}
 
 func (x *CommitArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1049,7 @@ func (x *CommitArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitArchiveStatus.ProtoReflect.Descriptor instead.
 func (*CommitArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitArchiveStatus) GetUsedBytes() uint64 {
@@ -1030,7 +1092,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1104,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1117,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1145,7 +1207,7 @@ type StandbyStatus struct {
 
 func (x *StandbyStatus) Reset() {
 	*x = StandbyStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1219,7 @@ func (x *StandbyStatus) String() string {
 func (*StandbyStatus) ProtoMessage() {}
 
 func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1232,7 @@ func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyStatus.ProtoReflect.Descriptor instead.
 func (*StandbyStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StandbyStatus) GetCut() uint64 {
@@ -1287,7 +1349,7 @@ type RefillStatus struct {
 
 func (x *RefillStatus) Reset() {
 	*x = RefillStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1361,7 @@ func (x *RefillStatus) String() string {
 func (*RefillStatus) ProtoMessage() {}
 
 func (x *RefillStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1374,7 @@ func (x *RefillStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillStatus.ProtoReflect.Descriptor instead.
 func (*RefillStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RefillStatus) GetShardCount() uint32 {
@@ -1372,7 +1434,7 @@ type ReformGroupsRequest struct {
 
 func (x *ReformGroupsRequest) Reset() {
 	*x = ReformGroupsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1446,7 @@ func (x *ReformGroupsRequest) String() string {
 func (*ReformGroupsRequest) ProtoMessage() {}
 
 func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1459,7 @@ func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ReformGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReformGroupsRequest) GetLostNodes() []uint32 {
@@ -1445,7 +1507,7 @@ type ReformGroupsResponse struct {
 
 func (x *ReformGroupsResponse) Reset() {
 	*x = ReformGroupsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1519,7 @@ func (x *ReformGroupsResponse) String() string {
 func (*ReformGroupsResponse) ProtoMessage() {}
 
 func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1532,7 @@ func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ReformGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReformGroupsResponse) GetMinorityShards() []uint32 {
@@ -1524,7 +1586,7 @@ type SurvivingReplica struct {
 
 func (x *SurvivingReplica) Reset() {
 	*x = SurvivingReplica{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1598,7 @@ func (x *SurvivingReplica) String() string {
 func (*SurvivingReplica) ProtoMessage() {}
 
 func (x *SurvivingReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1611,7 @@ func (x *SurvivingReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurvivingReplica.ProtoReflect.Descriptor instead.
 func (*SurvivingReplica) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SurvivingReplica) GetShard() uint32 {
@@ -1597,7 +1659,7 @@ type CollectDigestsRequest struct {
 
 func (x *CollectDigestsRequest) Reset() {
 	*x = CollectDigestsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1671,7 @@ func (x *CollectDigestsRequest) String() string {
 func (*CollectDigestsRequest) ProtoMessage() {}
 
 func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1684,7 @@ func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsRequest.ProtoReflect.Descriptor instead.
 func (*CollectDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CollectDigestsRequest) GetTimestamp() uint64 {
@@ -1642,7 +1704,7 @@ type CollectDigestsResponse struct {
 
 func (x *CollectDigestsResponse) Reset() {
 	*x = CollectDigestsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[15]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1716,7 @@ func (x *CollectDigestsResponse) String() string {
 func (*CollectDigestsResponse) ProtoMessage() {}
 
 func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[15]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1729,7 @@ func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsResponse.ProtoReflect.Descriptor instead.
 func (*CollectDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CollectDigestsResponse) GetDigests() []*ReplicaDigest {
@@ -1691,7 +1753,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[16]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1765,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[16]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1778,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaDigest) GetShard() uint32 {
@@ -1759,7 +1821,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\x1a\x1capi/plimsollv1/witness.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xb3\x0e\n" +
+	"\x10GetStatusRequest\"\xf3\x0e\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -1804,7 +1866,11 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x13awaits_recovery_cut\x18f \x01(\bR\x11awaitsRecoveryCut\x12$\n" +
 	"\rbase_timeline\x18\x90\x03 \x01(\x06R\fbaseTimeline\x12)\n" +
 	"\x10read_only_reason\x18\x91\x03 \x01(\tR\x0ereadOnlyReason\x125\n" +
-	"\awitness\x18\xac\x02 \x01(\v2\x1a.plimsoll.v1.WitnessStatusR\awitness\"<\n" +
+	"\awitness\x18\xac\x02 \x01(\v2\x1a.plimsoll.v1.WitnessStatusR\awitness\x12>\n" +
+	"\rwaiting_nodes\x18\xf4\x03 \x03(\v2\x18.plimsoll.v1.WaitingNodeR\fwaitingNodes\"J\n" +
+	"\vWaitingNode\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12+\n" +
+	"\x11awaited_observers\x18\x02 \x03(\rR\x10awaitedObservers\"<\n" +
 	"\x10DifferingSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"9\n" +
@@ -1951,97 +2017,99 @@ func file_api_plimsollv1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_plimsollv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(ExpiringCertificate_Kind)(0),            // 0: plimsoll.v1.ExpiringCertificate.Kind
 	(*GetStatusRequest)(nil),                 // 1: plimsoll.v1.GetStatusRequest
 	(*SiteStatus)(nil),                       // 2: plimsoll.v1.SiteStatus
-	(*DifferingSetting)(nil),                 // 3: plimsoll.v1.DifferingSetting
-	(*PeerRefusal)(nil),                      // 4: plimsoll.v1.PeerRefusal
-	(*NodeStatus)(nil),                       // 5: plimsoll.v1.NodeStatus
-	(*ExpiringCertificate)(nil),              // 6: plimsoll.v1.ExpiringCertificate
-	(*AdmissionStatus)(nil),                  // 7: plimsoll.v1.AdmissionStatus
-	(*CommitArchiveStatus)(nil),              // 8: plimsoll.v1.CommitArchiveStatus
-	(*ShardStatus)(nil),                      // 9: plimsoll.v1.ShardStatus
-	(*StandbyStatus)(nil),                    // 10: plimsoll.v1.StandbyStatus
-	(*RefillStatus)(nil),                     // 11: plimsoll.v1.RefillStatus
-	(*ReformGroupsRequest)(nil),              // 12: plimsoll.v1.ReformGroupsRequest
-	(*ReformGroupsResponse)(nil),             // 13: plimsoll.v1.ReformGroupsResponse
-	(*SurvivingReplica)(nil),                 // 14: plimsoll.v1.SurvivingReplica
-	(*CollectDigestsRequest)(nil),            // 15: plimsoll.v1.CollectDigestsRequest
-	(*CollectDigestsResponse)(nil),           // 16: plimsoll.v1.CollectDigestsResponse
-	(*ReplicaDigest)(nil),                    // 17: plimsoll.v1.ReplicaDigest
-	(SiteRole)(0),                            // 18: plimsoll.v1.SiteRole
-	(*Procedure)(nil),                        // 19: plimsoll.v1.Procedure
-	(*WitnessStatus)(nil),                    // 20: plimsoll.v1.WitnessStatus
-	(*ProcedureRequest)(nil),                 // 21: plimsoll.v1.ProcedureRequest
-	(*ListSnapshotsRequest)(nil),             // 22: plimsoll.v1.ListSnapshotsRequest
-	(*ReleaseSnapshotsRequest)(nil),          // 23: plimsoll.v1.ReleaseSnapshotsRequest
-	(*ListLostTransactionsRequest)(nil),      // 24: plimsoll.v1.ListLostTransactionsRequest
-	(*SummarizeLostTransactionsRequest)(nil), // 25: plimsoll.v1.SummarizeLostTransactionsRequest
-	(*SettleLostTransactionsRequest)(nil),    // 26: plimsoll.v1.SettleLostTransactionsRequest
-	(*RestoreLostTransactionsRequest)(nil),   // 27: plimsoll.v1.RestoreLostTransactionsRequest
-	(*PurgeLostTransactionsRequest)(nil),     // 28: plimsoll.v1.PurgeLostTransactionsRequest
-	(*ListAuditRecordsRequest)(nil),          // 29: plimsoll.v1.ListAuditRecordsRequest
-	(*RecordCommandRequest)(nil),             // 30: plimsoll.v1.RecordCommandRequest
-	(*ListSnapshotsResponse)(nil),            // 31: plimsoll.v1.ListSnapshotsResponse
-	(*ReleaseSnapshotsResponse)(nil),         // 32: plimsoll.v1.ReleaseSnapshotsResponse
-	(*ListLostTransactionsResponse)(nil),     // 33: plimsoll.v1.ListLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 34: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 35: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 36: plimsoll.v1.RestoreLostTransactionsResponse
-	(*PurgeLostTransactionsResponse)(nil),    // 37: plimsoll.v1.PurgeLostTransactionsResponse
-	(*ListAuditRecordsResponse)(nil),         // 38: plimsoll.v1.ListAuditRecordsResponse
-	(*RecordCommandResponse)(nil),            // 39: plimsoll.v1.RecordCommandResponse
+	(*WaitingNode)(nil),                      // 3: plimsoll.v1.WaitingNode
+	(*DifferingSetting)(nil),                 // 4: plimsoll.v1.DifferingSetting
+	(*PeerRefusal)(nil),                      // 5: plimsoll.v1.PeerRefusal
+	(*NodeStatus)(nil),                       // 6: plimsoll.v1.NodeStatus
+	(*ExpiringCertificate)(nil),              // 7: plimsoll.v1.ExpiringCertificate
+	(*AdmissionStatus)(nil),                  // 8: plimsoll.v1.AdmissionStatus
+	(*CommitArchiveStatus)(nil),              // 9: plimsoll.v1.CommitArchiveStatus
+	(*ShardStatus)(nil),                      // 10: plimsoll.v1.ShardStatus
+	(*StandbyStatus)(nil),                    // 11: plimsoll.v1.StandbyStatus
+	(*RefillStatus)(nil),                     // 12: plimsoll.v1.RefillStatus
+	(*ReformGroupsRequest)(nil),              // 13: plimsoll.v1.ReformGroupsRequest
+	(*ReformGroupsResponse)(nil),             // 14: plimsoll.v1.ReformGroupsResponse
+	(*SurvivingReplica)(nil),                 // 15: plimsoll.v1.SurvivingReplica
+	(*CollectDigestsRequest)(nil),            // 16: plimsoll.v1.CollectDigestsRequest
+	(*CollectDigestsResponse)(nil),           // 17: plimsoll.v1.CollectDigestsResponse
+	(*ReplicaDigest)(nil),                    // 18: plimsoll.v1.ReplicaDigest
+	(SiteRole)(0),                            // 19: plimsoll.v1.SiteRole
+	(*Procedure)(nil),                        // 20: plimsoll.v1.Procedure
+	(*WitnessStatus)(nil),                    // 21: plimsoll.v1.WitnessStatus
+	(*ProcedureRequest)(nil),                 // 22: plimsoll.v1.ProcedureRequest
+	(*ListSnapshotsRequest)(nil),             // 23: plimsoll.v1.ListSnapshotsRequest
+	(*ReleaseSnapshotsRequest)(nil),          // 24: plimsoll.v1.ReleaseSnapshotsRequest
+	(*ListLostTransactionsRequest)(nil),      // 25: plimsoll.v1.ListLostTransactionsRequest
+	(*SummarizeLostTransactionsRequest)(nil), // 26: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*SettleLostTransactionsRequest)(nil),    // 27: plimsoll.v1.SettleLostTransactionsRequest
+	(*RestoreLostTransactionsRequest)(nil),   // 28: plimsoll.v1.RestoreLostTransactionsRequest
+	(*PurgeLostTransactionsRequest)(nil),     // 29: plimsoll.v1.PurgeLostTransactionsRequest
+	(*ListAuditRecordsRequest)(nil),          // 30: plimsoll.v1.ListAuditRecordsRequest
+	(*RecordCommandRequest)(nil),             // 31: plimsoll.v1.RecordCommandRequest
+	(*ListSnapshotsResponse)(nil),            // 32: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 33: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 34: plimsoll.v1.ListLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 35: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 36: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 37: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsResponse)(nil),    // 38: plimsoll.v1.PurgeLostTransactionsResponse
+	(*ListAuditRecordsResponse)(nil),         // 39: plimsoll.v1.ListAuditRecordsResponse
+	(*RecordCommandResponse)(nil),            // 40: plimsoll.v1.RecordCommandResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
-	18, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
-	5,  // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
-	9,  // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
-	10, // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
-	19, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
-	19, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
-	4,  // 6: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
-	3,  // 7: plimsoll.v1.SiteStatus.differing_settings:type_name -> plimsoll.v1.DifferingSetting
-	20, // 8: plimsoll.v1.SiteStatus.witness:type_name -> plimsoll.v1.WitnessStatus
-	7,  // 9: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
-	6,  // 10: plimsoll.v1.NodeStatus.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
-	0,  // 11: plimsoll.v1.ExpiringCertificate.kind:type_name -> plimsoll.v1.ExpiringCertificate.Kind
-	8,  // 12: plimsoll.v1.AdmissionStatus.commit_archive:type_name -> plimsoll.v1.CommitArchiveStatus
-	11, // 13: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
-	14, // 14: plimsoll.v1.ReformGroupsResponse.replicas:type_name -> plimsoll.v1.SurvivingReplica
-	17, // 15: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
-	1,  // 16: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
-	21, // 17: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
-	12, // 18: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
-	15, // 19: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
-	22, // 20: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
-	23, // 21: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
-	24, // 22: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
-	25, // 23: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
-	26, // 24: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	27, // 25: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	28, // 26: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
-	29, // 27: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
-	30, // 28: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
-	2,  // 29: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	19, // 30: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	13, // 31: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	16, // 32: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	31, // 33: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	32, // 34: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	33, // 35: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	34, // 36: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	35, // 37: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	36, // 38: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	37, // 39: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
-	38, // 40: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
-	39, // 41: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
-	29, // [29:42] is the sub-list for method output_type
-	16, // [16:29] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	19, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
+	6,  // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
+	10, // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
+	11, // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
+	20, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
+	20, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
+	5,  // 6: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
+	4,  // 7: plimsoll.v1.SiteStatus.differing_settings:type_name -> plimsoll.v1.DifferingSetting
+	21, // 8: plimsoll.v1.SiteStatus.witness:type_name -> plimsoll.v1.WitnessStatus
+	3,  // 9: plimsoll.v1.SiteStatus.waiting_nodes:type_name -> plimsoll.v1.WaitingNode
+	8,  // 10: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
+	7,  // 11: plimsoll.v1.NodeStatus.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
+	0,  // 12: plimsoll.v1.ExpiringCertificate.kind:type_name -> plimsoll.v1.ExpiringCertificate.Kind
+	9,  // 13: plimsoll.v1.AdmissionStatus.commit_archive:type_name -> plimsoll.v1.CommitArchiveStatus
+	12, // 14: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
+	15, // 15: plimsoll.v1.ReformGroupsResponse.replicas:type_name -> plimsoll.v1.SurvivingReplica
+	18, // 16: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
+	1,  // 17: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
+	22, // 18: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
+	13, // 19: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
+	16, // 20: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
+	23, // 21: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
+	24, // 22: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
+	25, // 23: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
+	26, // 24: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	27, // 25: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	28, // 26: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	29, // 27: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
+	30, // 28: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
+	31, // 29: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
+	2,  // 30: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	20, // 31: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	14, // 32: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	17, // 33: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	32, // 34: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	33, // 35: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	34, // 36: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	35, // 37: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	36, // 38: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	37, // 39: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	38, // 40: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
+	39, // 41: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
+	40, // 42: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
+	30, // [30:43] is the sub-list for method output_type
+	17, // [17:30] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_admin_proto_init() }
@@ -2061,7 +2129,7 @@ func file_api_plimsollv1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_admin_proto_rawDesc), len(file_api_plimsollv1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

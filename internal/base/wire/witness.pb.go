@@ -25,7 +25,8 @@ const (
 type WitnessState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random. It is drawn on an empty disk, and is durable before any answer names it.
-	InstanceId    uint64 `protobuf:"fixed64,1,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	InstanceId    uint64          `protobuf:"fixed64,1,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	Stamps        *ObservedStamps `protobuf:"bytes,20,opt,name=stamps,proto3" json:"stamps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,6 +66,13 @@ func (x *WitnessState) GetInstanceId() uint64 {
 		return x.InstanceId
 	}
 	return 0
+}
+
+func (x *WitnessState) GetStamps() *ObservedStamps {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
 }
 
 // WitnessProbe goes from every node to the witness. It serves the status, and keeps the connection open.
@@ -196,10 +204,11 @@ var File_internal_base_wire_witness_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_witness_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/witness.proto\x12\rplimsoll.wire\"/\n" +
+	" internal/base/wire/witness.proto\x12\rplimsoll.wire\x1a!internal/base/wire/observer.proto\"f\n" +
 	"\fWitnessState\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
-	"instanceId\"?\n" +
+	"instanceId\x125\n" +
+	"\x06stamps\x18\x14 \x01(\v2\x1d.plimsoll.wire.ObservedStampsR\x06stamps\"?\n" +
 	"\fWitnessProbe\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\"\xa2\x01\n" +
@@ -225,16 +234,18 @@ func file_internal_base_wire_witness_proto_rawDescGZIP() []byte {
 
 var file_internal_base_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_base_wire_witness_proto_goTypes = []any{
-	(*WitnessState)(nil),  // 0: plimsoll.wire.WitnessState
-	(*WitnessProbe)(nil),  // 1: plimsoll.wire.WitnessProbe
-	(*WitnessReport)(nil), // 2: plimsoll.wire.WitnessReport
+	(*WitnessState)(nil),   // 0: plimsoll.wire.WitnessState
+	(*WitnessProbe)(nil),   // 1: plimsoll.wire.WitnessProbe
+	(*WitnessReport)(nil),  // 2: plimsoll.wire.WitnessReport
+	(*ObservedStamps)(nil), // 3: plimsoll.wire.ObservedStamps
 }
 var file_internal_base_wire_witness_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: plimsoll.wire.WitnessState.stamps:type_name -> plimsoll.wire.ObservedStamps
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_witness_proto_init() }
@@ -242,6 +253,7 @@ func file_internal_base_wire_witness_proto_init() {
 	if File_internal_base_wire_witness_proto != nil {
 		return
 	}
+	file_internal_base_wire_observer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -34,6 +34,7 @@ type Witness struct {
 	store *store
 
 	probes probeResponder
+	stamps stampKeeper
 }
 
 var _ actor.Actor = (*Witness)(nil)
@@ -46,6 +47,7 @@ func New(env actor.Env, disk Disk, stored []byte, config Config) (*Witness, erro
 	}
 	w.store = newStore(env, disk, w.state)
 	w.probes = newProbeResponder(w)
+	w.stamps = newStampKeeper(w)
 	return w, nil
 }
 
@@ -54,11 +56,13 @@ func (w *Witness) Receive(from kv.NodeID, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.WitnessProbe:
 		w.probes.answerProbe(from, message)
+	case *wire.ObserverRequest:
+		w.stamps.answerRequest(from, message)
 	}
 }
 
 // Tick implements actor.Actor.
-func (w *Witness) Tick() {}
+func (w *Witness) Tick() { w.stamps.maybeMarkChanged(false) }
 
 // Flush implements actor.Actor.
 func (w *Witness) Flush() { w.store.maybeStartWrite() }

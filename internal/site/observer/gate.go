@@ -1,0 +1,186 @@
+// Package observer detects a disk that was reverted in place, before its node votes or answers.
+//
+// A node reports the stamp of its disk, a start count and a durable log position, to a bounded set of
+// observers. At a start it asks them for the latest stamp that they remember. If one is later than the disk's,
+// the node restarts as restored. If a majority vouches for the disk, the node registers its next start count, and runs.
+//
+// Invariants:
+//   - A reported stamp is durable, so a crash never looks like a revert.
+//   - Writes before the verdict do not count, so a second restart hides no revert.
+//   - A node runs only once a majority has synced its start count, unless an operator overrides the wait.
+//   - An empty, initialized or restored disk does not wait. Its replicas distrust it (package recovery).
+package observer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
+)
+
+// ErrReverted stops a node whose disk or memory is older than an observer remembers.
+// The host must mark the disk as restored, and start the node again.
+var ErrReverted = errors.New("the node has been reverted to an earlier state")
+
+// Config holds a Gate's settings. Its functions run on the Gate's loop.
+type Config struct {
+	Self kv.NodeID
+	// GetStoredState returns the site's state as the disk has it.
+	GetStoredState func() *wire.SiteState
+	// AdoptState receives the newest state that an observer has sent, when the Gate opens.
+	AdoptState func(*wire.SiteState)
+}
+
+// Gate is a node's part in the protocol, both as the observed and as an observer. It
+// shares the loop of the control agent. The node's other actors must not run until IsOpen.
+type Gate struct {
+	env    actor.Env
+	log    wal.Log
+	config Config
+	nonce  uint64
+	isOpen atomic.Bool
+
+	// state is nil until the first event and, on an empty disk, until a peer has sent it.
+	state     *wire.SiteState
+	observers observerSet
+	// record may be ahead of the disk.
+	record *wire.StartRecord
+	// wait is nil once the Gate is open.
+	wait *startWait
+	// stamp is the latest that the node reports. It is nil until the start count of this process is durable.
+	stamp *wire.DiskStamp
+	// registrations has the observers that have synced a stamp of this process.
+	registrations tally
+	// otherWriteCount is the log position of stamp, without the writes of table.
+	otherWriteCount          uint64
+	nextRequest, nextRefresh time.Duration
+
+	table loggedTable
+	// overriddenAt is zero unless an operator has used the override on this node.
+	overriddenAt time.Duration
+	peerWaits    map[kv.NodeID]peerWait
+}
+
+var _ actor.Actor = (*Gate)(nil)
+
+// NewGate restores a Gate from log. It must precede every other write of the process.
+func NewGate(env actor.Env, log wal.Log, config Config) (*Gate, error) {
+	record, stamps := &wire.StartRecord{}, &wire.ObservedStamps{}
+	if err := errors.Join(loadMetadata(log, recordKey, record), loadMetadata(log, tableKey, stamps)); err != nil {
+		return nil, err
+	}
+	g := &Gate{
+		env: env, log: log, config: config, nonce: env.Random(), record: record, registrations: newTally(),
+		table: loggedTable{Table: NewTable(stamps), env: env, log: log}, peerWaits: map[kv.NodeID]peerWait{},
+	}
+	if record.StartCount == 0 {
+		g.isOpen.Store(true)
+		return g, nil
+	}
+	g.wait = &startWait{answers: newTally()}
+	// A reverted node writes while it waits, and restarts. Its log position may then have passed the remembered one.
+	if record.UnvouchedPosition == 0 {
+		record.UnvouchedPosition = log.GetStats().Position
+		g.saveRecord(func() {})
+	}
+	return g, nil
+}
+
+// IsOpen reports whether the node may vote and answer. Any goroutine may call it.
+func (g *Gate) IsOpen() bool { return g.isOpen.Load() }
+
+// Receive implements actor.Actor.
+func (g *Gate) Receive(from kv.NodeID, message wire.Message) {
+	g.ensureStarted()
+	switch message := message.(type) {
+	case *wire.SiteState:
+		g.setState(message)
+	case *wire.ObserverRequest:
+		g.answerRequest(from, message)
+		g.recordContact(from)
+	case *wire.ObserverReply:
+		if message.Nonce == g.nonce && !g.state.IsReplaced(from) {
+			g.receiveReply(from, message)
+		}
+	case *wire.Heartbeat, *wire.SiteUpdate, *wire.CrossSiteHeartbeat:
+		g.recordContact(from)
+	}
+}
+
+// Tick implements actor.Actor.
+func (g *Gate) Tick() {}
+
+// Flush implements actor.Actor.
+func (g *Gate) Flush() {
+	g.ensureStarted()
+	if g.wait != nil {
+		g.advanceWait()
+	}
+	if now := g.env.Now(); now >= g.nextRequest {
+		g.nextRequest = now.Truncate(timing.ObserverRequestInterval) + timing.ObserverRequestInterval
+		g.sendQueries()
+		g.sendStamp()
+	}
+	g.table.maybeStartWrite()
+}
+
+func (g *Gate) setState(state *wire.SiteState) {
+	if state.Version <= g.state.GetVersion() {
+		return
+	}
+	if g.state = state; !state.Allows(version.V4) {
+		return
+	}
+	previous := g.record.Observers
+	g.observers = selectObservers(g.config.Self, state, previous)
+	g.record.Observers = encodeNodes(g.observers.listNodes())
+	if g.record.StartCount == 0 {
+		g.raiseStartCount(0)
+	} else if !slices.Equal(previous, g.record.Observers) {
+		g.saveRecord(func() {})
+	}
+}
+
+func (g *Gate) saveRecord(done func()) { saveMetadata(g.env, g.log, recordKey, g.record, done) }
+
+func (g *Gate) answerRequest(from kv.NodeID, request *wire.ObserverRequest) {
+	reply, mustSync := g.table.HandleRequest(from, request)
+	switch {
+	case reply == nil:
+	case mustSync:
+		g.table.sendWhenSynced(from, reply)
+	case request.Step == wire.ObserverRequest_QUERY && g.state != nil:
+		reply.Site, reply.IsRunning = g.state.Site, g.IsOpen()
+		if request.Site == g.state.Site {
+			g.peerWaits[from] = peerWait{request.AwaitedObservers, g.env.Now() + timing.NodeSilenceTimeout}
+			reply.IsOverridden = g.isOverrideAddressedTo(request)
+			if g.state.Version > request.StateVersion {
+				reply.State = g.state
+			}
+		}
+		fallthrough
+	default:
+		g.env.Send(from, reply)
+	}
+}
+
+func (g *Gate) receiveReply(from kv.NodeID, reply *wire.ObserverReply) {
+	if reply.Step != wire.ObserverRequest_QUERY {
+		g.receiveStampReply(from, reply)
+	} else if g.wait != nil {
+		g.receiveQueryReply(from, reply)
+	}
+}
+
+func (g *Gate) failAsReverted(observer kv.NodeID, remembered, own *wire.DiskStamp) {
+	g.env.Fail(fmt.Errorf("%w: observer %d remembers start %d at log position %d, and the node has start %d at position %d",
+		ErrReverted, observer, remembered.StartCount, remembered.LogPosition, own.StartCount, own.LogPosition))
+}

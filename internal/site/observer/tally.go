@@ -1,0 +1,75 @@
+package observer
+
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// vote is an observer's answer that shows no later stamp. A higher value says more.
+type vote uint8
+
+const (
+	noAnswer vote = iota
+	// abstention comes from an observer without a stamp: a new one, or one that has lost or restored its disk.
+	abstention
+	// weakApproval comes from a node of the site that is starting too, so both disks may have been reverted together.
+	weakApproval
+	// approval comes from a running node, or from another location.
+	approval
+)
+
+// tally holds the answers to one step of a start.
+type tally struct {
+	votes map[kv.NodeID]vote
+	// hasExternalAnswer includes the nodes of the other site that have replaced the known observers.
+	hasExternalAnswer bool
+}
+
+func newTally() tally { return tally{votes: map[kv.NodeID]vote{}} }
+
+func (t *tally) recordVote(node kv.NodeID, cast vote) { t.votes[node] = max(t.votes[node], cast) }
+
+// getExternalVote returns the vote that the external observers share. Until hasTimedOut, one's abstention leaves it to the others.
+func (t *tally) getExternalVote(observers observerSet, hasTimedOut bool) vote {
+	best, isComplete := abstention, true
+	for _, node := range observers.external {
+		best, isComplete = max(best, t.votes[node]), isComplete && t.votes[node] != noAnswer
+	}
+	if best == approval || isComplete || hasTimedOut && t.hasExternalAnswer {
+		return best
+	}
+	return noAnswer
+}
+
+// hasQuorum reports whether the answers suffice. hasTimedOut means that the reachable observers have had time to answer.
+func (t *tally) hasQuorum(observers observerSet, hasTimedOut bool) bool {
+	var counts [approval + 1]int
+	for _, node := range observers.local {
+		counts[t.votes[node]]++
+	}
+	isSiteComplete, external := counts[noAnswer] == 0, t.getExternalVote(observers, hasTimedOut)
+	counts[external]++
+	switch margin := counts[approval] + counts[weakApproval] - counts[noAnswer]; {
+	case counts[noAnswer] == 0:
+		return true
+	case counts[approval] == 0:
+		// Nodes that were reverted to one snapshot would vouch for each other.
+		return false
+	case isSiteComplete:
+		return true
+	case external == noAnswer:
+		// The other location answers last, and may be alone in having heard from a node that was cut off from its site.
+		return margin > 0 && hasTimedOut
+	default:
+		return margin > 0 || margin == 0 && external == approval
+	}
+}
+
+// listSilentObservers returns those whose answer could still add a vote.
+func (t *tally) listSilentObservers(observers observerSet, hasTimedOut bool) []kv.NodeID {
+	if t.getExternalVote(observers, hasTimedOut) != noAnswer {
+		observers.external = nil
+	}
+	return slices.DeleteFunc(observers.listNodes(), func(node kv.NodeID) bool { return t.votes[node] != noAnswer })
+}

@@ -1,0 +1,140 @@
+package observer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// maxContactCount bounds the queries that other nodes' messages cause in one timing.ObserverRequestInterval.
+const maxContactCount = 16
+
+// startWait is the state of a Gate that is closed.
+type startWait struct {
+	// startedAt is the time of the first event, which follows the replay of the log.
+	startedAt time.Duration
+	answers   tally
+	// contacts have been queried since the last regular queries, because they sent a message.
+	contacts                []kv.NodeID
+	isOverridden, hasWarned bool
+}
+
+func (g *Gate) ensureStarted() {
+	if g.wait != nil && g.state == nil {
+		g.wait.startedAt = g.env.Now()
+		g.publishState(g.config.GetStoredState())
+	}
+}
+
+// publishState gives the host the addresses in state. The node's other actors do not run yet.
+func (g *Gate) publishState(state *wire.SiteState) {
+	g.setState(state)
+	g.env.Send(g.config.Self, state)
+}
+
+func (g *Gate) hasTimedOut() bool { return g.env.Now()-g.wait.startedAt >= timing.ObserverReplyTimeout }
+
+// isVouchedFor is false until the answers to the queries suffice. The registration follows.
+func (g *Gate) isVouchedFor() bool { return g.record.UnvouchedPosition == 0 }
+
+// sendQueries includes the observers that have answered, because they may have opened their own gates since.
+func (g *Gate) sendQueries() {
+	if g.wait == nil {
+		return
+	}
+	g.maybeLogWait()
+	g.wait.contacts = nil
+	for _, node := range g.observers.listNodes() {
+		g.sendQuery(node)
+	}
+}
+
+func (g *Gate) sendQuery(node kv.NodeID) {
+	g.env.Send(node, &wire.ObserverRequest{
+		Step: wire.ObserverRequest_QUERY, Nonce: g.nonce, Site: g.state.Site, StateVersion: g.state.Version,
+		UptimeMs: uint64(g.env.Now().Milliseconds()), AwaitedObservers: g.listAwaitedObservers(),
+	})
+}
+
+// recordContact queries any node that is heard from. The observers on the disk may all have been removed since.
+func (g *Gate) recordContact(node kv.NodeID) {
+	if w := g.wait; w != nil && len(w.contacts) < maxContactCount && !slices.Contains(w.contacts, node) {
+		w.contacts = append(w.contacts, node)
+		g.sendQuery(node)
+	}
+}
+
+func (g *Gate) receiveQueryReply(from kv.NodeID, reply *wire.ObserverReply) {
+	own := &wire.DiskStamp{StartCount: g.record.StartCount, LogPosition: g.record.UnvouchedPosition}
+	if !g.isVouchedFor() && reply.Stamp.IsAfter(own) {
+		g.failAsReverted(from, reply.Stamp, own)
+	}
+	if reply.State.GetSite() == g.state.Site && reply.State.Version > g.state.Version {
+		g.publishState(reply.State)
+	}
+	w, isExternal := g.wait, from == kv.WitnessNode || reply.Site != "" && reply.Site != g.state.Site
+	w.isOverridden, w.answers.hasExternalAnswer = w.isOverridden || reply.IsOverridden, w.answers.hasExternalAnswer || isExternal
+	switch {
+	case reply.Stamp == nil:
+		w.answers.recordVote(from, abstention)
+	case reply.IsRunning || isExternal:
+		w.answers.recordVote(from, approval)
+	default:
+		w.answers.recordVote(from, weakApproval)
+	}
+}
+
+func (g *Gate) advanceWait() {
+	// An override gives up the silent observers, but not the answers that are on their way.
+	isOverridden := g.wait.isOverridden && g.hasTimedOut()
+	switch {
+	case !g.isVouchedFor():
+		if isOverridden || g.wait.answers.hasQuorum(g.observers, g.hasTimedOut()) {
+			g.raiseStartCount(0)
+		}
+	case g.stamp != nil && (isOverridden || g.registrations.hasQuorum(g.listRegistrars(), true)):
+		g.env.Logger().Info("the wait for the observers has ended", "duration", g.env.Now()-g.wait.startedAt, "is_overridden", isOverridden)
+		g.wait = nil
+		g.isOpen.Store(true)
+		// Nodes that `node recover` has given up get the survivors' approval, and may then lose contact before a heartbeat.
+		g.config.AdoptState(g.state)
+	}
+}
+
+// listRegistrars returns the observers that count in the registration. An
+// external vote that has abstained is left out, because its known observers may be gone.
+func (g *Gate) listRegistrars() observerSet {
+	if g.wait.answers.getExternalVote(g.observers, true) == abstention {
+		return observerSet{local: g.observers.local}
+	}
+	return g.observers
+}
+
+// Override ends the wait of this node, and of the site's other waiting nodes that it reaches.
+// The operator states that the silent observers remember nothing later.
+func (g *Gate) Override() {
+	g.overriddenAt = max(g.env.Now(), 1)
+	if g.wait != nil {
+		g.wait.isOverridden = true
+	}
+}
+
+// isOverrideAddressedTo is false for a process that has started since, because its disk may have been reverted since.
+func (g *Gate) isOverrideAddressedTo(query *wire.ObserverRequest) bool {
+	age := g.env.Now() - g.overriddenAt
+	return g.overriddenAt != 0 && age < timing.StartOverrideLifetime && uint64(age.Milliseconds()) < query.UptimeMs
+}
+
+// GiveUpNodes stops waiting for nodes, whose disks an operator has declared lost.
+func (g *Gate) GiveUpNodes(nodes []uint32) {
+	if g.wait == nil {
+		return
+	}
+	for _, node := range nodes {
+		g.wait.answers.recordVote(kv.NodeID(node), abstention)
+		g.registrations.recordVote(kv.NodeID(node), abstention)
+	}
+}
