@@ -92,8 +92,10 @@ type ControlRecord struct {
 	MinStateVersion uint64 `protobuf:"varint,7,opt,name=min_state_version,json=minStateVersion,proto3" json:"min_state_version,omitempty"`
 	// With cut: raises ControlSnapshot.proven_timestamp. It needs deployment version 4.
 	ProvenTimestamp uint64 `protobuf:"varint,20,opt,name=proven_timestamp,json=provenTimestamp,proto3" json:"proven_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With recovers_quorum: sets SiteState.has_recovered_control_group.
+	MarksRecovery bool `protobuf:"varint,260,opt,name=marks_recovery,json=marksRecovery,proto3" json:"marks_recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlRecord) Reset() {
@@ -180,6 +182,13 @@ func (x *ControlRecord) GetProvenTimestamp() uint64 {
 		return x.ProvenTimestamp
 	}
 	return 0
+}
+
+func (x *ControlRecord) GetMarksRecovery() bool {
+	if x != nil {
+		return x.MarksRecovery
+	}
+	return false
 }
 
 // ControlSnapshot is the control group's state machine at a log position.
@@ -2040,7 +2049,7 @@ var File_internal_base_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/control.proto\x12\rplimsoll.wire\x1a\x1aapi/plimsollv1/admin.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1dinternal/base/wire/raft.proto\x1a\x1dinternal/base/wire/site.proto\"\xc0\x02\n" +
+	" internal/base/wire/control.proto\x12\rplimsoll.wire\x1a\x1aapi/plimsollv1/admin.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1dinternal/base/wire/raft.proto\x1a\x1dinternal/base/wire/site.proto\"\xe8\x02\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x05state\x18\x02 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
@@ -2049,7 +2058,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\fmode_version\x18\x05 \x01(\x04R\vmodeVersion\x12'\n" +
 	"\x0frecovers_quorum\x18\x06 \x01(\bR\x0erecoversQuorum\x12*\n" +
 	"\x11min_state_version\x18\a \x01(\x04R\x0fminStateVersion\x12)\n" +
-	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\"\x82\x02\n" +
+	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\x12&\n" +
+	"\x0emarks_recovery\x18\x84\x02 \x01(\bR\rmarksRecovery\"\x82\x02\n" +
 	"\x0fControlSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12.\n" +

@@ -35,6 +35,7 @@ func (m *ControlRecord) CloneVT() *ControlRecord {
 	r.RecoversQuorum = m.RecoversQuorum
 	r.MinStateVersion = m.MinStateVersion
 	r.ProvenTimestamp = m.ProvenTimestamp
+	r.MarksRecovery = m.MarksRecovery
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -655,6 +656,18 @@ func (m *ControlRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MarksRecovery {
+		i--
+		if m.MarksRecovery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ProvenTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProvenTimestamp))
@@ -2549,6 +2562,9 @@ func (m *ControlRecord) SizeVT() (n int) {
 	if m.ProvenTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProvenTimestamp))
 	}
+	if m.MarksRecovery {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3442,6 +3458,26 @@ func (m *ControlRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarksRecovery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7974,6 +8010,26 @@ func (m *ControlRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarksRecovery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -260,8 +260,10 @@ type ChangeFilter struct {
 	Partition          uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	PartitionCount     uint32                 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	IncludesSystemKeys bool                   `protobuf:"varint,4,opt,name=includes_system_keys,json=includesSystemKeys,proto3" json:"includes_system_keys,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A recovered primary shard asks for unchanged commits, in a RecoveryChanges. It needs deployment version 4.
+	IsForRecovery bool `protobuf:"varint,5,opt,name=is_for_recovery,json=isForRecovery,proto3" json:"is_for_recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeFilter) Reset() {
@@ -318,6 +320,13 @@ func (x *ChangeFilter) GetPartitionCount() uint32 {
 func (x *ChangeFilter) GetIncludesSystemKeys() bool {
 	if x != nil {
 		return x.IncludesSystemKeys
+	}
+	return false
+}
+
+func (x *ChangeFilter) GetIsForRecovery() bool {
+	if x != nil {
+		return x.IsForRecovery
 	}
 	return false
 }
@@ -686,12 +695,13 @@ const file_internal_base_wire_feed_proto_rawDesc = "" +
 	" \x01(\bR\risUnconfirmed\"9\n" +
 	"\bEndFetch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
-	"\afeed_id\x18\x02 \x01(\x06R\x06feedId\"\x9f\x01\n" +
+	"\afeed_id\x18\x02 \x01(\x06R\x06feedId\"\xc7\x01\n" +
 	"\fChangeFilter\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x120\n" +
-	"\x14includes_system_keys\x18\x04 \x01(\bR\x12includesSystemKeys\"\xa0\x04\n" +
+	"\x14includes_system_keys\x18\x04 \x01(\bR\x12includesSystemKeys\x12&\n" +
+	"\x0fis_for_recovery\x18\x05 \x01(\bR\risForRecovery\"\xa0\x04\n" +
 	"\aChanges\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afeed_id\x18\x02 \x01(\x06R\x06feedId\x125\n" +

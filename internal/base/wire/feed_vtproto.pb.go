@@ -72,6 +72,7 @@ func (m *ChangeFilter) CloneVT() *ChangeFilter {
 	r.Partition = m.Partition
 	r.PartitionCount = m.PartitionCount
 	r.IncludesSystemKeys = m.IncludesSystemKeys
+	r.IsForRecovery = m.IsForRecovery
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -378,6 +379,16 @@ func (m *ChangeFilter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsForRecovery {
+		i--
+		if m.IsForRecovery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IncludesSystemKeys {
 		i--
@@ -791,6 +802,9 @@ func (m *ChangeFilter) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartitionCount))
 	}
 	if m.IncludesSystemKeys {
+		n += 2
+	}
+	if m.IsForRecovery {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1364,6 +1378,26 @@ func (m *ChangeFilter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesSystemKeys = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForRecovery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2600,6 +2634,26 @@ func (m *ChangeFilter) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IncludesSystemKeys = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForRecovery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -362,7 +362,7 @@ func (x Fence_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fence_Cause.Descriptor instead.
 func (Fence_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Mode is a site's role and timeline. A shard leader that sees a Mode with a
@@ -863,8 +863,16 @@ type SiteState struct {
 	NoticeLeadershipId uint64 `protobuf:"fixed64,171,opt,name=notice_leadership_id,json=noticeLeadershipId,proto3" json:"notice_leadership_id,omitempty"`
 	// The last Continuation, or a restore below deployment version 4, began above this epoch. The site may lack the outcome of any ID up to it.
 	RestoredEpoch uint64 `protobuf:"varint,240,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// On a standby whose primary runs `node recover`. It lasts as long as the timeline. This field and the next three need deployment version 4.
+	RecoveryHold *RecoveryHold `protobuf:"bytes,260,opt,name=recovery_hold,json=recoveryHold,proto3" json:"recovery_hold,omitempty"`
+	// The control group has continued without its majority. A primary serves again on a new timeline, and a standby has to learn required_cut.
+	HasRecoveredControlGroup bool `protobuf:"varint,261,opt,name=has_recovered_control_group,json=hasRecoveredControlGroup,proto3" json:"has_recovered_control_group,omitempty"`
+	// On a standby that has lost confirmed commits: the cut that it must regain before a promotion.
+	RequiredCut uint64 `protobuf:"varint,262,opt,name=required_cut,json=requiredCut,proto3" json:"required_cut,omitempty"`
+	// On a primary that runs without its silent standby: a timestamp above that site's cut. Otherwise zero.
+	StandbyCutBound uint64 `protobuf:"varint,263,opt,name=standby_cut_bound,json=standbyCutBound,proto3" json:"standby_cut_bound,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SiteState) Reset() {
@@ -1177,6 +1185,88 @@ func (x *SiteState) GetRestoredEpoch() uint64 {
 	return 0
 }
 
+func (x *SiteState) GetRecoveryHold() *RecoveryHold {
+	if x != nil {
+		return x.RecoveryHold
+	}
+	return nil
+}
+
+func (x *SiteState) GetHasRecoveredControlGroup() bool {
+	if x != nil {
+		return x.HasRecoveredControlGroup
+	}
+	return false
+}
+
+func (x *SiteState) GetRequiredCut() uint64 {
+	if x != nil {
+		return x.RequiredCut
+	}
+	return 0
+}
+
+func (x *SiteState) GetStandbyCutBound() uint64 {
+	if x != nil {
+		return x.StandbyCutBound
+	}
+	return 0
+}
+
+// RecoveryHold is a standby's promise to grant no further lease on its timeline, and neither to advance nor to fork above cut.
+type RecoveryHold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cut   uint64                 `protobuf:"varint,1,opt,name=cut,proto3" json:"cut,omitempty"`
+	// The standby may have lost a higher cut with its disks.
+	IsUnchecked   bool `protobuf:"varint,2,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryHold) Reset() {
+	*x = RecoveryHold{}
+	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryHold) ProtoMessage() {}
+
+func (x *RecoveryHold) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryHold.ProtoReflect.Descriptor instead.
+func (*RecoveryHold) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RecoveryHold) GetCut() uint64 {
+	if x != nil {
+		return x.Cut
+	}
+	return 0
+}
+
+func (x *RecoveryHold) GetIsUnchecked() bool {
+	if x != nil {
+		return x.IsUnchecked
+	}
+	return false
+}
+
 // Attachment identifies the other site, and the sites that it has replaced. Unlike SiteState.remote, it outlasts `standby attach`.
 type Attachment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1202,7 +1292,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	mi := &file_internal_base_wire_site_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1304,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	mi := &file_internal_base_wire_site_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1317,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Attachment) GetInstanceId() uint64 {
@@ -1297,7 +1387,7 @@ type Detachment struct {
 
 func (x *Detachment) Reset() {
 	*x = Detachment{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[7]
+	mi := &file_internal_base_wire_site_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1399,7 @@ func (x *Detachment) String() string {
 func (*Detachment) ProtoMessage() {}
 
 func (x *Detachment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[7]
+	mi := &file_internal_base_wire_site_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1412,7 @@ func (x *Detachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detachment.ProtoReflect.Descriptor instead.
 func (*Detachment) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Detachment) GetInstanceId() uint64 {
@@ -1344,7 +1434,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	mi := &file_internal_base_wire_site_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1446,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	mi := &file_internal_base_wire_site_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1459,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Maintenance) GetProcesses() []*Maintenance_Process {
@@ -1404,7 +1494,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[9]
+	mi := &file_internal_base_wire_site_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1506,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[9]
+	mi := &file_internal_base_wire_site_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1519,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Suspension) GetAnnouncementId() uint64 {
@@ -1487,7 +1577,7 @@ type LagLimit struct {
 
 func (x *LagLimit) Reset() {
 	*x = LagLimit{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[10]
+	mi := &file_internal_base_wire_site_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1589,7 @@ func (x *LagLimit) String() string {
 func (*LagLimit) ProtoMessage() {}
 
 func (x *LagLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[10]
+	mi := &file_internal_base_wire_site_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1602,7 @@ func (x *LagLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagLimit.ProtoReflect.Descriptor instead.
 func (*LagLimit) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LagLimit) GetEnforcedMs() uint64 {
@@ -1590,7 +1680,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[11]
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1692,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[11]
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1705,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fence) GetCause() Fence_Cause {
@@ -1741,15 +1831,16 @@ type SiteSummary struct {
 	// From deployment version 3: the count that the site has or must grow to. replica_count rises only after the growth.
 	TargetReplicaCount uint32 `protobuf:"varint,190,opt,name=target_replica_count,json=targetReplicaCount,proto3" json:"target_replica_count,omitempty"`
 	// From deployment version 3: SiteState.awaits_redundancy.
-	AwaitsRedundancy bool        `protobuf:"varint,191,opt,name=awaits_redundancy,json=awaitsRedundancy,proto3" json:"awaits_redundancy,omitempty"`
-	Suspension       *Suspension `protobuf:"bytes,170,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	AwaitsRedundancy bool          `protobuf:"varint,191,opt,name=awaits_redundancy,json=awaitsRedundancy,proto3" json:"awaits_redundancy,omitempty"`
+	Suspension       *Suspension   `protobuf:"bytes,170,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	RecoveryHold     *RecoveryHold `protobuf:"bytes,260,opt,name=recovery_hold,json=recoveryHold,proto3" json:"recovery_hold,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SiteSummary) Reset() {
 	*x = SiteSummary{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1852,7 @@ func (x *SiteSummary) String() string {
 func (*SiteSummary) ProtoMessage() {}
 
 func (x *SiteSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1865,7 @@ func (x *SiteSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSummary.ProtoReflect.Descriptor instead.
 func (*SiteSummary) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SiteSummary) GetVersion() uint64 {
@@ -1938,6 +2029,13 @@ func (x *SiteSummary) GetSuspension() *Suspension {
 	return nil
 }
 
+func (x *SiteSummary) GetRecoveryHold() *RecoveryHold {
+	if x != nil {
+		return x.RecoveryHold
+	}
+	return nil
+}
+
 // MembershipTarget is where a membership procedure ends.
 type MembershipTarget struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1957,7 +2055,7 @@ type MembershipTarget struct {
 
 func (x *MembershipTarget) Reset() {
 	*x = MembershipTarget{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2067,7 @@ func (x *MembershipTarget) String() string {
 func (*MembershipTarget) ProtoMessage() {}
 
 func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2080,7 @@ func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipTarget.ProtoReflect.Descriptor instead.
 func (*MembershipTarget) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MembershipTarget) GetShards() []*Placement {
@@ -2074,7 +2172,7 @@ type SiteProgress struct {
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2184,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2197,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SiteProgress) GetTimeline() uint64 {
@@ -2242,7 +2340,7 @@ type RefillPacing struct {
 
 func (x *RefillPacing) Reset() {
 	*x = RefillPacing{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2352,7 @@ func (x *RefillPacing) String() string {
 func (*RefillPacing) ProtoMessage() {}
 
 func (x *RefillPacing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2365,7 @@ func (x *RefillPacing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillPacing.ProtoReflect.Descriptor instead.
 func (*RefillPacing) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RefillPacing) GetBytesPerSecond() uint64 {
@@ -2304,7 +2402,7 @@ type ShardBacklog struct {
 
 func (x *ShardBacklog) Reset() {
 	*x = ShardBacklog{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2414,7 @@ func (x *ShardBacklog) String() string {
 func (*ShardBacklog) ProtoMessage() {}
 
 func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2427,7 @@ func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBacklog.ProtoReflect.Descriptor instead.
 func (*ShardBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardBacklog) GetShard() uint32 {
@@ -2376,7 +2474,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2486,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2499,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Liveness) GetDead() []uint32 {
@@ -2471,7 +2569,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2581,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2594,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Load) GetPercent() uint32 {
@@ -2544,7 +2642,7 @@ type StateConfirmed struct {
 
 func (x *StateConfirmed) Reset() {
 	*x = StateConfirmed{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2654,7 @@ func (x *StateConfirmed) String() string {
 func (*StateConfirmed) ProtoMessage() {}
 
 func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2667,7 @@ func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateConfirmed.ProtoReflect.Descriptor instead.
 func (*StateConfirmed) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
 }
 
 // ConnectionLost tells the local agent that the transport lost its control
@@ -2585,7 +2683,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2695,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2708,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -2644,7 +2742,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2754,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2767,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -2734,7 +2832,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[22]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2844,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[22]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2857,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -2906,13 +3004,15 @@ type ShardReport struct {
 	Restore          *RestoreReport `protobuf:"bytes,110,opt,name=restore,proto3" json:"restore,omitempty"`
 	// A diverged replica or a spool is sending further lost batches (H9). Earlier releases ignore it.
 	AwaitsLostBatches bool `protobuf:"varint,141,opt,name=awaits_lost_batches,json=awaitsLostBatches,proto3" json:"awaits_lost_batches,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With recovered_up_to: the shard does not get the commits up to RecoveryHold.cut from the standby.
+	HasFetchFailed bool `protobuf:"varint,260,opt,name=has_fetch_failed,json=hasFetchFailed,proto3" json:"has_fetch_failed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3024,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3037,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -3178,6 +3278,13 @@ func (x *ShardReport) GetAwaitsLostBatches() bool {
 	return false
 }
 
+func (x *ShardReport) GetHasFetchFailed() bool {
+	if x != nil {
+		return x.HasFetchFailed
+	}
+	return false
+}
+
 // ShardReports goes from a worker to the local agent, with the shards that it
 // leads and whose report changed or is due again.
 type ShardReports struct {
@@ -3189,7 +3296,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[24]
+	mi := &file_internal_base_wire_site_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3308,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[24]
+	mi := &file_internal_base_wire_site_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3321,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -3235,7 +3342,7 @@ type Maintenance_Process struct {
 
 func (x *Maintenance_Process) Reset() {
 	*x = Maintenance_Process{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[25]
+	mi := &file_internal_base_wire_site_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3354,7 @@ func (x *Maintenance_Process) String() string {
 func (*Maintenance_Process) ProtoMessage() {}
 
 func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[25]
+	mi := &file_internal_base_wire_site_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3367,7 @@ func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance_Process.ProtoReflect.Descriptor instead.
 func (*Maintenance_Process) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Maintenance_Process) GetNode() uint32 {
@@ -3321,7 +3428,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xd3\x0f\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xa7\x11\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -3371,7 +3478,14 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"suspension\x18\xaa\x01 \x01(\v2\x19.plimsoll.wire.SuspensionR\n" +
 	"suspension\x121\n" +
 	"\x14notice_leadership_id\x18\xab\x01 \x01(\x06R\x12noticeLeadershipId\x12&\n" +
-	"\x0erestored_epoch\x18\xf0\x01 \x01(\x04R\rrestoredEpoch\"\xbb\x02\n" +
+	"\x0erestored_epoch\x18\xf0\x01 \x01(\x04R\rrestoredEpoch\x12A\n" +
+	"\rrecovery_hold\x18\x84\x02 \x01(\v2\x1b.plimsoll.wire.RecoveryHoldR\frecoveryHold\x12>\n" +
+	"\x1bhas_recovered_control_group\x18\x85\x02 \x01(\bR\x18hasRecoveredControlGroup\x12\"\n" +
+	"\frequired_cut\x18\x86\x02 \x01(\x04R\vrequiredCut\x12+\n" +
+	"\x11standby_cut_bound\x18\x87\x02 \x01(\x04R\x0fstandbyCutBound\"C\n" +
+	"\fRecoveryHold\x12\x10\n" +
+	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12!\n" +
+	"\fis_unchecked\x18\x02 \x01(\bR\visUnchecked\"\xbb\x02\n" +
 	"\n" +
 	"Attachment\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
@@ -3432,7 +3546,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
 	"\aSIBLING\x10\x05\x12\x10\n" +
-	"\fLOST_HISTORY\x10\x06\"\xae\b\n" +
+	"\fLOST_HISTORY\x10\x06\"\xf1\b\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
@@ -3463,7 +3577,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x11awaits_redundancy\x18\xbf\x01 \x01(\bR\x10awaitsRedundancy\x12:\n" +
 	"\n" +
 	"suspension\x18\xaa\x01 \x01(\v2\x19.plimsoll.wire.SuspensionR\n" +
-	"suspension\"\x98\x02\n" +
+	"suspension\x12A\n" +
+	"\rrecovery_hold\x18\x84\x02 \x01(\v2\x1b.plimsoll.wire.RecoveryHoldR\frecoveryHold\"\x98\x02\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
@@ -3541,7 +3656,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\x12/\n" +
 	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\x12\x1c\n" +
 	"\tis_fenced\x18\xc9\x01 \x01(\bR\bisFenced\x12#\n" +
-	"\fcontinuation\x18\x90\x03 \x01(\x06R\fcontinuation\"\xcf\v\n" +
+	"\fcontinuation\x18\x90\x03 \x01(\x06R\fcontinuation\"\xfa\v\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -3578,7 +3693,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0ecommon_history\x18h \x01(\v2\x1c.plimsoll.wire.CommonHistoryR\rcommonHistory\x12+\n" +
 	"\x11challenge_request\x18i \x01(\x06R\x10challengeRequest\x126\n" +
 	"\arestore\x18n \x01(\v2\x1c.plimsoll.wire.RestoreReportR\arestore\x12/\n" +
-	"\x13awaits_lost_batches\x18\x8d\x01 \x01(\bR\x11awaitsLostBatchesB\x12\n" +
+	"\x13awaits_lost_batches\x18\x8d\x01 \x01(\bR\x11awaitsLostBatches\x12)\n" +
+	"\x10has_fetch_failed\x18\x84\x02 \x01(\bR\x0ehasFetchFailedB\x12\n" +
 	"\x10_recovered_up_to\"D\n" +
 	"\fShardReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports*r\n" +
@@ -3618,7 +3734,7 @@ func file_internal_base_wire_site_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_base_wire_site_proto_goTypes = []any{
 	(Role)(0),                         // 0: plimsoll.wire.Role
 	(ReadOnlyCause)(0),                // 1: plimsoll.wire.ReadOnlyCause
@@ -3632,31 +3748,32 @@ var file_internal_base_wire_site_proto_goTypes = []any{
 	(*Member)(nil),                    // 9: plimsoll.wire.Member
 	(*Placement)(nil),                 // 10: plimsoll.wire.Placement
 	(*SiteState)(nil),                 // 11: plimsoll.wire.SiteState
-	(*Attachment)(nil),                // 12: plimsoll.wire.Attachment
-	(*Detachment)(nil),                // 13: plimsoll.wire.Detachment
-	(*Maintenance)(nil),               // 14: plimsoll.wire.Maintenance
-	(*Suspension)(nil),                // 15: plimsoll.wire.Suspension
-	(*LagLimit)(nil),                  // 16: plimsoll.wire.LagLimit
-	(*Fence)(nil),                     // 17: plimsoll.wire.Fence
-	(*SiteSummary)(nil),               // 18: plimsoll.wire.SiteSummary
-	(*MembershipTarget)(nil),          // 19: plimsoll.wire.MembershipTarget
-	(*SiteProgress)(nil),              // 20: plimsoll.wire.SiteProgress
-	(*RefillPacing)(nil),              // 21: plimsoll.wire.RefillPacing
-	(*ShardBacklog)(nil),              // 22: plimsoll.wire.ShardBacklog
-	(*Liveness)(nil),                  // 23: plimsoll.wire.Liveness
-	(*Load)(nil),                      // 24: plimsoll.wire.Load
-	(*StateConfirmed)(nil),            // 25: plimsoll.wire.StateConfirmed
-	(*ConnectionLost)(nil),            // 26: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),              // 27: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),             // 28: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),               // 29: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),              // 30: plimsoll.wire.ShardReports
-	(*Maintenance_Process)(nil),       // 31: plimsoll.wire.Maintenance.Process
-	(*plimsollv1.WitnessAddress)(nil), // 32: plimsoll.v1.WitnessAddress
-	(*plimsollv1.Procedure)(nil),      // 33: plimsoll.v1.Procedure
-	(HistoryCheck)(0),                 // 34: plimsoll.wire.HistoryCheck
-	(*CommonHistory)(nil),             // 35: plimsoll.wire.CommonHistory
-	(*RestoreReport)(nil),             // 36: plimsoll.wire.RestoreReport
+	(*RecoveryHold)(nil),              // 12: plimsoll.wire.RecoveryHold
+	(*Attachment)(nil),                // 13: plimsoll.wire.Attachment
+	(*Detachment)(nil),                // 14: plimsoll.wire.Detachment
+	(*Maintenance)(nil),               // 15: plimsoll.wire.Maintenance
+	(*Suspension)(nil),                // 16: plimsoll.wire.Suspension
+	(*LagLimit)(nil),                  // 17: plimsoll.wire.LagLimit
+	(*Fence)(nil),                     // 18: plimsoll.wire.Fence
+	(*SiteSummary)(nil),               // 19: plimsoll.wire.SiteSummary
+	(*MembershipTarget)(nil),          // 20: plimsoll.wire.MembershipTarget
+	(*SiteProgress)(nil),              // 21: plimsoll.wire.SiteProgress
+	(*RefillPacing)(nil),              // 22: plimsoll.wire.RefillPacing
+	(*ShardBacklog)(nil),              // 23: plimsoll.wire.ShardBacklog
+	(*Liveness)(nil),                  // 24: plimsoll.wire.Liveness
+	(*Load)(nil),                      // 25: plimsoll.wire.Load
+	(*StateConfirmed)(nil),            // 26: plimsoll.wire.StateConfirmed
+	(*ConnectionLost)(nil),            // 27: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),              // 28: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),             // 29: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),               // 30: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),              // 31: plimsoll.wire.ShardReports
+	(*Maintenance_Process)(nil),       // 32: plimsoll.wire.Maintenance.Process
+	(*plimsollv1.WitnessAddress)(nil), // 33: plimsoll.v1.WitnessAddress
+	(*plimsollv1.Procedure)(nil),      // 34: plimsoll.v1.Procedure
+	(HistoryCheck)(0),                 // 35: plimsoll.wire.HistoryCheck
+	(*CommonHistory)(nil),             // 36: plimsoll.wire.CommonHistory
+	(*RestoreReport)(nil),             // 37: plimsoll.wire.RestoreReport
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -3668,43 +3785,45 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	10, // 6: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
 	10, // 7: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
 	2,  // 8: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
-	16, // 9: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
+	17, // 9: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
 	1,  // 10: plimsoll.wire.SiteState.read_only_cause:type_name -> plimsoll.wire.ReadOnlyCause
-	32, // 11: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
-	17, // 12: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
-	18, // 13: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
+	33, // 11: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
+	18, // 12: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
+	19, // 13: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
 	7,  // 14: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
-	33, // 15: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	33, // 16: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	33, // 17: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
-	19, // 18: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
-	14, // 19: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
-	12, // 20: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
-	15, // 21: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
-	31, // 22: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
-	5,  // 23: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 24: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	7,  // 25: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	10, // 26: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	2,  // 27: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	17, // 28: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	16, // 29: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
-	13, // 30: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
-	15, // 31: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
-	10, // 32: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	10, // 33: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	22, // 34: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	21, // 35: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
-	3,  // 36: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	34, // 37: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	35, // 38: plimsoll.wire.ShardReport.common_history:type_name -> plimsoll.wire.CommonHistory
-	36, // 39: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
-	29, // 40: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	34, // 15: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	34, // 16: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	34, // 17: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
+	20, // 18: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	15, // 19: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
+	13, // 20: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
+	16, // 21: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
+	12, // 22: plimsoll.wire.SiteState.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
+	32, // 23: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	5,  // 24: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 25: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	7,  // 26: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	10, // 27: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	2,  // 28: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	18, // 29: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	17, // 30: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
+	14, // 31: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
+	16, // 32: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
+	12, // 33: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
+	10, // 34: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	10, // 35: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	23, // 36: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	22, // 37: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
+	3,  // 38: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	35, // 39: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	36, // 40: plimsoll.wire.ShardReport.common_history:type_name -> plimsoll.wire.CommonHistory
+	37, // 41: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
+	30, // 42: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }
@@ -3713,15 +3832,15 @@ func file_internal_base_wire_site_proto_init() {
 		return
 	}
 	file_internal_base_wire_history_proto_init()
-	file_internal_base_wire_site_proto_msgTypes[14].OneofWrappers = []any{}
-	file_internal_base_wire_site_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_base_wire_site_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_base_wire_site_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_site_proto_rawDesc), len(file_internal_base_wire_site_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
