@@ -3,9 +3,9 @@
 groups:
   - name: plimsoll
     rules:
-      # The first three rules cover every problem and warning of `plimsoll status` that one site shows.
+      # The first four rules cover every problem and warning of `plimsoll status` that one site shows.
       - alert: PlimsollProblem
-        expr: max by (site, kind, next_step) (plimsoll_finding{level="problem", kind!~"dead_nodes|under_replicated_shards|lagging_control_replicas"}) == 1
+        expr: max by (site, kind, next_step) (plimsoll_finding{level="problem", kind!~"dead_nodes|under_replicated_shards|lagging_control_replicas|witness_.*"}) == 1
         for: 15s
         labels: {severity: critical}
         annotations: &finding
@@ -14,6 +14,12 @@ groups:
       - alert: PlimsollRedundancyReduced
         expr: max by (site, kind, next_step) (plimsoll_finding{kind=~"dead_nodes|under_replicated_shards|lagging_control_replicas"}) == 1
         for: 5m
+        labels: {severity: warning}
+        annotations: *finding
+
+      - alert: PlimsollWitnessNotVoting
+        expr: max by (site, kind, next_step) (plimsoll_finding{level="problem", kind=~"witness_.*"}) == 1
+        for: 1m
         labels: {severity: warning}
         annotations: *finding
 

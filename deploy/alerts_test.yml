@@ -64,6 +64,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, site: east, kind: dead_nodes, next_step: start it}
             exp_annotations: {summary: "Site east: dead_nodes. Next: start it."}
+  - name: the witness is lost, which stops nothing
+    interval: 1m
+    input_series:
+      - series: plimsoll_finding{instance="east-1", site="east", kind="witness_unreachable", level="problem", next_step="start it"}
+        values: 1x3
+    alert_rule_test:
+      - {eval_time: 2m, alertname: PlimsollProblem}
+      - eval_time: 2m
+        alertname: PlimsollWitnessNotVoting
+        exp_alerts:
+          - exp_labels: {severity: warning, site: east, kind: witness_unreachable, next_step: start it}
+            exp_annotations: {summary: "Site east: witness_unreachable. Next: start it."}
   - name: a continuous backup stops after 5 minutes
     interval: 1m
     input_series:

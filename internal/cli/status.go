@@ -63,19 +63,17 @@ next step.`,
 			if err != nil {
 				return err
 			}
-			var nodes []config.Node
+			var cfg *config.Config
 			if len(a.target.endpoints) == 0 {
-				cfg, err := a.loadConfig()
-				if err != nil {
+				if cfg, err = a.loadConfig(); err != nil {
 					return err
 				}
-				nodes = cfg.Nodes
 			}
 			deadline := time.Now().Add(timing.ElectionFindingDelay)
-			status := combineReplies(adminclient.FetchAllStatuses(command.Context(), clientConfig), nodes)
+			status := combineReplies(adminclient.FetchAllStatuses(command.Context(), clientConfig), cfg)
 			for requireHealthy && health.MayBeElection(status.Findings) && time.Now().Before(deadline) {
 				time.Sleep(timing.ElectionFindingPollInterval)
-				status = combineReplies(adminclient.FetchAllStatuses(command.Context(), clientConfig), nodes)
+				status = combineReplies(adminclient.FetchAllStatuses(command.Context(), clientConfig), cfg)
 			}
 			if err := a.print(status, func(w io.Writer) { status.writeText(w, showShards) }); err != nil {
 				return err
@@ -97,8 +95,8 @@ next step.`,
 	return command
 }
 
-// combineReplies takes nodes, which is parallel to the first replies, to name those that did not reply.
-func combineReplies(replies []adminclient.Reply, nodes []config.Node) deploymentStatus {
+// combineReplies takes cfg, which may be nil. Its nodes are parallel to the first replies, and name those that did not reply.
+func combineReplies(replies []adminclient.Reply, cfg *config.Config) deploymentStatus {
 	status := deploymentStatus{Findings: []health.Finding{}, Sites: []jsonMessage{}}
 	for index, reply := range replies {
 		endpoint := endpointStatus{Address: reply.Endpoint}
@@ -108,8 +106,8 @@ func combineReplies(replies []adminclient.Reply, nodes []config.Node) deployment
 			status.addSite(reply.Status)
 		} else {
 			endpoint.Error = reply.Err.Error()
-			if index < len(nodes) {
-				endpoint.Node, endpoint.Site = nodes[index].ID, nodes[index].Site
+			if cfg != nil && index < len(cfg.Nodes) {
+				endpoint.Node, endpoint.Site = cfg.Nodes[index].ID, cfg.Nodes[index].Site
 			}
 		}
 		status.Endpoints = append(status.Endpoints, endpoint)
@@ -118,6 +116,9 @@ func combineReplies(replies []adminclient.Reply, nodes []config.Node) deployment
 	for _, site := range status.sites {
 		copyMissingVersions(site, replies)
 		status.Sites = append(status.Sites, jsonMessage{site})
+		if cfg != nil {
+			status.Findings = append(status.Findings, health.CheckConfiguredWitness(site, cfg.Witness.GetAddress())...)
+		}
 	}
 	status.Findings = append(status.Findings, health.CheckDeployment(status.sites)...)
 	for _, endpoint := range status.Endpoints {

@@ -65,6 +65,9 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus, availability str
 		writeField("Watermark", "%v, %d prepares in doubt", kv.Timestamp(site.GetWatermark()), inDoubtCount)
 		writeField("Standby lag", "%s", describeLag(standby))
 	}
+	if witness := health.DescribeWitness(site); witness != "" {
+		writeField("Witness", "%s", witness)
+	}
 	if node := health.FindFullestArchive(site); node != nil {
 		writeField("Commit archive", "%s", health.DescribeArchive(node))
 	}

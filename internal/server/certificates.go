@@ -4,19 +4,17 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/admin/health"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 )
 
-const (
-	certificateCheckInterval = 2 * time.Second
-	certificateWarningPeriod = 30 * 24 * time.Hour
-)
+const certificateCheckInterval = 2 * time.Second
 
 // announceExpiringCertificates updates pb.NodeStatus.ExpiringCertificates and InvalidCredentialsFiles on every node of the site.
 func (s *server) announceExpiringCertificates() {
 	var expiring []*pb.ExpiringCertificate
 	checkExpiry := func(kind pb.ExpiringCertificate_Kind, clientName string, expiry time.Time) {
-		if remaining := time.Until(expiry); remaining < certificateWarningPeriod {
+		if remaining := time.Until(expiry); remaining < health.CertificateWarningPeriod {
 			expiring = append(expiring, &pb.ExpiringCertificate{Kind: kind, ClientName: clientName, ExpiryUnixMs: expiry.UnixMilli(), HasExpired: remaining < 0})
 		}
 	}

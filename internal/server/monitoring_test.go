@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"io"
 	"maps"
 	"net/http"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
@@ -35,22 +37,25 @@ func readMetricNames(t *testing.T, path string) []string {
 
 func TestMonitoring(t *testing.T) {
 	t.Parallel()
-	cluster := localclustertest.Start(t, localcluster.Options{UseTLS: true, StandbyNodeCount: 1})
+	cluster := localclustertest.Start(t, localcluster.Options{UseTLS: true, StandbyNodeCount: 1, HasWitness: true})
 	node := connect(t, cluster, createToken(t, cluster, security.RoleWrite))
 	waitUntil(t, "a write succeeds", func() bool {
 		statusCode, _ := node.sendHTTP(t, "PUT /v1/keys/key", "value")
 		return statusCode == http.StatusNoContent
 	})
 	_, text := node.sendHTTP(t, "GET /metrics", "")
-	if problems, err := promlint.New(strings.NewReader(text)).Lint(); err != nil || len(problems) > 0 {
-		t.Errorf("promlint found %v, error %v", problems, err)
+	witnessText := fetchWitnessMetrics(t, cluster)
+	for _, page := range []string{text, witnessText} {
+		if problems, err := promlint.New(strings.NewReader(page)).Lint(); err != nil || len(problems) > 0 {
+			t.Errorf("promlint found %v, error %v", problems, err)
+		}
 	}
 	for _, line := range []string{`plimsoll_commits_total{shards="one"} 1`, `plimsoll_site_info{role="primary",site="east"} 1`, "plimsoll_replicas 8"} {
 		if !strings.Contains(text, "\n"+line+"\n") {
 			t.Errorf("the metrics lack the line %s", line)
 		}
 	}
-	exported := listMetricNames(text)
+	exported := listMetricNames(text + witnessText)
 	documented := readMetricNames(t, "../../docs/reference/metrics.md")
 	if names := subtractNames(exported, documented); len(names) > 0 {
 		t.Errorf("metrics %v are exported but not documented", names)
@@ -58,6 +63,17 @@ func TestMonitoring(t *testing.T) {
 	if names := subtractNames(slices.Concat(documented, readMetricNames(t, "../../deploy/alerts.yml")), exported); len(names) > 0 {
 		t.Errorf("metrics %v are documented or used in an alert rule, but not exported", names)
 	}
+}
+
+func fetchWitnessMetrics(t *testing.T, cluster *localcluster.Cluster) string {
+	httpClient, baseURL, err := cluster.NewHTTPClient(kv.WitnessNode)
+	requireSuccess(t, err)
+	response, err := httpClient.Get(baseURL + "/metrics")
+	requireSuccess(t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	requireSuccess(t, err)
+	return string(text)
 }
 
 func subtractNames(names, excluded []string) []string {

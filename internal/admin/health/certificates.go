@@ -9,6 +9,9 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
+// CertificateWarningPeriod is how long before its expiry a certificate is reported.
+const CertificateWarningPeriod = 30 * 24 * time.Hour
+
 const (
 	renewalStep  = "run `plimsoll cert renew`, and copy each .pem file to its holder"
 	rotationStep = "start with `plimsoll cert rotate-ca`, and follow \"Replacing certificates\" in the manual"
@@ -70,6 +73,10 @@ func describeCertificates(site *pb.SiteStatus, matches func(*pb.ExpiringCertific
 	if first.HasExpired {
 		verb = "expired"
 	}
-	expiry := time.UnixMilli(first.ExpiryUnixMs).UTC().Format("2006-01-02 15:04 MST")
+	expiry := formatExpiry(first.ExpiryUnixMs)
 	return fmt.Sprintf("%s that %s at %s, on node %s", subject, verb, expiry, FormatIDs(slices.Compact(nodes))), nextStep
+}
+
+func formatExpiry(unixMs int64) string {
+	return time.UnixMilli(unixMs).UTC().Format("2006-01-02 15:04 MST")
 }

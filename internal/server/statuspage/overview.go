@@ -26,6 +26,7 @@ type siteView struct {
 	IsFromNonMember bool   `json:"from_non_member"`
 	Pin             string `json:"pin"`
 	LossWindow      string `json:"loss_window"`
+	Witness         string `json:"witness"`
 	// NodeStates is parallel to the nodes of Status.
 	NodeStates [][]string `json:"node_states"`
 }
@@ -82,6 +83,7 @@ func newSiteView(document siteDocument) siteView {
 	view := siteView{
 		Name: status.Site, siteDocument: document, IsFromNonMember: health.IsFromNonMember(status),
 		IsServing: health.IsServing(status), Pin: health.DescribePin(status.Standby), LossWindow: health.DescribeLossWindow(status),
+		Witness: health.DescribeWitness(status),
 	}
 	for _, node := range status.Nodes {
 		view.NodeStates = append(view.NodeStates, health.DescribeNode(status, node))

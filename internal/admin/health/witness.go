@@ -1,0 +1,72 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// IsWitnessVoting reports whether the witness would decide with the site of the node that reports witness.
+func IsWitnessVoting(witness *pb.WitnessStatus) bool {
+	return witness.GetReachable() && witness.GetInstanceId() == witness.GetEnrolledInstanceId()
+}
+
+// DescribeWitness returns the witness's address and state, or an empty string if site has no witness.
+func DescribeWitness(site *pb.SiteStatus) string {
+	witness := site.GetWitness()
+	switch {
+	case witness == nil:
+		return ""
+	case !witness.Reachable:
+		return fmt.Sprintf("%s, silent for %v", witness.PeerAddress, getWitnessSilence(witness))
+	case !IsWitnessVoting(witness):
+		return witness.PeerAddress + ", not enrolled"
+	default:
+		roundTrip := (time.Duration(witness.RoundTripUs) * time.Microsecond).Round(time.Millisecond)
+		return fmt.Sprintf("%s, voting, round trip %v, build %s", witness.PeerAddress, roundTrip, witness.Build)
+	}
+}
+
+func getWitnessSilence(witness *pb.WitnessStatus) time.Duration {
+	return (time.Duration(witness.SilentMs) * time.Millisecond).Round(time.Second)
+}
+
+func checkWitnessContact(site *pb.SiteStatus) (predicate, nextStep string) {
+	witness := site.GetWitness()
+	if witness == nil || witness.Reachable {
+		return "", ""
+	}
+	predicate = fmt.Sprintf("gets no answer from the witness at %s, on node %d", witness.PeerAddress, site.GetNodeId())
+	return appendCause(predicate, witness.Refusal),
+		"repair its network or run `plimsoll witness start`; if its machine is lost, start another and run `plimsoll witness add`"
+}
+
+func checkWitnessEnrollment(site *pb.SiteStatus) (predicate, nextStep string) {
+	if witness := site.GetWitness(); !witness.GetReachable() || IsWitnessVoting(witness) {
+		return "", ""
+	}
+	return "has a witness that does not vote, because the two sites have not enrolled it since its start",
+		"they do so by themselves once both are up and connected; follow that with `plimsoll status`"
+}
+
+func checkWitnessCertificate(site *pb.SiteStatus) (predicate, nextStep string) {
+	expiryMs := site.GetWitness().GetCertificateExpiryUnixMs()
+	if expiryMs == 0 || time.Until(time.UnixMilli(expiryMs)) >= CertificateWarningPeriod {
+		return "", ""
+	}
+	return "has a witness whose certificate is valid only until " + formatExpiry(expiryMs), renewalStep
+}
+
+// CheckConfiguredWitness returns a warning if the witness in the configuration file, which may be nil, is not that of site.
+func CheckConfiguredWitness(site *pb.SiteStatus, configured *pb.WitnessAddress) []Finding {
+	expected, actual := configured.GetAddressFrom(site.GetSite()), site.GetWitness().GetPeerAddress()
+	if !isPrimary(site) || !site.GetAvailable() || expected == actual {
+		return nil
+	}
+	message := fmt.Sprintf("the witness of site %s is %s, and that of the configuration file is %s",
+		site.GetSite(), cmp.Or(actual, "none"), cmp.Or(expected, "none"))
+	return []Finding{{Kind{"witness_differs", Warning}, site.GetSite(), message,
+		"correct the file, or apply it with `plimsoll witness add` or `plimsoll witness remove`"}}
+}

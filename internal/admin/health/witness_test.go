@@ -1,0 +1,38 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+func addVotingWitness(site *pb.SiteStatus) *pb.WitnessStatus {
+	site.Witness = &pb.WitnessStatus{PeerAddress: "north:1", Reachable: true, InstanceId: 7, EnrolledInstanceId: 7}
+	return site.Witness
+}
+
+func TestWitnessThatCannotVoteIsAProblem(t *testing.T) {
+	site := newHealthySite("east", pb.SiteRole_PRIMARY)
+	addVotingWitness(site).CertificateExpiryUnixMs = time.Now().Add(2 * CertificateWarningPeriod).UnixMilli()
+	require.Empty(t, CheckSite(site))
+	expectFinding(t, Kind{"witness_unreachable", Problem}, "north:1, on node 1: wrong deployment", func(site *pb.SiteStatus) {
+		witness := addVotingWitness(site)
+		witness.Reachable, witness.Refusal = false, "wrong deployment"
+	})
+	expectFinding(t, Kind{"witness_not_enrolled", Problem}, "does not vote", func(site *pb.SiteStatus) { addVotingWitness(site).InstanceId++ })
+	expectFinding(t, Kind{"expiring_witness_certificate", Warning}, "valid only until", func(site *pb.SiteStatus) {
+		addVotingWitness(site).CertificateExpiryUnixMs = time.Now().Add(time.Hour).UnixMilli()
+	})
+}
+
+func TestWitnessThatIsOnlyInTheFileIsAWarning(t *testing.T) {
+	site, configured := newHealthySite("east", pb.SiteRole_PRIMARY), &pb.WitnessAddress{PeerAddress: "north:1"}
+	require.Empty(t, CheckConfiguredWitness(site, nil))
+	require.Len(t, CheckConfiguredWitness(site, configured), 1)
+	addVotingWitness(site)
+	require.Empty(t, CheckConfiguredWitness(site, configured))
+	require.Len(t, CheckConfiguredWitness(site, nil), 1)
+}
