@@ -13,7 +13,8 @@ import (
 
 // leaderWait is a call of WaitForOtherLeader.
 type leaderWait struct {
-	group    kv.ShardID
+	group kv.ShardID
+	// deadline is zero until the next Tick, which can be long after a call during the node's start.
 	deadline time.Duration
 	done     func(isFound bool)
 }
@@ -21,7 +22,7 @@ type leaderWait struct {
 // WaitForOtherLeader calls done once, when another node has shown that it leads group, or after timing.OtherLeaderTimeout.
 // The group's replica must be in the log, and not open. Such a leader has every committed entry, so the replica is not the only copy.
 func (h *Host) WaitForOtherLeader(group kv.ShardID, done func(isFound bool)) {
-	h.leaderWaits = append(h.leaderWaits, leaderWait{group, h.env.Now() + timing.OtherLeaderTimeout, done})
+	h.leaderWaits = append(h.leaderWaits, leaderWait{group: group, done: done})
 }
 
 // recordOtherLeader takes a message without an open addressee. A leader of an older term than the log's proves nothing.
@@ -33,6 +34,11 @@ func (h *Host) recordOtherLeader(from kv.NodeID, message *wire.Raft) {
 }
 
 func (h *Host) expireLeaderWaits() {
+	for index := range h.leaderWaits {
+		if wait := &h.leaderWaits[index]; wait.deadline == 0 {
+			wait.deadline = h.env.Now() + timing.OtherLeaderTimeout
+		}
+	}
 	h.finishLeaderWaits(false, func(wait leaderWait) bool { return h.env.Now() >= wait.deadline })
 }
 

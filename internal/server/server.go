@@ -41,6 +41,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/server/transport"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
+	"github.com/jinhai-freight/plimsoll/internal/site/observer"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diskbase"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diskpacer"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
@@ -94,7 +95,18 @@ type server struct {
 // Run serves as node id until ctx ends, and then hands over its leaderships and
 // finishes its requests. It returns early if the node cannot continue safely.
 // With an empty data directory, the node starts as one that has lost its disk.
-func Run(ctx context.Context, deployment *config.Config, id kv.NodeID, options Options) (err error) {
+func Run(ctx context.Context, deployment *config.Config, id kv.NodeID, options Options) error {
+	for {
+		err := runNode(ctx, deployment, id, options)
+		if !errors.Is(err, observer.ErrReverted) {
+			return err
+		}
+		slog.Error("starting again as with --restored", "node", id, "error", err)
+		options.Restored = true
+	}
+}
+
+func runNode(ctx context.Context, deployment *config.Config, id kv.NodeID, options Options) (err error) {
 	self, err := deployment.FindNode(id)
 	if err != nil {
 		return err

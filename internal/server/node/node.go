@@ -18,6 +18,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
+	"github.com/jinhai-freight/plimsoll/internal/site/observer"
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
@@ -77,6 +78,8 @@ type Node struct {
 	Gateway *gateway.Gateway
 	Agent   *control.Agent
 	Workers []*shard.Worker
+	// StartGate shares the loop of Agent, and holds the other actors until it opens.
+	StartGate *observer.Gate
 	// Feeds shares the loop of Gateway.
 	Feeds *feed.Hub
 	// ShardStats is shared by the workers. Any goroutine may read it.
@@ -102,6 +105,9 @@ func Bootstrap(self kv.NodeID, state *wire.SiteState) wal.Batch {
 // New restores a node's actors from its log and bases.
 func New(config Config, host Host) (*Node, error) {
 	n := &Node{Workers: make([]*shard.Worker, config.WorkerCount), ShardStats: cmp.Or(config.ShardStats, &shard.Stats{})}
+	if err := n.createStartGate(config.Self, host); err != nil {
+		return nil, err
+	}
 	n.Appender = multiraft.NewAppender(host.Log, host.GetEnv(actor.FirstWorker).PostMessages, host.DeliverRelay)
 	n.Gateway = gateway.New(host.GetEnv(actor.Gateway), gateway.Config{
 		NodeID: config.Self, DeploymentID: config.DeploymentID,
@@ -131,7 +137,7 @@ func (n *Node) createAgent(config Config, host Host) (err error) {
 		Self: config.Self, InitialState: config.InitialState, LagLimit: config.LagLimit, GetCounters: n.getCounters,
 		Member: config.Member, Build: config.Build, BinaryVersion: config.BinaryVersion, RereplicationDelay: config.RereplicationDelay,
 		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelay: config.AutoSuspendDelay, ConfiguredNodes: config.ConfiguredNodes,
-		ListHeldSnapshots: n.ShardStats.Snapshots.List,
+		ListHeldSnapshots: n.ShardStats.Snapshots.List, StartGate: n.StartGate,
 	})
 	if err != nil {
 		return fmt.Errorf("restore the control agent: %w", err)
@@ -177,9 +183,12 @@ func (n *Node) RecountPendingEntries() { n.collector.RequestRecount() }
 
 // ListActors returns the actors, indexed by actor.ID.
 func (n *Node) ListActors() []actor.Actor {
-	actors := []actor.Actor{actor.Gateway: actor.Group{n.collector, n.Gateway, n.Feeds}, actor.Agent: n.Agent}
+	actors := []actor.Actor{
+		actor.Gateway: &gatedReceiver{actor.Group{n.collector, n.Gateway, n.Feeds}, n.StartGate},
+		actor.Agent:   actor.Group{n.StartGate, &heldActor{gatedReceiver{n.Agent, n.StartGate}, n.Agent.ExpireCalls}},
+	}
 	for _, worker := range n.Workers {
-		actors = append(actors, worker)
+		actors = append(actors, &heldActor{gatedReceiver{worker, n.StartGate}, func() {}})
 	}
 	return actors
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/site/observer"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
@@ -53,6 +54,8 @@ type Config struct {
 	GetCounters func() Counters
 	// ListHeldSnapshots, which may be nil, returns the pinned snapshots of the node's replicas.
 	ListHeldSnapshots func() []*wire.HeldSnapshot
+	// StartGate, which may be nil, keeps all events from the agent until it opens.
+	StartGate *observer.Gate
 }
 
 // Counters are a node's totals since its process started, and what it refuses.

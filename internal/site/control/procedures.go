@@ -42,7 +42,8 @@ func isRunning(procedure *pb.Procedure) bool { return procedure.GetState() == pb
 // running procedure with GetProcedure. After cancel, which must run on the loop,
 // the procedure starts only if a leader has already been sent the request.
 func (a *Agent) StartProcedure(request *pb.ProcedureRequest, done func(*pb.Procedure, error)) (cancel func()) {
-	if a.maybeRecordSuspensionLocally(request, done) {
+	a.maybeOverrideStartWait(request)
+	if !a.isHeld() && a.maybeRecordSuspensionLocally(request, done) {
 		return func() {}
 	}
 	if len(a.calls.pending) == maxPendingCalls {

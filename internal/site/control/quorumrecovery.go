@@ -30,7 +30,10 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 	if a.state.Mode.Role.IsPrimary() {
 		response.Replicas = a.listSurvivingReplicas()
 	}
-	if !request.DryRun {
+	if !request.DryRun && a.isHeld() {
+		// The command repeats its order.
+		a.config.StartGate.GiveUpNodes(request.LostNodes)
+	} else if !request.DryRun {
 		a.env.Logger().Warn("an operator has declared nodes lost", "nodes", request.LostNodes)
 		a.lifecycle.orderExpiry = a.env.Now() + timing.QuorumRecoveryOrderLifetime
 		a.env.Send(a.config.Self, &wire.QuorumRecoveryOrder{LostNodes: request.LostNodes, IsNew: a.recordRecoveryRequest(request.RequestId)})

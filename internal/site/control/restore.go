@@ -7,6 +7,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+	"github.com/jinhai-freight/plimsoll/internal/site/observer"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
@@ -24,6 +25,7 @@ const (
 func MarkRestored(log wal.Log) wal.Batch {
 	batch := multiraft.MarkRestored(log)
 	batch.Metadata = append(batch.Metadata, wal.Metadata{Key: uncheckedRestoreKey, Value: []byte{1}})
+	batch.Metadata = append(batch.Metadata, observer.MarkRestored()...)
 	return batch
 }
 

@@ -30,6 +30,9 @@ import (
 // The host must mark the disk as restored, and start the node again.
 var ErrReverted = errors.New("the node has been reverted to an earlier state")
 
+// isEnabled keeps nodes from using their observers until the status and the commands support the wait.
+const isEnabled = false
+
 // Config holds a Gate's settings. Its functions run on the Gate's loop.
 type Config struct {
 	Self kv.NodeID
@@ -136,7 +139,7 @@ func (g *Gate) setState(state *wire.SiteState) {
 	if state.Version <= g.state.GetVersion() {
 		return
 	}
-	if g.state = state; !state.Allows(version.V4) {
+	if g.state = state; !state.Allows(version.V4) || !isEnabled {
 		return
 	}
 	previous := g.record.Observers

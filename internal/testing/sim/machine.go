@@ -57,6 +57,7 @@ type instance struct {
 	pauseCount int
 	// pendingRequestCount is the number of the operator's requests that the agent has not answered.
 	pendingRequestCount int
+	start               startObservation
 }
 
 func newMachine(s *simulation, settings config.Node, initialState *wire.SiteState) *machine {
@@ -231,6 +232,7 @@ func (l *loop) runBatch(eventCount int) {
 	if !l.instance.isRunning() || l.instance.pauseCount > 0 {
 		return
 	}
+	defer l.instance.maybeRestartAsRestored()
 	events := l.mailbox[:eventCount]
 	l.mailbox, l.spare = append(l.spare[:0], l.mailbox[eventCount:]...), events
 	for _, event := range events {
@@ -282,6 +284,7 @@ func (l *loop) Post(posted func()) {
 }
 
 func (l *loop) Fail(err error) {
+	l.instance.recordFailure(err)
 	m := l.instance.machine
 	m.sim.fail("node failure", "node %d: %v", m.settings.ID, err)
 }

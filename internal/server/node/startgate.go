@@ -1,0 +1,56 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/observer"
+)
+
+// createStartGate must precede the other constructors, which may write to the log.
+func (n *Node) createStartGate(self kv.NodeID, host Host) (err error) {
+	n.StartGate, err = observer.NewGate(host.GetEnv(actor.Agent), host.Log, observer.Config{
+		Self:           self,
+		GetStoredState: func() *wire.SiteState { return n.Agent.GetState() },
+		AdoptState:     func(state *wire.SiteState) { n.Agent.Receive(self, &wire.SiteUpdate{State: state}) },
+	})
+	if err != nil {
+		return fmt.Errorf("restore the start gate: %w", err)
+	}
+	return nil
+}
+
+// gatedReceiver drops the messages of an actor until gate opens. The agent then sends the site's state again.
+// A gateway without that state refuses every request.
+type gatedReceiver struct {
+	actor.Actor
+	gate *observer.Gate
+}
+
+func (a *gatedReceiver) Receive(from kv.NodeID, message wire.Message) {
+	if a.gate.IsOpen() {
+		a.Actor.Receive(from, message)
+	}
+}
+
+// heldActor also drops the ticks and flushes, in which replicas campaign and send.
+type heldActor struct {
+	gatedReceiver
+	tickWhileHeld func()
+}
+
+func (a *heldActor) Tick() {
+	if a.gate.IsOpen() {
+		a.Actor.Tick()
+	} else {
+		a.tickWhileHeld()
+	}
+}
+
+func (a *heldActor) Flush() {
+	if a.gate.IsOpen() {
+		a.Actor.Flush()
+	}
+}
