@@ -348,8 +348,8 @@ type ProcedureRequest struct {
 	RunningNodes []uint32 `protobuf:"varint,8,rep,packed,name=running_nodes,json=runningNodes,proto3" json:"running_nodes,omitempty"`
 	// For PROMOTE: accept writes at once, even with fewer replicas than the old primary. It also ends the wait of an earlier promotion.
 	AllowFewerReplicas bool `protobuf:"varint,20,opt,name=allow_fewer_replicas,json=allowFewerReplicas,proto3" json:"allow_fewer_replicas,omitempty"`
-	// For SUSPEND_STANDBY, and PROMOTE on a fenced primary: continue although the other site cannot learn of it.
-	// A loss window that the other site reports, or has reported, can then be too short.
+	// For SUSPEND_STANDBY and PROMOTE: the other site and the witness are stopped unless they answer, and that site has neither
+	// been promoted nor continued alone since the last contact. It is ignored if those who answer can decide.
 	AllowUnreportedLoss bool `protobuf:"varint,70,opt,name=allow_unreported_loss,json=allowUnreportedLoss,proto3" json:"allow_unreported_loss,omitempty"`
 	// The Procedure.announcement_id of a refusal, after which RECORD_SUSPENSION has succeeded on the other site.
 	RecordedAnnouncementId uint64 `protobuf:"fixed64,71,opt,name=recorded_announcement_id,json=recordedAnnouncementId,proto3" json:"recorded_announcement_id,omitempty"`
@@ -515,8 +515,12 @@ type Procedure struct {
 	// For a refused RECORD_SUSPENSION: the version of the site's state that the refusal is based on.
 	// With announcement_id: the latest such version that this site knows of the other. A node with a lower one is outdated.
 	SummaryVersion uint64 `protobuf:"varint,72,opt,name=summary_version,json=summaryVersion,proto3" json:"summary_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With FAILED: no second arbiter answers, so the request succeeds only with allow_unreported_loss.
+	NeedsOverride bool `protobuf:"varint,73,opt,name=needs_override,json=needsOverride,proto3" json:"needs_override,omitempty"`
+	// For PROMOTE: a request has set allow_unreported_loss.
+	AllowsUnreportedLoss bool `protobuf:"varint,74,opt,name=allows_unreported_loss,json=allowsUnreportedLoss,proto3" json:"allows_unreported_loss,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Procedure) Reset() {
@@ -647,6 +651,20 @@ func (x *Procedure) GetSummaryVersion() uint64 {
 	return 0
 }
 
+func (x *Procedure) GetNeedsOverride() bool {
+	if x != nil {
+		return x.NeedsOverride
+	}
+	return false
+}
+
+func (x *Procedure) GetAllowsUnreportedLoss() bool {
+	if x != nil {
+		return x.AllowsUnreportedLoss
+	}
+	return false
+}
+
 // LossWindow contains every acknowledged commit that a promotion lost. All such
 // commits are above Procedure.fork_timestamp.
 type LossWindow struct {
@@ -745,7 +763,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x15allow_unreported_loss\x18F \x01(\bR\x13allowUnreportedLoss\x128\n" +
 	"\x18recorded_announcement_id\x18G \x01(\x06R\x16recordedAnnouncementId\x12<\n" +
 	"\x1aallow_partial_transactions\x18d \x01(\bR\x18allowPartialTransactions\x126\n" +
-	"\awitness\x18\xac\x02 \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitness\"\x87\x05\n" +
+	"\awitness\x18\xac\x02 \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitness\"\xe4\x05\n" +
 	"\tProcedure\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
@@ -762,7 +780,9 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x0fawaits_operator\x18\x15 \x01(\bR\x0eawaitsOperator\x12'\n" +
 	"\x0fannouncement_id\x18F \x01(\x06R\x0eannouncementId\x12%\n" +
 	"\x0econtrol_voters\x18G \x03(\rR\rcontrolVoters\x12'\n" +
-	"\x0fsummary_version\x18H \x01(\x04R\x0esummaryVersion\"S\n" +
+	"\x0fsummary_version\x18H \x01(\x04R\x0esummaryVersion\x12%\n" +
+	"\x0eneeds_override\x18I \x01(\bR\rneedsOverride\x124\n" +
+	"\x16allows_unreported_loss\x18J \x01(\bR\x14allowsUnreportedLoss\"S\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPLANNED\x10\x01\x12\v\n" +

@@ -30,7 +30,8 @@ type LeaseRequest struct {
 	// The sender's Raft term.
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// Every fetch that returns this epoch, or a lower one, was sent before this request.
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch         uint64       `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Vote          *ArbiterVote `protobuf:"bytes,5,opt,name=vote,proto3" json:"vote,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +92,13 @@ func (x *LeaseRequest) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *LeaseRequest) GetVote() *ArbiterVote {
+	if x != nil {
+		return x.Vote
+	}
+	return nil
 }
 
 // LeaseGrant answers a LeaseRequest.
@@ -159,12 +167,13 @@ var File_internal_base_wire_lease_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/base/wire/lease.proto\x12\rplimsoll.wire\"\x81\x01\n" +
+	"\x1einternal/base/wire/lease.proto\x12\rplimsoll.wire\x1a internal/base/wire/arbiter.proto\"\xb1\x01\n" +
 	"\fLeaseRequest\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12+\n" +
 	"\x11handover_timeline\x18\x02 \x01(\x06R\x10handoverTimeline\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x8d\x01\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12.\n" +
+	"\x04vote\x18\x05 \x01(\v2\x1a.plimsoll.wire.ArbiterVoteR\x04vote\"\x8d\x01\n" +
 	"\n" +
 	"LeaseGrant\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.plimsoll.wire.LeaseRequestR\arequest\x12\x1f\n" +
@@ -188,14 +197,16 @@ var file_internal_base_wire_lease_proto_msgTypes = make([]protoimpl.MessageInfo,
 var file_internal_base_wire_lease_proto_goTypes = []any{
 	(*LeaseRequest)(nil), // 0: plimsoll.wire.LeaseRequest
 	(*LeaseGrant)(nil),   // 1: plimsoll.wire.LeaseGrant
+	(*ArbiterVote)(nil),  // 2: plimsoll.wire.ArbiterVote
 }
 var file_internal_base_wire_lease_proto_depIdxs = []int32{
-	0, // 0: plimsoll.wire.LeaseGrant.request:type_name -> plimsoll.wire.LeaseRequest
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: plimsoll.wire.LeaseRequest.vote:type_name -> plimsoll.wire.ArbiterVote
+	0, // 1: plimsoll.wire.LeaseGrant.request:type_name -> plimsoll.wire.LeaseRequest
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_lease_proto_init() }
@@ -203,6 +214,7 @@ func file_internal_base_wire_lease_proto_init() {
 	if File_internal_base_wire_lease_proto != nil {
 		return
 	}
+	file_internal_base_wire_arbiter_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

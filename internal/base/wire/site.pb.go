@@ -871,8 +871,10 @@ type SiteState struct {
 	RequiredCut uint64 `protobuf:"varint,262,opt,name=required_cut,json=requiredCut,proto3" json:"required_cut,omitempty"`
 	// On a primary that runs without its silent standby: a timestamp above that site's cut. Otherwise zero.
 	StandbyCutBound uint64 `protobuf:"varint,263,opt,name=standby_cut_bound,json=standbyCutBound,proto3" json:"standby_cut_bound,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From deployment version 4, in a deployment with two sites.
+	Arbitration   *Arbitration `protobuf:"bytes,301,opt,name=arbitration,proto3" json:"arbitration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteState) Reset() {
@@ -1211,6 +1213,13 @@ func (x *SiteState) GetStandbyCutBound() uint64 {
 		return x.StandbyCutBound
 	}
 	return 0
+}
+
+func (x *SiteState) GetArbitration() *Arbitration {
+	if x != nil {
+		return x.Arbitration
+	}
+	return nil
 }
 
 // RecoveryHold is a standby's promise to grant no further lease on its timeline, and neither to advance nor to fork above cut.
@@ -1834,6 +1843,7 @@ type SiteSummary struct {
 	AwaitsRedundancy bool          `protobuf:"varint,191,opt,name=awaits_redundancy,json=awaitsRedundancy,proto3" json:"awaits_redundancy,omitempty"`
 	Suspension       *Suspension   `protobuf:"bytes,170,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	RecoveryHold     *RecoveryHold `protobuf:"bytes,260,opt,name=recovery_hold,json=recoveryHold,proto3" json:"recovery_hold,omitempty"`
+	Vote             *ArbiterVote  `protobuf:"bytes,301,opt,name=vote,proto3" json:"vote,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2032,6 +2042,13 @@ func (x *SiteSummary) GetSuspension() *Suspension {
 func (x *SiteSummary) GetRecoveryHold() *RecoveryHold {
 	if x != nil {
 		return x.RecoveryHold
+	}
+	return nil
+}
+
+func (x *SiteSummary) GetVote() *ArbiterVote {
+	if x != nil {
+		return x.Vote
 	}
 	return nil
 }
@@ -2825,7 +2842,9 @@ type EpochResponse struct {
 	// The site is fenced, so the epoch may be older than a commit of the other site. False before deployment version 3.
 	IsFenced bool `protobuf:"varint,201,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	// The last Continuation of timeline, or zero.
-	Continuation  uint64 `protobuf:"fixed64,400,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	Continuation uint64 `protobuf:"fixed64,400,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	// See SiteState.HasShortLease.
+	HasShortLease bool `protobuf:"varint,301,opt,name=has_short_lease,json=hasShortLease,proto3" json:"has_short_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2942,6 +2961,13 @@ func (x *EpochResponse) GetContinuation() uint64 {
 		return x.Continuation
 	}
 	return 0
+}
+
+func (x *EpochResponse) GetHasShortLease() bool {
+	if x != nil {
+		return x.HasShortLease
+	}
+	return false
 }
 
 // ShardReport describes a shard as its leader has applied it.
@@ -3388,7 +3414,7 @@ var File_internal_base_wire_site_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/base/wire/site.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1capi/plimsollv1/witness.proto\x1a internal/base/wire/history.proto\"\x96\x02\n" +
+	"\x1dinternal/base/wire/site.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1capi/plimsollv1/witness.proto\x1a internal/base/wire/arbiter.proto\x1a internal/base/wire/history.proto\"\x96\x02\n" +
 	"\x04Mode\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x12\x1a\n" +
@@ -3428,7 +3454,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xa7\x11\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xe6\x11\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -3482,7 +3508,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\rrecovery_hold\x18\x84\x02 \x01(\v2\x1b.plimsoll.wire.RecoveryHoldR\frecoveryHold\x12>\n" +
 	"\x1bhas_recovered_control_group\x18\x85\x02 \x01(\bR\x18hasRecoveredControlGroup\x12\"\n" +
 	"\frequired_cut\x18\x86\x02 \x01(\x04R\vrequiredCut\x12+\n" +
-	"\x11standby_cut_bound\x18\x87\x02 \x01(\x04R\x0fstandbyCutBound\"C\n" +
+	"\x11standby_cut_bound\x18\x87\x02 \x01(\x04R\x0fstandbyCutBound\x12=\n" +
+	"\varbitration\x18\xad\x02 \x01(\v2\x1a.plimsoll.wire.ArbitrationR\varbitration\"C\n" +
 	"\fRecoveryHold\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12!\n" +
 	"\fis_unchecked\x18\x02 \x01(\bR\visUnchecked\"\xbb\x02\n" +
@@ -3546,7 +3573,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
 	"\aSIBLING\x10\x05\x12\x10\n" +
-	"\fLOST_HISTORY\x10\x06\"\xf1\b\n" +
+	"\fLOST_HISTORY\x10\x06\"\xa2\t\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
@@ -3578,7 +3605,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"suspension\x18\xaa\x01 \x01(\v2\x19.plimsoll.wire.SuspensionR\n" +
 	"suspension\x12A\n" +
-	"\rrecovery_hold\x18\x84\x02 \x01(\v2\x1b.plimsoll.wire.RecoveryHoldR\frecoveryHold\"\x98\x02\n" +
+	"\rrecovery_hold\x18\x84\x02 \x01(\v2\x1b.plimsoll.wire.RecoveryHoldR\frecoveryHold\x12/\n" +
+	"\x04vote\x18\xad\x02 \x01(\v2\x1a.plimsoll.wire.ArbiterVoteR\x04vote\"\x98\x02\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
@@ -3642,7 +3670,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0esend_wall_time\x18\x03 \x01(\x10R\fsendWallTime\x12\x1d\n" +
 	"\n" +
 	"used_epoch\x18\x04 \x01(\x04R\tusedEpoch\x12\x1a\n" +
-	"\btimeline\x18\x05 \x01(\x06R\btimeline\"\x8b\x03\n" +
+	"\btimeline\x18\x05 \x01(\x06R\btimeline\"\xb4\x03\n" +
 	"\rEpochResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
@@ -3656,7 +3684,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\x12/\n" +
 	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\x12\x1c\n" +
 	"\tis_fenced\x18\xc9\x01 \x01(\bR\bisFenced\x12#\n" +
-	"\fcontinuation\x18\x90\x03 \x01(\x06R\fcontinuation\"\xfa\v\n" +
+	"\fcontinuation\x18\x90\x03 \x01(\x06R\fcontinuation\x12'\n" +
+	"\x0fhas_short_lease\x18\xad\x02 \x01(\bR\rhasShortLease\"\xfa\v\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -3771,9 +3800,11 @@ var file_internal_base_wire_site_proto_goTypes = []any{
 	(*Maintenance_Process)(nil),       // 32: plimsoll.wire.Maintenance.Process
 	(*plimsollv1.WitnessAddress)(nil), // 33: plimsoll.v1.WitnessAddress
 	(*plimsollv1.Procedure)(nil),      // 34: plimsoll.v1.Procedure
-	(HistoryCheck)(0),                 // 35: plimsoll.wire.HistoryCheck
-	(*CommonHistory)(nil),             // 36: plimsoll.wire.CommonHistory
-	(*RestoreReport)(nil),             // 37: plimsoll.wire.RestoreReport
+	(*Arbitration)(nil),               // 35: plimsoll.wire.Arbitration
+	(*ArbiterVote)(nil),               // 36: plimsoll.wire.ArbiterVote
+	(HistoryCheck)(0),                 // 37: plimsoll.wire.HistoryCheck
+	(*CommonHistory)(nil),             // 38: plimsoll.wire.CommonHistory
+	(*RestoreReport)(nil),             // 39: plimsoll.wire.RestoreReport
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -3799,31 +3830,33 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	13, // 20: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
 	16, // 21: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
 	12, // 22: plimsoll.wire.SiteState.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	32, // 23: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
-	5,  // 24: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 25: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	7,  // 26: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	10, // 27: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	2,  // 28: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	18, // 29: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	17, // 30: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
-	14, // 31: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
-	16, // 32: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
-	12, // 33: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	10, // 34: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	10, // 35: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	23, // 36: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	22, // 37: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
-	3,  // 38: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	35, // 39: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	36, // 40: plimsoll.wire.ShardReport.common_history:type_name -> plimsoll.wire.CommonHistory
-	37, // 41: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
-	30, // 42: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	35, // 23: plimsoll.wire.SiteState.arbitration:type_name -> plimsoll.wire.Arbitration
+	32, // 24: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	5,  // 25: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 26: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	7,  // 27: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	10, // 28: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	2,  // 29: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	18, // 30: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	17, // 31: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
+	14, // 32: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
+	16, // 33: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
+	12, // 34: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
+	36, // 35: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
+	10, // 36: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	10, // 37: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	23, // 38: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	22, // 39: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
+	3,  // 40: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	37, // 41: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	38, // 42: plimsoll.wire.ShardReport.common_history:type_name -> plimsoll.wire.CommonHistory
+	39, // 43: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
+	30, // 44: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }
@@ -3831,6 +3864,7 @@ func file_internal_base_wire_site_proto_init() {
 	if File_internal_base_wire_site_proto != nil {
 		return
 	}
+	file_internal_base_wire_arbiter_proto_init()
 	file_internal_base_wire_history_proto_init()
 	file_internal_base_wire_site_proto_msgTypes[15].OneofWrappers = []any{}
 	file_internal_base_wire_site_proto_msgTypes[24].OneofWrappers = []any{}

@@ -180,6 +180,7 @@ func (m *SiteState) CloneVT() *SiteState {
 	r.HasRecoveredControlGroup = m.HasRecoveredControlGroup
 	r.RequiredCut = m.RequiredCut
 	r.StandbyCutBound = m.StandbyCutBound
+	r.Arbitration = m.Arbitration.CloneVT()
 	if rhs := m.Timelines; rhs != nil {
 		tmpContainer := make([]*Timeline, len(rhs))
 		for k, v := range rhs {
@@ -493,6 +494,7 @@ func (m *SiteSummary) CloneVT() *SiteSummary {
 	r.AwaitsRedundancy = m.AwaitsRedundancy
 	r.Suspension = m.Suspension.CloneVT()
 	r.RecoveryHold = m.RecoveryHold.CloneVT()
+	r.Vote = m.Vote.CloneVT()
 	if rhs := m.Timelines; rhs != nil {
 		tmpContainer := make([]*Timeline, len(rhs))
 		for k, v := range rhs {
@@ -772,6 +774,7 @@ func (m *EpochResponse) CloneVT() *EpochResponse {
 	r.RequiresReadLease = m.RequiresReadLease
 	r.IsFenced = m.IsFenced
 	r.Continuation = m.Continuation
+	r.HasShortLease = m.HasShortLease
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1310,6 +1313,18 @@ func (m *SiteState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x19
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.Arbitration != nil {
+		size, err := m.Arbitration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.Witness != nil {
 		if vtmsg, ok := interface{}(m.Witness).(interface {
@@ -2432,6 +2447,18 @@ func (m *SiteSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Vote != nil {
+		size, err := m.Vote.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.RecoveryHold != nil {
 		size, err := m.RecoveryHold.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3456,6 +3483,18 @@ func (m *EpochResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x81
 	}
+	if m.HasShortLease {
+		i--
+		if m.HasShortLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.IsFenced {
 		i--
 		if m.IsFenced {
@@ -4266,6 +4305,10 @@ func (m *SiteState) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Arbitration != nil {
+		l = m.Arbitration.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.ReadOnlyCause != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadOnlyCause))
 	}
@@ -4574,6 +4617,10 @@ func (m *SiteSummary) SizeVT() (n int) {
 	}
 	if m.RecoveryHold != nil {
 		l = m.RecoveryHold.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Vote != nil {
+		l = m.Vote.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4891,6 +4938,9 @@ func (m *EpochResponse) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsFenced {
+		n += 3
+	}
+	if m.HasShortLease {
 		n += 3
 	}
 	if m.Continuation != 0 {
@@ -7358,6 +7408,42 @@ func (m *SiteState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 301:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Arbitration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Arbitration == nil {
+				m.Arbitration = &Arbitration{}
+			}
+			if err := m.Arbitration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadOnlyCause", wireType)
@@ -9387,6 +9473,42 @@ func (m *SiteSummary) UnmarshalVT(dAtA []byte) error {
 				m.RecoveryHold = &RecoveryHold{}
 			}
 			if err := m.RecoveryHold.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 301:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vote", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Vote == nil {
+				m.Vote = &ArbiterVote{}
+			}
+			if err := m.Vote.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -11527,6 +11649,26 @@ func (m *EpochResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFenced = bool(v != 0)
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasShortLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasShortLease = bool(v != 0)
 		case 400:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Continuation", wireType)
@@ -14876,6 +15018,42 @@ func (m *SiteState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 301:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Arbitration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Arbitration == nil {
+				m.Arbitration = &Arbitration{}
+			}
+			if err := m.Arbitration.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadOnlyCause", wireType)
@@ -16905,6 +17083,42 @@ func (m *SiteSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.RecoveryHold = &RecoveryHold{}
 			}
 			if err := m.RecoveryHold.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 301:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vote", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Vote == nil {
+				m.Vote = &ArbiterVote{}
+			}
+			if err := m.Vote.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -19049,6 +19263,26 @@ func (m *EpochResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFenced = bool(v != 0)
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasShortLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasShortLease = bool(v != 0)
 		case 400:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Continuation", wireType)

@@ -27,6 +27,7 @@ type WitnessState struct {
 	// Random. It is drawn on an empty disk, and is durable before any answer names it.
 	InstanceId    uint64          `protobuf:"fixed64,1,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	Stamps        *ObservedStamps `protobuf:"bytes,20,opt,name=stamps,proto3" json:"stamps,omitempty"`
+	Record        *ArbiterRecord  `protobuf:"bytes,10,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -71,6 +72,13 @@ func (x *WitnessState) GetInstanceId() uint64 {
 func (x *WitnessState) GetStamps() *ObservedStamps {
 	if x != nil {
 		return x.Stamps
+	}
+	return nil
+}
+
+func (x *WitnessState) GetRecord() *ArbiterRecord {
+	if x != nil {
+		return x.Record
 	}
 	return nil
 }
@@ -204,11 +212,13 @@ var File_internal_base_wire_witness_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_witness_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/witness.proto\x12\rplimsoll.wire\x1a!internal/base/wire/observer.proto\"f\n" +
+	" internal/base/wire/witness.proto\x12\rplimsoll.wire\x1a internal/base/wire/arbiter.proto\x1a!internal/base/wire/observer.proto\"\x9c\x01\n" +
 	"\fWitnessState\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
 	"instanceId\x125\n" +
-	"\x06stamps\x18\x14 \x01(\v2\x1d.plimsoll.wire.ObservedStampsR\x06stamps\"?\n" +
+	"\x06stamps\x18\x14 \x01(\v2\x1d.plimsoll.wire.ObservedStampsR\x06stamps\x124\n" +
+	"\x06record\x18\n" +
+	" \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\"?\n" +
 	"\fWitnessProbe\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\"\xa2\x01\n" +
@@ -238,14 +248,16 @@ var file_internal_base_wire_witness_proto_goTypes = []any{
 	(*WitnessProbe)(nil),   // 1: plimsoll.wire.WitnessProbe
 	(*WitnessReport)(nil),  // 2: plimsoll.wire.WitnessReport
 	(*ObservedStamps)(nil), // 3: plimsoll.wire.ObservedStamps
+	(*ArbiterRecord)(nil),  // 4: plimsoll.wire.ArbiterRecord
 }
 var file_internal_base_wire_witness_proto_depIdxs = []int32{
 	3, // 0: plimsoll.wire.WitnessState.stamps:type_name -> plimsoll.wire.ObservedStamps
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 1: plimsoll.wire.WitnessState.record:type_name -> plimsoll.wire.ArbiterRecord
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_witness_proto_init() }
@@ -253,6 +265,7 @@ func file_internal_base_wire_witness_proto_init() {
 	if File_internal_base_wire_witness_proto != nil {
 		return
 	}
+	file_internal_base_wire_arbiter_proto_init()
 	file_internal_base_wire_observer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -34,6 +34,7 @@ type Witness struct {
 	store *store
 
 	probes probeResponder
+	voter  voter
 	stamps stampKeeper
 }
 
@@ -48,12 +49,15 @@ func New(env actor.Env, disk Disk, stored []byte, config Config) (*Witness, erro
 	w.store = newStore(env, disk, w.state)
 	w.probes = newProbeResponder(w)
 	w.stamps = newStampKeeper(w)
+	w.voter = newVoter(w)
 	return w, nil
 }
 
 // Receive implements actor.Actor.
 func (w *Witness) Receive(from kv.NodeID, message wire.Message) {
 	switch message := message.(type) {
+	case *wire.ArbiterRequest:
+		w.voter.answerRequest(from, message)
 	case *wire.WitnessProbe:
 		w.probes.answerProbe(from, message)
 	case *wire.ObserverRequest:

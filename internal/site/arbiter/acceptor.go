@@ -1,0 +1,56 @@
+package arbiter
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// Acceptor is one process of the witness.
+//
+// It cannot tell its own disk from an older copy. If it trusted one from before a promotion, it would
+// grant leases to the replaced primary. So it abstains until the sites have put its session in the record.
+type Acceptor struct {
+	session uint64
+	// record is never modified.
+	record *wire.ArbiterRecord
+	// lastGrant is the time of the last lease, and lastReplacedGrant that of the last one for an earlier claim.
+	lastGrant, lastReplacedGrant time.Duration
+}
+
+// NewAcceptor takes a random session other than zero, and the stored record or nil.
+func NewAcceptor(session uint64, stored *wire.ArbiterRecord) *Acceptor {
+	return &Acceptor{session: session, record: stored}
+}
+
+// IsEnrolled reports whether the process votes.
+func (a *Acceptor) IsEnrolled() bool { return a.record.GetWitnessSession() == a.session }
+
+// GetSession returns the value by which a record enrolls the process.
+func (a *Acceptor) GetSession() uint64 { return a.session }
+
+// AnswerRequest returns the reply, which must not leave before its record is durable.
+func (a *Acceptor) AnswerRequest(request *wire.ArbiterRequest, now time.Duration) *wire.ArbiterReply {
+	vote := request.Vote
+	if Compare(vote.GetRecord(), a.record) > 0 {
+		a.adoptRecord(vote.Record, now)
+	}
+	if a.IsEnrolled() && vote.GetProposal() != nil && Compare(vote.Record, a.record) == 0 {
+		a.adoptRecord(vote.Proposal, now)
+	}
+	reply := &wire.ArbiterReply{
+		Record: a.record, LeaderTerm: request.LeaderTerm, SendTime: request.SendTime, Session: a.session,
+		ReplacedGrantAgeMs: uint64((now - a.lastReplacedGrant).Milliseconds()),
+	}
+	if request.LeaseEpoch != nil && a.IsEnrolled() && isVoteCurrent(vote, a.record) {
+		reply.LeaseEpoch, a.lastGrant = new(*request.LeaseEpoch), now
+	}
+	return reply
+}
+
+func (a *Acceptor) adoptRecord(record *wire.ArbiterRecord, now time.Duration) {
+	if record.ClaimId != a.record.GetClaimId() {
+		a.lastReplacedGrant = a.lastGrant
+	}
+	a.record = record.CloneVT()
+}

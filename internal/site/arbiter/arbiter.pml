@@ -1,0 +1,290 @@
+/*
+ * The arbiter protocol: two sites and a witness. scripts/check-model.sh runs it.
+ *
+ * Each arbiter publishes its state at arbitrary times, and the others read the last publication at arbitrary
+ * times, or never. That covers loss, delay, duplication and every partition. A lease has no duration: it may
+ * expire at any time, and a lease wait ends only the leases that were granted before the wait began.
+ * Automatic steps have no delay either, so every false suspicion is covered.
+ *
+ * Each BROKEN_ macro removes one rule, and the checker must then find a violation.
+ */
+
+#ifndef MAX_GENERATION
+#define MAX_GENERATION 6
+#endif
+/* The witness's first session, or 0 for a deployment that starts without one. */
+#ifndef FIRST_SESSION
+#define FIRST_SESSION 1
+#endif
+#define MAX_SESSION 2
+
+/* A record is one integer, so that its order is that of (term, generation). */
+#define RECORD(term, generation, primary, session, lifted, waived, cancelled) \
+	(((term) << 11) | ((generation) << 6) | ((primary) << 5) | ((session) << 3) | ((lifted) << 2) | ((waived) << 1) | (cancelled))
+#define TERM(r) ((r) >> 11)
+#define GENERATION(r) (((r) >> 6) & 31)
+#define PRIMARY(r) (((r) >> 5) & 1)
+#define SESSION(r) (((r) >> 3) & 3)
+#define IS_LIFTED(r) (((r) >> 2) & 1)
+#define IS_WAIVED(r) (((r) >> 1) & 1)
+#define IS_CANCELLED(r) ((r) & 1)
+#define NEXT_GENERATION(r) ((GENERATION(r) / 2 + 1) * 2)
+#define FIRST_RECORD RECORD(1, 0, 0, FIRST_SESSION, 0, 0, 0)
+
+mtype = { STANDBY, MANUAL_CLAIM, AUTOMATIC_CLAIM, HANDOVER_CLAIM, LEASE_WAIT, WRITABLE, HANDOVER_OFFERED };
+#define NO_LEASE 0
+#define AWAITED_LEASE 1
+#define NEW_LEASE 2
+
+/* The sites' replicated state. */
+short record[2] = FIRST_RECORD;
+short proposal[2];
+mtype role[2] = STANDBY;
+bool is_lifted[2];
+/* The sites' volatile state. is_continuous: the site has run since it last heard the other one. */
+bool is_running[2] = true;
+bool is_continuous[2] = true;
+bool is_exempt[2];
+byte lease[2];
+
+short witness_record = FIRST_RECORD;
+byte witness_session = 1;
+bool is_witness_running = true;
+
+short sent_record[2] = FIRST_RECORD, sent_proposal[2], sent_witness_record;
+
+/* History variables. */
+byte claim_term[2] = 1, last_writer_term = 1, automatic_term;
+bit last_writer;
+bool has_offered, is_handover_accepted;
+
+#define other (1 - self)
+#define own record[self]
+#define IS_PRIMARY(s) (role[s] == LEASE_WAIT || role[s] == WRITABLE)
+#define IS_CLAIMING(s) (role[s] == MANUAL_CLAIM || role[s] == AUTOMATIC_CLAIM || role[s] == HANDOVER_CLAIM)
+#ifdef BROKEN_LIFT_NEEDS_NO_LEASE
+#define IS_SERVING(s) (is_running[s] && IS_PRIMARY(s) && (lease[s] != NO_LEASE || is_lifted[s]))
+#else
+#define IS_SERVING(s) (is_running[s] && IS_PRIMARY(s) && lease[s] != NO_LEASE)
+#endif
+#ifdef BROKEN_WITNESS_TRUSTS_DISK
+#define IS_ENROLLED (SESSION(witness_record) != 0)
+#else
+#define IS_ENROLLED (SESSION(witness_record) == witness_session)
+#endif
+#ifdef BROKEN_LEASE_REQUEST_OMITS_PROPOSAL
+#define LAST_VOTE own
+#else
+#define LAST_VOTE (proposal[self] != 0 -> proposal[self] : own)
+#endif
+#define MAY_CHANGE (is_running[self] && NEXT_GENERATION(own) <= MAX_GENERATION)
+#define MAY_PROPOSE (MAY_CHANGE && proposal[self] == 0)
+#define UPDATE(session, lifted, cancelled) \
+	RECORD(TERM(own), NEXT_GENERATION(own), self, session, lifted, ((lifted) && (session) == 0), cancelled)
+#define CLAIM(session, lifted) (UPDATE(session, lifted, 1) + RECORD(1, 0, 0, 0, 0, 0, 0))
+#ifdef BROKEN_OVERRIDE_IGNORES_WITNESS
+#define ANSWERING_SESSION 0
+#else
+#define ANSWERING_SESSION (is_witness_running && SESSION(own) + SESSION(proposal[self]) != 0 -> witness_session : 0)
+#endif
+/* What --allow-unreported-loss states. A witness that is not enrolled may answer. */
+#define IS_OVERRIDE_TRUE (!is_running[other] && !(is_witness_running && (IS_ENROLLED || SESSION(own) == witness_session)) && \
+	(record[other] <= own || PRIMARY(record[other]) == self) && (witness_record <= own || PRIMARY(witness_record) == self) && \
+	(sent_witness_record <= own || PRIMARY(sent_witness_record) == self))
+
+inline adopt(newer) {
+	if
+	:: newer > own ->
+		if
+		:: IS_CLAIMING(self) && PRIMARY(newer) == self ->
+			claim_term[self] = TERM(newer);
+			automatic_term = (role[self] == AUTOMATIC_CLAIM -> TERM(newer) : automatic_term);
+			is_handover_accepted = is_handover_accepted || role[self] == HANDOVER_CLAIM;
+			is_lifted[self] = IS_LIFTED(newer);
+			is_exempt[self] = IS_WAIVED(newer) && is_alone;
+			lease[self] = NO_LEASE;
+			lease[other] = (lease[other] == NO_LEASE -> NO_LEASE : AWAITED_LEASE);
+			role[self] = (role[self] == HANDOVER_CLAIM -> WRITABLE : LEASE_WAIT);
+			proposal[self] = (GENERATION(newer) >= GENERATION(proposal[self]) -> 0 : proposal[self])
+		:: else ->
+			proposal[self] = (TERM(newer) != TERM(own) || GENERATION(newer) >= GENERATION(proposal[self]) -> 0 : proposal[self]);
+			if
+			:: PRIMARY(newer) != self && proposal[self] == 0 -> role[self] = (IS_PRIMARY(self) -> role[self] : STANDBY); is_exempt[self] = false
+			:: else
+			fi
+		fi;
+		own = newer;
+		/* Forgetting a reply that has no effect any longer saves states. */
+		sent_witness_record = (sent_witness_record <= record[0] && sent_witness_record <= record[1] -> 0 : sent_witness_record)
+	:: else
+	fi
+}
+
+/* Decides the record in scratch. */
+inline decide_alone() {
+	is_alone = true;
+	adopt(scratch);
+	is_exempt[self] = IS_WAIVED(own);
+	is_alone = false;
+	scratch = 0
+}
+
+/* Without an enrolled witness, a primary whose lease is waived is the only arbiter. */
+inline update(session, lifted, cancelled) {
+	scratch = UPDATE(session, lifted, cancelled);
+	if
+	:: is_exempt[self] -> decide_alone()
+	:: else -> proposal[self] = scratch; scratch = 0
+	fi
+}
+
+proctype site(bit self) {
+	short scratch;
+	bool is_alone;
+end:
+	do
+	:: d_step { is_running[self] -> sent_record[self] = own; sent_proposal[self] = proposal[self] }
+	:: d_step { is_running[self] -> adopt(sent_witness_record) }
+	:: d_step { is_running[self] ->
+		adopt(sent_record[other]);
+		if
+		:: sent_proposal[other] != 0 && sent_record[other] == own ->
+			if
+			:: proposal[self] == 0 -> scratch = sent_proposal[other]
+#ifdef BROKEN_BOTH_YIELD
+			:: proposal[self] != 0 ->
+#else
+			:: proposal[self] != 0 && PRIMARY(own) != self ->
+#endif
+				scratch = (sent_proposal[other] & 2047) + RECORD(TERM(proposal[self]), 1, 0, 0, 0, 0, 0)
+			:: else
+			fi;
+			adopt(scratch);
+			scratch = 0
+		:: else
+		fi }
+	/* The other site returns a notice, in a summary that has its record and proposal. */
+	:: d_step { is_running[self] && is_running[other] && own == record[other] && proposal[other] == 0 -> is_continuous[self] = true }
+
+	/* Leases. A replaced primary's gateways learn of its fence at any later time. */
+	:: d_step { is_running[self] && IS_PRIMARY(self) && PRIMARY(own) == self && (is_exempt[self] ||
+			is_witness_running && IS_ENROLLED && witness_record == LAST_VOTE) -> lease[self] = NEW_LEASE }
+	:: d_step { is_running[self] && IS_PRIMARY(self) && PRIMARY(own) == self && is_running[other] && record[other] <= own &&
+#ifndef BROKEN_GRANT_DURING_CLAIM
+			!IS_CLAIMING(other) &&
+#endif
+			!IS_PRIMARY(other) -> lease[self] = NEW_LEASE; is_exempt[self] = IS_WAIVED(own) && proposal[self] == 0 }
+	:: d_step { IS_PRIMARY(self) && PRIMARY(own) != self -> role[self] = STANDBY; lease[self] = NO_LEASE; is_lifted[self] = false }
+	:: d_step { is_running[self] && role[self] == LEASE_WAIT ->
+#ifndef BROKEN_NO_LEASE_WAIT
+		lease[other] = (lease[other] == AWAITED_LEASE -> NO_LEASE : lease[other]);
+#endif
+		role[self] = WRITABLE }
+	:: d_step { IS_SERVING(self) ->
+		/* No answer follows a write of a later primary. */
+		assert(claim_term[self] > last_writer_term || claim_term[self] == last_writer_term && last_writer == self);
+		/* An automatic failover replaces no primary that has continued without its standby. */
+		assert(!(claim_term[self] < automatic_term && is_lifted[self]));
+		/* A handover loses nothing. */
+		assert(!(is_handover_accepted && claim_term[self] == 1));
+		if
+		:: role[self] == WRITABLE -> last_writer_term = claim_term[self]; last_writer = self
+		:: else
+		fi }
+
+	/* Suspension, manual or automatic, and the return of the limit. */
+	:: d_step { MAY_PROPOSE && IS_PRIMARY(self) && PRIMARY(own) == self && !IS_LIFTED(own) -> update(SESSION(own), 1, IS_CANCELLED(own)) }
+#ifdef BROKEN_LIFT_BEFORE_DECISION
+	:: d_step { IS_PRIMARY(self) && IS_LIFTED(proposal[self]) -> is_lifted[self] = true }
+#endif
+	:: d_step { is_running[self] && IS_PRIMARY(self) && PRIMARY(own) == self && IS_LIFTED(own) && proposal[self] == 0
+#ifndef BROKEN_LIFT_BEFORE_WITNESS_HAS_OVERRIDE
+			&& (is_exempt[self] || sent_witness_record == own || sent_record[other] == own)
+#endif
+			-> is_lifted[self] = true }
+	:: d_step { MAY_PROPOSE && IS_PRIMARY(self) && PRIMARY(own) == self && IS_LIFTED(own) ->
+		is_lifted[self] = false; update(SESSION(own), 0, IS_CANCELLED(own)) }
+
+	/* The witness is added, enrolled after a restart or a replacement, or removed. */
+	:: d_step { MAY_PROPOSE && IS_PRIMARY(self) && PRIMARY(own) == self && SESSION(own) != witness_session ->
+		update(witness_session, IS_LIFTED(own), IS_CANCELLED(own)) }
+	:: d_step { MAY_PROPOSE && IS_PRIMARY(self) && PRIMARY(own) == self && SESSION(own) != 0 -> update(0, IS_LIFTED(own), IS_CANCELLED(own)) }
+
+	/* Promotion. Without an enrolled witness, a standby that has not stopped is the only arbiter of a primary that needs its lease. */
+	:: d_step { MAY_PROPOSE && role[self] == STANDBY -> role[self] = MANUAL_CLAIM;
+		if
+		:: SESSION(own) == 0 && PRIMARY(own) != self
+#ifndef BROKEN_PROMOTION_IGNORES_WAIVER
+			&& !IS_WAIVED(own)
+#endif
+#ifndef BROKEN_RESTARTED_STANDBY_DECIDES
+			&& is_continuous[self]
+#endif
+			-> scratch = CLAIM(0, 1); decide_alone()
+		:: else -> proposal[self] = CLAIM(SESSION(own), 1)
+		fi }
+	:: d_step { MAY_PROPOSE && role[self] == STANDBY && SESSION(own) != 0 && PRIMARY(own) != self
+#ifndef BROKEN_AUTOMATIC_FAILOVER_IGNORES_LIFT
+			&& !IS_LIFTED(own)
+#endif
+			-> role[self] = AUTOMATIC_CLAIM; proposal[self] = CLAIM(SESSION(own), 1) }
+
+	/* One handover from site 0, which cancels it through the record. */
+	:: d_step { self == 0 && is_running[self] && role[self] == WRITABLE && !has_offered && claim_term[self] == 1 ->
+		role[self] = HANDOVER_OFFERED; has_offered = true }
+	:: d_step { self == 1 && MAY_PROPOSE && role[self] == STANDBY && has_offered && !IS_CANCELLED(own) ->
+		role[self] = HANDOVER_CLAIM; proposal[self] = CLAIM(SESSION(own), 0) }
+	:: d_step { MAY_PROPOSE && role[self] == HANDOVER_OFFERED && !IS_CANCELLED(own) -> update(SESSION(own), IS_LIFTED(own), 1) }
+	:: d_step { is_running[self] && role[self] == HANDOVER_OFFERED
+#ifndef BROKEN_HANDOVER_RESUMES_ON_TIMEOUT
+			&& IS_CANCELLED(own)
+#endif
+			-> role[self] = WRITABLE }
+
+	/* The override, for a suspension or a promotion. It skips the generation of a proposal that another arbiter may have accepted. */
+	:: d_step { MAY_CHANGE && IS_OVERRIDE_TRUE && IS_PRIMARY(self) && PRIMARY(own) == self ->
+		scratch = UPDATE(ANSWERING_SESSION, 1, IS_CANCELLED(own)) + (proposal[self] != 0 -> RECORD(0, 2, 0, 0, 0, 0, 0) : 0); decide_alone() }
+	:: d_step { MAY_CHANGE && IS_OVERRIDE_TRUE && !IS_PRIMARY(self) -> role[self] = MANUAL_CLAIM;
+		scratch = CLAIM(ANSWERING_SESSION, 1) + (proposal[self] != 0 -> RECORD(0, 2, 0, 0, 0, 0, 0) : 0); decide_alone() }
+
+	/* The whole site stops and starts. */
+	:: d_step { is_running[self] -> is_running[self] = false; is_continuous[self] = false; lease[self] = NO_LEASE;
+#ifndef BROKEN_EXEMPTION_SURVIVES_RESTART
+		is_exempt[self] = false
+#endif
+		}
+	:: d_step { !is_running[self] -> is_running[self] = true }
+	od
+}
+
+inline receive_request(sender) {
+	witness_record = (sent_record[sender] > witness_record -> sent_record[sender] : witness_record);
+	if
+#ifdef BROKEN_WITNESS_VOTES_TWICE
+	:: IS_ENROLLED && sent_proposal[sender] > witness_record -> witness_record = sent_proposal[sender]
+#else
+	:: IS_ENROLLED && sent_proposal[sender] != 0 && sent_record[sender] == witness_record -> witness_record = sent_proposal[sender]
+#endif
+	:: else
+	fi
+}
+
+#define MAY_START_WITNESS (!is_witness_running && witness_session < MAX_SESSION)
+
+proctype witness() {
+end:
+	do
+	:: d_step { is_witness_running -> receive_request(0) }
+	:: d_step { is_witness_running -> receive_request(1) }
+	:: d_step { is_witness_running && (witness_record > record[0] || witness_record > record[1]) -> sent_witness_record = witness_record }
+	:: d_step { is_witness_running -> is_witness_running = false }
+	/* An empty disk, the oldest one, or its own. Delayed requests supply the records in between. */
+	:: d_step { MAY_START_WITNESS -> witness_session++; is_witness_running = true; witness_record = 0 }
+	:: d_step { MAY_START_WITNESS -> witness_session++; is_witness_running = true; witness_record = FIRST_RECORD }
+	:: d_step { MAY_START_WITNESS -> witness_session++; is_witness_running = true }
+	od
+}
+
+init {
+	atomic { role[0] = WRITABLE; run site(0); run site(1); run witness() }
+}
