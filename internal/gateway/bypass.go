@@ -37,8 +37,8 @@ type ReadBypass struct {
 
 // bypassView is what a ReadBypass knows of a primary site.
 type bypassView struct {
-	timeline uint64
-	topology *pb.GetTopologyResponse
+	timeline, clientTimeline uint64
+	topology                 *pb.GetTopologyResponse
 	// epoch has been issued in timeline.
 	epoch atomic.Uint64
 	// leaseExpiry is readLease.getExpiry, or the end of an exemption from it. The loop may be too late to close the bypass at that time.
@@ -85,7 +85,7 @@ func isBypassable(request *pb.Request) bool {
 // PlanRead returns nil if request needs a call. Otherwise the caller must pass the result to StartReads, and sink runs on any goroutine.
 func (b *ReadBypass) PlanRead(request *pb.Request, sink Sink, arrivalTime time.Duration) *wire.Read {
 	view, get := b.view.Load(), request.Get
-	if view == nil || !isBypassable(request) || get.ReadPoint.GetTimeline() != 0 && get.ReadPoint.Timeline != view.timeline {
+	if view == nil || !isBypassable(request) || get.ReadPoint.GetTimeline() != 0 && get.ReadPoint.Timeline != view.clientTimeline {
 		return nil
 	}
 	shard := kv.ShardOfKey(get.Keys[0], len(view.topology.ShardLeaders))
@@ -160,7 +160,7 @@ func (b *ReadBypass) getEpoch() kv.Epoch {
 func (r *bypassedRead) sendResponse(result *wire.ReadResult) {
 	r.view.raiseEpoch(kv.Timestamp(result.Timestamp).Epoch())
 	copyBinding(result, &r.binding, &r.get)
-	r.point.Timestamp, r.point.Timeline, r.point.Binding = result.Timestamp, r.view.timeline, &r.binding
+	r.point.Timestamp, r.point.Timeline, r.point.Binding = result.Timestamp, r.view.clientTimeline, &r.binding
 	r.get.Values, r.get.ReadPoint, r.response.Get = result.Values, &r.point, &r.get
 	r.sink.Reply(&r.response)
 }

@@ -225,7 +225,7 @@ func (resolve *resolveOperation) acknowledge(s *services, call *Call) {
 }
 
 func newLostInFailoverError(call *Call) *pb.Error {
-	reason := "the transaction is not in this timeline, but may have committed before a forced failover; see the reconciliation log"
+	reason := "the transaction is not in this timeline, but may have committed before a forced failover or a restore; see the reconciliation log"
 	if call.readPoint.Timeline == 0 {
 		reason += " (set read_point.timeline to exclude earlier timelines)"
 	}

@@ -52,7 +52,7 @@ func (g *Gateway) publishBypassView() {
 	}
 	view, topology := g.Bypass.view.Load(), g.topology.Load()
 	if view == nil || view.topology != topology {
-		view = &bypassView{timeline: g.getTimeline(), topology: topology}
+		view = &bypassView{timeline: g.getTimeline(), clientTimeline: g.clientTimeline, topology: topology}
 	}
 	view.raiseEpoch(g.epochs.newest)
 	view.leaseExpiry.Store(int64(min(g.lease.getExpiry(), g.admission.getExemptionEnd())))

@@ -317,7 +317,8 @@ func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSampl
 			f.env.RecordStage(stagetime.Epoch, requestTime)
 		}
 	}
-	isStateOutdated := leader.Timeline != f.site.GetMode().GetTimeline() || leader.RequiresReadLease && !f.site.RequiresReadLease()
+	isOtherTimeline := leader.Timeline != f.site.GetMode().GetTimeline() || leader.Continuation != wire.GetLastContinuation(f.site.GetTimelines()).GetId()
+	isStateOutdated := isOtherTimeline || leader.RequiresReadLease && !f.site.RequiresReadLease()
 	f.unansweredTickCount, f.isPaused = 0, isStateOutdated
 	if f.isPaused {
 		return epochSample{}, false

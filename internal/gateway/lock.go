@@ -148,7 +148,7 @@ func (get *getOperation) requestLocks(s *services, call *Call, phase lockPhase) 
 // mayKeepPreviousPoint reports whether the first lock requests may also read at the transaction's previous timestamp (T4).
 func (get *getOperation) mayKeepPreviousPoint(s *services, call *Call) bool {
 	point := get.lock.previousPoint
-	isValid := point.GetTimestamp() != 0 && point.Timeline == s.getTimeline() && kv.Timestamp(point.Timestamp).Epoch() <= s.epochs.newest
+	isValid := point.GetTimestamp() != 0 && point.Timeline == s.clientTimeline && kv.Timestamp(point.Timestamp).Epoch() <= s.epochs.newest
 	isFirstRequest := get.lock.phase == lockPhaseDone && call.readPoint.GetTimestamp() == 0
 	return isValid && isFirstRequest && !get.isBound &&
 		!slices.ContainsFunc(get.parts, func(part getPart) bool { return part.unlockedKeyCount+len(part.rangeLocks) > 0 })

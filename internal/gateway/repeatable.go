@@ -2,6 +2,7 @@ package gateway
 
 import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // repeatableCommit is the sink of a commit that its caller may have sent before. The
@@ -26,7 +27,7 @@ func checkRepeatable(request *pb.CommitRequest) *pb.Error {
 func (r *repeatableCommit) Reply(response *pb.Response) {
 	operation, isValid := r.commit.operation.(*commitOperation)
 	switch failure := response.Error; {
-	case failure == nil || failure.Code == pb.Error_OUTCOME_UNKNOWN:
+	case failure == nil || failure.Code == pb.Error_OUTCOME_UNKNOWN || failure.Permanent:
 	case !isValid || len(operation.transaction.participants) == 0:
 		// Both depend only on the request, so no other call has written anything.
 		response.Error = markAborted(failure)
@@ -44,7 +45,7 @@ func (r *repeatableCommit) Reply(response *pb.Response) {
 // resolve answers with the outcome of t. failure is the reason if that is an abort.
 func (r *repeatableCommit) resolve(t *transaction, failure *pb.Error) {
 	timeline := r.commit.readPoint.GetTimeline()
-	if timeline == 0 && r.site.isIDOfCurrentTimeline(t.id) {
+	if timeline == 0 && !r.site.site.Allows(version.V4) && r.site.isIDOfCurrentTimeline(t.id) {
 		timeline = r.site.getTimeline()
 	}
 	var shards shardSet

@@ -26,6 +26,8 @@ type services struct {
 	boundReadShards shardSet
 	// lagWaiters has the commits that wait for the lag to fall, and the snapshots that wait for the standby.
 	lagWaiters list[Call]
+	// beginCount makes the IDs from Begin unique.
+	beginCount uint32
 }
 
 func newServices(env actor.Env, config Config, bypass *ReadBypass) *services {
@@ -38,6 +40,7 @@ func newServices(env actor.Env, config Config, bypass *ReadBypass) *services {
 	s.coordinator, s.admission = newCoordinator(env, s.router, &s.stats), newAdmissionControl(env, config, &s.stats)
 	// A random starting value keeps answers to an earlier process from matching.
 	s.requests = requestTable{router: s.router, view: &s.siteView, byID: make(map[uint64]*shardRequest), lastID: env.Random()}
+	s.beginCount = uint32(s.requests.lastID)
 	s.calls = newCallTable(env, config, &s.stats, &s.requests)
 	s.timestamps = timestampSource{view: &s.siteView, epochs: s.epochs, bypass: bypass, calls: s.calls, resume: s.resumeCall}
 	return s
@@ -49,10 +52,14 @@ func (s *services) resumeCall(call *Call) { call.operation.resume(s, call) }
 func (s *services) newReadPoint(call *Call) *pb.ReadPoint {
 	point := &pb.ReadPoint{
 		Timestamp: uint64(call.timestamp),
-		Timeline:  s.getTimeline(),
+		Timeline:  s.clientTimeline,
 		Standby:   call.readPoint.GetStandby(),
 		Pinned:    call.readPoint.GetPinned(),
 		PinId:     call.readPoint.GetPinId(),
+	}
+	if call.readPoint.GetTimestamp() != 0 {
+		// The snapshot may precede a continuation.
+		point.Timeline = call.readPoint.Timeline
 	}
 	if call.bindingCheck == nil {
 		point.Binding = getBinding(call.readPoint)

@@ -18,10 +18,14 @@ const (
 func (g *Gateway) handleSiteState(site *wire.SiteState) {
 	previousTimeline, wasPrimary := g.getTimeline(), g.getRole().IsPrimary()
 	g.site, g.coordinator.site, g.router.placements = site, site, site.Shards
+	previousClientTimeline := g.clientTimeline
+	g.clientTimelines, g.clientTimeline = site.ListClientTimelines(), site.GetClientTimeline()
 	g.epochs.setSite(site)
 	g.admission.setSite(site)
 	if g.getTimeline() != previousTimeline || g.getRole().IsPrimary() != wasPrimary {
 		g.leaveTimeline()
+	} else if g.clientTimeline != previousClientTimeline && wasPrimary {
+		g.enterContinuation()
 	}
 	g.updateLeaseRequirement()
 	if g.isMember = site.FindMember(uint32(g.config.NodeID)) != nil; !g.isMember {

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -13,6 +14,9 @@ type siteView struct {
 	node kv.NodeID
 	// site is nil until the agent has sent it.
 	site *wire.SiteState
+	// clientTimelines is site.ListClientTimelines(), and clientTimeline the last of them.
+	clientTimelines []uint64
+	clientTimeline  uint64
 	// progress is nil unless it belongs to the site's timeline; latestProgress is unfiltered.
 	progress, latestProgress *wire.SiteProgress
 	deadNodes                []uint32
@@ -23,6 +27,7 @@ type siteView struct {
 
 func (v *siteView) getRole() wire.Role { return v.site.GetMode().GetRole() }
 
+// getTimeline returns the timeline of messages within the deployment.
 func (v *siteView) getTimeline() uint64 { return v.site.GetMode().GetTimeline() }
 
 func (v *siteView) isDead(node kv.NodeID) bool { return slices.Contains(v.deadNodes, uint32(node)) }
@@ -84,18 +89,37 @@ func (v *siteView) checkSite(call *Call) *pb.Error {
 	if v.isCutOff && (!isResolve || v.isControlMajorityDead()) {
 		return v.newCutOffError()
 	}
-	timeline := call.readPoint.GetTimeline()
-	if timeline == 0 || timeline == v.getTimeline() {
+	if err := v.assignTimeline(call); err != nil {
+		return err
+	}
+	return v.checkTimeline(call)
+}
+
+func (v *siteView) checkTimeline(call *Call) *pb.Error {
+	point := call.readPoint
+	if point.GetTimeline() == 0 || point.Timeline == v.clientTimeline {
 		return nil
 	}
-	descendants, isAncestor := wire.ListDescendants(v.site.Timelines, timeline)
-	if !isAncestor {
-		return newError(pb.Error_WRONG_SITE, "timeline %016x is not in the history of site %q", timeline, v.site.Site)
+	descendants, isAncestor := wire.ListDescendants(v.site.Timelines, point.Timeline)
+	isExpired := true
+	switch call.operation.(type) {
+	case *resolveOperation, unknownTimelineOperation:
+		if !isAncestor && v.site.Allows(version.V4) {
+			call.operation = unknownTimelineOperation{}
+			return nil
+		}
+		isExpired = false
+	case *commitOperation:
+	default:
+		// A continuation changes no row of a pinned snapshot, or of a standby.
+		outlastsContinuation := len(descendants) == 0 && (point.Pinned || point.Standby)
+		isExpired = point.Timestamp != 0 && !outlastsContinuation || uint64(wire.FindLowestFork(descendants)) < point.MinTimestamp
 	}
-	_, isCommit := call.operation.(*commitOperation)
-	isMinimumLost := uint64(wire.FindLowestFork(descendants)) < call.readPoint.MinTimestamp
-	if !isResolve && (isCommit || call.readPoint.Timestamp != 0 || isMinimumLost) {
-		return newError(pb.Error_SNAPSHOT_EXPIRED, "timeline %016x has been succeeded by %016x", timeline, v.getTimeline())
+	if !isAncestor {
+		return newError(pb.Error_WRONG_SITE, "timeline %016x is not in the history of site %q", point.Timeline, v.site.Site)
+	}
+	if isExpired {
+		return newError(pb.Error_SNAPSHOT_EXPIRED, "timeline %016x has been succeeded by %016x", point.Timeline, v.clientTimeline)
 	}
 	return nil
 }
@@ -110,11 +134,12 @@ func (v *siteView) precedesRestore(id kv.TxnID) bool {
 	return v.site.GetRestoredEpoch() != 0 && uint64(id.Epoch()) <= v.site.RestoredEpoch
 }
 
-// mayHaveLostCommits reports whether a forced failover followed timeline. Zero stands for any timeline.
+// mayHaveLostCommits reports whether a forced failover or a continuation followed timeline. Zero stands for any timeline.
 func (v *siteView) mayHaveLostCommits(timeline uint64) bool {
 	if timeline == 0 && len(v.site.Timelines) > 0 {
 		timeline = v.site.Timelines[0].Id
 	}
 	descendants, _ := wire.ListDescendants(v.site.Timelines, timeline)
-	return slices.ContainsFunc(descendants, func(descendant *wire.Timeline) bool { return !descendant.Lossless })
+	successorCount := len(v.clientTimelines) - 1 - slices.Index(v.clientTimelines, timeline)
+	return successorCount > len(descendants) || slices.ContainsFunc(descendants, func(descendant *wire.Timeline) bool { return !descendant.Lossless })
 }

@@ -89,9 +89,10 @@ type beginOperation struct{}
 func (beginOperation) start(s *services, call *Call) { s.timestamps.acquireTimestamp(call) }
 
 func (beginOperation) resume(s *services, call *Call) {
+	s.beginCount++
 	call.response.Begin = &pb.BeginResponse{
 		ReadPoint:     s.newReadPoint(call),
-		TransactionId: s.newTxnID(call.timestamp.Epoch()).Append(nil),
+		TransactionId: kv.NewTaggedTxnID(call.timestamp.Epoch(), s.clientTimeline, s.beginCount).Append(nil),
 	}
 	s.calls.finishCall(call, nil)
 }

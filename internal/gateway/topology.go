@@ -46,14 +46,12 @@ func (g *Gateway) publishTopology() {
 		NodeId:       uint32(g.config.NodeID),
 		Site:         g.site.GetSite(),
 		Role:         g.getRole().ToSiteRole(),
+		Timelines:    g.clientTimelines,
 		ShardLeaders: make([]uint32, g.config.ShardCount),
 	}
 	if !g.isMember {
 		// Clients send requests only to a node that has a role.
 		topology.Role = pb.SiteRole_SITE_ROLE_UNSPECIFIED
-	}
-	for _, timeline := range g.site.GetTimelines() {
-		topology.Timelines = append(topology.Timelines, timeline.Id)
 	}
 	for _, member := range g.site.GetMembers() {
 		topology.Nodes = append(topology.Nodes, &pb.NodeAddress{Id: member.Id, Site: member.Site, ClientAddress: member.ClientAddress})

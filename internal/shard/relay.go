@@ -73,7 +73,7 @@ func (rd *read) sendToVoters(entryIndex uint64) {
 		return
 	}
 	point := &plimsollv1.ReadPoint{
-		Timestamp: result.Timestamp, Timeline: rd.request.Timeline,
+		Timestamp: result.Timestamp, Timeline: wire.FindClientTimeline(rd.server.site.Timelines, rd.request.Timeline, kv.MaxTimestamp),
 		Binding: &plimsollv1.LeaderBinding{Shard: result.Shard, LeaderToken: result.LeaderToken, PendingFetch: result.PendingFetch},
 	}
 	voters := raft.AppliedPosition().Voters

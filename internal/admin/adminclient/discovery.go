@@ -10,9 +10,7 @@ import (
 
 // IsSuperseded reports whether one of replies is from a descendant of the timeline of siteStatus.
 func IsSuperseded(siteStatus *plimsollv1.SiteStatus, replies []Reply) bool {
-	return slices.ContainsFunc(replies, func(reply Reply) bool {
-		return reply.Status.GetTimeline() != siteStatus.Timeline && slices.Contains(reply.Status.GetTimelines(), siteStatus.Timeline)
-	})
+	return slices.ContainsFunc(replies, func(reply Reply) bool { return reply.Status.HasForkedFrom(siteStatus) })
 }
 
 // AddMissingNodes returns config with the addresses of the members that its endpoints do not cover.

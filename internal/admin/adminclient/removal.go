@@ -143,7 +143,7 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 		}
 	}
 	// A standby that has not followed the primary's fork may not even know of it.
-	hasFollowed := func(reply Reply) bool { return slices.Contains(reply.Status.Timelines, replies[index].Status.Timeline) }
+	hasFollowed := func(reply Reply) bool { return reply.Status.HasForksOf(replies[index].Status) }
 	if !request.Force && !slices.ContainsFunc(selectSurvivors(replies, silentNodes), hasFollowed) {
 		return newUnexportedCommitsError(site)
 	}

@@ -3,7 +3,6 @@ package health
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -96,7 +95,7 @@ func checkStandbyCount(sites []*pb.SiteStatus) (message, nextStep string) {
 	}
 	message = fmt.Sprintf("sites %s and %s are both standbys, so no site accepts writes", sites[0].GetSite(), sites[1].GetSite())
 	for index, site := range sites[:2] {
-		if other := sites[1-index].GetTimeline(); other != site.GetTimeline() && slices.Contains(site.GetTimelines(), other) {
+		if site.HasForkedFrom(sites[1-index]) {
 			return message, fmt.Sprintf("promote the one with the later timeline: `plimsoll promote --force --site %s`", site.GetSite())
 		}
 	}

@@ -67,15 +67,21 @@ func (v *siteView) listReplicas(shard kv.ShardID) (nodes []kv.NodeID) {
 
 // findTimeline returns the timeline on which timestamp was issued.
 func (v *siteView) findTimeline(timestamp kv.Timestamp) uint64 {
-	return wire.FindTimelineAt(v.site.Timelines, max(timestamp, 1))
+	timestamp = max(timestamp, 1)
+	return wire.FindClientTimeline(v.site.Timelines, wire.FindTimelineAt(v.site.Timelines, timestamp), timestamp)
 }
 
-// findNextFork returns the lowest fork above timestamp, or kv.MaxTimestamp.
+// findNextFork returns the lowest fork or start of a continuation above timestamp, or kv.MaxTimestamp.
 func (v *siteView) findNextFork(timestamp kv.Timestamp) kv.Timestamp {
 	next := kv.MaxTimestamp
 	for _, timeline := range v.site.Timelines {
 		if fork := kv.Timestamp(timeline.ForkTimestamp); fork > timestamp {
 			next = min(next, fork)
+		}
+		for _, continuation := range timeline.Continuations {
+			if start := kv.Timestamp(continuation.StartTimestamp); start > timestamp {
+				next = min(next, start)
+			}
 		}
 	}
 	return next

@@ -17,7 +17,7 @@ import (
 func (a *Agent) GetStatus() *pb.SiteStatus {
 	state := a.state
 	status, isCurrent := a.getLeaderStatus()
-	status.Site, status.Role, status.Timeline = state.Site, state.Mode.Role.ToSiteRole(), state.Mode.Timeline
+	status.Site, status.Role, status.Timeline = state.Site, state.Mode.Role.ToSiteRole(), state.GetClientTimeline()
 	status.NodeId, status.ControlLeader = uint32(a.config.Self), uint32(a.getControlLeader())
 	status.ReplicaCount, status.Watermark, status.FenceReason = state.ReplicaCount, a.progress.Watermark, failover.DescribeFence(state)
 	status.Nodes, status.OtherSiteConflict = a.listNodeStatuses(a.getCounters()), a.link.describeConflict(state, a.env.Now())
@@ -42,8 +42,8 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	} else if awaited != "" {
 		status.FenceReason += "; " + awaited
 	}
-	for _, timeline := range state.Timelines {
-		status.Timelines = append(status.Timelines, timeline.Id)
+	if status.Timelines = state.ListClientTimelines(); status.Timeline != state.Mode.Timeline {
+		status.BaseTimeline = state.Mode.Timeline
 	}
 	if !isCurrent {
 		status.PromotionObstacle, status.RedundancyWait = "", ""

@@ -327,7 +327,7 @@ func (c *Collector) finishBatches(s *source) {
 }
 
 func (c *Collector) newReadPoint() *pb.ReadPoint {
-	return &pb.ReadPoint{Timeline: c.state.Mode.Timeline}
+	return &pb.ReadPoint{Timeline: c.state.GetClientTimeline()}
 }
 
 func (c *Collector) newCommitRequest(mutations []*pb.Mutation) *pb.Request {

@@ -156,6 +156,7 @@ func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, timelin
 		chunks = [][]byte{nil}
 	}
 	id := entryID{commit.Timestamp, commit.ID, commit.Fingerprint}
+	timeline = wire.FindClientTimeline(timelines, timeline, commit.Timestamp)
 	var vote kv.Timestamp
 	if lost.OutcomeUnknown && lost.Diverged {
 		commit.Participants = markPossiblyLive(commit.Participants)
