@@ -9,6 +9,11 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
+// withOptionalTimeline selects the last deployment version at which an ID needs no timeline.
+func withOptionalTimeline(_ *Config, site *wire.SiteState) {
+	site.DeploymentVersion = uint32(version.V3)
+}
+
 // newCommitWithoutTimeline returns a repeatable commit on shard 0 that has only id to identify its timeline.
 func (h *harness) newCommitWithoutTimeline(id []byte) *pb.Request {
 	_, request := h.newCommit(0)
@@ -36,7 +41,7 @@ func TestOtherIDWithoutTimelineIsRefused(t *testing.T) {
 }
 
 func TestIDOfPreviousReleaseNeedsNoTimelineBeforeFinalization(t *testing.T) {
-	h := newHarness(t, func(_ *Config, site *wire.SiteState) { site.DeploymentVersion = uint32(version.V3) })
+	h := newHarness(t, withOptionalTimeline)
 	h.requirePending(h.submit(h.newCommitWithoutTimeline(kv.NewTxnID(h.epoch, 1, 1).Append(nil))))
 	takeMessages[*wire.Prepare](h, 1)
 }

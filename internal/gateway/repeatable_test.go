@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -37,6 +38,9 @@ func TestRepeatableCommitOfEarlierTimelineGetsFinalAnswer(t *testing.T) {
 	} {
 		h := newHarness(t, func(_ *Config, site *wire.SiteState) {
 			site.Timelines = []*wire.Timeline{{Id: lossyParent}, {Id: losslessParent}, {Id: testTimeline, Lossless: true}}
+			if _, isKnown := wire.ListDescendants(site.Timelines, test.timeline); !isKnown {
+				withOptionalTimeline(nil, site)
+			}
 		})
 		key, request := h.newRepeatableCommit()
 		request.Commit.ReadPoint.Timeline, h.site.EpochFloor = test.timeline, uint64(key.id.Epoch())
@@ -58,7 +62,8 @@ func TestRepeatableCommitOfEarlierTimelineGetsFinalAnswer(t *testing.T) {
 func TestRepeatableCommitReportsVerdictOfShard(t *testing.T) {
 	h := newHarness(t, func(_ *Config, site *wire.SiteState) { site.Timelines = []*wire.Timeline{{Id: 50}, {Id: testTimeline}} })
 	key, request := h.newRepeatableCommit()
-	request.Commit.ReadPoint = nil
+	key.id = kv.NewTaggedTxnID(key.id.Epoch(), testTimeline, 1)
+	request.Commit.TransactionId, request.Commit.ReadPoint = key.id.Append(nil), nil
 	result := h.submit(request)
 	h.deliverRefusal(key, 0, wire.Failure_FAILURE_CONDITION, []byte("key"))
 	h.requireError(result, pb.Error_CONDITION_FAILED, "condition")

@@ -165,6 +165,9 @@ func TestResolveAcrossTimelines(t *testing.T) {
 	} {
 		h := newHarness(t, func(_ *Config, site *wire.SiteState) {
 			site.Timelines = []*wire.Timeline{{Id: lossyParent}, {Id: losslessParent}, {Id: testTimeline, Lossless: true}}
+			if _, isKnown := wire.ListDescendants(site.Timelines, test.timeline); !isKnown {
+				withOptionalTimeline(nil, site)
+			}
 		})
 		key, request := h.newCommit(0)
 		request.Commit.ReadPoint.Timeline = test.timeline
@@ -205,7 +208,7 @@ func TestOnlyACallWithoutPreparesSaysSoOfAForgottenTransaction(t *testing.T) {
 }
 
 func TestIDOfEarlierTimelineIsResolvedInsteadOfPrepared(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, withOptionalTimeline)
 	key, request := h.newCommit(0)
 	request.Commit.ReadPoint, h.site.EpochFloor = nil, uint64(key.id.Epoch())
 	result := h.submit(request)
@@ -216,7 +219,7 @@ func TestIDOfEarlierTimelineIsResolvedInsteadOfPrepared(t *testing.T) {
 
 func TestIDThatAReplacedPrimaryMayCommitIsNotReportedAsAborted(t *testing.T) {
 	for _, isLossless := range []bool{false, true} {
-		h := newHarness(t, func(_ *Config, site *wire.SiteState) {
+		h := newHarness(t, withOptionalTimeline, func(_ *Config, site *wire.SiteState) {
 			site.Timelines = []*wire.Timeline{{Id: 50}, {Id: testTimeline, Lossless: isLossless}}
 		})
 		key, request := h.newCommit(0)
