@@ -683,10 +683,9 @@ type NodeSettings struct {
 	// Zero means never.
 	AutoSuspendDelayMs uint64 `protobuf:"varint,61,opt,name=auto_suspend_delay_ms,json=autoSuspendDelayMs,proto3" json:"auto_suspend_delay_ms,omitempty"`
 	// Random, and never zero.
-	ProcessId       uint64 `protobuf:"fixed64,62,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	AllowStaleReads bool   `protobuf:"varint,200,opt,name=allow_stale_reads,json=allowStaleReads,proto3" json:"allow_stale_reads,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	ProcessId     uint64 `protobuf:"fixed64,62,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSettings) Reset() {
@@ -766,13 +765,6 @@ func (x *NodeSettings) GetProcessId() uint64 {
 		return x.ProcessId
 	}
 	return 0
-}
-
-func (x *NodeSettings) GetAllowStaleReads() bool {
-	if x != nil {
-		return x.AllowStaleReads
-	}
-	return false
 }
 
 // HeldSnapshot names shards whose state at a pinned timestamp a node has.
@@ -2108,7 +2100,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x19has_unchecked_replacement\x18\xcc\x02 \x01(\bR\x17hasUncheckedReplacement\x12U\n" +
 	"\x15expiring_certificates\x18n \x03(\v2 .plimsoll.v1.ExpiringCertificateR\x14expiringCertificates\x12;\n" +
 	"\x19invalid_credentials_files\x18\xd2\x01 \x03(\tR\x17invalidCredentialsFiles\x12%\n" +
-	"\x0ehas_data_stall\x18\xb6\x02 \x01(\bR\fhasDataStallJ\x04\b\x14\x10\x15\"\xd7\x02\n" +
+	"\x0ehas_data_stall\x18\xb6\x02 \x01(\bR\fhasDataStallJ\x04\b\x14\x10\x15\"\xb2\x02\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +
@@ -2119,8 +2111,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x17refill_bytes_per_second\x18< \x01(\x04R\x14refillBytesPerSecond\x121\n" +
 	"\x15auto_suspend_delay_ms\x18= \x01(\x04R\x12autoSuspendDelayMs\x12\x1d\n" +
 	"\n" +
-	"process_id\x18> \x01(\x06R\tprocessId\x12+\n" +
-	"\x11allow_stale_reads\x18\xc8\x01 \x01(\bR\x0fallowStaleReads\"k\n" +
+	"process_id\x18> \x01(\x06R\tprocessIdJ\x06\b\xc8\x01\x10\xc9\x01\"k\n" +
 	"\fHeldSnapshot\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12%\n" +

@@ -187,7 +187,6 @@ func (m *NodeSettings) CloneVT() *NodeSettings {
 	r.RefillBytesPerSecond = m.RefillBytesPerSecond
 	r.AutoSuspendDelayMs = m.AutoSuspendDelayMs
 	r.ProcessId = m.ProcessId
-	r.AllowStaleReads = m.AllowStaleReads
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1279,18 +1278,6 @@ func (m *NodeSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.AllowStaleReads {
-		i--
-		if m.AllowStaleReads {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.ProcessId != 0 {
 		i -= 8
@@ -2787,9 +2774,6 @@ func (m *NodeSettings) SizeVT() (n int) {
 	}
 	if m.ProcessId != 0 {
 		n += 10
-	}
-	if m.AllowStaleReads {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4895,26 +4879,6 @@ func (m *NodeSettings) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 200:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowStaleReads", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AllowStaleReads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9455,26 +9419,6 @@ func (m *NodeSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 200:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowStaleReads", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AllowStaleReads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
