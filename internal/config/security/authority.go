@@ -63,10 +63,13 @@ func CreateCertificates(cfg *config.Config) error {
 // checkNoCertificates fails if d has any key or certificate. A node's or client's
 // machine has only some of the files, and a new authority would issue those again.
 func (d Directory) checkNoCertificates() error {
+	if _, err := os.Lstat(d.CABundlePath()); err == nil {
+		return fmt.Errorf("%s already exists", d.CABundlePath())
+	}
 	entries, err := os.ReadDir(string(d))
 	for _, entry := range entries {
-		if path := filepath.Join(string(d), entry.Name()); filepath.Ext(path) == ".pem" || path == d.CABundlePath() {
-			return fmt.Errorf("%s already exists", path)
+		if filepath.Ext(entry.Name()) == ".pem" {
+			return fmt.Errorf("%s already exists", filepath.Join(string(d), entry.Name()))
 		}
 	}
 	return err
