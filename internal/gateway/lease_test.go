@@ -1,19 +1,19 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // newLeaseHarness returns a gateway that leads shard 0, and whose standby has just granted its last lease.
 func newLeaseHarness(t *testing.T, configure ...func(*Config, *wire.SiteState)) *harness {
-	h := newHarness(t, append(configure, withStandbySite)...)
+	h := newHarness(t, slices.Insert(configure, 0, withStandbySite)...)
 	h.deliver(1, &wire.Leaders{Shards: []uint32{0}, Terms: []uint64{2}})
 	h.isStandbySilent = true
 	return h
@@ -98,25 +98,20 @@ func TestLowerLagLimitShortensLease(t *testing.T) {
 }
 
 func TestSiteWithoutLeaseRequirementServesReads(t *testing.T) {
-	for name, change := range map[string]func(*wire.SiteState){
-		"lifted limit": func(site *wire.SiteState) { site.LimitLiftedReason = "suspended" },
-		"version 2":    func(site *wire.SiteState) { site.DeploymentVersion = uint32(version.V2) },
-	} {
-		h := newLeaseHarness(t)
-		h.advance(timing.DefaultLagLimit)
-		result := h.submit(newBegin(nil))
-		h.changeSite(change)
-		h.answerEpochFetch()
-		requireEqual(t, name, result.GetBegin() != nil, true)
-	}
+	h := newLeaseHarness(t)
+	h.advance(timing.DefaultLagLimit)
+	result := h.submit(newBegin(nil))
+	h.changeSite(func(site *wire.SiteState) { site.LimitState = wire.LimitState_LIMIT_SUSPENDED })
+	h.answerEpochFetch()
+	requireEqual(t, "Begin under a lifted limit", result.GetBegin() != nil, true)
 }
 
 // The limit has returned during a pause of the process, whose first call precedes the new state.
 func TestCallUnderOutdatedExemptionIsRefused(t *testing.T) {
-	h := newLeaseHarness(t, func(_ *Config, site *wire.SiteState) { site.LimitLiftedReason = "suspended" })
+	h := newLeaseHarness(t, func(_ *Config, site *wire.SiteState) { site.LimitState = wire.LimitState_LIMIT_SUSPENDED })
 	h.env.Clock += 2 * timing.DefaultLagLimit
 	h.site = h.site.CloneSuccessor()
-	h.site.LimitLiftedReason = ""
+	h.site.LimitState = wire.LimitState_LIMIT_ENFORCED
 	result := h.submit(newBegin(nil))
 	h.requirePending(result)
 	h.deliver(1, h.site)

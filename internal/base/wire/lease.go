@@ -1,9 +1,5 @@
 package wire
 
-import (
-	"slices"
-)
-
 func init() {
 	register[LeaseRequest](ToAgent, ControlLane)
 	register[LeaseGrant](ToAgent, ControlLane)
@@ -18,11 +14,10 @@ func (*LeaseGrant) Kind() Kind { return 201 }
 // UsesReadLease reports whether the site requests read leases as a primary. It does so
 // while its lag limit is lifted too, so that it has one when the limit returns. state may be nil.
 func (state *SiteState) UsesReadLease() bool {
-	return state != nil &&
-		slices.ContainsFunc(state.Members, func(member *Member) bool { return member.Site != state.Site })
+	return state.HasOtherSite()
 }
 
 // RequiresReadLease reports whether the site serves as a primary only under a read lease. state may be nil.
 func (state *SiteState) RequiresReadLease() bool {
-	return state.UsesReadLease() && state.LimitLiftedReason == ""
+	return state.UsesReadLease() && state.IsLimitEnforced()
 }

@@ -257,8 +257,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "F2 a feed does not wait for the standby", test: "TestFeedWaitsForStandbyUnlessLimitIsLifted",
-		original:    `min(v.progress.Cut, v.progress.Watermark)`,
-		replacement: `v.progress.Watermark`,
+		original:    `v.site.GetLimitPolicy().GetFrontier(v.progress)`,
+		replacement: `kv.MaxTimestamp`,
 	},
 	{
 		name: "F3 a token above a fork is accepted", test: "TestTokenMustBelongToSitesHistory",
@@ -272,7 +272,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "F3 a superseded primary refuses a later token", test: "TestChangeFeedsAcrossFailovers",
-		original:    `if len(v.site.ListRemoteNodes()) == 0 {`,
+		original:    `if !v.site.HasOtherSite() {`,
 		replacement: `if kv.Timestamp(v.progress.GetWatermark()).Epoch() >= epoch {`,
 	},
 	{
@@ -802,7 +802,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "S5 a checkpoint past the confirmed cut archives nothing", test: "TestLostCommitsOfLiftedLimitAreExportedWhole",
-		original:    `return kv.Timestamp(s.getProgress().GetCut())`,
+		original:    `return policy.GetIrrevocableTimestamp(s.getProgress())`,
 		replacement: `return kv.MaxTimestamp`,
 	},
 	{
