@@ -1988,7 +1988,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1b\n" +
 	"\trow_count\x18\x04 \x01(\x04R\browCount\x12\x18\n" +
-	"\afailure\x18\x05 \x01(\tR\afailure2\xee\t\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure2\xdb\n" +
+	"\n" +
 	"\x05Admin\x12C\n" +
 	"\tGetStatus\x12\x1d.plimsoll.v1.GetStatusRequest\x1a\x17.plimsoll.v1.SiteStatus\x12G\n" +
 	"\fRunProcedure\x12\x1d.plimsoll.v1.ProcedureRequest\x1a\x16.plimsoll.v1.Procedure0\x01\x12S\n" +
@@ -1996,7 +1997,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0eCollectDigests\x12\".plimsoll.v1.CollectDigestsRequest\x1a#.plimsoll.v1.CollectDigestsResponse\x12V\n" +
 	"\rListSnapshots\x12!.plimsoll.v1.ListSnapshotsRequest\x1a\".plimsoll.v1.ListSnapshotsResponse\x12_\n" +
 	"\x10ReleaseSnapshots\x12$.plimsoll.v1.ReleaseSnapshotsRequest\x1a%.plimsoll.v1.ReleaseSnapshotsResponse\x12k\n" +
-	"\x14ListLostTransactions\x12(.plimsoll.v1.ListLostTransactionsRequest\x1a).plimsoll.v1.ListLostTransactionsResponse\x12o\n" +
+	"\x14ListLostTransactions\x12(.plimsoll.v1.ListLostTransactionsRequest\x1a).plimsoll.v1.ListLostTransactionsResponse\x12k\n" +
+	"\x14FindLostTransactions\x12(.plimsoll.v1.FindLostTransactionsRequest\x1a).plimsoll.v1.FindLostTransactionsResponse\x12o\n" +
 	"\x19SummarizeLostTransactions\x12-.plimsoll.v1.SummarizeLostTransactionsRequest\x1a#.plimsoll.v1.LostTransactionSummary\x12q\n" +
 	"\x16SettleLostTransactions\x12*.plimsoll.v1.SettleLostTransactionsRequest\x1a+.plimsoll.v1.SettleLostTransactionsResponse\x12t\n" +
 	"\x17RestoreLostTransactions\x12+.plimsoll.v1.RestoreLostTransactionsRequest\x1a,.plimsoll.v1.RestoreLostTransactionsResponse\x12n\n" +
@@ -2045,21 +2047,23 @@ var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(*ListSnapshotsRequest)(nil),             // 23: plimsoll.v1.ListSnapshotsRequest
 	(*ReleaseSnapshotsRequest)(nil),          // 24: plimsoll.v1.ReleaseSnapshotsRequest
 	(*ListLostTransactionsRequest)(nil),      // 25: plimsoll.v1.ListLostTransactionsRequest
-	(*SummarizeLostTransactionsRequest)(nil), // 26: plimsoll.v1.SummarizeLostTransactionsRequest
-	(*SettleLostTransactionsRequest)(nil),    // 27: plimsoll.v1.SettleLostTransactionsRequest
-	(*RestoreLostTransactionsRequest)(nil),   // 28: plimsoll.v1.RestoreLostTransactionsRequest
-	(*PurgeLostTransactionsRequest)(nil),     // 29: plimsoll.v1.PurgeLostTransactionsRequest
-	(*ListAuditRecordsRequest)(nil),          // 30: plimsoll.v1.ListAuditRecordsRequest
-	(*RecordCommandRequest)(nil),             // 31: plimsoll.v1.RecordCommandRequest
-	(*ListSnapshotsResponse)(nil),            // 32: plimsoll.v1.ListSnapshotsResponse
-	(*ReleaseSnapshotsResponse)(nil),         // 33: plimsoll.v1.ReleaseSnapshotsResponse
-	(*ListLostTransactionsResponse)(nil),     // 34: plimsoll.v1.ListLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 35: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 36: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 37: plimsoll.v1.RestoreLostTransactionsResponse
-	(*PurgeLostTransactionsResponse)(nil),    // 38: plimsoll.v1.PurgeLostTransactionsResponse
-	(*ListAuditRecordsResponse)(nil),         // 39: plimsoll.v1.ListAuditRecordsResponse
-	(*RecordCommandResponse)(nil),            // 40: plimsoll.v1.RecordCommandResponse
+	(*FindLostTransactionsRequest)(nil),      // 26: plimsoll.v1.FindLostTransactionsRequest
+	(*SummarizeLostTransactionsRequest)(nil), // 27: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*SettleLostTransactionsRequest)(nil),    // 28: plimsoll.v1.SettleLostTransactionsRequest
+	(*RestoreLostTransactionsRequest)(nil),   // 29: plimsoll.v1.RestoreLostTransactionsRequest
+	(*PurgeLostTransactionsRequest)(nil),     // 30: plimsoll.v1.PurgeLostTransactionsRequest
+	(*ListAuditRecordsRequest)(nil),          // 31: plimsoll.v1.ListAuditRecordsRequest
+	(*RecordCommandRequest)(nil),             // 32: plimsoll.v1.RecordCommandRequest
+	(*ListSnapshotsResponse)(nil),            // 33: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 34: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 35: plimsoll.v1.ListLostTransactionsResponse
+	(*FindLostTransactionsResponse)(nil),     // 36: plimsoll.v1.FindLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 37: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 38: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 39: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsResponse)(nil),    // 40: plimsoll.v1.PurgeLostTransactionsResponse
+	(*ListAuditRecordsResponse)(nil),         // 41: plimsoll.v1.ListAuditRecordsResponse
+	(*RecordCommandResponse)(nil),            // 42: plimsoll.v1.RecordCommandResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	19, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
@@ -2086,27 +2090,29 @@ var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	23, // 21: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
 	24, // 22: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
 	25, // 23: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
-	26, // 24: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
-	27, // 25: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	28, // 26: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	29, // 27: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
-	30, // 28: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
-	31, // 29: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
-	2,  // 30: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	20, // 31: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	14, // 32: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	17, // 33: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	32, // 34: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	33, // 35: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	34, // 36: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	35, // 37: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	36, // 38: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	37, // 39: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	38, // 40: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
-	39, // 41: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
-	40, // 42: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
-	30, // [30:43] is the sub-list for method output_type
-	17, // [17:30] is the sub-list for method input_type
+	26, // 24: plimsoll.v1.Admin.FindLostTransactions:input_type -> plimsoll.v1.FindLostTransactionsRequest
+	27, // 25: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	28, // 26: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	29, // 27: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	30, // 28: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
+	31, // 29: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
+	32, // 30: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
+	2,  // 31: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	20, // 32: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	14, // 33: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	17, // 34: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	33, // 35: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	34, // 36: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	35, // 37: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	36, // 38: plimsoll.v1.Admin.FindLostTransactions:output_type -> plimsoll.v1.FindLostTransactionsResponse
+	37, // 39: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	38, // 40: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	39, // 41: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	40, // 42: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
+	41, // 43: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
+	42, // 44: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
+	31, // [31:45] is the sub-list for method output_type
+	17, // [17:31] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name

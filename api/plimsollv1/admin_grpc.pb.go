@@ -26,6 +26,7 @@ const (
 	Admin_ListSnapshots_FullMethodName             = "/plimsoll.v1.Admin/ListSnapshots"
 	Admin_ReleaseSnapshots_FullMethodName          = "/plimsoll.v1.Admin/ReleaseSnapshots"
 	Admin_ListLostTransactions_FullMethodName      = "/plimsoll.v1.Admin/ListLostTransactions"
+	Admin_FindLostTransactions_FullMethodName      = "/plimsoll.v1.Admin/FindLostTransactions"
 	Admin_SummarizeLostTransactions_FullMethodName = "/plimsoll.v1.Admin/SummarizeLostTransactions"
 	Admin_SettleLostTransactions_FullMethodName    = "/plimsoll.v1.Admin/SettleLostTransactions"
 	Admin_RestoreLostTransactions_FullMethodName   = "/plimsoll.v1.Admin/RestoreLostTransactions"
@@ -58,6 +59,8 @@ type AdminClient interface {
 	ReleaseSnapshots(ctx context.Context, in *ReleaseSnapshotsRequest, opts ...grpc.CallOption) (*ReleaseSnapshotsResponse, error)
 	// ListLostTransactions reads one page of the primary's reconciliation log, in commit order.
 	ListLostTransactions(ctx context.Context, in *ListLostTransactionsRequest, opts ...grpc.CallOption) (*ListLostTransactionsResponse, error)
+	// Searches the reconciliation log by transaction ID. It needs only the role read.
+	FindLostTransactions(ctx context.Context, in *FindLostTransactionsRequest, opts ...grpc.CallOption) (*FindLostTransactionsResponse, error)
 	// SummarizeLostTransactions counts the entries of the primary's reconciliation log.
 	SummarizeLostTransactions(ctx context.Context, in *SummarizeLostTransactionsRequest, opts ...grpc.CallOption) (*LostTransactionSummary, error)
 	// SettleLostTransactions applies or dismisses entries, each at most once.
@@ -159,6 +162,16 @@ func (c *adminClient) ListLostTransactions(ctx context.Context, in *ListLostTran
 	return out, nil
 }
 
+func (c *adminClient) FindLostTransactions(ctx context.Context, in *FindLostTransactionsRequest, opts ...grpc.CallOption) (*FindLostTransactionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindLostTransactionsResponse)
+	err := c.cc.Invoke(ctx, Admin_FindLostTransactions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) SummarizeLostTransactions(ctx context.Context, in *SummarizeLostTransactionsRequest, opts ...grpc.CallOption) (*LostTransactionSummary, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LostTransactionSummary)
@@ -243,6 +256,8 @@ type AdminServer interface {
 	ReleaseSnapshots(context.Context, *ReleaseSnapshotsRequest) (*ReleaseSnapshotsResponse, error)
 	// ListLostTransactions reads one page of the primary's reconciliation log, in commit order.
 	ListLostTransactions(context.Context, *ListLostTransactionsRequest) (*ListLostTransactionsResponse, error)
+	// Searches the reconciliation log by transaction ID. It needs only the role read.
+	FindLostTransactions(context.Context, *FindLostTransactionsRequest) (*FindLostTransactionsResponse, error)
 	// SummarizeLostTransactions counts the entries of the primary's reconciliation log.
 	SummarizeLostTransactions(context.Context, *SummarizeLostTransactionsRequest) (*LostTransactionSummary, error)
 	// SettleLostTransactions applies or dismisses entries, each at most once.
@@ -285,6 +300,9 @@ func (UnimplementedAdminServer) ReleaseSnapshots(context.Context, *ReleaseSnapsh
 }
 func (UnimplementedAdminServer) ListLostTransactions(context.Context, *ListLostTransactionsRequest) (*ListLostTransactionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListLostTransactions not implemented")
+}
+func (UnimplementedAdminServer) FindLostTransactions(context.Context, *FindLostTransactionsRequest) (*FindLostTransactionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindLostTransactions not implemented")
 }
 func (UnimplementedAdminServer) SummarizeLostTransactions(context.Context, *SummarizeLostTransactionsRequest) (*LostTransactionSummary, error) {
 	return nil, status.Error(codes.Unimplemented, "method SummarizeLostTransactions not implemented")
@@ -444,6 +462,24 @@ func _Admin_ListLostTransactions_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_FindLostTransactions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindLostTransactionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FindLostTransactions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FindLostTransactions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FindLostTransactions(ctx, req.(*FindLostTransactionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_SummarizeLostTransactions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SummarizeLostTransactionsRequest)
 	if err := dec(in); err != nil {
@@ -582,6 +618,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListLostTransactions",
 			Handler:    _Admin_ListLostTransactions_Handler,
+		},
+		{
+			MethodName: "FindLostTransactions",
+			Handler:    _Admin_FindLostTransactions_Handler,
 		},
 		{
 			MethodName: "SummarizeLostTransactions",

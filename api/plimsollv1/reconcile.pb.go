@@ -108,7 +108,13 @@ type LostTransaction struct {
 	FromJob bool `protobuf:"varint,21,opt,name=from_job,json=fromJob,proto3" json:"from_job,omitempty"`
 	// The commit order ascends by this, then by commit_timestamp. The timestamps of other
 	// deployments, and of a timeline that was abandoned for its sibling, are not comparable with later ones.
-	OrderGroup    int64 `protobuf:"zigzag64,22,opt,name=order_group,json=orderGroup,proto3" json:"order_group,omitempty"`
+	OrderGroup int64 `protobuf:"zigzag64,22,opt,name=order_group,json=orderGroup,proto3" json:"order_group,omitempty"`
+	// With conditional: all conditions and reads were on keys of mutations. Recorded from deployment version 4.
+	ReadsOnlyWrittenKeys bool `protobuf:"varint,23,opt,name=reads_only_written_keys,json=readsOnlyWrittenKeys,proto3" json:"reads_only_written_keys,omitempty"`
+	// The timestamp at which the entry was marked as applied or dismissed.
+	SettledTimestamp uint64 `protobuf:"varint,24,opt,name=settled_timestamp,json=settledTimestamp,proto3" json:"settled_timestamp,omitempty"`
+	// Only the ID and the state of the entry are left.
+	Purged        bool `protobuf:"varint,25,opt,name=purged,proto3" json:"purged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +254,27 @@ func (x *LostTransaction) GetOrderGroup() int64 {
 	return 0
 }
 
+func (x *LostTransaction) GetReadsOnlyWrittenKeys() bool {
+	if x != nil {
+		return x.ReadsOnlyWrittenKeys
+	}
+	return false
+}
+
+func (x *LostTransaction) GetSettledTimestamp() uint64 {
+	if x != nil {
+		return x.SettledTimestamp
+	}
+	return 0
+}
+
+func (x *LostTransaction) GetPurged() bool {
+	if x != nil {
+		return x.Purged
+	}
+	return false
+}
+
 type ListLostTransactionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of the entry after which the page starts. Empty for the first page.
@@ -260,6 +287,7 @@ type ListLostTransactionsRequest struct {
 	OmitValues bool `protobuf:"varint,4,opt,name=omit_values,json=omitValues,proto3" json:"omit_values,omitempty"`
 	// Leave changed_keys empty, which saves reading the keys.
 	OmitChangedKeys bool `protobuf:"varint,5,opt,name=omit_changed_keys,json=omitChangedKeys,proto3" json:"omit_changed_keys,omitempty"`
+	IncludePurged   bool `protobuf:"varint,6,opt,name=include_purged,json=includePurged,proto3" json:"include_purged,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -329,6 +357,13 @@ func (x *ListLostTransactionsRequest) GetOmitChangedKeys() bool {
 	return false
 }
 
+func (x *ListLostTransactionsRequest) GetIncludePurged() bool {
+	if x != nil {
+		return x.IncludePurged
+	}
+	return false
+}
+
 type ListLostTransactionsResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Transactions []*LostTransaction     `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
@@ -382,6 +417,123 @@ func (x *ListLostTransactionsResponse) GetNext() string {
 	return ""
 }
 
+type FindLostTransactionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 10,000 transaction IDs. The cost depends on the size of the log, not on their number.
+	TransactionIds [][]byte `protobuf:"bytes,1,rep,name=transaction_ids,json=transactionIds,proto3" json:"transaction_ids,omitempty"`
+	// The next of the previous response. Empty for the first request.
+	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLostTransactionsRequest) Reset() {
+	*x = FindLostTransactionsRequest{}
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLostTransactionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLostTransactionsRequest) ProtoMessage() {}
+
+func (x *FindLostTransactionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLostTransactionsRequest.ProtoReflect.Descriptor instead.
+func (*FindLostTransactionsRequest) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FindLostTransactionsRequest) GetTransactionIds() [][]byte {
+	if x != nil {
+		return x.TransactionIds
+	}
+	return nil
+}
+
+func (x *FindLostTransactionsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+type FindLostTransactionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Purged entries included. Different requests with one transaction ID have an entry each.
+	Transactions []*LostTransaction `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// The search must continue with this value as after. Empty at the end of the log.
+	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// Why the log may still lack lost transactions, or empty.
+	IncompleteReason string `protobuf:"bytes,3,opt,name=incomplete_reason,json=incompleteReason,proto3" json:"incomplete_reason,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *FindLostTransactionsResponse) Reset() {
+	*x = FindLostTransactionsResponse{}
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLostTransactionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLostTransactionsResponse) ProtoMessage() {}
+
+func (x *FindLostTransactionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLostTransactionsResponse.ProtoReflect.Descriptor instead.
+func (*FindLostTransactionsResponse) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FindLostTransactionsResponse) GetTransactions() []*LostTransaction {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *FindLostTransactionsResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *FindLostTransactionsResponse) GetIncompleteReason() string {
+	if x != nil {
+		return x.IncompleteReason
+	}
+	return ""
+}
+
 type SummarizeLostTransactionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -390,7 +542,7 @@ type SummarizeLostTransactionsRequest struct {
 
 func (x *SummarizeLostTransactionsRequest) Reset() {
 	*x = SummarizeLostTransactionsRequest{}
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[3]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +554,7 @@ func (x *SummarizeLostTransactionsRequest) String() string {
 func (*SummarizeLostTransactionsRequest) ProtoMessage() {}
 
 func (x *SummarizeLostTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[3]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +567,7 @@ func (x *SummarizeLostTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummarizeLostTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*SummarizeLostTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{3}
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{5}
 }
 
 type LostTransactionSummary struct {
@@ -429,14 +581,16 @@ type LostTransactionSummary struct {
 	LastCommitUnixMs  int64  `protobuf:"varint,6,opt,name=last_commit_unix_ms,json=lastCommitUnixMs,proto3" json:"last_commit_unix_ms,omitempty"`
 	// The order of the IDs, in which ListLostTransactions returns the entries, is not the commit order.
 	// See LostTransaction.order_group.
-	NeedsSorting  bool `protobuf:"varint,7,opt,name=needs_sorting,json=needsSorting,proto3" json:"needs_sorting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsSorting bool `protobuf:"varint,7,opt,name=needs_sorting,json=needsSorting,proto3" json:"needs_sorting,omitempty"`
+	// Why the log may still lack lost transactions, or empty.
+	IncompleteReason string `protobuf:"bytes,8,opt,name=incomplete_reason,json=incompleteReason,proto3" json:"incomplete_reason,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LostTransactionSummary) Reset() {
 	*x = LostTransactionSummary{}
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[4]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +602,7 @@ func (x *LostTransactionSummary) String() string {
 func (*LostTransactionSummary) ProtoMessage() {}
 
 func (x *LostTransactionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[4]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +615,7 @@ func (x *LostTransactionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostTransactionSummary.ProtoReflect.Descriptor instead.
 func (*LostTransactionSummary) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{4}
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LostTransactionSummary) GetPendingCount() uint64 {
@@ -513,6 +667,13 @@ func (x *LostTransactionSummary) GetNeedsSorting() bool {
 	return false
 }
 
+func (x *LostTransactionSummary) GetIncompleteReason() string {
+	if x != nil {
+		return x.IncompleteReason
+	}
+	return ""
+}
+
 type SettleLostTransactionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 10,000 entry IDs. They are applied in commit order. An entry is refused while an
@@ -523,18 +684,24 @@ type SettleLostTransactionsRequest struct {
 	State LostTransaction_State `protobuf:"varint,2,opt,name=state,proto3,enum=plimsoll.v1.LostTransaction_State" json:"state,omitempty"`
 	// Apply an entry although it puts or deletes a key that has changed since the fork, or a site that has not rejoined may have dismissed it.
 	Overwrite bool `protobuf:"varint,3,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
-	// Like overwrite, but only for entries that are known to have had no conditions and no reads.
+	// Like only_unaffected, but overwrite for the entries that have no Add, and are known to have had no conditions and no reads.
 	OverwriteUnconditional bool `protobuf:"varint,4,opt,name=overwrite_unconditional,json=overwriteUnconditional,proto3" json:"overwrite_unconditional,omitempty"`
 	// The caller has itself checked ids against the pending entries up to the one with this ID.
 	// It spares a caller that pages through the log a scan from its start in each request.
-	CheckedUpTo   string `protobuf:"bytes,5,opt,name=checked_up_to,json=checkedUpTo,proto3" json:"checked_up_to,omitempty"`
+	CheckedUpTo string `protobuf:"bytes,5,opt,name=checked_up_to,json=checkedUpTo,proto3" json:"checked_up_to,omitempty"`
+	// For IDs that nobody has reviewed: refuse an entry whose client may have repeated it, or whose conditions and
+	// reads may no longer hold. Any pending entry then blocks the later ones on its keys. Excludes overwrite.
+	OnlyUnaffected bool `protobuf:"varint,6,opt,name=only_unaffected,json=onlyUnaffected,proto3" json:"only_unaffected,omitempty"`
+	// Only return the errors. With checked_up_to, the pending entries that are not in ids count as
+	// applied, and Adds are not evaluated. A node below binary version 4 ignores this field and only_unaffected.
+	DryRun        bool `protobuf:"varint,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SettleLostTransactionsRequest) Reset() {
 	*x = SettleLostTransactionsRequest{}
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +713,7 @@ func (x *SettleLostTransactionsRequest) String() string {
 func (*SettleLostTransactionsRequest) ProtoMessage() {}
 
 func (x *SettleLostTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +726,7 @@ func (x *SettleLostTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleLostTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*SettleLostTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{5}
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SettleLostTransactionsRequest) GetIds() []string {
@@ -597,6 +764,20 @@ func (x *SettleLostTransactionsRequest) GetCheckedUpTo() string {
 	return ""
 }
 
+func (x *SettleLostTransactionsRequest) GetOnlyUnaffected() bool {
+	if x != nil {
+		return x.OnlyUnaffected
+	}
+	return false
+}
+
+func (x *SettleLostTransactionsRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
 type SettleLostTransactionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per requested ID: empty on success, and otherwise why nothing was done.
@@ -608,7 +789,7 @@ type SettleLostTransactionsResponse struct {
 
 func (x *SettleLostTransactionsResponse) Reset() {
 	*x = SettleLostTransactionsResponse{}
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +801,7 @@ func (x *SettleLostTransactionsResponse) String() string {
 func (*SettleLostTransactionsResponse) ProtoMessage() {}
 
 func (x *SettleLostTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +814,7 @@ func (x *SettleLostTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleLostTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*SettleLostTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{6}
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SettleLostTransactionsResponse) GetErrors() []string {
@@ -655,7 +836,7 @@ type RestoreLostTransactionsRequest struct {
 
 func (x *RestoreLostTransactionsRequest) Reset() {
 	*x = RestoreLostTransactionsRequest{}
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +848,7 @@ func (x *RestoreLostTransactionsRequest) String() string {
 func (*RestoreLostTransactionsRequest) ProtoMessage() {}
 
 func (x *RestoreLostTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +861,7 @@ func (x *RestoreLostTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreLostTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreLostTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{7}
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestoreLostTransactionsRequest) GetRows() []*Row {
@@ -705,7 +886,7 @@ type RestoreLostTransactionsResponse struct {
 
 func (x *RestoreLostTransactionsResponse) Reset() {
 	*x = RestoreLostTransactionsResponse{}
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +898,7 @@ func (x *RestoreLostTransactionsResponse) String() string {
 func (*RestoreLostTransactionsResponse) ProtoMessage() {}
 
 func (x *RestoreLostTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +911,7 @@ func (x *RestoreLostTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreLostTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreLostTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{8}
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{10}
 }
 
 type PurgeLostTransactionsRequest struct {
@@ -745,7 +926,7 @@ type PurgeLostTransactionsRequest struct {
 
 func (x *PurgeLostTransactionsRequest) Reset() {
 	*x = PurgeLostTransactionsRequest{}
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +938,7 @@ func (x *PurgeLostTransactionsRequest) String() string {
 func (*PurgeLostTransactionsRequest) ProtoMessage() {}
 
 func (x *PurgeLostTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +951,7 @@ func (x *PurgeLostTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeLostTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*PurgeLostTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{9}
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PurgeLostTransactionsRequest) GetAfter() string {
@@ -798,7 +979,7 @@ type PurgeLostTransactionsResponse struct {
 
 func (x *PurgeLostTransactionsResponse) Reset() {
 	*x = PurgeLostTransactionsResponse{}
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +991,7 @@ func (x *PurgeLostTransactionsResponse) String() string {
 func (*PurgeLostTransactionsResponse) ProtoMessage() {}
 
 func (x *PurgeLostTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +1004,7 @@ func (x *PurgeLostTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeLostTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*PurgeLostTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{10}
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PurgeLostTransactionsResponse) GetPurgedCount() uint64 {
@@ -844,7 +1025,7 @@ var File_api_plimsollv1_reconcile_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\n" +
-	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\x96\x05\n" +
+	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\x92\x06\n" +
 	"\x0fLostTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x12\x1a\n" +
@@ -862,24 +1043,35 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\vconditional\x18\x14 \x01(\bH\x00R\vconditional\x88\x01\x01\x12\x19\n" +
 	"\bfrom_job\x18\x15 \x01(\bR\afromJob\x12\x1f\n" +
 	"\vorder_group\x18\x16 \x01(\x12R\n" +
-	"orderGroup\"G\n" +
+	"orderGroup\x125\n" +
+	"\x17reads_only_written_keys\x18\x17 \x01(\bR\x14readsOnlyWrittenKeys\x12+\n" +
+	"\x11settled_timestamp\x18\x18 \x01(\x04R\x10settledTimestamp\x12\x16\n" +
+	"\x06purged\x18\x19 \x01(\bR\x06purged\"G\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\v\n" +
 	"\aAPPLIED\x10\x02\x12\r\n" +
 	"\tDISMISSED\x10\x03B\x0e\n" +
-	"\f_conditional\"\xb9\x01\n" +
+	"\f_conditional\"\xe0\x01\n" +
 	"\x1bListLostTransactionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
 	"\fpending_only\x18\x03 \x01(\bR\vpendingOnly\x12\x1f\n" +
 	"\vomit_values\x18\x04 \x01(\bR\n" +
 	"omitValues\x12*\n" +
-	"\x11omit_changed_keys\x18\x05 \x01(\bR\x0fomitChangedKeys\"t\n" +
+	"\x11omit_changed_keys\x18\x05 \x01(\bR\x0fomitChangedKeys\x12%\n" +
+	"\x0einclude_purged\x18\x06 \x01(\bR\rincludePurged\"t\n" +
 	"\x1cListLostTransactionsResponse\x12@\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1c.plimsoll.v1.LostTransactionR\ftransactions\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\"\n" +
-	" SummarizeLostTransactionsRequest\"\xbb\x02\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\\\n" +
+	"\x1bFindLostTransactionsRequest\x12'\n" +
+	"\x0ftransaction_ids\x18\x01 \x03(\fR\x0etransactionIds\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\xa1\x01\n" +
+	"\x1cFindLostTransactionsResponse\x12@\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x1c.plimsoll.v1.LostTransactionR\ftransactions\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12+\n" +
+	"\x11incomplete_reason\x18\x03 \x01(\tR\x10incompleteReason\"\"\n" +
+	" SummarizeLostTransactionsRequest\"\xe8\x02\n" +
 	"\x16LostTransactionSummary\x12#\n" +
 	"\rpending_count\x18\x01 \x01(\x04R\fpendingCount\x12#\n" +
 	"\rapplied_count\x18\x02 \x01(\x04R\fappliedCount\x12'\n" +
@@ -887,13 +1079,16 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\x10incomplete_count\x18\x04 \x01(\x04R\x0fincompleteCount\x12/\n" +
 	"\x14first_commit_unix_ms\x18\x05 \x01(\x03R\x11firstCommitUnixMs\x12-\n" +
 	"\x13last_commit_unix_ms\x18\x06 \x01(\x03R\x10lastCommitUnixMs\x12#\n" +
-	"\rneeds_sorting\x18\a \x01(\bR\fneedsSorting\"\xe6\x01\n" +
+	"\rneeds_sorting\x18\a \x01(\bR\fneedsSorting\x12+\n" +
+	"\x11incomplete_reason\x18\b \x01(\tR\x10incompleteReason\"\xa8\x02\n" +
 	"\x1dSettleLostTransactionsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x128\n" +
 	"\x05state\x18\x02 \x01(\x0e2\".plimsoll.v1.LostTransaction.StateR\x05state\x12\x1c\n" +
 	"\toverwrite\x18\x03 \x01(\bR\toverwrite\x127\n" +
 	"\x17overwrite_unconditional\x18\x04 \x01(\bR\x16overwriteUnconditional\x12\"\n" +
-	"\rchecked_up_to\x18\x05 \x01(\tR\vcheckedUpTo\"8\n" +
+	"\rchecked_up_to\x18\x05 \x01(\tR\vcheckedUpTo\x12'\n" +
+	"\x0fonly_unaffected\x18\x06 \x01(\bR\x0eonlyUnaffected\x12\x17\n" +
+	"\adry_run\x18\a \x01(\bR\x06dryRun\"8\n" +
 	"\x1eSettleLostTransactionsResponse\x12\x16\n" +
 	"\x06errors\x18\x01 \x03(\tR\x06errors\"|\n" +
 	"\x1eRestoreLostTransactionsRequest\x12$\n" +
@@ -920,36 +1115,39 @@ func file_api_plimsollv1_reconcile_proto_rawDescGZIP() []byte {
 }
 
 var file_api_plimsollv1_reconcile_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_plimsollv1_reconcile_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_plimsollv1_reconcile_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_plimsollv1_reconcile_proto_goTypes = []any{
 	(LostTransaction_State)(0),               // 0: plimsoll.v1.LostTransaction.State
 	(*LostTransaction)(nil),                  // 1: plimsoll.v1.LostTransaction
 	(*ListLostTransactionsRequest)(nil),      // 2: plimsoll.v1.ListLostTransactionsRequest
 	(*ListLostTransactionsResponse)(nil),     // 3: plimsoll.v1.ListLostTransactionsResponse
-	(*SummarizeLostTransactionsRequest)(nil), // 4: plimsoll.v1.SummarizeLostTransactionsRequest
-	(*LostTransactionSummary)(nil),           // 5: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsRequest)(nil),    // 6: plimsoll.v1.SettleLostTransactionsRequest
-	(*SettleLostTransactionsResponse)(nil),   // 7: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsRequest)(nil),   // 8: plimsoll.v1.RestoreLostTransactionsRequest
-	(*RestoreLostTransactionsResponse)(nil),  // 9: plimsoll.v1.RestoreLostTransactionsResponse
-	(*PurgeLostTransactionsRequest)(nil),     // 10: plimsoll.v1.PurgeLostTransactionsRequest
-	(*PurgeLostTransactionsResponse)(nil),    // 11: plimsoll.v1.PurgeLostTransactionsResponse
-	(*Mutation)(nil),                         // 12: plimsoll.v1.Mutation
-	(*Row)(nil),                              // 13: plimsoll.v1.Row
-	(*Condition)(nil),                        // 14: plimsoll.v1.Condition
+	(*FindLostTransactionsRequest)(nil),      // 4: plimsoll.v1.FindLostTransactionsRequest
+	(*FindLostTransactionsResponse)(nil),     // 5: plimsoll.v1.FindLostTransactionsResponse
+	(*SummarizeLostTransactionsRequest)(nil), // 6: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*LostTransactionSummary)(nil),           // 7: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsRequest)(nil),    // 8: plimsoll.v1.SettleLostTransactionsRequest
+	(*SettleLostTransactionsResponse)(nil),   // 9: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsRequest)(nil),   // 10: plimsoll.v1.RestoreLostTransactionsRequest
+	(*RestoreLostTransactionsResponse)(nil),  // 11: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsRequest)(nil),     // 12: plimsoll.v1.PurgeLostTransactionsRequest
+	(*PurgeLostTransactionsResponse)(nil),    // 13: plimsoll.v1.PurgeLostTransactionsResponse
+	(*Mutation)(nil),                         // 14: plimsoll.v1.Mutation
+	(*Row)(nil),                              // 15: plimsoll.v1.Row
+	(*Condition)(nil),                        // 16: plimsoll.v1.Condition
 }
 var file_api_plimsollv1_reconcile_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.v1.LostTransaction.state:type_name -> plimsoll.v1.LostTransaction.State
-	12, // 1: plimsoll.v1.LostTransaction.mutations:type_name -> plimsoll.v1.Mutation
+	14, // 1: plimsoll.v1.LostTransaction.mutations:type_name -> plimsoll.v1.Mutation
 	1,  // 2: plimsoll.v1.ListLostTransactionsResponse.transactions:type_name -> plimsoll.v1.LostTransaction
-	0,  // 3: plimsoll.v1.SettleLostTransactionsRequest.state:type_name -> plimsoll.v1.LostTransaction.State
-	13, // 4: plimsoll.v1.RestoreLostTransactionsRequest.rows:type_name -> plimsoll.v1.Row
-	14, // 5: plimsoll.v1.RestoreLostTransactionsRequest.condition:type_name -> plimsoll.v1.Condition
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	1,  // 3: plimsoll.v1.FindLostTransactionsResponse.transactions:type_name -> plimsoll.v1.LostTransaction
+	0,  // 4: plimsoll.v1.SettleLostTransactionsRequest.state:type_name -> plimsoll.v1.LostTransaction.State
+	15, // 5: plimsoll.v1.RestoreLostTransactionsRequest.rows:type_name -> plimsoll.v1.Row
+	16, // 6: plimsoll.v1.RestoreLostTransactionsRequest.condition:type_name -> plimsoll.v1.Condition
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_reconcile_proto_init() }
@@ -965,7 +1163,7 @@ func file_api_plimsollv1_reconcile_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_reconcile_proto_rawDesc), len(file_api_plimsollv1_reconcile_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

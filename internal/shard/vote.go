@@ -152,7 +152,7 @@ func (l *primaryLeader) voteYes(t *transaction, vote kv.Timestamp) {
 	l.closeBeforeVote()
 	l.closing.unusedCount = 0
 	l.expediteGrant(t)
-	participants := encodeParticipants(make([]byte, 0, 16), t.request)
+	participants := encodeParticipants(make([]byte, 0, 16), t.request, l.site.SiteState)
 	commit := kv.Commit{Timestamp: vote, ID: t.id, Fingerprint: t.fingerprint, Participants: participants, Mutations: t.claim.Mutations}
 	if t.isCrossShard() {
 		l.appendRecords().AddPrepare(commit, &t.claim)

@@ -11,6 +11,8 @@ const (
 	Unconditional Dependency = 1
 	// Conditional means that it had some.
 	Conditional Dependency = 2
+	// ConditionalOnWrittenKeys means that it had some, all of them on keys that it writes. From deployment version 4.
+	ConditionalOnWrittenKeys Dependency = 3
 )
 
 // WithDependency returns list followed by dependency as one odd byte, which Len and All

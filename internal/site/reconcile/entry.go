@@ -62,7 +62,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	hasDecidedPart, hasUncertainPart := false, false
 	for index, row := range rows {
 		if isMark(row) {
-			entry.State = pb.LostTransaction_State(row.Value[0])
+			entry.State, entry.SettledTimestamp, entry.Purged = pb.LostTransaction_State(row.Value[0]), row.Version, len(rows) == 1
 			continue
 		}
 		chunk, err := decodeChunk(row)
@@ -118,6 +118,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	entry.OrderGroup = computeOrderGroup(chunks, entry.CommitTimestamp)
 	entry.OutcomeUnknown = entry.OutcomeUnknown && !entry.Complete
 	entry.Conditional = combineDependencies(dependencies, entry.Complete)
+	entry.ReadsOnlyWrittenKeys = entry.Complete && entry.GetConditional() && !slices.ContainsFunc(dependencies, mayReadOtherKeys)
 	return entry, nil
 }
 
@@ -148,13 +149,17 @@ func getVoteBound(id entryID, chunk *wire.LostChunk) uint64 {
 
 // combineDependencies returns LostTransaction.Conditional for the dependencies of an entry's parts.
 func combineDependencies(dependencies []kv.Dependency, isComplete bool) *bool {
-	if slices.Contains(dependencies, kv.Conditional) {
+	if slices.Contains(dependencies, kv.Conditional) || slices.Contains(dependencies, kv.ConditionalOnWrittenKeys) {
 		return new(true)
 	}
 	if !isComplete || slices.ContainsFunc(dependencies, func(dependency kv.Dependency) bool { return dependency != kv.Unconditional }) {
 		return nil
 	}
 	return new(false)
+}
+
+func mayReadOtherKeys(dependency kv.Dependency) bool {
+	return dependency != kv.Unconditional && dependency != kv.ConditionalOnWrittenKeys
 }
 
 func isMark(row *pb.Row) bool {

@@ -136,7 +136,8 @@ func TestEntryIsConditionalUnlessEveryPartSaysOtherwise(t *testing.T) {
 		{[]kv.Dependency{kv.Conditional, kv.Unconditional}, new(true)},
 		{[]kv.Dependency{kv.DependencyUnknown, kv.Conditional}, new(true)},
 		{[]kv.Dependency{kv.DependencyUnknown, kv.Unconditional}, nil},
-		{[]kv.Dependency{kv.Unconditional, kv.Conditional + 1}, nil},
+		{[]kv.Dependency{kv.Unconditional, kv.ConditionalOnWrittenKeys + 1}, nil},
+		{[]kv.Dependency{kv.Unconditional, kv.ConditionalOnWrittenKeys}, new(true)},
 		{[]kv.Dependency{kv.Unconditional}, nil},
 	} {
 		store := testStore{}

@@ -44,7 +44,7 @@ func (f *splitFinder) addEntry(entry *pb.LostTransaction) {
 		f.unmarked = append(f.unmarked, id)
 	}
 	switch {
-	case isPurged(entry):
+	case entry.Purged:
 		if id == id.getRequestID() {
 			f.requestStates[id] = entry.State
 		}

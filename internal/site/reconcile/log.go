@@ -57,7 +57,7 @@ func (log Log) List(ctx context.Context, request *pb.ListLostTransactionsRequest
 		response.Next = entries[len(entries)-1].Id
 	}
 	response.Transactions = slices.DeleteFunc(entries, func(entry *pb.LostTransaction) bool {
-		return isPurged(entry) || request.PendingOnly && entry.State != pb.LostTransaction_PENDING
+		return entry.Purged || request.PendingOnly && entry.State != pb.LostTransaction_PENDING
 	})
 	if request.OmitValues {
 		for _, entry := range response.Transactions {
@@ -112,7 +112,7 @@ func (log Log) countEntries(ctx context.Context, visit func(*pb.LostTransaction)
 	var previous *pb.LostTransaction
 	err := log.scanEntries(ctx, KeyRange(), func(page []*pb.LostTransaction) error {
 		for _, entry := range page {
-			if visit(entry); !isPurged(entry) {
+			if visit(entry); !entry.Purged {
 				addToSummary(summary, entry)
 				summary.NeedsSorting, previous = summary.NeedsSorting || previous != nil && getPosition(entry).isBefore(getPosition(previous)), entry
 			}

@@ -56,8 +56,3 @@ func planPurge(rows []*pb.Row) (deletions []*pb.Mutation, purgedCount uint64) {
 	}
 	return deletions, purgedCount
 }
-
-// isPurged reports whether only the mark of entry is left. Every other row names a timeline.
-func isPurged(entry *pb.LostTransaction) bool {
-	return entry.State != pb.LostTransaction_PENDING && entry.Timeline == 0
-}

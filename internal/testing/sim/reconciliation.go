@@ -131,6 +131,19 @@ func (s *simulation) checkExportedMutations(t *transaction, entry *pb.LostTransa
 			s.fail("P8 export", "the request {%v} of transaction %v contradicts conditional in its entry {%v}", t.request, t.id, entry)
 		}
 	}
+	if entry.ReadsOnlyWrittenKeys && readsUnwrittenKey(t.request) {
+		s.fail("P8 export", "the request {%v} of transaction %v contradicts reads_only_written_keys in its entry {%v}", t.request, t.id, entry)
+	}
+}
+
+func readsUnwrittenKey(request *pb.CommitRequest) bool {
+	keys := slices.Clone(request.ReadKeys)
+	for _, condition := range request.Conditions {
+		keys = append(keys, condition.Key)
+	}
+	return len(request.ReadRanges) > 0 || slices.ContainsFunc(keys, func(key []byte) bool {
+		return !slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return bytes.Equal(mutation.Key, key) })
+	})
 }
 
 // checkPendingCount returns an error unless the primary's status counts the entries of final, none of which is ever settled.
