@@ -12,13 +12,19 @@ import (
 // initialGeneration is in the IDs of the replicas that Bootstrap creates.
 const initialGeneration = 1
 
-// Bootstrap returns the log batch that creates self's replica of a new group
-// whose voters are nodes. Only the initialization of a deployment may write it.
-func Bootstrap(group kv.ShardID, self kv.NodeID, nodes []kv.NodeID) wal.Batch {
+// NewInitialPosition returns the position after which the log of Bootstrap starts.
+func NewInitialPosition(nodes []kv.NodeID) *wire.LogPosition {
 	position := &wire.LogPosition{Index: 1, Term: recovery.InitialTerm}
 	for _, node := range nodes {
 		position.Voters = append(position.Voters, kv.NewReplicaID(node, initialGeneration))
 	}
+	return position
+}
+
+// Bootstrap returns the log batch that creates self's replica of a new group
+// whose voters are nodes. Only the initialization of a deployment may write it.
+func Bootstrap(group kv.ShardID, self kv.NodeID, nodes []kv.NodeID) wal.Batch {
+	position := NewInitialPosition(nodes)
 	return wal.Batch{
 		Updates: []wal.Update{{
 			Group:     group,

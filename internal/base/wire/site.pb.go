@@ -863,6 +863,8 @@ type SiteState struct {
 	NoticeLeadershipId uint64 `protobuf:"fixed64,171,opt,name=notice_leadership_id,json=noticeLeadershipId,proto3" json:"notice_leadership_id,omitempty"`
 	// The last Continuation, or a restore below deployment version 4, began above this epoch. The site may lack the outcome of any ID up to it.
 	RestoredEpoch uint64 `protobuf:"varint,240,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
+	// This site has agreed that the other one accepts writes as a deployment of its own.
+	IsOtherSiteDetached bool `protobuf:"varint,401,opt,name=is_other_site_detached,json=isOtherSiteDetached,proto3" json:"is_other_site_detached,omitempty"`
 	// On a standby whose primary runs `node recover`. It lasts as long as the timeline. This field and the next three need deployment version 4.
 	RecoveryHold *RecoveryHold `protobuf:"bytes,260,opt,name=recovery_hold,json=recoveryHold,proto3" json:"recovery_hold,omitempty"`
 	// The control group has continued without its majority. A primary serves again on a new timeline, and a standby has to learn required_cut.
@@ -1185,6 +1187,13 @@ func (x *SiteState) GetRestoredEpoch() uint64 {
 		return x.RestoredEpoch
 	}
 	return 0
+}
+
+func (x *SiteState) GetIsOtherSiteDetached() bool {
+	if x != nil {
+		return x.IsOtherSiteDetached
+	}
+	return false
 }
 
 func (x *SiteState) GetRecoveryHold() *RecoveryHold {
@@ -3454,7 +3463,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xe6\x11\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\x9c\x12\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -3504,7 +3513,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"suspension\x18\xaa\x01 \x01(\v2\x19.plimsoll.wire.SuspensionR\n" +
 	"suspension\x121\n" +
 	"\x14notice_leadership_id\x18\xab\x01 \x01(\x06R\x12noticeLeadershipId\x12&\n" +
-	"\x0erestored_epoch\x18\xf0\x01 \x01(\x04R\rrestoredEpoch\x12A\n" +
+	"\x0erestored_epoch\x18\xf0\x01 \x01(\x04R\rrestoredEpoch\x124\n" +
+	"\x16is_other_site_detached\x18\x91\x03 \x01(\bR\x13isOtherSiteDetached\x12A\n" +
 	"\rrecovery_hold\x18\x84\x02 \x01(\v2\x1b.plimsoll.wire.RecoveryHoldR\frecoveryHold\x12>\n" +
 	"\x1bhas_recovered_control_group\x18\x85\x02 \x01(\bR\x18hasRecoveredControlGroup\x12\"\n" +
 	"\frequired_cut\x18\x86\x02 \x01(\x04R\vrequiredCut\x12+\n" +

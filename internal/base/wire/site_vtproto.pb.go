@@ -176,6 +176,7 @@ func (m *SiteState) CloneVT() *SiteState {
 	r.Suspension = m.Suspension.CloneVT()
 	r.NoticeLeadershipId = m.NoticeLeadershipId
 	r.RestoredEpoch = m.RestoredEpoch
+	r.IsOtherSiteDetached = m.IsOtherSiteDetached
 	r.RecoveryHold = m.RecoveryHold.CloneVT()
 	r.HasRecoveredControlGroup = m.HasRecoveredControlGroup
 	r.RequiredCut = m.RequiredCut
@@ -1306,6 +1307,18 @@ func (m *SiteState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOtherSiteDetached {
+		i--
+		if m.IsOtherSiteDetached {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.ReadOnlyCause != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadOnlyCause))
@@ -4311,6 +4324,9 @@ func (m *SiteState) SizeVT() (n int) {
 	}
 	if m.ReadOnlyCause != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadOnlyCause))
+	}
+	if m.IsOtherSiteDetached {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7463,6 +7479,26 @@ func (m *SiteState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOtherSiteDetached", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOtherSiteDetached = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15073,6 +15109,26 @@ func (m *SiteState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOtherSiteDetached", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOtherSiteDetached = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

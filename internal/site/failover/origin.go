@@ -28,6 +28,9 @@ func GetOrderGroup(fork, timestamp kv.Timestamp, isTimelineAbandoned bool) int64
 // left timelines at fork. holder is the timeline of the site that held the commit, and may have begun later.
 // abandoned is that site's SiteState.AbandonedTimelines.
 func FindOriginTimeline(timelines, abandoned []*wire.Timeline, holder uint64, fork, timestamp kv.Timestamp) uint64 {
+	if len(timelines) > 0 && uint64(timestamp) <= timelines[0].InheritedUpTo {
+		return holder
+	}
 	if timestamp <= GetParentTimestampLimit(fork) {
 		for _, timeline := range timelines {
 			if IsInHistory(timelines, timeline.Id, fork) {
