@@ -16,8 +16,8 @@ import (
 
 func newReconcileCommand(a *app) *cobra.Command {
 	return newParentCommand("reconcile", "Review the transactions that a forced failover lost",
-		newReconcileListCommand(a), newReconcileExportCommand(a), newReconcileApplyCommand(a), newReconcileDismissCommand(a),
-		newReconcilePurgeCommand(a))
+		newReconcileListCommand(a), newReconcileShowCommand(a), newReconcileExportCommand(a),
+		newReconcileApplyCommand(a), newReconcileDismissCommand(a), newReconcilePurgeCommand(a))
 }
 
 // withReconciliationLog runs action on the primary, once it has merged the lost commits of both sites.

@@ -17,19 +17,28 @@ const commitTimeLayout = "2006-01-02T15:04:05.000Z"
 
 // lostRecord is the JSON form of an entry. 64-bit integers are strings, because JavaScript numbers have only 53 bits.
 type lostRecord struct {
-	ID               string               `json:"id"`
-	TransactionID    string               `json:"transaction_id"`
-	Timeline         string               `json:"timeline"`
-	CommitTimestamp  uint64               `json:"commit_timestamp,string"`
-	CommitTime       string               `json:"commit_time"`
-	State            string               `json:"state"`
-	IsComplete       bool                 `json:"complete"`
-	IsOutcomeUnknown bool                 `json:"outcome_unknown,omitempty"`
-	IsConditional    *bool                `json:"conditional,omitempty"`
-	IsFromJob        bool                 `json:"from_job,omitempty"`
-	MissingShards    []uint32             `json:"missing_shards,omitempty"`
-	ChangedKeyCount  int                  `json:"changed_key_count"`
-	Mutations        []lostMutationRecord `json:"mutations"`
+	ID                   string               `json:"id"`
+	TransactionID        string               `json:"transaction_id"`
+	Timeline             string               `json:"timeline"`
+	CommitTimestamp      uint64               `json:"commit_timestamp,string"`
+	CommitTime           string               `json:"commit_time"`
+	State                string               `json:"state"`
+	IsComplete           bool                 `json:"complete"`
+	IsOutcomeUnknown     bool                 `json:"outcome_unknown,omitempty"`
+	IsConditional        *bool                `json:"conditional,omitempty"`
+	ReadsOnlyWrittenKeys bool                 `json:"reads_only_written_keys,omitempty"`
+	IsFromJob            bool                 `json:"from_job,omitempty"`
+	MissingShards        []uint32             `json:"missing_shards,omitempty"`
+	ChangedKeyCount      int                  `json:"changed_key_count"`
+	Mutations            []lostMutationRecord `json:"mutations"`
+}
+
+// purgedRecord is the JSON form of a purged entry.
+type purgedRecord struct {
+	ID            string `json:"id"`
+	TransactionID string `json:"transaction_id"`
+	State         string `json:"state"`
+	IsPurged      bool   `json:"purged"`
 }
 
 type lostMutationRecord struct {
@@ -68,7 +77,8 @@ func newLostRecord(entry *plimsollv1.LostTransaction, includesValues bool) lostR
 		ID: entry.Id, TransactionID: hex.EncodeToString(entry.TransactionId), Timeline: fmt.Sprintf("%016x", entry.Timeline),
 		CommitTimestamp: entry.CommitTimestamp, CommitTime: formatCommitTime(entry.CommitUnixMs), State: strings.ToLower(entry.State.String()),
 		IsComplete: entry.Complete, IsOutcomeUnknown: entry.OutcomeUnknown, IsConditional: entry.Conditional, MissingShards: entry.MissingShards,
-		IsFromJob: entry.FromJob, ChangedKeyCount: len(entry.ChangedKeys), Mutations: []lostMutationRecord{},
+		ReadsOnlyWrittenKeys: entry.ReadsOnlyWrittenKeys,
+		IsFromJob:            entry.FromJob, ChangedKeyCount: len(entry.ChangedKeys), Mutations: []lostMutationRecord{},
 	}
 	// ChangedKeys is in the order of Mutations.
 	changedKeys := entry.ChangedKeys
@@ -91,7 +101,12 @@ func newLostRecord(entry *plimsollv1.LostTransaction, includesValues bool) lostR
 func writeLostRecords(w io.Writer, entries []*plimsollv1.LostTransaction) error {
 	buffered := bufio.NewWriter(w)
 	for _, entry := range entries {
-		if err := writeJSON(buffered, newLostRecord(entry, true)); err != nil {
+		record := newLostRecord(entry, true)
+		var output any = record
+		if entry.Purged {
+			output = purgedRecord{record.ID, record.TransactionID, record.State, true}
+		}
+		if err := writeJSON(buffered, output); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
@@ -29,13 +30,13 @@ func (a adminService) getReconciliationLog() reconcile.Log {
 	}
 }
 
-// getWritableReconciliationLog returns a Log that may apply and join entries.
-func (a adminService) getWritableReconciliationLog(ctx context.Context) (log reconcile.Log, err error) {
-	log = a.getReconciliationLog()
-	log.MayLackDismissals, err = queryAgent(ctx, a.server, func(agent *control.Agent) bool {
-		return reconcile.MayLackDismissals(agent.GetState(), agent.GetStatus())
+// getWritableReconciliationLog returns a Log that knows what it lacks, and so may apply and join entries.
+func (a adminService) getWritableReconciliationLog(ctx context.Context) (reconcile.Log, error) {
+	return queryAgent(ctx, a.server, func(agent *control.Agent) reconcile.Log {
+		log, site := a.getReconciliationLog(), agent.GetStatus()
+		log.MayLackDismissals, log.UnmergedReason = reconcile.MayLackDismissals(agent.GetState(), site), adminclient.DescribeMissingEntries(site)
+		return log
 	})
-	return log, err
 }
 
 func convertLogError(err error) error {
@@ -47,6 +48,15 @@ func convertLogError(err error) error {
 
 func (a adminService) ListLostTransactions(ctx context.Context, request *pb.ListLostTransactionsRequest) (*pb.ListLostTransactionsResponse, error) {
 	response, err := a.getReconciliationLog().List(ctx, request)
+	return response, convertLogError(err)
+}
+
+func (a adminService) FindLostTransactions(ctx context.Context, request *pb.FindLostTransactionsRequest) (*pb.FindLostTransactionsResponse, error) {
+	log, err := a.getWritableReconciliationLog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response, err := log.Find(ctx, request)
 	return response, convertLogError(err)
 }
 
@@ -68,7 +78,7 @@ func (a adminService) SettleLostTransactions(ctx context.Context, request *pb.Se
 		return nil, err
 	}
 	response, err := log.Settle(ctx, request)
-	if err == nil && request.State == pb.LostTransaction_DISMISSED {
+	if err == nil && request.State == pb.LostTransaction_DISMISSED && !request.DryRun {
 		err = a.waitForStandby(ctx, before.Timeline)
 	}
 	return response, convertLogError(err)

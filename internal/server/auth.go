@@ -32,6 +32,7 @@ var methodRoles = []struct {
 	{"/plimsoll.v1.Feed/", security.RoleRead},
 	{pb.Admin_GetStatus_FullMethodName, security.RoleMonitor},
 	{pb.Admin_RecordCommand_FullMethodName, security.RoleRead},
+	{pb.Admin_FindLostTransactions_FullMethodName, security.RoleRead},
 	{reflectionMethodPrefix, security.RoleMonitor},
 	{"/grpc.health.v1.Health/", noRole},
 }

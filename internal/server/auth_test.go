@@ -94,11 +94,14 @@ func checkGRPCRoles(t *testing.T, role security.Role, node *endpoint) {
 	check("GetStatus", security.RoleMonitor, err)
 	_, err = node.RecordCommand(ctx, &pb.RecordCommandRequest{Command: "export"})
 	check("RecordCommand", security.RoleRead, err)
+	_, err = node.FindLostTransactions(ctx, &pb.FindLostTransactionsRequest{})
+	check("FindLostTransactions", security.RoleRead, err)
 	if role == security.RoleAdmin {
 		return // These calls would change the site.
 	}
 	for _, method := range pb.Admin_ServiceDesc.Methods {
-		if name := "/plimsoll.v1.Admin/" + method.MethodName; name != pb.Admin_GetStatus_FullMethodName && name != pb.Admin_RecordCommand_FullMethodName {
+		if name := "/plimsoll.v1.Admin/" + method.MethodName; name != pb.Admin_GetStatus_FullMethodName && name != pb.Admin_RecordCommand_FullMethodName &&
+			name != pb.Admin_FindLostTransactions_FullMethodName {
 			check(name, security.RoleAdmin, node.Invoke(ctx, name, &pb.GetStatusRequest{}, &pb.GetStatusRequest{}))
 		}
 	}

@@ -22,4 +22,6 @@ const (
 	MergeStallTimeout = 15 * time.Second
 	// DismissalConfirmationTimeout is how long a dismissal or a purge waits for the standby.
 	DismissalConfirmationTimeout = 15 * time.Second
+	// LookupPageTimeout bounds one request of a search by transaction ID, so that a client leaves a silent node.
+	LookupPageTimeout = 15 * time.Second
 )

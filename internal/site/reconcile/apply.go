@@ -21,13 +21,18 @@ func findConflict(mutation *pb.Mutation, state keyState) error {
 	if isPresent && mutation.Kind == pb.Mutation_ADD || !isPresent && mutation.Kind == pb.Mutation_DELETE {
 		return nil
 	}
+	return describeChange(mutation.Key, state)
+}
+
+// describeChange returns an error if a client may have written or deleted key since the fork.
+func describeChange(key []byte, state keyState) error {
 	switch state.getChange() {
 	case keyWritten:
-		return fmt.Errorf("key %q has changed since the fork", mutation.Key)
+		return fmt.Errorf("key %q has changed since the fork", key)
 	case keyDeleted:
-		return fmt.Errorf("key %q has been deleted since the fork", mutation.Key)
+		return fmt.Errorf("key %q has been deleted since the fork", key)
 	case keyPossiblyDeleted:
-		return fmt.Errorf("key %q is absent, and the record of deletions does not reach back to the fork", mutation.Key)
+		return fmt.Errorf("key %q is absent, and the record of deletions does not reach back to the fork", key)
 	default:
 		return nil
 	}
@@ -35,7 +40,7 @@ func findConflict(mutation *pb.Mutation, state keyState) error {
 
 // mayOverwrite reports whether request permits entry in spite of any conflict.
 func mayOverwrite(entry *pb.LostTransaction, request *pb.SettleLostTransactionsRequest) bool {
-	return request.Overwrite || request.OverwriteUnconditional && entry.Conditional != nil && !*entry.Conditional
+	return request.Overwrite || request.OverwriteUnconditional && isIdempotent(entry)
 }
 
 // explainConflict returns the refusal of entry for conflict.
@@ -46,9 +51,38 @@ func explainConflict(conflict error, entry *pb.LostTransaction) error {
 		return fmt.Errorf("%w, and the transaction may have had %s", conflict, advice)
 	case *entry.Conditional:
 		return fmt.Errorf("%w, and the transaction had %s", conflict, advice)
+	case !isIdempotent(entry):
+		return fmt.Errorf("%w, and the transaction had adds, so its client may have repeated it; dismiss it, or pass its ID with --overwrite", conflict)
 	default:
 		return fmt.Errorf("%w; pass --overwrite to undo that", conflict)
 	}
+}
+
+// checkKeys returns why states, which has one element per mutation, forbids request to apply entry, or nil.
+func checkKeys(entry *pb.LostTransaction, states []keyState, request *pb.SettleLostTransactionsRequest) error {
+	// The other refusals take more than an ID to override, so they come first.
+	var reviewErr error
+	ignoresConflicts := mayOverwrite(entry, request)
+	for index, mutation := range entry.Mutations {
+		state := states[index]
+		if err := checkOrder(mutation, getPosition(entry), state.receipt); err != nil {
+			return err
+		}
+		if entry.FromJob && isAdd(mutation) && !request.Overwrite {
+			// The job may be repeated after the apply.
+			return fmt.Errorf("the entry is a step of a job that adds to key %q, and does so again when it is repeated; dismiss it, or pass its ID with --overwrite", mutation.Key)
+		}
+		if ignoresConflicts {
+			continue
+		}
+		if conflict := findConflict(mutation, state); conflict != nil {
+			return explainConflict(conflict, entry)
+		}
+		if requiresUnaffected(request) && reviewErr == nil {
+			reviewErr = checkKeyUnaffected(entry, mutation, state)
+		}
+	}
+	return reviewErr
 }
 
 // planApply adds entry's mutations to commit, with their receipts and with
@@ -56,29 +90,24 @@ func explainConflict(conflict error, entry *pb.LostTransaction) error {
 // If isContended is set, only a write that would cause a refusal fails them, so clients cannot starve
 // the apply. The receipts then lack client versions, which recordClientVersions supplies.
 func planApply(commit *pb.CommitRequest, entry *pb.LostTransaction, states []keyState, request *pb.SettleLostTransactionsRequest, isContended bool) error {
+	if err := checkKeys(entry, states, request); err != nil {
+		return err
+	}
 	ignoresConflicts := mayOverwrite(entry, request)
+	needsUnchangedKeys := requiresUnaffected(request) && !ignoresConflicts
 	commit.Mutations = append(commit.Mutations, entry.Mutations...)
 	for index, mutation := range entry.Mutations {
 		state := states[index]
-		if err := checkOrder(mutation, getPosition(entry), state.receipt); err != nil {
-			return err
-		}
-		if entry.FromJob && mutation.Kind == pb.Mutation_ADD && !request.Overwrite {
-			// A repeated Put shows as a conflict, but a repeated Add does not.
-			return fmt.Errorf("the entry is a step of a job that adds to key %q, and does so again when it is repeated; dismiss it, or pass its ID with --overwrite", mutation.Key)
-		}
-		if conflict := findConflict(mutation, state); conflict != nil && !ignoresConflicts {
-			return explainConflict(conflict, entry)
-		}
 		// Once a key has changed for every entry, further writes by clients do not matter.
 		clientVersion, isKnown := state.getRecordableVersion()
-		isVersionExact := isKnown && clientVersion <= state.highestFork && (!isContended || !ignoresConflicts && mutation.Kind != pb.Mutation_ADD)
+		isRefusedAfterWrite := needsUnchangedKeys || !ignoresConflicts && !isAdd(mutation)
+		isVersionExact := isKnown && clientVersion <= state.highestFork && (!isContended || isRefusedAfterWrite)
 		receipt := storedReceipt{state.receipt.CloneVT(), state.receipt.rowVersion}
 		receipt.ClientVersion, receipt.ClientVersionUnknown, receipt.ApplyVersion = clientVersion, !isVersionExact, nil
 		receipt.raisePosition(mutation.Kind, getPosition(entry))
 		receipt.addToCommit(commit, kv.AppendReceiptKey(nil, mutation.Key))
 		switch {
-		case isVersionExact:
+		case isVersionExact || needsUnchangedKeys:
 			requireUnchangedKey(commit, mutation.Key, state)
 		case !ignoresConflicts:
 			requireNoNewConflict(commit, mutation, state)

@@ -8,36 +8,60 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
-// Blockers keeps the commit order of each key during a pass over the log. It remembers the writes
-// of the entries that stay pending, by which later entries must not pass. The zero value is not usable: use Blockers{}.
-type Blockers map[blockedWrite]string
-
-// blockedWrite holds a hash, so that memory does not depend on the length of the keys.
-type blockedWrite struct {
-	keyHash uint64
-	isAdd   bool
+// Blockers remembers, during a pass over the log in commit order, the entries that keep later ones
+// on their keys from being applied. It holds hashes, so its memory does not depend on the length of the keys.
+type Blockers struct {
+	// replacements and adds name the first pending entry that puts or deletes a key, and the first that adds to it.
+	replacements, adds map[uint64]*entryID
+	// settled is nil unless the pass applies only unaffected entries.
+	settled *settledWrites
 }
 
-// Add records that entry stays pending.
-func (b Blockers) Add(entry *pb.LostTransaction) {
+// NewBlockers returns the empty Blockers of a pass that applies entries as request does.
+func NewBlockers(request *pb.SettleLostTransactionsRequest) *Blockers {
+	b := &Blockers{replacements: map[uint64]*entryID{}, adds: map[uint64]*entryID{}}
+	if requiresUnaffected(request) {
+		b.settled = &settledWrites{request: request}
+	}
+	return b
+}
+
+// Add records that entry has state after the pass.
+func (b *Blockers) Add(entry *pb.LostTransaction, state pb.LostTransaction_State) {
+	if state != pb.LostTransaction_PENDING {
+		if b.settled != nil {
+			b.settled.addEntry(entry, state)
+		}
+		return
+	}
+	id, _ := parseEntryID(entry.Id) // The log has formatted it.
 	for _, mutation := range entry.Mutations {
-		if write := (blockedWrite{xxhash.Sum64(mutation.Key), mutation.Kind == pb.Mutation_ADD}); b[write] == "" {
-			b[write] = entry.Id
+		writers := b.replacements
+		if isAdd(mutation) {
+			writers = b.adds
+		}
+		if keyHash := xxhash.Sum64(mutation.Key); writers[keyHash] == nil {
+			writers[keyHash] = &id
 		}
 	}
 }
 
-// Check returns an error if entry writes a key that an added entry writes, unless both writes are Adds.
-func (b Blockers) Check(entry *pb.LostTransaction) error {
+// Check returns an error if an added entry blocks entry. Adds commute, so a reviewed one may overtake another.
+func (b *Blockers) Check(entry *pb.LostTransaction) error {
 	for _, mutation := range entry.Mutations {
 		keyHash := xxhash.Sum64(mutation.Key)
-		id := b[blockedWrite{keyHash, false}]
-		if id == "" && mutation.Kind != pb.Mutation_ADD {
-			id = b[blockedWrite{keyHash, true}]
+		id := b.replacements[keyHash]
+		if mayOvertakeAdd := isAdd(mutation) && b.settled == nil; id == nil && !mayOvertakeAdd {
+			id = b.adds[keyHash]
 		}
-		if id != "" {
-			return fmt.Errorf("the earlier entry %s also writes key %q and is pending; apply or dismiss it first", id, mutation.Key)
+		if id != nil {
+			return fmt.Errorf("the earlier entry %v also writes key %q and is pending; apply or dismiss it first", *id, mutation.Key)
 		}
 	}
-	return nil
+	if b.settled == nil {
+		return nil
+	}
+	return b.settled.checkEntry(entry)
 }
+
+func isAdd(mutation *pb.Mutation) bool { return mutation.Kind == pb.Mutation_ADD }

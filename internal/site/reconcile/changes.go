@@ -42,6 +42,8 @@ func summarizeRow(value *pb.Value) rowSummary {
 // keyState is the current state of a key that an entry writes.
 type keyState struct {
 	row, tombstone rowSummary
+	// addend is the result of parseAddend for the row.
+	addend *int64
 	// receipt tells the writes of entries from those of clients, because each apply gives it the key's version.
 	receipt storedReceipt
 	// forkReceipt is the receipt of deployment version 2 for the entry's fork. It has
@@ -115,7 +117,7 @@ func (log Log) readKeyStates(ctx context.Context, entries ...*pb.LostTransaction
 		case 2:
 			state.forkReceipt = summary
 		default:
-			state.row = summary
+			state.row, state.addend = summary, parseAddend(value.Value, value.Version != 0)
 		}
 		return nil
 	})

@@ -59,7 +59,7 @@ func TestApplyRefusesToRecreateDeletedKeys(t *testing.T) {
 	c.runCommand("local", "link", "--cut")
 	// Each is one entry. Only the first four keys are deleted after the fork.
 	lostWrites := []string{"put updated lost", "put inserted lost", "add counter 5", "delete deleted-twice", "put deleted-before lost", "put untouched lost"}
-	const refusedCount, deletedCount = 3, 4
+	const deletedCount = 4
 	for _, write := range lostWrites {
 		c.runCommand("txn", write)
 	}
@@ -98,8 +98,8 @@ func TestApplyRefusesToRecreateDeletedKeys(t *testing.T) {
 		}
 	}
 	_, err := localclustertest.RunCommand(t, "--dir", c.Directory(), "reconcile", "apply", "--all")
-	if err == nil || strings.Count(err.Error(), "has been deleted since the fork") != refusedCount {
-		t.Fatalf("apply returned %v, expected %d refusals that name a deletion", err, refusedCount)
+	if err == nil || strings.Count(err.Error(), "has been deleted since the fork") != deletedCount {
+		t.Fatalf("apply returned %v, expected %d refusals that name a deletion", err, deletedCount)
 	}
 	c.requireKeys("deleted-before", "padding", "untouched")
 	c.runCommand("reconcile", "apply", "--overwrite", entries[0].Id)

@@ -27,6 +27,8 @@ type Log struct {
 	GetTimelines func(context.Context) ([]*wire.Timeline, error)
 	// MayLackDismissals means that the other site may hold dismissals that the latest failover has lost.
 	MayLackDismissals bool
+	// UnmergedReason says why the log may lack lost commits that this site or its standby holds, or is empty.
+	UnmergedReason string
 	// Gate has the deployment version.
 	Gate *version.Gate
 	// Scheduler, unless it is nil, replaces goroutines and the real clock.
@@ -34,6 +36,14 @@ type Log struct {
 
 	// priority, unless it is nil, gives all commits the age of the first one, so that a retry eventually wins its lock conflicts.
 	priority *uint64
+}
+
+// getIncompleteReason returns why entries may still be added to the log, or "".
+func (log Log) getIncompleteReason() string {
+	if log.UnmergedReason == "" && log.MayLackDismissals {
+		return "the old primary has not rejoined, so its lost commits are not in the log yet"
+	}
+	return log.UnmergedReason
 }
 
 // InvalidRequestError reports a request that is malformed or too large.
@@ -57,7 +67,7 @@ func (log Log) List(ctx context.Context, request *pb.ListLostTransactionsRequest
 		response.Next = entries[len(entries)-1].Id
 	}
 	response.Transactions = slices.DeleteFunc(entries, func(entry *pb.LostTransaction) bool {
-		return entry.Purged || request.PendingOnly && entry.State != pb.LostTransaction_PENDING
+		return entry.Purged && !request.IncludePurged || request.PendingOnly && entry.State != pb.LostTransaction_PENDING
 	})
 	if request.OmitValues {
 		for _, entry := range response.Transactions {
@@ -108,7 +118,7 @@ func (log Log) Summarize(ctx context.Context) (*pb.LostTransactionSummary, error
 
 // countEntries also passes each entry to visit, even a purged one.
 func (log Log) countEntries(ctx context.Context, visit func(*pb.LostTransaction)) (*pb.LostTransactionSummary, error) {
-	summary := &pb.LostTransactionSummary{}
+	summary := &pb.LostTransactionSummary{IncompleteReason: log.getIncompleteReason()}
 	var previous *pb.LostTransaction
 	err := log.scanEntries(ctx, KeyRange(), func(page []*pb.LostTransaction) error {
 		for _, entry := range page {

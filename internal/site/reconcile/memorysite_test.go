@@ -88,7 +88,7 @@ func (s *memorySite) scanRows(keys kv.Range) *pb.ScanResponse {
 			response.NextKey = []byte(key)
 			break
 		}
-		response.Rows = append(response.Rows, &pb.Row{Key: []byte(key), Value: s.rows[key].Value})
+		response.Rows = append(response.Rows, &pb.Row{Key: []byte(key), Value: s.rows[key].Value, Version: s.rows[key].Version})
 	}
 	return response
 }

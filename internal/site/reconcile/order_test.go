@@ -87,17 +87,22 @@ func TestOverwriteOfAllSkipsConditionalEntriesAndTheirSuccessors(t *testing.T) {
 	c.runScript("put note new; add total 50")
 	entries := c.listEntries()
 
-	c.requireFailure([]string{"5 entries were not applied", entries[6].Id + `: key "total" has changed`}, "reconcile", "apply", "--all")
-	c.requireValues(map[string]string{"note": "new", "total": "51"})
+	c.requireFailure([]string{"7 entries were not applied", entries[5].Id + `: key "total" has changed`}, "reconcile", "apply", "--all")
+	c.requireValues(map[string]string{"balance": "100", "note": "new", "total": "50"})
 	c.requireFailure([]string{
-		"3 entries were not applied", entries[0].Id + `: key "invoice" has changed since the fork, and the transaction had conditions`,
+		"6 entries were not applied", entries[0].Id + `: key "invoice" has changed since the fork, and the transaction had conditions`,
 		entries[1].Id + ": the earlier entry " + entries[0].Id, entries[2].Id + ": the earlier entry " + entries[1].Id,
+		entries[3].Id + ": the earlier entry " + entries[0].Id, entries[6].Id + ": the earlier entry " + entries[5].Id,
 	}, "reconcile", "apply", "--all", "--overwrite")
-	c.requireValues(map[string]string{"balance": "101", "invoice": "due", "note": "lost", "total": "0"})
+	c.requireValues(map[string]string{"balance": "100", "invoice": "due", "note": "lost", "total": "50"})
+
+	c.runCommand("reconcile", "apply", entries[3].Id, entries[5].Id)
+	c.requireFailure([]string{"4 entries were not applied", entries[6].Id + `: key "total" has changed`}, "reconcile", "apply", "--all")
+	c.requireValues(map[string]string{"balance": "101", "total": "51"})
 
 	c.runCommand("reconcile", "dismiss", entries[0].Id)
 	c.runCommand("reconcile", "apply", "--all", "--overwrite")
-	c.requireValues(map[string]string{"balance": "101", "invoice": "paid", "receipt": "second"})
+	c.requireValues(map[string]string{"balance": "101", "invoice": "paid", "receipt": "second", "total": "0"})
 }
 
 func TestSkippedEntryBlocksItsKeyOnLaterPages(t *testing.T) {

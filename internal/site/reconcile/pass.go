@@ -18,7 +18,8 @@ import (
 // settleConcurrency bounds the entries of a batch, and those that it overtakes.
 const settleConcurrency = 128
 
-var errNoSuchEntry = errors.New("the reconciliation log has no such entry")
+// ErrNoSuchEntry is the refusal of an unknown ID.
+var ErrNoSuchEntry = errors.New("the reconciliation log has no such entry")
 
 // Settle applies or dismisses entries. Each succeeds or fails on its own, but an unknown outcome fails the request.
 func (log Log) Settle(ctx context.Context, request *pb.SettleLostTransactionsRequest) (*pb.SettleLostTransactionsResponse, error) {
@@ -28,11 +29,14 @@ func (log Log) Settle(ctx context.Context, request *pb.SettleLostTransactionsReq
 	if len(request.Ids) > MaxPageSize {
 		return nil, InvalidRequestError{fmt.Errorf("the request has %d IDs, and the limit is %d", len(request.Ids), MaxPageSize)}
 	}
+	if request.OnlyUnaffected && request.Overwrite {
+		return nil, InvalidRequestError{errors.New("only_unaffected excludes overwrite")}
+	}
 	unchecked, err := getRangeAfter(request.CheckedUpTo)
 	if err != nil {
 		return nil, err
 	}
-	pass := &settlePass{log: log, request: request, blockers: Blockers{}}
+	pass := &settlePass{log: log, request: request, blockers: NewBlockers(request), previewedValues: previewedValues{}}
 	if pass.isApplying() && log.MayLackDismissals && !request.Overwrite {
 		timelines, err := log.GetTimelines(ctx)
 		if err != nil {
@@ -67,9 +71,12 @@ type settlePass struct {
 	log     Log
 	request *pb.SettleLostTransactionsRequest
 	// results is parallel to request.Ids, and resultIndexes maps an entry's ID to its element.
-	results       []error
-	resultIndexes map[string]int
-	blockers      Blockers
+	results         []error
+	resultIndexes   map[string]int
+	blockers        *Blockers
+	previewedValues previewedValues
+	// needsAppliedEntries is false if all entries are of one timeline. Those that are applied then block nothing, and take no memory.
+	needsAppliedEntries bool
 	// decidedCopies maps the ID of an undecided entry that has not been joined to the entry of its commit.
 	decidedCopies map[string]entryID
 	// unconfirmedFork is the fork that may have lost dismissals of the entries of lower forks, or zero.
@@ -77,6 +84,11 @@ type settlePass struct {
 }
 
 func (p *settlePass) isApplying() bool { return p.request.State == pb.LostTransaction_APPLIED }
+
+func (p *settlePass) isSelected(entry *pb.LostTransaction) bool {
+	_, isSelected := p.resultIndexes[entry.Id]
+	return isSelected
+}
 
 // selectEntries returns the key prefixes of the valid IDs of the request.
 func (p *settlePass) selectEntries() (prefixes [][]byte) {
@@ -87,7 +99,7 @@ func (p *settlePass) selectEntries() (prefixes [][]byte) {
 			err = errors.New("the request names the entry twice")
 		}
 		if p.results[index] = err; err == nil {
-			p.results[index], p.resultIndexes[id.String()], prefixes = errNoSuchEntry, index, append(prefixes, id.getPrefix())
+			p.results[index], p.resultIndexes[id.String()], prefixes = ErrNoSuchEntry, index, append(prefixes, id.getPrefix())
 		}
 	}
 	return prefixes
@@ -102,12 +114,14 @@ func (p *settlePass) applyInOrder(ctx context.Context, keys kv.Range) error {
 	var index OrderIndex
 	finder := newSplitFinder()
 	var firstPending, lastApplied, lastSelected position
+	timelines := map[uint64]bool{}
 	err := p.log.scanEntries(ctx, indexed, func(page []*pb.LostTransaction) error {
 		index.AddPage(page)
 		for _, entry := range page {
 			finder.addEntry(entry)
+			timelines[entry.Timeline] = true
 			current := getPosition(entry)
-			if _, isSelected := p.resultIndexes[entry.Id]; isSelected && lastSelected.isBefore(current) {
+			if p.isSelected(entry) && lastSelected.isBefore(current) {
 				lastSelected = current
 			}
 			if entry.State == pb.LostTransaction_PENDING && (firstPending == position{} || current.isBefore(firstPending)) {
@@ -119,11 +133,12 @@ func (p *settlePass) applyInOrder(ctx context.Context, keys kv.Range) error {
 		}
 		return nil
 	})
-	p.decidedCopies = map[string]entryID{}
+	p.decidedCopies, p.needsAppliedEntries = map[string]entryID{}, len(timelines) > 1 || len(index.Groups) > 1
 	for _, split := range finder.decided {
 		p.decidedCopies[split.source.String()] = split.target
 	}
-	if err == nil && p.request.CheckedUpTo == "" && firstPending != (position{}) && firstPending.isBefore(lastApplied) {
+	isOvertaken := firstPending != (position{}) && firstPending.isBefore(lastApplied)
+	if err == nil && p.request.CheckedUpTo == "" && isOvertaken && !p.request.DryRun {
 		err = p.recordMissingPositions(ctx, index.Groups)
 	}
 	for _, group := range index.Groups {
@@ -142,11 +157,11 @@ func (p *settlePass) applyInOrder(ctx context.Context, keys kv.Range) error {
 // recordMissingPositions makes the receipts name each applied entry that has overtaken a pending one. They
 // may not if a release before deployment version 3 has applied it, or if it is from a backup. groups cover the whole log.
 func (p *settlePass) recordMissingPositions(ctx context.Context, groups []OrderGroup) error {
-	pending := Blockers{}
+	pending := NewBlockers(nil)
 	visit := func(ctx context.Context, entries []*pb.LostTransaction) error {
 		for _, entry := range entries {
 			if entry.State == pb.LostTransaction_PENDING {
-				pending.Add(entry)
+				pending.Add(entry, entry.State)
 			} else if entry.State == pb.LostTransaction_APPLIED && pending.Check(entry) != nil {
 				if err := p.log.recordPosition(ctx, entry); err != nil {
 					return fmt.Errorf("record the position of the applied entry %s: %w", entry.Id, err)
@@ -180,7 +195,7 @@ func (p *settlePass) scanGroup(ctx context.Context, keys kv.Range, group int64, 
 // findDeferredEnd returns the key up to which entries can precede one that is still to be applied, or nil.
 func (p *settlePass) findDeferredEnd(sorter Sorter) []byte {
 	for _, entry := range slices.Backward(sorter.deferred) {
-		if _, isSelected := p.resultIndexes[entry.Id]; isSelected {
+		if p.isSelected(entry) {
 			return entryID{timestamp: kv.Timestamp(entry.CommitTimestamp) + 1}.getPrefix()
 		}
 	}
@@ -188,6 +203,9 @@ func (p *settlePass) findDeferredEnd(sorter Sorter) []byte {
 }
 
 func (p *settlePass) settleEntries(ctx context.Context, entries []*pb.LostTransaction) error {
+	if p.request.DryRun {
+		return p.previewEntries(ctx, entries)
+	}
 	for len(entries) > 0 {
 		var batch []*pb.LostTransaction
 		batch, entries = p.selectBatch(entries)
@@ -198,9 +216,10 @@ func (p *settlePass) settleEntries(ctx context.Context, entries []*pb.LostTransa
 	return nil
 }
 
-func (p *settlePass) skipEntry(entry *pb.LostTransaction) {
-	if p.isApplying() && entry.State == pb.LostTransaction_PENDING {
-		p.blockers.Add(entry)
+// recordState takes the state in which the pass leaves entry.
+func (p *settlePass) recordState(entry *pb.LostTransaction, state pb.LostTransaction_State) {
+	if p.isApplying() && (state != pb.LostTransaction_APPLIED || p.needsAppliedEntries) {
+		p.blockers.Add(entry, state)
 	}
 }
 
@@ -215,18 +234,19 @@ func (p *settlePass) selectBatch(entries []*pb.LostTransaction) (batch, waiting 
 	}
 	for ; len(entries) > 0 && max(len(batch), len(waiting)) < settleConcurrency; entries = entries[1:] {
 		entry := entries[0]
-		isWaiting := p.isApplying() && entry.State == pb.LostTransaction_PENDING && slices.ContainsFunc(entry.Mutations, isBlocked)
+		// A settled entry waits too, or it would count as earlier than those that wait.
+		isWaiting := p.isApplying() && slices.ContainsFunc(entry.Mutations, isBlocked)
 		switch {
 		case isWaiting:
 			waiting = append(waiting, entry)
 		case p.admitEntry(entry):
 			batch = append(batch, entry)
 		default:
-			p.skipEntry(entry)
+			p.recordState(entry, entry.State)
 			continue
 		}
 		for _, mutation := range entry.Mutations {
-			mayOvertake[string(mutation.Key)] = isWaiting && isCommutative(mutation) && !isBlocked(mutation)
+			mayOvertake[string(mutation.Key)] = isWaiting && isCommutative(mutation) && !isBlocked(mutation) && !requiresUnaffected(p.request)
 		}
 	}
 	return batch, append(waiting, entries...)
@@ -239,6 +259,9 @@ func (p *settlePass) admitEntry(entry *pb.LostTransaction) bool {
 		return false
 	}
 	p.results[index] = cmp.Or(checkEntry(entry, p.request.State), p.checkDecidedCopy(entry), p.checkLostDismissal(entry), p.blockers.Check(entry))
+	if p.results[index] == nil && p.isApplying() && requiresUnaffected(p.request) {
+		p.results[index] = p.log.checkReads(entry)
+	}
 	return p.results[index] == nil
 }
 
@@ -277,9 +300,13 @@ func (p *settlePass) settleBatch(ctx context.Context, batch []*pb.LostTransactio
 		if _, isUnknown := errors.AsType[unknownOutcomeError](err); isUnknown {
 			return fmt.Errorf("entry %s may have been %s: %w", entry.Id, strings.ToLower(p.request.State.String()), err)
 		}
-		if err != nil && !errors.Is(err, errSettledConcurrently) {
-			p.skipEntry(entry)
+		state := pb.LostTransaction_PENDING
+		if concurrent, isSettled := errors.AsType[settledConcurrentlyError](err); isSettled {
+			state = concurrent.state
+		} else if err == nil {
+			state = p.request.State
 		}
+		p.recordState(entry, state)
 	}
 	return nil
 }

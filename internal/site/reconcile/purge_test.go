@@ -46,7 +46,8 @@ func TestPurgeRemovesDataOfSettledEntriesAndKeepsThemSettled(t *testing.T) {
 	// A second merge of the lost commits writes the same rows.
 	_, err := c.connect().RestoreLostTransactions(t.Context(), &pb.RestoreLostTransactionsRequest{Rows: originalRows})
 	c.require(err)
-	c.runCommand("reconcile", "apply", "--all")
+	refusals := []string{"2 entries were not applied", ids[0] + ": the entry is already applied", ids[2] + ": the entry is already dismissed"}
+	c.requireFailure(refusals, append([]string{"reconcile", "apply"}, ids...)...)
 	c.requireBalance(transferCount - 1)
 	requirePurge("Purged", 0)
 }

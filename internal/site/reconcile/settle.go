@@ -31,7 +31,12 @@ const (
 	maxPlanAttempts = 8
 )
 
-var errSettledConcurrently = errors.New("the entry has just been applied or dismissed by another request")
+// settledConcurrentlyError has the state that another request has given an entry, or PENDING if that is unknown.
+type settledConcurrentlyError struct{ state pb.LostTransaction_State }
+
+func (settledConcurrentlyError) Error() string {
+	return "the entry has just been applied or dismissed by another request"
+}
 
 // unknownOutcomeError reports a commit that may have succeeded.
 type unknownOutcomeError struct{ cause error }
@@ -68,7 +73,7 @@ func (log Log) settleEntry(ctx context.Context, entry *pb.LostTransaction, reque
 		case failure.GetCode() != pb.Error_CONDITION_FAILED:
 			return err
 		case KeyRange().Contains(failure.Key):
-			return errSettledConcurrently
+			return cmp.Or[error](log.requireNoMark(ctx, failure.Key), settledConcurrentlyError{pb.LostTransaction_PENDING})
 		case isReceiptOfEntry(failure.Key, entry):
 			// Another request has applied an entry, which happens once per entry.
 		case attempt == maxPlanAttempts:
@@ -163,8 +168,8 @@ func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, 
 
 func (log Log) requireNoMark(ctx context.Context, mark []byte) error {
 	return log.readRows(ctx, nil, [][]byte{mark}, func(_ int, value *pb.Value) error {
-		if value.Version != 0 {
-			return errSettledConcurrently
+		if len(value.Value) > 0 {
+			return settledConcurrentlyError{pb.LostTransaction_State(value.Value[0])}
 		}
 		return nil
 	})

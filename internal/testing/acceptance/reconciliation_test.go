@@ -44,10 +44,9 @@ func (r *run) applyRemainingEntries() {
 func (r *run) checkGuardedEntriesWereSkipped(before []exportedEntry) {
 	isGuarded := map[string]bool{}
 	for _, entry := range before {
-		isGuarded[entry.ID] = (entry.Conditional == nil || *entry.Conditional) &&
-			slices.ContainsFunc(entry.Mutations, func(mutation exportedMutation) bool {
-				return mutation.ChangedSinceFork && mutation.Operation == history.Put
-			})
+		isAdd := func(mutation exportedMutation) bool { return mutation.Operation == history.Add }
+		isGuarded[entry.ID] = (entry.Conditional == nil || *entry.Conditional || slices.ContainsFunc(entry.Mutations, isAdd)) &&
+			slices.ContainsFunc(entry.Mutations, func(mutation exportedMutation) bool { return mutation.ChangedSinceFork })
 	}
 	guardedCount := 0
 	for _, entry := range r.exportEntries() {
@@ -55,10 +54,10 @@ func (r *run) checkGuardedEntriesWereSkipped(before []exportedEntry) {
 			continue
 		}
 		if guardedCount++; entry.State != "pending" {
-			r.t.Errorf("apply --all --overwrite has applied the conflicting entry %s, which had conditions or reads", entry.ID)
+			r.t.Errorf("apply --all --overwrite has applied the conflicting entry %s, which had adds, conditions or reads", entry.ID)
 		}
 	}
-	r.logStep("%d conflicting entries had conditions or reads", guardedCount)
+	r.logStep("%d conflicting entries had adds, conditions or reads", guardedCount)
 }
 
 // checkApplyOrder requires that the entries of each key were applied in commit order, unless both writes are Adds.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,7 +90,10 @@ func (i *instance) openReconciliationLog() reconcile.Log {
 // applyEntries is a last phase in which two operators run `reconcile apply --all` at once amid faults, and one repeats it afterwards.
 func (s *simulation) applyEntries(p *process, before finalState) {
 	c := &client{sim: s, process: p, knowsMembers: true, primarySite: s.waitForRoles(p)}
-	request := &pb.SettleLostTransactionsRequest{State: pb.LostTransaction_APPLIED, OverwriteUnconditional: s.drawChance(0.5)}
+	request := &pb.SettleLostTransactionsRequest{State: pb.LostTransaction_APPLIED}
+	// The remaining runs name the entries by their IDs.
+	flags := drawElement(s, "--all", "--all --overwrite", "")
+	request.OnlyUnaffected, request.OverwriteUnconditional = flags != "", flags == "--all --overwrite"
 	for _, entry := range s.decodeEntries(before) {
 		request.Ids = append(request.Ids, entry.Id)
 	}
@@ -138,6 +142,8 @@ func (s *simulation) checkAppliedRows(before, after finalState) {
 	}
 }
 
+func isAdd(mutation *pb.Mutation) bool { return mutation.Kind == pb.Mutation_ADD }
+
 // checkEntryStates fails if an entry was applied that had to be skipped. It returns an error if one is pending without a reason.
 func (s *simulation) checkEntryStates(after finalState, request *pb.SettleLostTransactionsRequest) (err error) {
 	isChanged := map[string]bool{}
@@ -151,20 +157,27 @@ func (s *simulation) checkEntryStates(after finalState, request *pb.SettleLostTr
 	var skipped []*pb.Mutation
 	isBlocked := func(mutation *pb.Mutation) bool {
 		return slices.ContainsFunc(skipped, func(earlier *pb.Mutation) bool {
-			return bytes.Equal(earlier.Key, mutation.Key) && (earlier.Kind != pb.Mutation_ADD || mutation.Kind != pb.Mutation_ADD)
+			return bytes.Equal(earlier.Key, mutation.Key) && (request.OnlyUnaffected || !isAdd(earlier) || !isAdd(mutation))
 		})
 	}
 	overwritesChange := func(mutation *pb.Mutation) bool {
-		return mutation.Kind == pb.Mutation_PUT && isChanged[string(mutation.Key)]
+		return (request.OnlyUnaffected || mutation.Kind == pb.Mutation_PUT) && isChanged[string(mutation.Key)]
 	}
+	// firstTimelines has the timeline of the first applied entry that writes a key.
+	firstTimelines := map[string]uint64{}
 	mayBeRefused := func(mutation *pb.Mutation) bool {
 		return isBlocked(mutation) || isChanged[string(mutation.Key)] || mutation.Minimum != nil
 	}
 	for _, entry := range s.decodeEntries(after) {
-		mayOverwrite := request.OverwriteUnconditional && !entry.GetConditional()
+		isIdempotent := !entry.GetConditional() && !slices.ContainsFunc(entry.Mutations, isAdd)
+		mayOverwrite := request.OverwriteUnconditional && isIdempotent
+		hasUnknownReads := request.OnlyUnaffected && entry.GetConditional() && !entry.ReadsOnlyWrittenKeys
+		mayRepeatEntry := request.OnlyUnaffected && slices.ContainsFunc(entry.Mutations, func(mutation *pb.Mutation) bool {
+			return cmp.Or(firstTimelines[string(mutation.Key)], entry.Timeline) != entry.Timeline
+		})
 		switch {
 		case entry.State == pb.LostTransaction_PENDING:
-			if entry.Complete && !slices.ContainsFunc(entry.Mutations, mayBeRefused) {
+			if entry.Complete && !hasUnknownReads && !mayRepeatEntry && !slices.ContainsFunc(entry.Mutations, mayBeRefused) {
 				err = fmt.Errorf("the entry {%v} is pending, although no client has changed its keys", entry)
 			}
 			skipped = append(skipped, entry.Mutations...)
@@ -172,8 +185,13 @@ func (s *simulation) checkEntryStates(after finalState, request *pb.SettleLostTr
 		case !entry.Complete || slices.ContainsFunc(entry.Mutations, isBlocked):
 			s.fail("P8 apply", "the applied entry {%v} is incomplete, or follows a pending entry on one of its keys", entry)
 		case !mayOverwrite && slices.ContainsFunc(entry.Mutations, overwritesChange):
-			s.fail("P8 apply", "the entry {%v} has overwritten a client's write", entry)
+			s.fail("P8 apply", "the entry {%v} has overwritten or repeated a client's write", entry)
+		case hasUnknownReads || mayRepeatEntry && !isIdempotent:
+			s.fail("P8 apply", "the entry {%v} was applied, although it may be a repeat or its reads may not hold", entry)
 		default:
+			for _, mutation := range entry.Mutations {
+				firstTimelines[string(mutation.Key)] = cmp.Or(firstTimelines[string(mutation.Key)], entry.Timeline)
+			}
 			s.counts["applied entry"]++
 		}
 	}

@@ -1,0 +1,94 @@
+package reconcile_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
+)
+
+func writeIDFile(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "ids")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+func TestLookupByTransactionID(t *testing.T) {
+	t.Parallel()
+	c := startWithLostScripts(t, "put other 1", "if-absent order; put order open")
+	database, entry := localclustertest.OpenClient(t, c.Cluster), c.listEntries()[1]
+	id, unknownID := client.TransactionID(entry.TransactionId), client.TransactionID{1}
+	findEntry := func() client.LostTransaction {
+		lookup, err := database.FindLostTransactions(t.Context(), unknownID, id, id)
+		require.NoError(t, err)
+		require.Empty(t, lookup.IncompleteReason)
+		require.Len(t, lookup.Transactions, 1)
+		return lookup.Transactions[0]
+	}
+	require.Equal(t, client.LostTransaction{
+		EntryID: entry.Id, ID: id, State: client.LostPending, Complete: true, Time: time.UnixMilli(entry.CommitUnixMs),
+		Mutations: []client.Mutation{{Kind: client.MutationPut, Key: []byte("order"), Value: []byte("open")}},
+	}, findEntry())
+	require.Contains(t, c.runCommand("reconcile", "show", strings.ToUpper(id.String())), `"value":"open"`)
+	c.requireFailure([]string{"has no transaction " + unknownID.String()}, "reconcile", "show", entry.Id, unknownID.String())
+
+	c.runCommand("reconcile", "apply", "--all")
+	c.runCommand("reconcile", "purge")
+	require.Equal(t, client.LostTransaction{EntryID: entry.Id, ID: id, State: client.LostApplied, Purged: true}, findEntry())
+	require.Contains(t, c.runCommand("reconcile", "show", id.String()), `"purged":true`)
+}
+
+func TestReviewOfMoreEntriesThanOneRequestTakes(t *testing.T) {
+	t.Parallel()
+	const entryCount, accountCount, repeatedCount = reconcile.MaxPageSize + 2000, 3000, 50
+	const entriesPerAccount = entryCount / accountCount
+	c := startCluster(t, localcluster.Options{PrimaryNodeCount: 1, StandbyNodeCount: 1, ShardCount: 4, LagLimit: 5 * time.Minute})
+	c.runCommand("put", "base", "0")
+	c.runCommand("verify")
+	addToAccounts := func(commitCount int) {
+		database := localclustertest.OpenClient(t, c.Cluster)
+		var commits errgroup.Group
+		commits.SetLimit(256)
+		for index := range commitCount {
+			commits.Go(func() error {
+				var write client.OneShot
+				write.Add(fmt.Appendf(nil, "account/%d", index%accountCount), 1)
+				_, err := database.Commit(t.Context(), &write)
+				return err
+			})
+		}
+		require.NoError(t, commits.Wait())
+	}
+	c.loseCommits(localcluster.East, localcluster.West, func() { addToAccounts(entryCount) })
+	addToAccounts(repeatedCount)
+
+	const skippedCount = repeatedCount * entriesPerAccount
+	output, err := localclustertest.RunCommand(t, "--dir", c.Directory(), "reconcile", "apply", "--all", "--dry-run")
+	require.ErrorContains(t, err, fmt.Sprintf("%d entries would not be applied", skippedCount))
+	require.Equal(t, skippedCount+1, strings.Count(output, "\n"), "stdout has each skipped entry, and the count")
+	require.Contains(t, output, fmt.Sprintf("%d entries would be applied.", entryCount-skippedCount))
+	require.Contains(t, c.runCommand("reconcile", "apply", "--dry-run", "--ids-from", writeIDFile(t, output)), fmt.Sprint(skippedCount))
+
+	export := writeIDFile(t, c.runCommand("reconcile", "export"))
+	require.Contains(t, c.runCommand("reconcile", "apply", "--dry-run", "--ids-from", export), fmt.Sprint(entryCount))
+	const unknownID = "1-000000000048c3899bc8fb95ef8d68a7-0e957b78fb0910e4"
+	output, err = localclustertest.RunCommand(t, "--dir", c.Directory(), "reconcile", "apply", unknownID, "--ids-from", export, "--output", "json")
+	require.Error(t, err)
+	var result map[string]any
+	require.NoError(t, json.Unmarshal([]byte(output), &result))
+	require.Equal(t, map[string]any{
+		"settled_count": float64(entryCount), "failed_count": 1.0, "failures": []any{unknownID + ": the reconciliation log has no such entry"},
+	}, result)
+	c.requireValues(map[string]string{"account/0": fmt.Sprint(entriesPerAccount + 1), "account/2999": fmt.Sprint(entriesPerAccount)})
+}
