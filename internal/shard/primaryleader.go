@@ -54,6 +54,7 @@ type primaryLeader struct {
 	relayed       relayedReads
 
 	shipper         shipper
+	fetcher         recoveryFetcher
 	incarnation     *wire.Incarnation
 	restoreChecksum restoreChecksum
 }
@@ -73,6 +74,7 @@ func newPrimaryLeader(local *localShard, shared *resources, reads *readServer) *
 	l.transactions = transactionTable{localShard: local, timeline: l.timeline, locks: l.locks, waiters: &l.waiters}
 	l.validator = validator{store: local.store, locks: l.locks, at: kv.MaxTimestamp}
 	l.shipper = newShipper(local, &l.leader)
+	l.fetcher = recoveryFetcher{leader: &l.leader}
 	l.confirmations = confirmationQueue{localShard: local}
 	return l
 }
@@ -108,6 +110,8 @@ func (l *primaryLeader) receive(from kv.NodeID, message wire.Message) {
 		l.receiveLock(from, request)
 	case *wire.FetchLost:
 		l.fetchLost(from, request)
+	case *wire.RecoveryChanges:
+		l.fetcher.receiveChanges(from, request)
 	}
 }
 
@@ -117,6 +121,7 @@ func (l *primaryLeader) tick() {
 	l.advisory.tick()
 	l.lockWaits, l.grantWaits = l.expireLockWaits(l.lockWaits, l.endLockWait), l.expireLockWaits(l.grantWaits, l.endGrantWait)
 	l.shipper.tickStream()
+	l.fetcher.tick()
 }
 
 // acceptsToken reports whether a snapshot that is bound to token, or to none, is valid under l.

@@ -107,6 +107,10 @@ func (r *replica) buildReport() *wire.ShardReport {
 	}
 	if recovered, isRecovered := state.GetRecoveredTimestamp(); isRecovered {
 		report.RecoveredUpTo, report.RecoveredWallTime = new(uint64(recovered)), state.GetEarliestWallTime(recovered)
+		if report.HasFetchFailed = r.primary != nil && r.primary.fetcher.hasFailed(); state.GetFetchedBytes() > 0 {
+			// The fork decides the prepares that hold the resolved timestamp below the fetched commits.
+			report.ResolvedTimestamp = max(report.ResolvedTimestamp, uint64(recovered))
+		}
 	}
 	if r.primary != nil {
 		report.CommonHistory, report.ChallengeRequest = r.primary.shipper.commonHistory, r.votes.challengeRequest

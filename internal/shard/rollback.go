@@ -42,7 +42,7 @@ func (s *localShard) getCompleteTimestamp() kv.Timestamp {
 // mayHaveLostVotes reports whether the shard must not abort an ID that it does not know.
 // The other shards keep their prepares, and export them at the fork.
 func (s *localShard) mayHaveLostVotes() bool {
-	return s.state.IsRecovered() && !s.site.Fence.GetKeepsPartialTransactions()
+	return s.state.IsRecovered()
 }
 
 // adjustForkToLoss completes the record of the fork to mode for a shard that has lost commits.

@@ -11,6 +11,9 @@ const (
 	RollbackFloorsTimeout  = 3 * RollbackFloorsInterval
 	// FullHistoryInterval is how often its standby's shards send all of their incarnations.
 	FullHistoryInterval = 500 * time.Millisecond
+	// RecoveryFetchInterval is when a recovered shard repeats a request for the standby's commits, and RecoveryFetchTimeout when it reports a failure.
+	RecoveryFetchInterval = 500 * time.Millisecond
+	RecoveryFetchTimeout  = 10 * RecoveryFetchInterval
 	// MaxUnappliedLogSpan exceeds the timestamps that a surviving replica has logged, but not applied.
 	MaxUnappliedLogSpan = time.Second
 )

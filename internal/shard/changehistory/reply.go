@@ -56,7 +56,13 @@ func isInPartition(id kv.TxnID, filter *wire.ChangeFilter) bool {
 }
 
 // encodeCommits returns the value of wire.Changes.Commits.
-func encodeCommits(commits []kv.Commit, filter *wire.ChangeFilter) []byte {
+func encodeCommits(commits []kv.Commit, filter *wire.ChangeFilter) (encoded []byte) {
+	if filter.GetIsForRecovery() {
+		for _, commit := range commits {
+			encoded = kv.AppendCommit(encoded, commit)
+		}
+		return encoded
+	}
 	byteCount := 0
 	for index := range commits {
 		commit := &commits[index]
@@ -64,7 +70,7 @@ func encodeCommits(commits []kv.Commit, filter *wire.ChangeFilter) []byte {
 			byteCount += commit.MaxEncodedBytes()
 		}
 	}
-	encoded := make([]byte, 0, byteCount)
+	encoded = make([]byte, 0, byteCount)
 	for _, commit := range commits {
 		if len(commit.Mutations) > 0 {
 			encoded = kv.AppendCommit(encoded, commit)

@@ -115,7 +115,17 @@ func (s *Source) Serve(from kv.NodeID, request *wire.FetchChanges, log Log, rese
 			return
 		}
 	}
-	s.env.Send(from, reply)
+	s.sendReply(from, request, reply)
+}
+
+// sendReply addresses the gateway of a feed, or the leader of a recovered shard.
+func (s *Source) sendReply(to kv.NodeID, request *wire.FetchChanges, reply *wire.Changes) {
+	if !request.Filter.GetIsForRecovery() {
+		s.env.Send(to, reply)
+		return
+	}
+	history := s.state.DescribeHistory(kv.Timestamp(reply.After), kv.Timestamp(reply.UpTo))
+	s.env.Send(to, &wire.RecoveryChanges{Shard: reply.Shard, Changes: reply, History: history})
 }
 
 // findTimestamp answers a request with a wall time.
@@ -144,7 +154,7 @@ func (s *Source) fetchCommits(from kv.NodeID, request *wire.FetchChanges, log Lo
 		c.reader, c.byteCount = nil, 0
 		commits := selectCommits(s.state, request, reply)
 		if len(commits) > 0 {
-			s.startJob(from, c, reply, func() error { reply.Commits = encodeCommits(commits, request.Filter); return nil })
+			s.startJob(from, request, c, reply, func() error { reply.Commits = encodeCommits(commits, request.Filter); return nil })
 		}
 		return len(commits) > 0
 	}
@@ -156,7 +166,7 @@ func (s *Source) fetchCommits(from kv.NodeID, request *wire.FetchChanges, log Lo
 	}
 	reader := c.reader
 	reply.UpTo = min(reply.UpTo, uint64(s.state.CheckpointTimestamp()))
-	s.startJob(from, c, reply, func() error { return reader.fetchCommits(log, request, reply) })
+	s.startJob(from, request, c, reply, func() error { return reader.fetchCommits(log, request, reply) })
 	return true
 }
 
@@ -189,7 +199,7 @@ func (s *Source) positionReader(c *cursor, request *wire.FetchChanges, log Log, 
 	return true
 }
 
-func (s *Source) startJob(from kv.NodeID, c *cursor, reply *wire.Changes, job func() error) {
+func (s *Source) startJob(from kv.NodeID, request *wire.FetchChanges, c *cursor, reply *wire.Changes, job func() error) {
 	var err error
 	c.isRunning = true
 	s.runJob(func() { err = job() }, func() {
@@ -203,6 +213,6 @@ func (s *Source) startJob(from kv.NodeID, c *cursor, reply *wire.Changes, job fu
 		if c.reader != nil {
 			c.byteCount = readerOverheadBytes + c.reader.replay.GetBufferedBytes()
 		}
-		s.env.Send(from, reply)
+		s.sendReply(from, request, reply)
 	})
 }

@@ -179,9 +179,11 @@ func (s *State) dropMarksAbove(forkTimestamp kv.Timestamp) {
 // returns the timestamp of the newest mark that has been allowed for at least
 // timing.SnapshotLifetime (S1), and false if there is none.
 func (s *State) AdvanceCheckpointLimit(limit kv.Timestamp, now time.Duration) (newest kv.Timestamp, found bool) {
-	recovered, _ := s.GetRecoveredTimestamp()
+	if s.recovery != nil {
+		limit = min(limit, s.recovery.completeUpTo)
+	}
 	for _, m := range s.marks {
-		if !m.isSealed || m.timestamp > min(limit, s.applied, recovered) {
+		if !m.isSealed || m.timestamp > min(limit, s.applied) {
 			break
 		}
 		if m.eligibleAt == 0 {

@@ -47,12 +47,19 @@ func (s *State) applyMode(mode *wire.Mode) error {
 	// A new shard's first mode record only names its role and timeline.
 	if s.mode.Version > 0 && mode.Timeline != s.mode.Timeline {
 		forkTimestamp := kv.Timestamp(mode.ForkTimestamp)
+		unchangedUpTo, err := s.installFetchedCommits(forkTimestamp)
+		if err != nil {
+			return err
+		}
 		passed := s.NewPassedFork(forkTimestamp)
 		// On the new timeline, the standby gives up whatever differs (H4).
 		s.uncheckedEpoch = 0
-		s.logIndex.addFork(mode)
+		// A replay must not pass unchangedUpTo before it has applied this record.
+		indexed := mode.CloneVT()
+		indexed.ForkTimestamp = uint64(unchangedUpTo)
+		s.logIndex.addFork(indexed)
 		if mode.ExportsPrepares {
-			s.savePrepares(forkTimestamp)
+			s.savePrepares(unchangedUpTo, forkTimestamp)
 		}
 		if err := s.fork(passed, mode); err != nil {
 			return err
@@ -131,14 +138,23 @@ func (s *State) resetTimestamps(resolved kv.Timestamp) {
 	s.truncateWallTimes(resolved)
 }
 
-// savePrepares moves the undecided prepares into lost batches. Their votes are above
-// forkTimestamp, because each has held the shard's resolved timestamp below it.
-func (s *State) savePrepares(forkTimestamp kv.Timestamp) {
+// savePrepares moves the undecided prepares into lost batches. Each has held the shard's resolved timestamp below its vote,
+// so only fetched commits put forkTimestamp above one. Those prove that it has not committed up to there.
+func (s *State) savePrepares(fetchedAfter, forkTimestamp kv.Timestamp) {
 	var commits []kv.Commit
 	for prepare := range s.ListPrepares() {
 		commits = append(commits, prepare.Commit)
 	}
-	s.saveCommits(commits, loss{timeline: s.mode.Timeline, forkTimestamp: forkTimestamp, isOutcomeUnknown: true})
+	certain, uncertain := s.splitUncertainVotes(commits, true)
+	for index, votes := range [][]kv.Commit{certain, uncertain} {
+		for offset, vote := range votes {
+			if vote.Timestamp > fetchedAfter {
+				// The collector would take a lower vote for a live commit.
+				votes[offset].Timestamp = max(vote.Timestamp, forkTimestamp+1)
+			}
+		}
+		s.saveBatches(votes, loss{timeline: s.mode.Timeline, forkTimestamp: forkTimestamp, isOutcomeUnknown: true, isUncertain: index > 0})
+	}
 	s.prepares = prepareTable{}
 }
 

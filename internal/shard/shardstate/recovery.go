@@ -13,6 +13,9 @@ type recoveryState struct {
 	completeUpTo kv.Timestamp
 	// lastCertainVote is kv.MaxTimestamp unless a later leader may have dropped the entries that follow that vote.
 	lastCertainVote kv.Timestamp
+	// fetched has consecutive batches of the standby, from completeUpTo on.
+	fetched      []*wire.ChangeBatch
+	fetchedBytes int
 }
 
 // GetRecoveredTimestamp returns the timestamp above which the shard may lack commits that other shards have.
@@ -20,6 +23,9 @@ type recoveryState struct {
 func (s *State) GetRecoveredTimestamp() (kv.Timestamp, bool) {
 	if s.recovery == nil {
 		return kv.MaxTimestamp, false
+	}
+	if fetched := s.recovery.fetched; len(fetched) > 0 {
+		return kv.Timestamp(fetched[len(fetched)-1].UpTo), true
 	}
 	return s.recovery.completeUpTo, true
 }

@@ -153,9 +153,12 @@ func (s *State) applyRecord(reader *recordReader, observe Observer) error {
 		if err := batch.UnmarshalVT(reader.readField()); err != nil {
 			return fmt.Errorf("decode a change batch record: %w", err)
 		}
-		if batch.Timeline == 0 {
+		switch {
+		case batch.Timeline == 0:
 			s.beginIncarnation(batch.History.GetIncarnations())
-		} else {
+		case s.recovery != nil && s.mode.Role.IsPrimary():
+			s.applyFetchedBatch(batch)
+		default:
 			s.applyChangeBatch(batch)
 		}
 	case recordRollback:
