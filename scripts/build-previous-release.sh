@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-release=${1:-148423d}
+release=${1:-cf0baf1d}
 binary="$PWD/bin/plimsoll-$release"
 if [ ! -x "$binary" ]; then
   source_directory=$(mktemp -d)

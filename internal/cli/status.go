@@ -114,7 +114,6 @@ func combineReplies(replies []adminclient.Reply, cfg *config.Config) deploymentS
 	}
 	slices.SortStableFunc(status.sites, func(a, b *plimsollv1.SiteStatus) int { return cmp.Compare(a.GetRole(), b.GetRole()) })
 	for _, site := range status.sites {
-		copyMissingVersions(site, replies)
 		status.Sites = append(status.Sites, jsonMessage{site})
 		if cfg != nil {
 			status.Findings = append(status.Findings, health.CheckConfiguredWitness(site, cfg.Witness.GetAddress())...)
@@ -128,25 +127,6 @@ func combineReplies(replies []adminclient.Reply, cfg *config.Config) deploymentS
 	status.Problems, status.Warnings = health.ListMessages(status.Findings, health.Problem), health.ListMessages(status.Findings, health.Warning)
 	status.IsHealthy = len(status.Problems) == 0
 	return status
-}
-
-// copyMissingVersions completes a status of the first release, which has no versions, from the reply of an upgraded node of that site.
-func copyMissingVersions(site *plimsollv1.SiteStatus, replies []adminclient.Reply) {
-	index := slices.IndexFunc(replies, func(reply adminclient.Reply) bool {
-		return reply.Status.GetSite() == site.Site && reply.Status.GetAvailable() && reply.Status.GetDeploymentVersion() != 0
-	})
-	if site.DeploymentVersion != 0 || index < 0 {
-		return
-	}
-	source := replies[index].Status
-	site.DeploymentVersion = source.DeploymentVersion
-	for _, node := range site.Nodes {
-		for _, sourceNode := range source.Nodes {
-			if sourceNode.Id == node.Id {
-				node.BinaryVersion, node.Build = sourceNode.BinaryVersion, sourceNode.Build
-			}
-		}
-	}
 }
 
 func (s *deploymentStatus) findSite(name string) int {

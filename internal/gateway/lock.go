@@ -178,8 +178,7 @@ func (get *getOperation) handleGrant(s *services, request *shardRequest, grant *
 		// An epoch from after that vote is almost certainly above the other shards' votes too.
 		call.fetch = s.epochs.requestFetch()
 	}
-	// A leader of the first release reports none.
-	lock.grantTimestamp = max(lock.grantTimestamp, cmp.Or(kv.Timestamp(grant.Timestamp), kv.MaxTimestamp))
+	lock.grantTimestamp = max(lock.grantTimestamp, kv.Timestamp(grant.Timestamp))
 	switch {
 	case call.pendingCount > 0:
 	case lock.phase == lockPhaseQueued:

@@ -51,7 +51,7 @@ func (h *harness) refuseLock(lock *wire.Lock, failure wire.Failure) {
 func TestGetReadsAtOrAboveTimestampsOfAllGrants(t *testing.T) {
 	// The fetch that runs beside the lock requests returns the epoch 102.
 	known, next := kv.Epoch(102).Timestamp(), kv.Epoch(103).Timestamp()
-	for grant, expected := range map[kv.Timestamp]kv.Timestamp{known - 9: known, known + 9: known + 9, next: next, 0: next} {
+	for grant, expected := range map[kv.Timestamp]kv.Timestamp{known - 9: known, known + 9: known + 9, next: next} {
 		h := newHarness(t)
 		h.submitLockSet()
 		locks := h.requireLocks("request 1, request 3")

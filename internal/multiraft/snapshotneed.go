@@ -23,7 +23,7 @@ type SnapshotNeed struct {
 type truncationNotice struct {
 	node   kv.NodeID
 	expiry time.Duration
-	// mayReplaceHistory means that the leader does not count this replica as a voter, or is of the first release.
+	// mayReplaceHistory means that the leader does not count this replica as a voter.
 	mayReplaceHistory bool
 }
 

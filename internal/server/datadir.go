@@ -101,7 +101,7 @@ func lockDataDirectory(deployment *config.Config, self config.Node, initial *ini
 		return nil, err
 	}
 	d := &dataDirectory{path: self.DataDirectory, lock: lock}
-	expected := identity{version.V1, deployment.DeploymentID, self.ID, self.Site, deployment.ShardCount, initial}
+	expected := identity{version.Oldest, deployment.DeploymentID, self.ID, self.Site, deployment.ShardCount, initial}
 	if err := d.establishIdentity(expected); err != nil {
 		d.close()
 		return nil, fmt.Errorf("data directory %s: %w", d.path, err)

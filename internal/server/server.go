@@ -149,8 +149,12 @@ func (s *server) start(options Options) (err error) {
 		return err
 	}
 	s.createRuntime()
-	s.transport.Serve(s.peerListener)
 	s.addCleanup(s.transport.Close)
+	if err := s.migrateDataDirectory(); err != nil {
+		s.runtime.Abort(err)
+		return err
+	}
+	s.transport.Serve(s.peerListener)
 	s.workerMemory = heap.Start(s.runtime.Context(), min(int64(s.budgets.Memory), machine.GetMemoryBytes()), s.shardStats.GetUsedBytes)
 	if err := s.openStorage(options); err != nil {
 		s.runtime.Abort(err)

@@ -2,7 +2,6 @@ package health
 
 import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 func checkHistory(site *pb.SiteStatus) (predicate, nextStep string) {
@@ -16,8 +15,6 @@ func checkHistory(site *pb.SiteStatus) (predicate, nextStep string) {
 			"keep the standby's history with `plimsoll promote --force` and `plimsoll rejoin`, or the primary's with `plimsoll promote --force --site NAME`"
 	case len(site.GetDivergedShards()) == 0:
 		return "", ""
-	case version.Deployment(site.GetDeploymentVersion()) < version.V2:
-		return predicate, "run `plimsoll upgrade finalize`, after which the standby exports its own commits and rolls back"
 	default:
 		return predicate, "wait for the standby to export its own commits and roll back, then run `plimsoll reconcile list`"
 	}

@@ -21,7 +21,7 @@ const (
 	maxReusedBytes = 1 << 20
 )
 
-// Compressed data is a sequence of length-prefixed MinLZ blocks. From version.V2 on, a header precedes them:
+// Compressed data is a sequence of length-prefixed MinLZ blocks. A header precedes them, except in stored data of deployment version 1:
 //
 //	headerMarker | headerFormat | CRC-32C of the uncompressed bytes, little-endian
 const (
@@ -66,7 +66,7 @@ func (s *Scratch) Compress(prefix, data []byte) []byte {
 	for chunk := range slices.Chunk(data, minlz.MaxBlockSize) {
 		block := s.encodeBlock(chunk)
 		result = slices.Grow(result, headerBytes+maxLengthBytes+len(block))
-		if len(result) == len(prefix) && s.Version >= version.V2 {
+		if len(result) == len(prefix) {
 			result = binary.LittleEndian.AppendUint32(append(result, headerMarker, headerFormat), blockcodec.ComputeChecksum(data))
 		}
 		result = kv.AppendField(result, block)

@@ -9,9 +9,6 @@ import (
 	"testing"
 
 	"github.com/minio/minlz"
-
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // generateRows returns size bytes that compress to about half.
@@ -37,18 +34,16 @@ func TestEncoderFaultLosesNoData(t *testing.T) {
 	}
 	data := generateRows(minlz.MaxBlockSize + 1000)
 	for name, encode := range faultyEncoders {
-		for _, deployment := range []version.Deployment{version.V1, version.V2} {
-			scratch := Scratch{Version: deployment, Encoder: encode}
-			if decoded, err := scratch.Decompress(scratch.Compress(nil, data)); err != nil || !bytes.Equal(decoded, data) {
-				t.Errorf("%s, version %d: the decoded bytes differ, error %v", name, deployment, err)
-			}
+		scratch := Scratch{Encoder: encode}
+		if decoded, err := scratch.Decompress(scratch.Compress(nil, data)); err != nil || !bytes.Equal(decoded, data) {
+			t.Errorf("%s: the decoded bytes differ, error %v", name, err)
 		}
 	}
 }
 
 // To the caller, a changed input byte is the same as a decoder fault.
 func TestDecompressNeverReturnsWrongBytes(t *testing.T) {
-	scratch, data := Scratch{Version: version.V2}, generateRows(2000)
+	scratch, data := Scratch{}, generateRows(2000)
 	compressed := scratch.Compress(nil, data)
 	for index := range compressed {
 		damaged := bytes.Clone(compressed)
@@ -59,16 +54,15 @@ func TestDecompressNeverReturnsWrongBytes(t *testing.T) {
 	}
 }
 
-func TestCompressWritesOnlyBlocksAtV1(t *testing.T) {
-	scratch, data := Scratch{Version: version.V1}, generateRows(2000)
-	block, rest, _ := kv.CutField(scratch.Clone().Compress(nil, data))
-	if decoded, err := minlz.Decode(nil, block); err != nil || len(rest) > 0 || !bytes.Equal(decoded, data) {
-		t.Errorf("the first field is not the whole data: %d bytes follow, error %v", len(rest), err)
+func TestBlocksWithoutHeaderAreDecompressed(t *testing.T) {
+	scratch, data := Scratch{}, generateRows(2000)
+	if decoded, err := scratch.Decompress(scratch.Compress(nil, data)[headerBytes:]); err != nil || !bytes.Equal(decoded, data) {
+		t.Errorf("the decoded bytes differ, error %v", err)
 	}
 }
 
 func TestNewerCompressionFormatIsRefused(t *testing.T) {
-	scratch := Scratch{Version: version.V2}
+	scratch := Scratch{}
 	compressed := scratch.Clone().Compress(nil, generateRows(2000))
 	compressed[1]++
 	if _, err := scratch.Decompress(compressed); err == nil || !strings.Contains(err.Error(), "newer version") {
@@ -85,20 +79,18 @@ func BenchmarkCompression(b *testing.B) {
 			_ = bytes.Clone(block)
 		}
 	})
-	for _, deployment := range []version.Deployment{version.V1, version.V2} {
-		scratch := Scratch{Version: deployment}
-		compressed := scratch.Compress(nil, data)
-		b.Run(fmt.Sprint("compress V", deployment), func(b *testing.B) {
-			for b.Loop() {
-				scratch.Compress(nil, data)
+	scratch := Scratch{}
+	compressed := scratch.Compress(nil, data)
+	b.Run("compress", func(b *testing.B) {
+		for b.Loop() {
+			scratch.Compress(nil, data)
+		}
+	})
+	b.Run("decompress", func(b *testing.B) {
+		for b.Loop() {
+			if _, err := scratch.Decompress(compressed); err != nil {
+				b.Fatal(err)
 			}
-		})
-		b.Run(fmt.Sprint("decompress V", deployment), func(b *testing.B) {
-			for b.Loop() {
-				if _, err := scratch.Decompress(compressed); err != nil {
-					b.Fatal(err)
-				}
-			}
-		})
-	}
+		}
+	})
 }

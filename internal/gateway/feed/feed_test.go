@@ -9,7 +9,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -37,7 +36,7 @@ func newFixture(t *testing.T) *fixture {
 	f.hub = NewHub(f.env, Config{Node: 1, GetLastFetch: func() (kv.Epoch, time.Duration) { return f.epoch, f.env.Now() }})
 	placement := &wire.Placement{Nodes: []uint32{2, 1, 3}}
 	f.site = &wire.SiteState{
-		Site: "east", DeploymentVersion: uint32(version.V2), Shards: []*wire.Placement{placement, placement},
+		Site: "east", Shards: []*wire.Placement{placement, placement},
 		Mode: &wire.Mode{Role: wire.Role_ROLE_PRIMARY, Timeline: testTimeline}, Timelines: []*wire.Timeline{{Id: testTimeline}},
 		Members: []*wire.Member{{Id: 1, Site: "east"}, {Id: 2, Site: "east"}, {Id: 3, Site: "east"}, {Id: uint32(remoteNode), Site: "west"}},
 	}

@@ -26,7 +26,7 @@ type discardPoll struct {
 }
 
 // MayDiscard reports whether the replica may give up its log and state at the request of
-// the leader on node, which has applied position. The first release sends no position.
+// the leader on node, which has applied position. That may be nil.
 func (m *Machine) MayDiscard(v *View, node kv.NodeID, position *wire.LogPosition) (isAllowed bool, effects Effects) {
 	entry := v.getLastCommitted()
 	if position == nil {

@@ -49,8 +49,7 @@ func hasValidEvidence(v *View, order *wire.Removal) bool {
 	case order.Applied != nil:
 		return order.Term >= v.Term && haveDifferentTermEnds(order.Applied, v.Applied)
 	default:
-		// The first release sends no evidence.
-		return order.Term >= v.Term
+		return false
 	}
 }
 

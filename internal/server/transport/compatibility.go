@@ -10,7 +10,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
-	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // refusalLifetime drops the refusal of a node that is no longer dialed.
@@ -65,7 +64,7 @@ func isPlaintextError(err error) bool {
 // recordHandshake takes a socket whose handshake has succeeded.
 func (c *compatibility) recordHandshake(key socketKey, socket net.Conn, binaryVersion uint32) {
 	c.recordDial(key.from, nil)
-	if supported := wire.ToDeploymentVersion(binaryVersion); supported < version.Latest {
+	if supported := version.Deployment(binaryVersion); supported < version.Latest {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.olderSockets[key] = olderSocket{socket, supported}

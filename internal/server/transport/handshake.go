@@ -31,10 +31,7 @@ type hello struct {
 	To           kv.NodeID          `json:"to"`
 	Lane         wire.Lane          `json:"lane"`
 	// Index distinguishes the connections of one lane.
-	Index uint8 `json:"index"`
-
-	// The first release sends none of the remaining fields.
-
+	Index         uint8  `json:"index"`
 	BinaryVersion uint32 `json:"binary_version"`
 	Site          string `json:"site"`
 	// IsCrossSite means that the dialer takes the acceptor for a node of another site.
@@ -93,10 +90,13 @@ func readHandshake[Frame hello | helloReply](source io.Reader) (Frame, error) {
 
 // validate returns the reason why the node with config must refuse the connection.
 func (h hello) validate(config Config) error {
-	switch binaryVersion := wire.ToDeploymentVersion(h.BinaryVersion); {
-	case h.Version < version.V1 || h.Version > version.Latest:
+	switch binaryVersion := version.Deployment(h.BinaryVersion); {
+	case h.Version < version.Oldest:
+		return fmt.Errorf("node %d runs deployment version %d, and node %d needs at least %d: if its data directory is empty, start it with the new binary; otherwise %s",
+			h.From, h.Version, config.Node, version.Oldest, MigrationSteps)
+	case h.Version > version.Latest:
 		return fmt.Errorf("peer protocol version %d is not supported: node %d supports versions %d to %d",
-			h.Version, config.Node, version.V1, version.Latest)
+			h.Version, config.Node, version.Oldest, version.Latest)
 	case h.DeploymentID != config.DeploymentID:
 		return fmt.Errorf("deployment_id %q is not the deployment of node %d", h.DeploymentID, config.Node)
 	case h.To != config.Node:

@@ -260,35 +260,40 @@ func (c *outbound) dialAndSend() (established bool, err error) {
 }
 
 func (c *outbound) performHandshake(socket net.Conn) (io.ReadWriter, error) {
-	config := c.transport.config
-	if err := socket.SetDeadline(time.Now().Add(timing.PeerHandshakeTimeout)); err != nil {
+	stream, reply, err := c.transport.exchangeHandshake(socket, c.newHello())
+	if err != nil {
 		return nil, err
 	}
-	var stream io.ReadWriter = socket
+	c.transport.compatibility.recordHandshake(socketKey{inboundKey{c.peer.node, c.lane, c.index}, true}, socket, reply.BinaryVersion)
+	return stream, socket.SetDeadline(time.Time{})
+}
+
+// exchangeHandshake returns an error unless the peer on socket accepts request. It leaves a deadline on socket.
+func (t *Transport) exchangeHandshake(socket net.Conn, request hello) (stream io.ReadWriter, reply helloReply, err error) {
+	config := t.config
+	if err := socket.SetDeadline(time.Now().Add(timing.PeerHandshakeTimeout)); err != nil {
+		return nil, reply, err
+	}
+	stream = socket
 	if config.Authenticator != nil {
-		secured := newTLSStream(tls.Client, socket, config.Authenticator.PeerDialConfig(c.peer.node))
+		secured := newTLSStream(tls.Client, socket, config.Authenticator.PeerDialConfig(request.To))
 		if err := secured.Handshake(); err != nil {
 			if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 				err = fmt.Errorf("%w: %w", errRejected, err)
 			} else if isPlaintextError(err) {
 				err = fmt.Errorf("%w: %s", errRejected, tlsMismatchReason)
 			}
-			return nil, err
+			return nil, reply, err
 		}
 		stream = secured
 	}
-	if err := writeHandshake(stream, c.newHello()); err != nil {
-		return nil, err
+	if err := writeHandshake(stream, request); err != nil {
+		return nil, reply, err
 	}
-	reply, err := readHandshake[helloReply](stream)
-	if err != nil {
-		return nil, err
+	if reply, err = readHandshake[helloReply](stream); err == nil && reply.Refusal != "" {
+		err = fmt.Errorf("%w: %s", errRejected, reply.Refusal)
 	}
-	if reply.Refusal != "" {
-		return nil, fmt.Errorf("%w: %s", errRejected, reply.Refusal)
-	}
-	c.transport.compatibility.recordHandshake(socketKey{inboundKey{c.peer.node, c.lane, c.index}, true}, socket, reply.BinaryVersion)
-	return stream, socket.SetDeadline(time.Time{})
+	return stream, reply, err
 }
 
 // sendFrames writes a whole chunk with one call, so writes grow with the load.

@@ -9,7 +9,7 @@ import (
 )
 
 func (t *transition) raiseVersion(target version.Deployment) {
-	if !t.state.Allows(target) {
+	if t.state.DeploymentVersion < uint32(target) {
 		t.edit().DeploymentVersion = uint32(target)
 	}
 }
@@ -22,13 +22,16 @@ func (t *transition) advanceVersion() {
 	if !t.state.HasStartedShards && t.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY {
 		t.chooseFirstVersion()
 	}
-	t.raiseVersion(min(wire.ToDeploymentVersion(t.state.Remote.GetDeploymentVersion()), t.Nodes.LowestVersion))
+	target := version.Deployment(t.state.Remote.GetDeploymentVersion())
+	if t.Shards.HasData {
+		// Release cf0baf1d can open a migrated directory, and would run at the stored version.
+		target = max(target, version.Oldest)
+	}
+	t.raiseVersion(min(target, t.Nodes.LowestVersion))
 }
 
+// finalizeUpgrade works in every role, because a site that has lost the other one may need the new version to continue.
 func (t *transition) finalizeUpgrade(request *pb.ProcedureRequest) (*pb.Procedure, error) {
-	if err := t.requirePrimary(); err != nil {
-		return nil, err
-	}
 	switch nodes := t.Nodes; {
 	case t.state.Allows(nodes.HighestVersion):
 		return newSuccess("the deployment version is already %d", wire.ToDeploymentVersion(t.state.DeploymentVersion)), nil

@@ -134,21 +134,6 @@ func requireNoNewConflict(commit *pb.CommitRequest, mutation *pb.Mutation, state
 	}
 }
 
-// addForkReceipts keeps a binary of deployment version 2 from taking the writes of entry for those of clients.
-// If mayRace is set, it omits the replacements, whose receipts would hide a racing write.
-func addForkReceipts(commit *pb.CommitRequest, entry *pb.LostTransaction, states []keyState, mayRace bool) {
-	for index, mutation := range entry.Mutations {
-		if state := states[index]; state.getChange() == keyUnchanged && (!mayRace || mutation.Kind == pb.Mutation_ADD) {
-			integer := parseIntegerOrZero(mutation.Value)
-			if mutation.Kind == pb.Mutation_ADD {
-				integer = state.row.integer + mutation.Amount
-			}
-			key := kv.AppendForkReceiptKey(nil, mutation.Key, kv.Timestamp(state.fork))
-			commit.Mutations = append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: kv.FormatInteger(integer)})
-		}
-	}
-}
-
 func requireVersion(commit *pb.CommitRequest, key []byte, version uint64) {
 	commit.Conditions = append(commit.Conditions, &pb.Condition{Kind: pb.Condition_VERSION_EQUALS, Key: key, Version: version})
 }

@@ -9,7 +9,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -115,16 +114,15 @@ func TestAddDoesNotHideRacingWriteOfSameValue(t *testing.T) {
 	s.requireValue("k", "6")
 }
 
-func TestReceiptsOfDeploymentVersion2AreReadAndWrittenUntilVersion3(t *testing.T) {
+func TestReceiptsOfDeploymentVersion2AreRead(t *testing.T) {
 	hash := xxhash.Sum64String("k")
 	receiptKey := string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte("\xff\xffdeleted/"), hash), hash+firstFork+1))
 	s := newMemorySite(t)
-	s.log.Gate = version.NewGate(version.V2)
 	s.setRow("k", "5", 500)
 	s.setRow(receiptKey, "5", 500)
 	s.requireApply("", false, s.mergeWrite(110, "put k 6"), s.mergeWrite(120, "add k 1"))
-	if receipt, row := s.rows[receiptKey], s.rows["k"]; receipt.GetVersion() != row.Version || string(receipt.Value) != "7" {
-		t.Errorf("the receipt is {%v}, expected the version and value of the row {%v}", receipt, row)
+	if value := string(s.rows["k"].Value); value != "7" {
+		t.Errorf("the value is %q, expected 7", value)
 	}
 }
 

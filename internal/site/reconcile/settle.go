@@ -16,7 +16,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 const (
@@ -140,7 +139,7 @@ func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, 
 		Conditions: []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: mark}, {Kind: pb.Condition_ABSENT, Key: requestMark}},
 		Mutations:  []*pb.Mutation{{Kind: pb.Mutation_PUT, Key: mark, Value: []byte{byte(request.State)}}},
 	}
-	if !isDecided(id, entry) && log.Gate.Allows(version.V3) {
+	if !isDecided(id, entry) {
 		commit.Mutations = append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_PUT, Key: requestMark, Value: []byte{byte(request.State)}})
 	}
 	if request.State != pb.LostTransaction_APPLIED {
@@ -154,9 +153,6 @@ func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, 
 	if refusal := planApply(commit, entry, states, request, isContended); refusal != nil {
 		// Another request may have applied this entry and its successors.
 		return cmp.Or(log.requireNoMark(ctx, mark), refusal)
-	}
-	if !log.Gate.Allows(version.V3) {
-		addForkReceipts(commit, entry, states, isContended && mayOverwrite(entry, request))
 	}
 	point, err := log.commit(ctx, commit)
 	if err == nil && isContended {

@@ -24,7 +24,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 a node that cannot send to the other site keeps its leaderships", test: "TestNodeThatCannotSendToOtherSiteHandsOver",
-		original:    `a.checkContact(from, heartbeat)`,
+		original:    `a.checkContact(from)`,
 		replacement: `a.detector.recordOtherSite()`,
 	},
 	{
@@ -501,7 +501,7 @@ var mutants = []mutant{
 		replacement: ``,
 	},
 	{
-		name: "P8 a receipt of deployment version 2 is ignored", test: "TestReceiptsOfDeploymentVersion2AreReadAndWrittenUntilVersion3",
+		name: "P8 a receipt of deployment version 2 is ignored", test: "TestReceiptsOfDeploymentVersion2AreRead",
 		original:    `case lastWrite == state.forkReceipt:`,
 		replacement: `case false:`,
 	},
@@ -682,7 +682,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "P7 a refill with other rows than the round's is installed", test: "TestRefillWithLaterRowsStartsNewRound",
-		original:    `(entry.RefillTimestamp == uint64(timestamp) || entry.RefillTimestamp == 0)`,
+		original:    `entry.RefillTimestamp == uint64(timestamp)`,
 		replacement: `true`,
 	},
 	{
