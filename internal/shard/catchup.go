@@ -10,6 +10,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
@@ -179,6 +180,11 @@ func (i *importer) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) 
 			if response.Sequence == 1 {
 				c.sourceHistory = response.History
 				c.target.LimitCommonTimestamp(incarnation.FindCommonTimestamp(history, response.History))
+				// The lists of changed keys lack those of commits that only one side has in a common incarnation (H12).
+				isProven := wire.AreDigestsEqual(request.History.GetEndDigest(), response.TargetEndDigest)
+				if c.refill != nil && !isProven && i.site.Allows(version.V4) {
+					c.target.LimitCommonTimestamp(0)
+				}
 			}
 			if c.refill != nil {
 				c.refill.rowsTimestamp = c.target.Timestamp()

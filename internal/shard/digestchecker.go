@@ -14,46 +14,56 @@ type digestChecker struct {
 	ackCursor, batchCursor shardstate.DigestPoint
 	// shippedUpTo bounds the batches that this leader and its predecessors have sent.
 	shippedUpTo kv.Timestamp
-	// verified is the last timestamp at which the digests were equal.
-	verified kv.Timestamp
+	// lastBatchEnd is the end of the last batch, and verified the last point at which the digests were equal.
+	lastBatchEnd, verified shardstate.DigestPoint
+	// isRefillAcknowledged means that the last acknowledgment has named the rows of a refill in place of the log.
+	isRefillAcknowledged bool
 	// splitID is the incarnation of the last split record.
 	splitID uint64
 }
 
-// computeBatchDigest returns the digest at timestamp, which is either end of a batch.
+// computeBatchDigest returns the digest at timestamp, which is the start and then the end of a batch.
 func (c *digestChecker) computeBatchDigest(timestamp kv.Timestamp) uint64 {
 	c.shippedUpTo = max(c.shippedUpTo, timestamp)
-	return c.state.ComputeCommitDigest(timestamp, &c.batchCursor)
+	c.lastBatchEnd = shardstate.DigestPoint{Timestamp: timestamp, Digest: c.state.ComputeCommitDigest(timestamp, &c.batchCursor)}
+	return c.lastBatchEnd.Digest
 }
 
-// checkAck returns the history against which to judge ack, or false until a split record has been applied.
+// checkAck returns the history against which to judge ack, or false until the archive has been read or a split record applied.
+// If either digest is unknown, the standby accepts no batch, and its refill compares all rows.
 func (c *digestChecker) checkAck(ack *wire.StreamAck) (*wire.History, bool) {
-	history, received := c.state.GetHistory(), kv.Timestamp(ack.Received)
-	if ack.ReceivedDigest == 0 || ack.History.GetEnd() != ack.Received || incarnation.Compare(ack.History, history) != incarnation.Prefix {
+	history, received := c.state.GetHistory(), kv.Timestamp(ack.History.GetEnd())
+	standbyDigest, isBatchEnd := ack.History.GetEndDigest(), ack.ReceivedDigest != 0 && uint64(received) == ack.Received
+	if isBatchEnd {
+		standbyDigest = ack.ReceivedDigest
+	}
+	c.isRefillAcknowledged = uint64(received) > ack.Received
+	if standbyDigest == 0 || !incarnation.IsPrefix(ack.History, history) {
 		return history, true
 	}
-	switch c.state.ComputeCommitDigest(received, &c.ackCursor) {
-	case 0:
-		// The standby has its digest from a batch. If a successor has sent that, the split record never commits.
-		if isUnshipped := c.shippedUpTo < received && received < c.state.CheckpointTimestamp(); !isUnshipped {
-			return history, true
-		}
-	case ack.ReceivedDigest:
-		c.verified = received
+	// If a successor has sent the batch, the split record never commits.
+	isUnshipped := isBatchEnd && c.shippedUpTo < received && received < c.state.CheckpointTimestamp()
+	switch ownDigest, isFinal := c.findCommitDigest(received, &c.ackCursor); {
+	case !isFinal:
+		return nil, false
+	case ownDigest == standbyDigest:
+		c.verified = shardstate.DigestPoint{Timestamp: received, Digest: ownDigest}
+		return history, true
+	case ownDigest == 0 && !isUnshipped:
 		return history, true
 	}
 	chain := incarnation.Chain(history.Incarnations)
 	split := &wire.IncarnationSplit{Id: chain.GetRecordedID(received), NewId: c.env.Random() | 1, UnknownUpTo: max(history.End, uint64(c.state.GetLastVote()))}
-	if c.verified < received {
-		split.Start = uint64(c.verified)
+	if c.verified.Timestamp < received {
+		split.Start = uint64(c.verified.Timestamp)
 	}
-	if ack.Received <= c.state.Mode().ForkTimestamp {
+	if uint64(received) <= c.state.Mode().ForkTimestamp {
 		// A promotion has chosen this history, whose resume tokens must stay valid. Only the standby's rollback needs the split.
 		return &wire.History{Incarnations: chain.Split(split), End: history.End}, true
 	}
 	if c.splitID != split.Id && !c.isForking() {
 		c.env.Logger().Error("the standby has other commits of the same leadership, as after a resume from a memory snapshot",
-			"shard", c.shard, "received_timestamp", received, "verified_timestamp", c.verified)
+			"shard", c.shard, "received_timestamp", received, "verified_timestamp", c.verified.Timestamp)
 		c.splitID = split.Id
 		c.appendRecords().AddIncarnationSplit(split)
 	}

@@ -2,8 +2,10 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
 )
@@ -61,19 +63,33 @@ func (e *exporter) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) 
 		// The standby could not prove the history of earlier rows.
 		at = max(at, kv.Timestamp(first[0].Start+1))
 	}
+	if start, isKnown := incarnation.Chain(history.Incarnations).GetDigestStart(kv.MaxTimestamp); isKnown && start > 0 {
+		// Nor would it have their digest.
+		at = max(at, start+1)
+	}
 	e.requestClose(at)
 	if !e.state.Mode().Role.IsPrimary() || !e.isOnTimeline(request.Timeline) || e.state.Applied() < at ||
 		e.isShippingHeld() || request.History.GetEnd() > history.End || !incarnation.IsPrefix(request.History, history) {
 		return rowdiff.Offer{}, false
 	}
-	if e.refillPin.isAt(requested) {
-		return e.newRefillOffer(e.refillPin.snapshot.Share(), requested), true
+	// A target with other commits must export them before a refill replaces their rows (H12).
+	targetDigest := request.History.GetEndDigest()
+	ownDigest, isFinal := e.findCommitDigest(kv.Timestamp(request.History.GetEnd()), &shardstate.DigestPoint{})
+	if !isFinal || ownDigest != 0 && targetDigest != 0 && ownDigest != targetDigest {
+		return rowdiff.Offer{}, false
 	}
-	return e.newRefillOffer(e.store.Pin(at, ""), at), true
+	if e.refillPin.isAt(requested) {
+		return e.newRefillOffer(e.refillPin.snapshot.Share(), requested, ownDigest), true
+	}
+	return e.newRefillOffer(e.store.Pin(at, ""), at, ownDigest), true
 }
 
-func (e *exporter) newRefillOffer(snapshot *storage.PinnedSnapshot, at kv.Timestamp) rowdiff.Offer {
-	return rowdiff.Offer{Snapshot: snapshot, OutlastsOutage: true, OnProgress: func() {}, History: e.state.DescribeHistory(0, at), WallTimes: &wire.RefillWallTimes{
+func (e *exporter) newRefillOffer(snapshot *storage.PinnedSnapshot, at kv.Timestamp, targetEndDigest uint64) rowdiff.Offer {
+	history := e.state.DescribeHistory(0, at)
+	if e.site.Allows(version.V4) {
+		history.EndDigest, _ = e.findCommitDigest(at, &shardstate.DigestPoint{})
+	}
+	return rowdiff.Offer{Snapshot: snapshot, OutlastsOutage: true, OnProgress: func() {}, History: history, TargetEndDigest: targetEndDigest, WallTimes: &wire.RefillWallTimes{
 		EarliestWallTime: e.state.GetEarliestWallTime(at), WallTime: e.state.GetWallTime(at), StartWallTime: e.env.WallTime().UnixNano(),
 	}, EncodeMeta: e.state.ExportOutcomes(at)}
 }

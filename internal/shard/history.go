@@ -2,23 +2,30 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
 func (s *localShard) newIncarnation() *wire.Incarnation {
 	checkpoint := uint64(s.state.GetUnloggedCheckpoint())
-	return &wire.Incarnation{
+	next := &wire.Incarnation{
 		Id: s.env.Random() | 1, Site: s.site.Site, IsAlwaysRecorded: true, CheckpointTimestamp: checkpoint,
 		LeaderNode: uint32(s.site.self), LastVote: uint64(s.state.GetLastVote()), AwaitsRestoreCheck: s.site.hasUncheckedRestore,
 		HasDigest: true,
 	}
+	if s.site.Allows(version.V4) {
+		s.state.ContinueDigests(next)
+	}
+	return next
 }
 
 // maybeBeginIncarnation appends a primary leader's first record (H1), and another when
-// the wait for the check of restored disks begins or ends (H10).
+// the deployment version rises, or the wait for the check of restored disks begins or ends (H10).
 func (l *primaryLeader) maybeBeginIncarnation() {
-	isDue := l.incarnation == nil || l.incarnation.AwaitsRestoreCheck != l.site.hasUncheckedRestore
+	isDue := l.incarnation == nil || l.incarnation.AwaitsRestoreCheck != l.site.hasUncheckedRestore ||
+		l.incarnation.DigestStart == nil && l.site.Allows(version.V4)
 	if isDue && !l.isForking() {
 		l.incarnation = l.newIncarnation()
 		l.appendRecords().AddIncarnation(l.incarnation, l.state.DescribeHistory(0, kv.MaxTimestamp).Incarnations)
@@ -26,7 +33,14 @@ func (l *primaryLeader) maybeBeginIncarnation() {
 }
 
 func (s *localShard) describeHistoryEnd() *wire.History {
-	return s.state.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp)
+	history := s.state.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp)
+	history.EndDigest, _ = s.findHistoryEndDigest()
+	return history
+}
+
+// findHistoryEndDigest is findCommitDigest for a standby. A former primary whose checkpoint has passed the fork needs its archive.
+func (s *localShard) findHistoryEndDigest() (digest uint64, isFinal bool) {
+	return s.findCommitDigest(kv.Timestamp(s.state.GetHistory().End), &shardstate.DigestPoint{})
 }
 
 // isShippingHeld is true until every shard has checked its standby since this node started, and after a loss of history.

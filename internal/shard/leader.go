@@ -48,6 +48,8 @@ type leader struct {
 
 	lastReport *wire.ShardReport
 	nextReport time.Duration
+	// reportedPosition is the last one in a wire.StreamPositions.
+	reportedPosition shardstate.DigestPoint
 }
 
 func newLeader(local *localShard, shared *resources) leader {

@@ -29,7 +29,8 @@ type localShard struct {
 	// damagedExportCount exports have ended at a damaged segment of this base.
 	damagedExportCount int
 	// votes is reset by each new leader.
-	votes voteCheck
+	votes           voteCheck
+	archivedDigests archivedDigests
 }
 
 // isOnTimeline reports whether the replica's data belongs to timeline.

@@ -74,7 +74,8 @@ func (l *standbyLeader) needsRefill() bool {
 // mayStartRefill waits for a round, unless the site has no cut to preserve.
 func (l *standbyLeader) mayStartRefill() bool {
 	progress := l.getProgress()
-	return l.needsRefill() &&
+	_, isDigestFinal := l.findHistoryEndDigest()
+	return l.needsRefill() && isDigestFinal &&
 		(l.state.IsStale() || l.getRefillTimestamp() != 0 || progress.GetRefillsStaged() && progress.RefillTimestamp == 0)
 }
 
@@ -146,6 +147,10 @@ func (l *standbyLeader) describeRefill(report *wire.ShardReport, c *catchUp) {
 	if c != nil && c.refill != nil {
 		report.RefillTimestamp = uint64(c.refill.rowsTimestamp)
 	}
+	if report.Refill == wire.Refill_REFILL_STAGED {
+		report.RefillDigest = c.sourceHistory.GetEndDigest()
+	}
+	report.AppliedEarliestWallTime = l.state.GetEarliestWallTime(l.state.Applied())
 	report.IsStreaming = report.Refill == wire.Refill_REFILL_NONE && l.isReceiving() && l.getFreeBacklogBytes() > 0 && !l.budgets.isDiskSpaceLow
 }
 

@@ -40,6 +40,7 @@ func (e *exporter) updateRefillPin(ack *wire.StreamAck) {
 		if e.refillPin.release(); at != 0 && at <= e.state.Applied() {
 			// If that fails, offerRefill falls back to the checkpoint, and the standby starts a new round.
 			e.refillPin.snapshot = e.store.Pin(at, "")
+			e.archivedDigests.setPinnedPoint(ack.Timeline, e.getDigestPoint(at))
 		}
 	}
 	e.refillPin.expiry = e.env.Now() + timing.RefillPinTTL

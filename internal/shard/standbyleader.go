@@ -4,7 +4,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
-	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
 // standbyLeader leads a shard that is not primary. It appends the primary's change
@@ -28,7 +27,9 @@ func newStandbyLeader(local *localShard, shared *resources) *standbyLeader {
 
 func (l *standbyLeader) updateReceivedDigest() {
 	received := l.state.ResolvedTimestamp()
-	l.receiver.SetReceivedDigest(received, l.state.ComputeCommitDigest(received, &shardstate.DigestPoint{}))
+	l.receiver.SetReceivedDigest(received, l.getDigestPoint(received).Digest, l.state.IsDigestFromRefill())
+	endDigest, _ := l.findHistoryEndDigest()
+	l.receiver.SetHistoryEndDigest(endDigest)
 }
 
 func (l *standbyLeader) receive(from kv.NodeID, message wire.Message, c *catchUp) {

@@ -119,7 +119,11 @@ type Incarnation struct {
 	// The primary's replicas keep a commit digest from here on. It needs deployment version 3.
 	HasDigest bool `protobuf:"varint,14,opt,name=has_digest,json=hasDigest,proto3" json:"has_digest,omitempty"`
 	// From an IncarnationSplit: a history that continues the predecessor may have the commits up to this timestamp too.
-	UnknownUpTo   uint64 `protobuf:"varint,15,opt,name=unknown_up_to,json=unknownUpTo,proto3" json:"unknown_up_to,omitempty"`
+	UnknownUpTo uint64 `protobuf:"varint,15,opt,name=unknown_up_to,json=unknownUpTo,proto3" json:"unknown_up_to,omitempty"`
+	// Set from deployment version 4: the commit digests above this timestamp have the same seed as this incarnation's.
+	DigestStart *uint64 `protobuf:"varint,16,opt,name=digest_start,json=digestStart,proto3,oneof" json:"digest_start,omitempty"`
+	// Only in the record: the digest at a fork, which becomes the seed of a shard that has none.
+	DigestSeed    uint64 `protobuf:"fixed64,17,opt,name=digest_seed,json=digestSeed,proto3" json:"digest_seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +249,20 @@ func (x *Incarnation) GetUnknownUpTo() uint64 {
 	return 0
 }
 
+func (x *Incarnation) GetDigestStart() uint64 {
+	if x != nil && x.DigestStart != nil {
+		return *x.DigestStart
+	}
+	return 0
+}
+
+func (x *Incarnation) GetDigestSeed() uint64 {
+	if x != nil {
+		return x.DigestSeed
+	}
+	return 0
+}
+
 // IncarnationSplit is a record of a primary shard whose incarnation has other commits in the standby,
 // which takes a memory snapshot. It gives the uncompared part a new ID. It needs deployment version 3.
 type IncarnationSplit struct {
@@ -318,13 +336,14 @@ func (x *IncarnationSplit) GetUnknownUpTo() uint64 {
 
 // CommitDigests is the checkpoint of shardstate.commitDigests.
 type CommitDigests struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Sum            uint64                 `protobuf:"fixed64,1,opt,name=sum,proto3" json:"sum,omitempty"`
-	Start          uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	FixedTimestamp uint64                 `protobuf:"varint,3,opt,name=fixed_timestamp,json=fixedTimestamp,proto3" json:"fixed_timestamp,omitempty"`
-	FixedDigest    uint64                 `protobuf:"fixed64,4,opt,name=fixed_digest,json=fixedDigest,proto3" json:"fixed_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Sum             uint64                 `protobuf:"fixed64,1,opt,name=sum,proto3" json:"sum,omitempty"`
+	Start           uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	FixedTimestamp  uint64                 `protobuf:"varint,3,opt,name=fixed_timestamp,json=fixedTimestamp,proto3" json:"fixed_timestamp,omitempty"`
+	FixedDigest     uint64                 `protobuf:"fixed64,4,opt,name=fixed_digest,json=fixedDigest,proto3" json:"fixed_digest,omitempty"`
+	IsFixedByRefill bool                   `protobuf:"varint,5,opt,name=is_fixed_by_refill,json=isFixedByRefill,proto3" json:"is_fixed_by_refill,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitDigests) Reset() {
@@ -385,12 +404,21 @@ func (x *CommitDigests) GetFixedDigest() uint64 {
 	return 0
 }
 
+func (x *CommitDigests) GetIsFixedByRefill() bool {
+	if x != nil {
+		return x.IsFixedByRefill
+	}
+	return false
+}
+
 // History identifies a replica's commits up to end.
 type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Consecutive, oldest first. Nothing is known about the timestamps before them.
-	Incarnations  []*Incarnation `protobuf:"bytes,1,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
-	End           uint64         `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	Incarnations []*Incarnation `protobuf:"bytes,1,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	End          uint64         `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	// In an acknowledgment, and in a refill from deployment version 4: the commit digest at end, or zero.
+	EndDigest     uint64 `protobuf:"fixed64,3,opt,name=end_digest,json=endDigest,proto3" json:"end_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +463,13 @@ func (x *History) GetIncarnations() []*Incarnation {
 func (x *History) GetEnd() uint64 {
 	if x != nil {
 		return x.End
+	}
+	return 0
+}
+
+func (x *History) GetEndDigest() uint64 {
+	if x != nil {
+		return x.EndDigest
 	}
 	return 0
 }
@@ -1003,7 +1038,7 @@ var File_internal_base_wire_history_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/history.proto\x12\rplimsoll.wire\"\xdb\x03\n" +
+	" internal/base/wire/history.proto\x12\rplimsoll.wire\"\xb5\x04\n" +
 	"\vIncarnation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12,\n" +
@@ -1020,20 +1055,27 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\x14awaits_restore_check\x18\x14 \x01(\bR\x12awaitsRestoreCheck\x12\x1d\n" +
 	"\n" +
 	"has_digest\x18\x0e \x01(\bR\thasDigest\x12\"\n" +
-	"\runknown_up_to\x18\x0f \x01(\x04R\vunknownUpTo\"s\n" +
+	"\runknown_up_to\x18\x0f \x01(\x04R\vunknownUpTo\x12&\n" +
+	"\fdigest_start\x18\x10 \x01(\x04H\x00R\vdigestStart\x88\x01\x01\x12\x1f\n" +
+	"\vdigest_seed\x18\x11 \x01(\x06R\n" +
+	"digestSeedB\x0f\n" +
+	"\r_digest_start\"s\n" +
 	"\x10IncarnationSplit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x15\n" +
 	"\x06new_id\x18\x02 \x01(\x06R\x05newId\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x04R\x05start\x12\"\n" +
-	"\runknown_up_to\x18\x04 \x01(\x04R\vunknownUpTo\"\x83\x01\n" +
+	"\runknown_up_to\x18\x04 \x01(\x04R\vunknownUpTo\"\xb0\x01\n" +
 	"\rCommitDigests\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12'\n" +
 	"\x0ffixed_timestamp\x18\x03 \x01(\x04R\x0efixedTimestamp\x12!\n" +
-	"\ffixed_digest\x18\x04 \x01(\x06R\vfixedDigest\"[\n" +
+	"\ffixed_digest\x18\x04 \x01(\x06R\vfixedDigest\x12+\n" +
+	"\x12is_fixed_by_refill\x18\x05 \x01(\bR\x0fisFixedByRefill\"z\n" +
 	"\aHistory\x12>\n" +
 	"\fincarnations\x18\x01 \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"u\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x1d\n" +
+	"\n" +
+	"end_digest\x18\x03 \x01(\x06R\tendDigest\"u\n" +
 	"\x10CheckpointOrigin\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12'\n" +
@@ -1129,6 +1171,7 @@ func file_internal_base_wire_history_proto_init() {
 	if File_internal_base_wire_history_proto != nil {
 		return
 	}
+	file_internal_base_wire_history_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_base_wire_history_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -76,7 +76,7 @@ func (r *LostReader) readBatches() (batches []*wire.ChangeBatch, more bool, err 
 		if err := batch.UnmarshalVT(record); err != nil {
 			return nil, false, fmt.Errorf("decode a record of the archive: %w", err)
 		}
-		if byteCount += len(record); kv.Timestamp(batch.UpTo) > r.fork.Timestamp {
+		if byteCount += len(record); kv.Timestamp(batch.UpTo) > r.fork.Timestamp && len(batch.Commits) > 0 {
 			batches = append(batches, batch)
 		}
 	}

@@ -25,6 +25,10 @@ type Receiver struct {
 	accepted kv.Timestamp
 	// acceptedDigest and receivedDigest are the commit digests at accepted and at the end of the log, or zero.
 	acceptedDigest, receivedDigest uint64
+	// historyEndDigest is wire.History.EndDigest of the acknowledgments.
+	historyEndDigest uint64
+	// isUnproven means that the next batch could not be compared with the log, so only a refill continues the shard.
+	isUnproven bool
 	// history is that of the last accepted batch, or the one from which the receiver started.
 	history     *wire.History
 	isTruncated bool
@@ -115,35 +119,59 @@ func (r *Receiver) advance(batch *wire.ChangeBatch) bool {
 	if kv.Timestamp(batch.UpTo) <= r.accepted || isOtherHistory {
 		return false
 	}
-	if r.hasOtherDigest(batch) {
+	if !r.checkDigest(batch) {
 		return false
 	}
-	r.accepted, r.history, r.isTruncated = kv.Timestamp(batch.UpTo), batch.History, false
+	r.accepted, r.history, r.isTruncated, r.isUnproven = kv.Timestamp(batch.UpTo), batch.History, false, false
 	r.acceptedDigest = batch.UpToDigest
 	return true
 }
 
-// hasOtherDigest reports whether the sender of batch, which extends the stream, has other commits in the same incarnation (H12).
-func (r *Receiver) hasOtherDigest(batch *wire.ChangeBatch) bool {
-	if r.acceptedDigest == 0 || batch.AfterDigest == 0 || batch.UpToDigest == 0 || incarnation.Compare(r.history, batch.History) != incarnation.Prefix {
-		return false
+// checkDigest reports whether the sender of batch, which extends the stream, has the accepted commits (H12).
+func (r *Receiver) checkDigest(batch *wire.ChangeBatch) bool {
+	senderDigest := r.computeSenderDigest(batch)
+	switch {
+	case r.accepted == 0:
+		return true
+	case r.acceptedDigest != 0 && senderDigest != 0:
+		return r.acceptedDigest == senderDigest
+	}
+	// Below version 4, refills and forks leave no digest.
+	r.isUnproven = r.version >= version.V4
+	return !r.isUnproven
+}
+
+// computeSenderDigest returns the digest that the sender of batch has at the end of the accepted batches, or zero.
+func (r *Receiver) computeSenderDigest(batch *wire.ChangeBatch) uint64 {
+	if batch.AfterDigest == 0 || batch.UpToDigest == 0 || !incarnation.IsPrefix(r.history, batch.History) {
+		return 0
 	}
 	if kv.Timestamp(batch.After) == r.accepted {
-		return batch.AfterDigest != r.acceptedDigest
+		return batch.AfterDigest
 	}
 	commits, err := batch.DecodeCommits()
-	return err != nil || batch.UpToDigest-incarnation.DigestCommitsAbove(commits, r.accepted) != r.acceptedDigest
+	if err != nil {
+		return 0
+	}
+	return batch.UpToDigest - incarnation.DigestCommitsAbove(commits, r.accepted)
 }
 
+// SetHistoryEndDigest sets the commit digest at the end of the log's history, or zero.
+func (r *Receiver) SetHistoryEndDigest(digest uint64) { r.historyEndDigest = digest }
+
 // SetReceivedDigest sets the commit digest at received, which is the end of the log.
-func (r *Receiver) SetReceivedDigest(received kv.Timestamp, digest uint64) {
-	if r.receivedDigest = digest; received == r.accepted {
+func (r *Receiver) SetReceivedDigest(received kv.Timestamp, digest uint64, isFromRefill bool) {
+	if received == r.accepted {
 		r.acceptedDigest = digest
+	}
+	// The primary takes wire.StreamAck.ReceivedDigest as evidence that one of its leaders has sent a batch up to there.
+	if r.receivedDigest = digest; isFromRefill {
+		r.receivedDigest = 0
 	}
 }
 
-// IsTruncated reports whether the primary no longer retains the next batch.
-func (r *Receiver) IsTruncated() bool { return r.isTruncated }
+// IsTruncated reports whether the primary no longer retains the next batch, or cannot prove that it continues the log.
+func (r *Receiver) IsTruncated() bool { return r.isTruncated || r.isUnproven }
 
 // GetAccepted returns the end of the batches that have been handed to the log.
 func (r *Receiver) GetAccepted() kv.Timestamp { return r.accepted }
@@ -189,13 +217,18 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 	if hasNewToken := r.token.updateAnnounced(log); now < r.nextAck && !hasNewToken {
 		return
 	}
+	if r.isUnproven {
+		freeBytes = 0
+	}
 	ack := &wire.StreamAck{
 		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(log.ResolvedTimestamp()), History: log.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp),
 		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID, RefillTimestamp: uint64(r.refillTimestamp), FencingToken: r.token.announced,
 		ReceivedDigest: r.receivedDigest,
 	}
+	ack.History.EndDigest = r.historyEndDigest
 	if staged := r.refillHistory; staged != nil {
 		ack.History = incarnation.Chain(staged.Incarnations).Describe(kv.MaxTimestamp, kv.Timestamp(staged.End))
+		ack.History.EndDigest = staged.EndDigest
 	}
 	if r.sendsFullHistory && now >= r.nextFullHistory {
 		ack.FullHistory, r.nextFullHistory = log.DescribeHistory(0, kv.MaxTimestamp), now+timing.FullHistoryInterval

@@ -162,7 +162,7 @@ func replaceInherited(element *wire.Incarnation, hashes []uint64) *wire.Incarnat
 		Id: element.Id, Start: element.Start, Site: element.Site, InheritedUpTo: element.InheritedUpTo, CheckpointTimestamp: element.CheckpointTimestamp,
 		IsAlwaysRecorded: element.IsAlwaysRecorded, FollowsRecovery: element.FollowsRecovery, InheritedCommits: hashes,
 		LeaderNode: element.LeaderNode, LastVote: element.LastVote, AwaitsRestoreCheck: element.AwaitsRestoreCheck,
-		HasDigest: element.HasDigest, UnknownUpTo: element.UnknownUpTo,
+		HasDigest: element.HasDigest, UnknownUpTo: element.UnknownUpTo, DigestStart: element.DigestStart,
 	}
 }
 

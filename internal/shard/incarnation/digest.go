@@ -28,6 +28,12 @@ func DigestCommitsAbove(commits []kv.Commit, timestamp kv.Timestamp) (sum uint64
 	return sum
 }
 
+// GetDigestStart returns wire.Incarnation.DigestStart of the incarnation that covers timestamp, or false if it has none.
+func (chain Chain) GetDigestStart(timestamp kv.Timestamp) (start kv.Timestamp, isKnown bool) {
+	covering := chain.find(timestamp)
+	return kv.Timestamp(covering.GetDigestStart()), covering != nil && covering.DigestStart != nil
+}
+
 // Split returns the chain in which a new incarnation covers the part of split.Id above split.Start.
 func (chain Chain) Split(split *wire.IncarnationSplit) Chain {
 	index := slices.IndexFunc(chain, func(element *wire.Incarnation) bool { return element.Id == split.Id })

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
@@ -30,11 +31,16 @@ func (s *State) beginStoreCheckpoint(timestamp kv.Timestamp, metadata []storage.
 		return checkpoint
 	}
 	times, scratch := &wallTimeIndex{slices.Clone(s.wallTimes)}, s.scratch.Clone()
+	digester := &archiveDigester{last: DigestPoint{Timestamp: after}}
+	if s.digests.sum != 0 && s.scratch.Version >= version.V4 && after < timestamp {
+		digester.last.Digest = s.digests.sum - s.digestCommits(after, kv.MaxTimestamp)
+	}
 	s.store.ArchiveCommits(checkpoint, storage.ArchiveOptions{
 		After: retention.After, MinSegmentBytes: retention.MinSegmentBytes,
 		Encode: func(commits iter.Seq[kv.Commit]) iter.Seq2[kv.Timestamp, []byte] {
 			return func(yield func(kv.Timestamp, []byte) bool) {
-				for batch := range times.packCommits(selectExportable(commits), after, scratch) {
+				batches := times.packCommits(digester.observeCommits(commits, selectExportable), after, scratch)
+				for batch := range digester.completeRecords(batches, timestamp) {
 					if !yield(kv.Timestamp(batch.UpTo), wire.Marshal(batch)) {
 						return
 					}

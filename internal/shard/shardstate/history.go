@@ -54,10 +54,8 @@ func (s *State) beginIncarnation(announced incarnation.Chain) {
 	if len(s.incarnations) == 0 {
 		s.incarnations = predecessors
 	}
+	s.seedDigests(next)
 	s.incarnations = s.incarnations.Append(next)
-	if next.HasDigest && s.digests.sum == 0 {
-		s.digests.sum, s.digests.start = next.Id, s.resolved
-	}
 }
 
 // GetRollbackCount returns the number of rollback records that have taken effect since Open.
@@ -71,6 +69,10 @@ func (s *State) applyRollback(rollback *wire.Rollback) error {
 	}
 	// The replicas have applied different parts of the backlog, and must form the same lost batches.
 	if err := s.ApplyUpTo(s.resolved, math.MaxInt); err != nil {
+		return err
+	}
+	commonDigest, err := s.computeForkDigest(common)
+	if err != nil {
 		return err
 	}
 	passed := s.NewPassedFork(common)
@@ -91,6 +93,7 @@ func (s *State) applyRollback(rollback *wire.Rollback) error {
 		}
 	}
 	s.resetTimestamps(min(s.resolved, common))
+	s.digests.fixed = commonDigest
 	s.rollbackCount++
 	s.logIndex = logIndex{}
 	return nil

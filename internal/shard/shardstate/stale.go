@@ -40,7 +40,7 @@ func (s *State) markStale(validUpTo kv.Timestamp) {
 	}
 	staleness.ValidUpTo, staleness.historyEnd = min(staleness.ValidUpTo, validUpTo), min(staleness.historyEnd, validUpTo)
 	s.staleness, s.marks, s.backlog, s.applied = &staleness, nil, backlog{}, 0
-	s.logIndex, s.digests = logIndex{}, commitDigests{}
+	s.logIndex, s.digests = logIndex{}, commitDigests{fixed: s.digests.fixed, isFixedByRefill: s.digests.isFixedByRefill}
 }
 
 func (s *State) applyRefill(timestamp kv.Timestamp) {
@@ -55,6 +55,8 @@ func (s *State) applyRefill(timestamp kv.Timestamp) {
 func (s *State) BuildRefillMetadata(position *wire.LogPosition, times *wire.RefillWallTimes, history *wire.History, outcomes RefillOutcomes) []storage.Meta {
 	state := s.describe(position)
 	state.LastCommitTimestamp, state.Incarnations = uint64(s.resolved), history.GetIncarnations()
+	digests := commitDigests{fixed: DigestPoint{kv.Timestamp(history.GetEnd()), history.GetEndDigest()}, isFixedByRefill: true}
+	state.CommitDigests = digests.encode()
 	// The primary has no earliest time for a pinned timestamp that its checkpoint has passed.
 	state.EarliestWallTime = max(state.EarliestWallTime, times.GetEarliestWallTime())
 	state.WallTime, state.RefillWallTime = times.GetWallTime(), times.GetStartWallTime()

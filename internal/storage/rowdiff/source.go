@@ -29,8 +29,9 @@ type Offer struct {
 	// InitialPosition and WallTimes are passed to the target with every response.
 	InitialPosition *wire.LogPosition
 	WallTimes       *wire.RefillWallTimes
-	// History is passed with the first response.
-	History *wire.History
+	// History and TargetEndDigest are passed with the first response.
+	History         *wire.History
+	TargetEndDigest uint64
 	// EncodeMeta, if not nil, is passed to storage.Export.ReplaceMeta.
 	EncodeMeta func() []storage.Meta
 	// OnProgress is called for every new request and every probe.
@@ -110,7 +111,7 @@ func (s *Source) sendResponse(to kv.NodeID, e *export, request *wire.DiffRequest
 	response, startTime := newResponse(request), s.env.Now()
 	response.InitialPosition, response.WallTimes = e.InitialPosition, e.WallTimes
 	if request.Sequence == 1 {
-		response.History = e.History
+		response.History, response.TargetEndDigest = e.History, e.TargetEndDigest
 	}
 	body := e.fragmented
 	var err error
