@@ -23,6 +23,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // RestoreName is the name of every restore. No other job starts while that one is unfinished,
@@ -58,10 +59,6 @@ type Job struct {
 
 // Start creates a job, or resumes the unfinished one of the same name. precondition may be nil.
 func Start(ctx context.Context, target Target, definition Definition, precondition Precondition) (*Job, error) {
-	newKeyPrefix, err := target.chooseKeyPrefix(ctx)
-	if err != nil {
-		return nil, err
-	}
 	var job *Job
 	result, err := target.DB.UpdateWithResult(ctx, func(txn *client.Txn) error {
 		header, unfinished, err := findHeader(txn.GetMany, definition.Name)
@@ -78,7 +75,7 @@ func Start(ctx context.Context, target Target, definition Definition, preconditi
 		if unfinished != nil {
 			return job.loadCursors(txn)
 		}
-		job.header.key = []byte(newKeyPrefix + definition.Name)
+		job.header.key = []byte(kv.JobKeyPrefix + definition.Name)
 		txn.Put(job.header.key, []byte(definition.Description))
 		// A run of release 148423d may have created cursors after its job had ended.
 		return deleteCursors(txn, job.header.key)

@@ -10,8 +10,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 const (
@@ -27,23 +25,6 @@ type Target struct {
 	Config client.Config
 	// SkipsSuspendedStandby lets a job succeed without the standby while the lag limit is lifted.
 	SkipsSuspendedStandby bool
-}
-
-// chooseKeyPrefix returns a prefix that every binary to which the deployment can roll back accepts.
-func (t Target) chooseKeyPrefix(ctx context.Context) (string, error) {
-	// A new deployment chooses its version before it serves a read.
-	if _, err := t.DB.Get(ctx, []byte(kv.JobKeyPrefix)); err != nil {
-		return "", err
-	}
-	prefix := kv.JobKeyPrefix
-	for _, reply := range adminclient.FetchAllStatuses(ctx, t.Config) {
-		if version.Deployment(reply.Status.GetDeploymentVersion()) >= version.V2 {
-			return kv.JobKeyPrefix, nil
-		} else if reply.Err == nil {
-			prefix = kv.FirstReleaseJobKeyPrefix
-		}
-	}
-	return prefix, nil
 }
 
 // waitForStandby returns nil once the standby has commit, or if the deployment has no standby.

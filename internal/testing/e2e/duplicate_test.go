@@ -40,6 +40,7 @@ func TestCommitSentToTwoGatewaysKeepsRealTimeOrder(t *testing.T) {
 
 // The previous release prepares every shard early but its own, so it leads the second one.
 func TestReleaseGatewayAndNewOneKeepRealTimeOrder(t *testing.T) {
+	skipWithoutRollingUpgrade(t)
 	_, current := startRelease(t, "--shards", "3")
 	cluster, err := localcluster.Open(current.directory, "")
 	require.NoError(t, err)

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -175,10 +174,10 @@ func TestRestoredPrimaryRegainsReconciliationEntriesFromStandby(t *testing.T) {
 
 // The first release records no incarnations, so nothing proves which rows the sites have in common.
 func TestReleaseDataWithLostHistoryIsComparedByRows(t *testing.T) {
-	previous, current := startRelease(t, "--standby-replicas", "3")
-	if previous.getBinaryVersion() > version.V1 {
+	if getReleaseVersion(t) > version.V1 || *originBinary != "" {
 		t.Skip("needs the first release as -release-binary")
 	}
+	previous, current := startRelease(t, "--standby-replicas", "3")
 	cluster, err := localcluster.Open(current.directory, localclustertest.BuildBinary(t))
 	require.NoError(t, err)
 	s := historyScenario{current, cluster, cluster.NodeIDsOf("east"), cluster.NodeIDsOf("west")}
@@ -203,15 +202,9 @@ func TestReleaseDataWithLostHistoryIsComparedByRows(t *testing.T) {
 	}
 	current.run("local", "restart", "west", "east")
 	s.expectDivergence()
-	s.expectOutput("is the primary", "promote", "--force")
-	var rejoin errgroup.Group
-	rejoin.Go(func() error {
-		_, err := s.tryRun("rejoin", "--site", "east")
-		return err
-	})
-	s.waitForOutput("run `plimsoll upgrade finalize`, after which", "status")
 	s.run("upgrade", "finalize")
-	require.NoError(t, rejoin.Wait())
+	s.expectOutput("is the primary", "promote", "--force")
+	s.run("rejoin", "--site", "east")
 	s.expectRepair([]string{"common", "later"}, []string{"deleted"})
 }
 
@@ -220,8 +213,9 @@ func TestReleaseStandbyThatMissedTheUpgradeDoesNotFenceThePrimary(t *testing.T) 
 	historyScenario{commandLine: previous}.putInBothSites("common")
 	previous.run("local", "kill", "west", "east")
 	current.run("local", "restart", "east")
-	current.run("standby", "suspend")
+	current.expectFailure("plimsoll upgrade finalize --site east", "standby", "suspend", "--allow-unreported-loss")
 	current.run("upgrade", "finalize", "--force")
+	current.run("standby", "suspend", "--allow-unreported-loss")
 	current.run("put", "later", "1")
 	current.run("local", "restart", "west")
 	current.waitForOutput("1", "get", "--standby", "later")

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -20,6 +22,7 @@ import (
 
 var (
 	releaseBinary = flag.String("release-binary", "", "absolute `path` of the previous release, from scripts/build-previous-release.sh")
+	originBinary  = flag.String("origin-binary", "", "absolute `path` of an older release that creates the deployment, which -release-binary then runs unfinalized")
 	upgradeRate   = flag.Int("upgrade-rate", 500, "commits per second that each of the two clients of TestReleaseUpgradesUnderLoad offers")
 )
 
@@ -45,8 +48,27 @@ func startRelease(t *testing.T, flags ...string) (previous, current commandLine)
 			}
 		}
 	})
-	previous.run(append([]string{"local", "up", "--shards", "4", "--memory", "256MiB"}, flags...)...)
+	origin := commandLine{t: t, directory: directory, binary: cmp.Or(*originBinary, *releaseBinary)}
+	origin.run(append([]string{"local", "up", "--shards", "4", "--memory", "256MiB"}, flags...)...)
+	if *originBinary != "" {
+		origin.run("local", "kill", "east", "west")
+		previous.run("local", "up")
+	}
 	return previous, current
+}
+
+// getReleaseVersion returns the deployment version of the cluster that startRelease starts.
+func getReleaseVersion(t *testing.T) version.Deployment {
+	if *releaseBinary == "" {
+		t.Skip("needs -release-binary")
+	}
+	return commandLine{t: t, directory: t.TempDir(), binary: cmp.Or(*originBinary, *releaseBinary)}.getBinaryVersion()
+}
+
+func skipWithoutRollingUpgrade(t *testing.T) {
+	if getReleaseVersion(t) < version.Oldest {
+		t.Skip("the release has no rolling upgrade")
+	}
 }
 
 func (c commandLine) getBinaryVersion() version.Deployment {
@@ -73,7 +95,59 @@ func (c commandLine) runFreight(name string, completedCount *atomic.Int64, isDon
 	return nil
 }
 
+func TestReleaseBelowOldestVersionRefusesRollingUpgrade(t *testing.T) {
+	if getReleaseVersion(t) >= version.Oldest {
+		t.Skip("the release has a rolling upgrade")
+	}
+	previous, current := startRelease(t, "--standby-nodes", "1", "--tls")
+	historyScenario{commandLine: previous}.putInBothSites("common")
+	// Node 4 has peers only in the other site.
+	for _, node := range []string{"1", "4"} {
+		previous.run("local", "kill", node)
+		directory := filepath.Join(previous.directory, "data", "node-"+node)
+		hashes := hashFiles(t, directory)
+		current.expectFailure("stop all nodes of both sites", "start", "--node", node)
+		require.Equal(t, hashes, hashFiles(t, directory))
+		previous.run("local", "restart", node)
+		previous.waitForOutput("", "status", "--check")
+	}
+	historyScenario{commandLine: previous}.putInBothSites("later")
+	previous.waitForOutput("are equal", "verify")
+}
+
+func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
+	hashes := map[string][sha256.Size]byte{}
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry os.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		hashes[path] = sha256.Sum256(data)
+		return err
+	}))
+	return hashes
+}
+
+func TestReleaseStandbyIsPromotedAfterItsOwnFinalization(t *testing.T) {
+	previous, current := startRelease(t, "--standby-replicas", "3")
+	historyScenario{commandLine: previous}.putInBothSites("common")
+	previous.run("local", "kill", "west", "east")
+	current.run("local", "restart", "west")
+	current.waitForOutput("1", "get", "--standby", "common")
+	promotion := []string{"promote", "--force", "--allow-unreported-loss"}
+	current.expectFailure("plimsoll upgrade finalize --site west", promotion...)
+	current.run("upgrade", "finalize", "--force")
+	current.expectOutput("is the primary", promotion...)
+	current.run("put", "later", "1")
+	current.run("local", "restart", "east")
+	current.waitForOutput("Done", "rejoin", "--site", "east")
+	current.waitForOutput("are equal", "verify")
+	current.expectOutput("common\t1\nlater\t1\n", "scan")
+	current.waitForOutput("No problems", "status", "--check", "--strict")
+}
+
 func TestReleaseUpgradesUnderLoad(t *testing.T) {
+	skipWithoutRollingUpgrade(t)
 	previous, current := startRelease(t, "--standby-nodes", "2", "--tls")
 	var completedCount atomic.Int64
 	var isDone atomic.Bool

@@ -1,10 +1,12 @@
 #!/usr/bin/env bash
-# All nodes of a deployment at version 1 run the new binary. An import is interrupted, and the upgrade is finalized.
+# All nodes of a deployment at version 1 run cf0baf1d. An import is interrupted, and the deployment is migrated.
 # `import` must accept what `export` then writes. CONTROL=1 finalizes the upgrade before the import.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 first_binary=$directory/plimsoll-first
 build_release 4d6bfe6 "$first_binary"
+current_binary=$binary binary=$directory/plimsoll-previous
+build_release cf0baf1d "$binary"
 binary=$first_binary run_step run_cli local up --shards 4 --memory 400MiB --primary-nodes 1 --standby-nodes 1
 for node_id in 1 2; do
 	run_step run_cli local restart $node_id
@@ -20,7 +22,9 @@ wait_until run_cli get row/0000001
 kill -KILL "$background_pid"
 wait "$background_pid"
 background_pid=
-is_control_run || wait_until run_cli upgrade finalize
+run_step run_cli local kill east west
+binary=$current_binary
+run_step run_cli local up
 run_step run_cli export "$directory/export.jsonl"
 head -n 1 "$directory/export.jsonl"
 check_step "import refuses the file that export wrote" run_cli import --dry-run "$directory/export.jsonl"

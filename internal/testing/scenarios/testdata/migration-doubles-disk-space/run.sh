@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures the peak size of a node's tables during the migration, under one write per second and without snapshots.
-# CONTROL=1 omits `upgrade finalize`.
+# CONTROL=1 stays with the first release.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 previous_binary=$directory/plimsoll-previous
@@ -12,10 +12,9 @@ binary=$previous_binary run_step run_cli local up --shards "${SHARD_COUNT:-64}" 
 head -c 300000000 /dev/urandom | base64 -w 4000 | awk '{ printf "{\"key\":\"row/%07d\",\"value_base64\":\"%s\"}\n", NR, $0 }' >"$directory/rows.jsonl"
 cli_timeout_seconds=120 run_step run_cli import "$directory/rows.jsonl"
 poll_until 90 has_checkpointed || report_setup_error "the rows did not reach the tables"
-run_step run_cli local restart 1
-wait_until run_cli status --check
 initial_megabytes=$(get_table_megabytes) peak_megabytes=0
-is_control_run || run_step run_cli upgrade finalize
+is_control_run || run_step run_cli local restart 1
+wait_until run_cli status --check
 for index in $(seq 80); do
 	run_step run_cli put "order/$index" accepted
 	megabytes=$(get_table_megabytes)
