@@ -30,7 +30,8 @@ func (p *settlePass) previewEntries(ctx context.Context, entries []*pb.LostTrans
 		}
 		result, state := &p.results[p.resultIndexes[entry.Id]], entry.State
 		if p.admitEntry(entry) && p.isApplying() {
-			if *result = planApply(&pb.CommitRequest{}, entry, states, p.request, false); *result == nil && p.request.CheckedUpTo == "" {
+			*result = cmp.Or(checkKeys(entry, states, p.request), p.log.checkReads(entry, p.request))
+			if *result == nil && p.request.CheckedUpTo == "" {
 				*result = p.previewedValues.applyEntry(entry, states)
 			}
 		}

@@ -118,7 +118,9 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	entry.OrderGroup = computeOrderGroup(chunks, entry.CommitTimestamp)
 	entry.OutcomeUnknown = entry.OutcomeUnknown && !entry.Complete
 	entry.Conditional = combineDependencies(dependencies, entry.Complete)
-	entry.ReadsOnlyWrittenKeys = entry.Complete && entry.GetConditional() && !slices.ContainsFunc(dependencies, mayReadOtherKeys)
+	// The progress row of a job is written, but is not among the entry's keys.
+	hasAllWrites := entry.Complete && !entry.FromJob
+	entry.ReadsOnlyWrittenKeys = hasAllWrites && entry.GetConditional() && !slices.ContainsFunc(dependencies, mayReadOtherKeys)
 	return entry, nil
 }
 

@@ -259,9 +259,6 @@ func (p *settlePass) admitEntry(entry *pb.LostTransaction) bool {
 		return false
 	}
 	p.results[index] = cmp.Or(checkEntry(entry, p.request.State), p.checkDecidedCopy(entry), p.checkLostDismissal(entry), p.blockers.Check(entry))
-	if p.results[index] == nil && p.isApplying() && requiresUnaffected(p.request) {
-		p.results[index] = p.log.checkReads(entry)
-	}
 	return p.results[index] == nil
 }
 

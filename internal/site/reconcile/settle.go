@@ -150,7 +150,7 @@ func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, 
 	if err != nil {
 		return err
 	}
-	if refusal := planApply(commit, entry, states, request, isContended); refusal != nil {
+	if refusal := cmp.Or(planApply(commit, entry, states, request, isContended), log.checkReads(entry, request)); refusal != nil {
 		// Another request may have applied this entry and its successors.
 		return cmp.Or(log.requireNoMark(ctx, mark), refusal)
 	}

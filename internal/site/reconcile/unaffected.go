@@ -30,10 +30,10 @@ func newReviewError(format string, arguments ...any) error {
 	return errors.New(fmt.Sprintf(format, arguments...) + "; dismiss it, or pass its ID")
 }
 
-// checkReads returns an error if the keys of entry cannot show that its conditions and reads still hold.
-func (log Log) checkReads(entry *pb.LostTransaction) error {
+// checkReads returns an error if request needs a proof that the conditions and reads of entry still hold, and its keys cannot give one.
+func (log Log) checkReads(entry *pb.LostTransaction, request *pb.SettleLostTransactionsRequest) error {
 	switch {
-	case !mayBeConditional(entry):
+	case !requiresUnaffected(request) || !mayBeConditional(entry) || len(entry.Mutations) == 0:
 		return nil
 	case !entry.ReadsOnlyWrittenKeys:
 		// A lost transaction bills order/1 if it is open, and a client cancels that order on the new primary.
