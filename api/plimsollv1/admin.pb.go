@@ -1424,12 +1424,12 @@ type ReformGroupsRequest struct {
 	// Nodes that will not return with their disks.
 	LostNodes []uint32 `protobuf:"varint,1,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	DryRun    bool     `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// Needed on a primary below deployment version 3, whose shards cannot go back to one cut.
-	AllowPartialTransactions bool `protobuf:"varint,3,opt,name=allow_partial_transactions,json=allowPartialTransactions,proto3" json:"allow_partial_transactions,omitempty"`
 	// Random. Repeats with the same value renew the order, which recovers each group at most once.
-	RequestId     uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// As in ProcedureRequest. A primary needs it if no arbiter can revoke the lease of the silent nodes.
+	AllowUnreportedLoss bool `protobuf:"varint,5,opt,name=allow_unreported_loss,json=allowUnreportedLoss,proto3" json:"allow_unreported_loss,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReformGroupsRequest) Reset() {
@@ -1476,18 +1476,18 @@ func (x *ReformGroupsRequest) GetDryRun() bool {
 	return false
 }
 
-func (x *ReformGroupsRequest) GetAllowPartialTransactions() bool {
-	if x != nil {
-		return x.AllowPartialTransactions
-	}
-	return false
-}
-
 func (x *ReformGroupsRequest) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *ReformGroupsRequest) GetAllowUnreportedLoss() bool {
+	if x != nil {
+		return x.AllowUnreportedLoss
+	}
+	return false
 }
 
 type ReformGroupsResponse struct {
@@ -1498,11 +1498,9 @@ type ReformGroupsResponse struct {
 	// The control group has lost its majority.
 	ControlGroup bool `protobuf:"varint,3,opt,name=control_group,json=controlGroup,proto3" json:"control_group,omitempty"`
 	// The answering node's replicas, on a primary.
-	Replicas []*SurvivingReplica `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// The order needs allow_partial_transactions.
-	MaySplitTransactions bool `protobuf:"varint,5,opt,name=may_split_transactions,json=maySplitTransactions,proto3" json:"may_split_transactions,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	Replicas      []*SurvivingReplica `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReformGroupsResponse) Reset() {
@@ -1561,13 +1559,6 @@ func (x *ReformGroupsResponse) GetReplicas() []*SurvivingReplica {
 		return x.Replicas
 	}
 	return nil
-}
-
-func (x *ReformGroupsResponse) GetMaySplitTransactions() bool {
-	if x != nil {
-		return x.MaySplitTransactions
-	}
-	return false
 }
 
 // SurvivingReplica has the range of timestamps to which a replica can go back, and their wall times.
@@ -1959,20 +1950,19 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x04R\x0ebytesPerSecond\x12'\n" +
 	"\x0fremaining_bytes\x18\x05 \x01(\x04R\x0eremainingBytes\x12!\n" +
-	"\fremaining_ms\x18\x06 \x01(\x04R\vremainingMs\"\xaa\x01\n" +
+	"\fremaining_ms\x18\x06 \x01(\x04R\vremainingMs\"\xa6\x01\n" +
 	"\x13ReformGroupsRequest\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x01 \x03(\rR\tlostNodes\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12<\n" +
-	"\x1aallow_partial_transactions\x18\x03 \x01(\bR\x18allowPartialTransactions\x12\x1d\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\x80\x02\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\x122\n" +
+	"\x15allow_unreported_loss\x18\x05 \x01(\bR\x13allowUnreportedLossJ\x04\b\x03\x10\x04\"\xd0\x01\n" +
 	"\x14ReformGroupsResponse\x12'\n" +
 	"\x0fminority_shards\x18\x01 \x03(\rR\x0eminorityShards\x12)\n" +
 	"\x10destroyed_shards\x18\x02 \x03(\rR\x0fdestroyedShards\x12#\n" +
 	"\rcontrol_group\x18\x03 \x01(\bR\fcontrolGroup\x129\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1d.plimsoll.v1.SurvivingReplicaR\breplicas\x124\n" +
-	"\x16may_split_transactions\x18\x05 \x01(\bR\x14maySplitTransactions\"\xce\x01\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1d.plimsoll.v1.SurvivingReplicaR\breplicasJ\x04\b\x05\x10\x06\"\xce\x01\n" +
 	"\x10SurvivingReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0ffloor_timestamp\x18\x02 \x01(\x04R\x0efloorTimestamp\x12\"\n" +

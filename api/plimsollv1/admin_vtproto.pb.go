@@ -404,8 +404,8 @@ func (m *ReformGroupsRequest) CloneVT() *ReformGroupsRequest {
 	}
 	r := new(ReformGroupsRequest)
 	r.DryRun = m.DryRun
-	r.AllowPartialTransactions = m.AllowPartialTransactions
 	r.RequestId = m.RequestId
+	r.AllowUnreportedLoss = m.AllowUnreportedLoss
 	if rhs := m.LostNodes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -428,7 +428,6 @@ func (m *ReformGroupsResponse) CloneVT() *ReformGroupsResponse {
 	}
 	r := new(ReformGroupsResponse)
 	r.ControlGroup = m.ControlGroup
-	r.MaySplitTransactions = m.MaySplitTransactions
 	if rhs := m.MinorityShards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1928,21 +1927,21 @@ func (m *ReformGroupsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RequestId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestId))
+	if m.AllowUnreportedLoss {
 		i--
-		dAtA[i] = 0x21
-	}
-	if m.AllowPartialTransactions {
-		i--
-		if m.AllowPartialTransactions {
+		if m.AllowUnreportedLoss {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x18
+		dAtA[i] = 0x28
+	}
+	if m.RequestId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestId))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.DryRun {
 		i--
@@ -2006,16 +2005,6 @@ func (m *ReformGroupsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.MaySplitTransactions {
-		i--
-		if m.MaySplitTransactions {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
 	}
 	if len(m.Replicas) > 0 {
 		for iNdEx := len(m.Replicas) - 1; iNdEx >= 0; iNdEx-- {
@@ -2816,11 +2805,11 @@ func (m *ReformGroupsRequest) SizeVT() (n int) {
 	if m.DryRun {
 		n += 2
 	}
-	if m.AllowPartialTransactions {
-		n += 2
-	}
 	if m.RequestId != 0 {
 		n += 9
+	}
+	if m.AllowUnreportedLoss {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2854,9 +2843,6 @@ func (m *ReformGroupsResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.MaySplitTransactions {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6653,9 +6639,19 @@ func (m *ReformGroupsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
-		case 3:
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
+			}
+			m.RequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowPartialTransactions", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowUnreportedLoss", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6672,17 +6668,7 @@ func (m *ReformGroupsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.AllowPartialTransactions = bool(v != 0)
-		case 4:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
-			}
-			m.RequestId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
+			m.AllowUnreportedLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6940,26 +6926,6 @@ func (m *ReformGroupsResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaySplitTransactions", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MaySplitTransactions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11235,9 +11201,19 @@ func (m *ReformGroupsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
-		case 3:
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
+			}
+			m.RequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowPartialTransactions", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowUnreportedLoss", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -11254,17 +11230,7 @@ func (m *ReformGroupsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.AllowPartialTransactions = bool(v != 0)
-		case 4:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
-			}
-			m.RequestId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
+			m.AllowUnreportedLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11522,26 +11488,6 @@ func (m *ReformGroupsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaySplitTransactions", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MaySplitTransactions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -117,7 +117,7 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 	default:
 		r.reportProgress("%s", description)
 	}
-	order := &pb.ReformGroupsRequest{LostNodes: r.lostNodes, AllowPartialTransactions: r.allowsPartial || isSuperseded}
+	order := &pb.ReformGroupsRequest{LostNodes: r.lostNodes}
 	if err := adminclient.RecoverQuorums(ctx, r.clientConfig, order, r.isRecovered); err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func TestEpochsIncreaseAcrossFailures(t *testing.T) {
 			s.route(4, 4, &wire.ShardReports{Reports: []*wire.ShardReport{{ResolvedTimestamp: uint64(last.Timestamp())}}})
 			s.settle()
 			for _, n := range s.nodes {
-				if _, err := n.agent.ReformGroups(&pb.ReformGroupsRequest{AllowPartialTransactions: true}); err != nil {
+				if _, err := n.agent.ReformGroups(&pb.ReformGroupsRequest{AllowUnreportedLoss: true}); err != nil {
 					t.Fatal(err)
 				}
 			}
