@@ -55,7 +55,7 @@ type Error struct {
 	// TransactionID is set with ErrOutcomeUnknown.
 	TransactionID TransactionID
 	// Fork is set with ErrHistoryDiverged if the position of a Watch is above a fork. It is the last timestamp that was kept.
-	// README.md lists a known issue after an earlier restore of disks.
+	// It is zero if a resume token does not prove that the earlier commits were kept too.
 	Fork Timestamp
 	// Cause is the context's error if the context ended the operation.
 	Cause error

@@ -2075,6 +2075,7 @@ type Error struct {
 	// nothing. A caller that gets this for every call in which it has sent the request may retry with a new ID.
 	NotPrepared bool `protobuf:"varint,6,opt,name=not_prepared,json=notPrepared,proto3" json:"not_prepared,omitempty"`
 	// With HISTORY_DIVERGED, if the position is above a fork: the last timestamp of its history that the site has kept.
+	// It is zero if a resume token does not prove that the earlier commits were kept too.
 	ForkTimestamp uint64 `protobuf:"varint,7,opt,name=fork_timestamp,json=forkTimestamp,proto3" json:"fork_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

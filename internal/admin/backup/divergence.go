@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,19 @@ func probeLoss(ctx context.Context, db *client.Client, position client.WatchOpti
 	return nil, err
 }
 
+// probeSegmentLoss is probeLoss for the end of a segment. The error has the fork below that end even if the token does not prove it.
+func probeSegmentLoss(ctx context.Context, db *client.Client, segment changelog.Header) (*client.Error, error) {
+	loss, err := probeLoss(ctx, db, client.WatchOptions{Resume: segment.Token})
+	if loss == nil || loss.Fork != 0 {
+		return loss, err
+	}
+	forkLoss, err := probeLoss(ctx, db, client.WatchOptions{After: client.ReadPoint{Timeline: segment.End.Timeline, Timestamp: segment.End.Timestamp}})
+	if err != nil {
+		return nil, err
+	}
+	return cmp.Or(forkLoss, loss), nil
+}
+
 // Divergence is where the deployment's history leaves a chain. It has the commits
 // up to KeptUpTo, and none above LostAbove. Those in between are in one segment, and may be kept or lost.
 type Divergence struct {
@@ -44,7 +58,7 @@ type Divergence struct {
 
 // FindDivergence examines the segments of log from first to last, which ends their chain.
 func FindDivergence(ctx context.Context, db *client.Client, log changelog.Log, first uint64, last changelog.Header) (Divergence, error) {
-	loss, err := probeLoss(ctx, db, client.WatchOptions{Resume: last.Token})
+	loss, err := probeSegmentLoss(ctx, db, last)
 	if loss == nil {
 		return Divergence{KeptUpTo: math.MaxUint64, LostAbove: math.MaxUint64, KeptEnd: client.WatchOptions{Resume: last.Token}}, err
 	}
@@ -61,7 +75,7 @@ func FindDivergence(ctx context.Context, db *client.Client, log changelog.Log, f
 		})
 	}
 	if err == nil && isLostBelowFork {
-		loss, err = probeLoss(ctx, db, client.WatchOptions{Resume: lost.Token})
+		loss, err = probeSegmentLoss(ctx, db, lost)
 	}
 	if err != nil {
 		return Divergence{}, err
@@ -82,8 +96,8 @@ func FindDivergence(ctx context.Context, db *client.Client, log changelog.Log, f
 	return result, nil
 }
 
-// narrowToFork takes a fork below the end of lost, the first lost segment. The feed reports a fork without checking the
-// token's proof, although restored disks may have lost commits below it. They are kept if that proof also holds at the fork.
+// narrowToFork takes a fork below the end of lost, the first lost segment. Restored disks may
+// have lost commits below it. They are kept if the proof in the segment's token also holds at the fork.
 func (d Divergence) narrowToFork(ctx context.Context, db *client.Client, lost changelog.Header, fork client.Timestamp) (Divergence, error) {
 	end, err := kv.DecodeResumeToken(lost.Token)
 	if err != nil {

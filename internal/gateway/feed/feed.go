@@ -134,38 +134,6 @@ func (f *Feed) tick() {
 	f.advance()
 }
 
-// refineExpiry replaces the expiry of a start that belongs to another history, which the incarnations
-// prove for longer than the commits are retained. It returns nil while a shard may still name its incarnation.
-func (f *Feed) refineExpiry(failure *pb.Error) *pb.Error {
-	if failure.GetCode() != pb.Error_HISTORY_EXPIRED || !f.start.hasProof || f.position.Timeline != 0 {
-		return failure
-	}
-	var proof uint64
-	for _, shard := range f.fetchers {
-		reply := shard.getFirstReply()
-		if reply == nil && shard.checkSources() == nil {
-			return nil
-		}
-		incarnation := reply.GetPreviousIncarnation()
-		if f.start.isPartial() {
-			incarnation = reply.GetIncarnation()
-		}
-		if incarnation == 0 {
-			return failure
-		}
-		proof += incarnation
-	}
-	if proof != f.start.Proof {
-		return f.newOtherHistoryError()
-	}
-	return failure
-}
-
-func (f *Feed) newOtherHistoryError() *pb.Error {
-	return newError(pb.Error_HISTORY_DIVERGED, "the resume token belongs to another history than timestamp %v of site %q: disks were restored or initialized again, or a shard was recovered",
-		f.start.Timestamp, f.view.site.Site)
-}
-
 // advance sends the requests that are due, and answers the consumer if it can.
 func (f *Feed) advance() {
 	var window *Window
@@ -194,6 +162,9 @@ func (f *Feed) fetchWindow() (*Window, *pb.Error) {
 		f.resolveWallTime()
 	}
 	f.sendRequests()
+	if f.start.forkLoss != nil {
+		return nil, f.checkForkLoss()
+	}
 	if f.consumer == nil || f.start.wallTime != 0 {
 		return nil, nil
 	}

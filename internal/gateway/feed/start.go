@@ -11,6 +11,8 @@ type start struct {
 	kv.FeedPosition
 	hasProof bool
 	wallTime int64
+	// forkLoss is set for a token above a forced fork. The position is then that fork, where the token's proof has to be checked.
+	forkLoss *pb.Error
 }
 
 func parseRequest(request *pb.WatchRequest) (start, *pb.Error) {
@@ -60,7 +62,11 @@ func (s start) followForks(descendants []*wire.Timeline) (start, *pb.Error) {
 			failure := newError(pb.Error_HISTORY_DIVERGED, "position %v of timeline %016x is above the fork at %v: a forced promotion has lost the transactions between the two",
 				s.Timestamp, s.Timeline, fork)
 			failure.ForkTimestamp = uint64(fork)
-			return s, failure
+			if !s.hasProof {
+				return s, failure
+			}
+			s.Timestamp, s.ID, s.forkLoss = fork, kv.MaxTxnID, failure
+			return s, nil
 		}
 		// The old timeline has no commit above the fork of a switchover. The proof must hold
 		// at the fork, because the token may be from before a rollback of the disks.

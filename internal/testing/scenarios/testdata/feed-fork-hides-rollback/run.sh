@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A rollback of both sites' disks loses a commit that a feed consumer has received. A forced promotion then forks between that commit
 # and the consumer's token. The error must not name a fork above the lost commit. CONTROL=1 leaves out the promotion.
-# expected-failure: ^FAIL: the feed reports timestamp [0-9]+ as the last one kept
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/disk_snapshots.sh" || exit 2
 commit_statement() { run_cli txn --output json "$1" | jq --raw-output --exit-status .commit_timestamp; }
