@@ -29,6 +29,8 @@ type admissionControl struct {
 	progress                          *wire.SiteProgress
 	lag                               lagMeter
 	backlog                           backlogLimiter
+	// lease is nil unless a witness votes.
+	lease *readLease
 
 	oversized oversizedReservation
 	cutStalls cutStallDetector
@@ -77,7 +79,12 @@ func (a *admissionControl) isAwaitingFirstMeasurement() bool {
 // failover then loses the commit, it lies within the reported window (P7).
 func (a *admissionControl) mayAcknowledge(commitTimestamp kv.Timestamp) bool {
 	now := a.env.Now()
-	return a.lag.isWithin(a.lag.limit, now) && a.isLimitStateCurrent(now) || a.isIrrevocable(commitTimestamp)
+	return a.lag.isWithin(a.lag.limit, now) && a.isLimitStateCurrent(now) && !a.mayBeReplaced(now) || a.isIrrevocable(commitTimestamp)
+}
+
+// mayBeReplaced reports whether the other site may have been promoted through the witness, and no lag limit stops this one.
+func (a *admissionControl) mayBeReplaced(now time.Duration) bool {
+	return !a.lag.isEnforced && a.lease != nil && now >= a.lease.getExpiry()
 }
 
 func (a *admissionControl) isIrrevocable(timestamp kv.Timestamp) bool {

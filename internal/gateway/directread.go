@@ -55,6 +55,6 @@ func (g *Gateway) publishBypassView() {
 		view = &bypassView{timeline: g.getTimeline(), clientTimeline: g.clientTimeline, topology: topology}
 	}
 	view.raiseEpoch(g.epochs.newest)
-	view.leaseExpiry.Store(int64(min(g.lease.getExpiry(), g.admission.getExemptionEnd())))
+	view.leaseExpiry.Store(int64(g.getBypassExpiry()))
 	g.Bypass.view.Store(view)
 }

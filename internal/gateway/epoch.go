@@ -318,7 +318,8 @@ func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSampl
 		}
 	}
 	isOtherTimeline := leader.Timeline != f.site.GetMode().GetTimeline() || leader.Continuation != wire.GetLastContinuation(f.site.GetTimelines()).GetId()
-	isStateOutdated := isOtherTimeline || leader.RequiresReadLease && !f.site.RequiresReadLease()
+	isStateOutdated := isOtherTimeline || leader.RequiresReadLease && !f.site.RequiresReadLease() ||
+		leader.HasShortLease && !f.site.HasShortLease()
 	f.unansweredTickCount, f.isPaused = 0, isStateOutdated
 	if f.isPaused {
 		return epochSample{}, false

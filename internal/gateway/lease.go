@@ -15,7 +15,7 @@ const leaseWaitTickCount = int(timing.LeaseWaitTimeout / timing.TickInterval)
 
 // readLease decides whether a call has arrived before any commit of a site that replaces this one (P4).
 //
-// The lease lasts one lag limit from the sending of a fetch whose epoch the standby has since seen in a request that it
+// The lease lasts one lag limit, or less with a witness, from the sending of a fetch whose epoch an arbiter has since seen in a request that it
 // granted. It is compared with a call's arrival and not with its response, so no pause after the check can make it wrong.
 type readLease struct {
 	isRequired bool
@@ -116,14 +116,27 @@ func (g *Gateway) updateLeaseRequirement() {
 		// A standby that has learned this waits for no earlier grant.
 		g.lease.reset()
 	}
-	wasRequired := g.lease.isRequired
-	g.lease.isRequired, g.lease.grants.limit = g.site.RequiresReadLease(), g.admission.lag.limit
-	if wasRequired || !g.lease.isRequired {
+	wasRequired, previousDuration := g.lease.isRequired, g.lease.grants.limit
+	g.lease.isRequired, g.lease.grants.limit = g.site.RequiresReadLease() || g.site.GetArbiterRecord() != nil, g.admission.lag.limit
+	g.admission.lease = nil
+	if g.site.HasShortLease() {
+		g.lease.grants.limit, g.admission.lease = min(g.lease.grants.limit, timing.WitnessLeaseDuration), &g.lease
+	}
+	if !g.lease.isRequired || wasRequired && g.lease.grants.limit >= previousDuration {
 		return
 	}
 	g.abandonMatchingCalls(g.newLeaseError(), func(call *Call) bool {
 		return call.arrivalTime >= g.lastFetch.time+timing.LeaseExemptionLifetime && !g.lease.permits(call)
 	})
+}
+
+// getBypassExpiry returns the first arrival time at which a read needs an epoch fetch for its lease. Only
+// a fetch shows that this gateway has missed the return of the lag limit, or the enrollment of a witness.
+func (g *Gateway) getBypassExpiry() time.Duration {
+	if g.site.GetArbiterRecord() != nil && !g.site.HasShortLease() {
+		return min(g.lease.getExpiry(), g.lastFetch.time+timing.WitnessLeaseDuration)
+	}
+	return min(g.lease.getExpiry(), g.admission.getExemptionEnd())
 }
 
 // refuseCallsAfterFence follows an epoch of a fenced sequencer, and refuses the calls that need a fetch above previouslyServed.
@@ -153,13 +166,17 @@ func (g *Gateway) tickLease() {
 	if g.getRole() != wire.Role_ROLE_PRIMARY || g.env.Now() < g.lease.getExpiry() || g.isCutOff || g.epochs.newest == 0 {
 		g.lease.missingTickCount = 0
 	} else if g.lease.missingTickCount++; g.lease.missingTickCount == leaseWaitTickCount {
-		g.env.Logger().Warn("refusing reads until the standby grants a read lease, or the lag limit is lifted")
+		g.env.Logger().Warn("refusing reads until an arbiter grants a read lease")
 		g.resumeLeaseWaiters()
 	}
 	g.stats.ReadsRefused.Store(g.lease.isLost())
 }
 
 func (g *Gateway) newLeaseError() *pb.Error {
-	return newError(pb.Error_UNAVAILABLE, "node %d has no read lease, because the standby has not answered within the lag limit of %v and may have been promoted; "+
-		"if it has not been, `plimsoll standby suspend` lets reads and writes go on without it", g.config.NodeID, g.lease.grants.limit)
+	subject := "the standby has not"
+	if g.site.HasShortLease() {
+		subject = "neither the witness nor the standby has"
+	}
+	return newError(pb.Error_UNAVAILABLE, "node %d has no read lease, because %s granted one within %v, and the standby may have been promoted; "+
+		"if it has not been, `plimsoll standby suspend` lets reads and writes go on without it", g.config.NodeID, subject, g.lease.grants.limit)
 }

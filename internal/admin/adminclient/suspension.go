@@ -30,7 +30,8 @@ func runWithAnnouncement(ctx context.Context, config client.Config, site string,
 		}
 	}
 	request = request.CloneVT()
-	request.AllowUnreportedLoss = false
+	// A promotion can find only after its start that nobody answers.
+	request.AllowUnreportedLoss = mayOverride && !isSuspension
 	procedure, err := run(request)
 	for attempt := 1; procedure.GetAnnouncementId() != 0 && attempt <= maxAnnouncementAttempts; attempt++ {
 		if attempt > 1 || replies == nil {
@@ -49,10 +50,10 @@ func runWithAnnouncement(ctx context.Context, config client.Config, site string,
 			err, attempt = fmt.Errorf("%w; %w", recordError, err), maxAnnouncementAttempts
 		}
 	}
-	if procedure.GetAnnouncementId() != 0 && mayOverride {
+	if (procedure.GetNeedsOverride() || procedure.GetAnnouncementId() != 0) && mayOverride {
 		request.AllowUnreportedLoss = true
 		if procedure, err = run(request); err == nil {
-			procedure.Message += "; the other site has not been told, so if it is running or was promoted, its loss window can be too short"
+			procedure.Message += "; the other site has not been told, so it must not be promoted before the sites have met again"
 		}
 	}
 	return procedure, err

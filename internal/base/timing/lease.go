@@ -4,7 +4,11 @@ import "time"
 
 // The read lease. It lasts one lag limit.
 const (
-	LeaseRequestInterval = 100 * time.Millisecond
+	// WitnessLeaseDuration bounds the lease while a witness votes. It covers an election of the primary's control leader.
+	WitnessLeaseDuration = 2500 * time.Millisecond
+	// PendingRequestTimeout is how long a primary keeps a decision for the repetition of the request that has asked for it.
+	PendingRequestTimeout = 500 * time.Millisecond
+	LeaseRequestInterval  = 100 * time.Millisecond
 	// LeaseWaitTimeout is how long calls wait for a missing lease, as after a start, a pause or an election in the standby.
 	LeaseWaitTimeout = 2 * time.Second
 	// LeaseMargin is what a promotion waits beyond a lease and the drift of the clocks. It covers the time
@@ -21,7 +25,8 @@ func ComputeMaxLeaseWait(lagLimit time.Duration) time.Duration {
 }
 
 const (
-	_ = nonNegative(MinLagLimit - 4*(LeaseRequestInterval+IdleFetchInterval))
+	_ = nonNegative(PendingRequestTimeout - 4*ProcedureCallRetryInterval)
+	_ = nonNegative(min(MinLagLimit, WitnessLeaseDuration) - 4*(LeaseRequestInterval+IdleFetchInterval))
 	_ = nonNegative(GatewayCallTimeout - 2*LeaseWaitTimeout)
 	_ = nonNegative(LeaseMargin - LeaseExemptionLifetime)
 	_ = nonNegative(LeaseExemptionLifetime - 2*IdleFetchInterval)

@@ -48,7 +48,9 @@ func (v *siteView) wasOnlyPrimaryAt(epoch kv.Epoch) bool {
 	if !v.site.HasOtherSite() {
 		return true
 	}
-	return v.progress.GetTimeline() == v.site.Mode.Timeline && max(kv.Timestamp(v.progress.Cut).Epoch(), kv.Epoch(v.progress.LeaseEpoch)) >= epoch
+	// A lease that the site has granted to itself proves nothing either.
+	hasLease := !v.site.GetArbiterRecord().IsLeaseWaived() && kv.Epoch(v.progress.GetLeaseEpoch()) >= epoch
+	return v.progress.GetTimeline() == v.site.Mode.Timeline && (hasLease || kv.Timestamp(v.progress.Cut).Epoch() >= epoch)
 }
 
 func (v *siteView) isDead(node kv.NodeID) bool { return slices.Contains(v.liveness.Dead, uint32(node)) }

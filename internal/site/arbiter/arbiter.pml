@@ -83,10 +83,11 @@ bool has_offered, is_handover_accepted;
 	RECORD(TERM(own), NEXT_GENERATION(own), self, session, lifted, ((lifted) && (session) == 0), cancelled)
 #define CLAIM(session, lifted) (UPDATE(session, lifted, 1) + RECORD(1, 0, 0, 0, 0, 0, 0))
 #ifdef BROKEN_OVERRIDE_IGNORES_WITNESS
-#define ANSWERING_SESSION 0
+#define IS_WITNESS_ANSWERING false
 #else
-#define ANSWERING_SESSION (is_witness_running && SESSION(own) + SESSION(proposal[self]) != 0 -> witness_session : 0)
+#define IS_WITNESS_ANSWERING (is_witness_running && SESSION(own) + SESSION(proposal[self]) != 0)
 #endif
+#define SKIPPED_GENERATIONS (proposal[self] != 0 -> RECORD(0, 2, 0, 0, 0, 0, 0) : 0)
 /* What --allow-unreported-loss states. A witness that is not enrolled may answer. */
 #define IS_OVERRIDE_TRUE (!is_running[other] && !(is_witness_running && (IS_ENROLLED || SESSION(own) == witness_session)) && \
 	(record[other] <= own || PRIMARY(record[other]) == self) && (witness_record <= own || PRIMARY(witness_record) == self) && \
@@ -114,6 +115,8 @@ inline adopt(newer) {
 			fi
 		fi;
 		own = newer;
+		is_exempt[self] = is_exempt[self] && IS_WAIVED(own);
+		is_lifted[self] = is_lifted[self] && (IS_LIFTED(own) || PRIMARY(own) != self);
 		/* Forgetting a reply that has no effect any longer saves states. */
 		sent_witness_record = (sent_witness_record <= record[0] && sent_witness_record <= record[1] -> 0 : sent_witness_record)
 	:: else
@@ -171,7 +174,7 @@ end:
 			is_witness_running && IS_ENROLLED && witness_record == LAST_VOTE) -> lease[self] = NEW_LEASE }
 	:: d_step { is_running[self] && IS_PRIMARY(self) && PRIMARY(own) == self && is_running[other] && record[other] <= own &&
 #ifndef BROKEN_GRANT_DURING_CLAIM
-			!IS_CLAIMING(other) &&
+			proposal[other] == 0 &&
 #endif
 			!IS_PRIMARY(other) -> lease[self] = NEW_LEASE; is_exempt[self] = IS_WAIVED(own) && proposal[self] == 0 }
 	:: d_step { IS_PRIMARY(self) && PRIMARY(own) != self -> role[self] = STANDBY; lease[self] = NO_LEASE; is_lifted[self] = false }
@@ -197,11 +200,7 @@ end:
 #ifdef BROKEN_LIFT_BEFORE_DECISION
 	:: d_step { IS_PRIMARY(self) && IS_LIFTED(proposal[self]) -> is_lifted[self] = true }
 #endif
-	:: d_step { is_running[self] && IS_PRIMARY(self) && PRIMARY(own) == self && IS_LIFTED(own) && proposal[self] == 0
-#ifndef BROKEN_LIFT_BEFORE_WITNESS_HAS_OVERRIDE
-			&& (is_exempt[self] || sent_witness_record == own || sent_record[other] == own)
-#endif
-			-> is_lifted[self] = true }
+	:: d_step { is_running[self] && IS_PRIMARY(self) && PRIMARY(own) == self && IS_LIFTED(own) && proposal[self] == 0 -> is_lifted[self] = true }
 	:: d_step { MAY_PROPOSE && IS_PRIMARY(self) && PRIMARY(own) == self && IS_LIFTED(own) ->
 		is_lifted[self] = false; update(SESSION(own), 0, IS_CANCELLED(own)) }
 
@@ -224,6 +223,9 @@ end:
 		:: else -> proposal[self] = CLAIM(SESSION(own), 1)
 		fi }
 	:: d_step { MAY_PROPOSE && role[self] == STANDBY && SESSION(own) != 0 && PRIMARY(own) != self
+#ifndef BROKEN_AUTOMATIC_FAILOVER_AFTER_RESTART
+			&& is_continuous[self]
+#endif
 #ifndef BROKEN_AUTOMATIC_FAILOVER_IGNORES_LIFT
 			&& !IS_LIFTED(own)
 #endif
@@ -234,21 +236,26 @@ end:
 		role[self] = HANDOVER_OFFERED; has_offered = true }
 	:: d_step { self == 1 && MAY_PROPOSE && role[self] == STANDBY && has_offered && !IS_CANCELLED(own) ->
 		role[self] = HANDOVER_CLAIM; proposal[self] = CLAIM(SESSION(own), 0) }
-	:: d_step { MAY_PROPOSE && role[self] == HANDOVER_OFFERED && !IS_CANCELLED(own) -> update(SESSION(own), IS_LIFTED(own), 1) }
-	:: d_step { is_running[self] && role[self] == HANDOVER_OFFERED
+	:: d_step { MAY_PROPOSE && role[self] == HANDOVER_OFFERED && PRIMARY(own) == self && !IS_CANCELLED(own) -> update(SESSION(own), IS_LIFTED(own), 1) }
+	:: d_step { is_running[self] && role[self] == HANDOVER_OFFERED && PRIMARY(own) == self
 #ifndef BROKEN_HANDOVER_RESUMES_ON_TIMEOUT
 			&& IS_CANCELLED(own)
 #endif
 			-> role[self] = WRITABLE }
 
 	/* The override, for a suspension or a promotion. It skips the generation of a proposal that another arbiter may have accepted. */
-	:: d_step { MAY_CHANGE && IS_OVERRIDE_TRUE && IS_PRIMARY(self) && PRIMARY(own) == self ->
-		scratch = UPDATE(ANSWERING_SESSION, 1, IS_CANCELLED(own)) + (proposal[self] != 0 -> RECORD(0, 2, 0, 0, 0, 0, 0) : 0); decide_alone() }
-	:: d_step { MAY_CHANGE && IS_OVERRIDE_TRUE && !IS_PRIMARY(self) -> role[self] = MANUAL_CLAIM;
-		scratch = CLAIM(ANSWERING_SESSION, 1) + (proposal[self] != 0 -> RECORD(0, 2, 0, 0, 0, 0, 0) : 0); decide_alone() }
+	:: d_step { MAY_CHANGE && IS_OVERRIDE_TRUE && !IS_WITNESS_ANSWERING && IS_PRIMARY(self) && PRIMARY(own) == self ->
+		scratch = UPDATE(0, 1, IS_CANCELLED(own)) + SKIPPED_GENERATIONS; decide_alone() }
+	:: d_step { MAY_CHANGE && IS_OVERRIDE_TRUE && !IS_WITNESS_ANSWERING && !IS_PRIMARY(self) -> role[self] = MANUAL_CLAIM;
+		scratch = CLAIM(0, 1) + SKIPPED_GENERATIONS; decide_alone() }
+	/* If a restarted witness answers, the override only enrolls it. */
+	:: d_step { MAY_CHANGE && IS_OVERRIDE_TRUE && IS_WITNESS_ANSWERING -> role[self] = (IS_CLAIMING(self) -> STANDBY : role[self]);
+		scratch = RECORD(TERM(own), NEXT_GENERATION(own), PRIMARY(own), witness_session, IS_LIFTED(own), 0, IS_CANCELLED(own)) + SKIPPED_GENERATIONS;
+		decide_alone() }
 
 	/* The whole site stops and starts. */
 	:: d_step { is_running[self] -> is_running[self] = false; is_continuous[self] = false; lease[self] = NO_LEASE;
+		role[self] = (role[self] == AUTOMATIC_CLAIM -> STANDBY : role[self]);
 #ifndef BROKEN_EXEMPTION_SURVIVES_RESTART
 		is_exempt[self] = false
 #endif

@@ -164,6 +164,10 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 		}
 	case *wire.LeaseRequest:
 		a.receiveLeaseRequest(from, message)
+	case *wire.ArbiterReply:
+		if a.leader != nil && from == kv.WitnessNode {
+			a.leader.receiveWitnessReply(message)
+		}
 	case *wire.LeaseGrant:
 		if a.leader != nil {
 			a.leader.receiveLeaseGrant(from, message)
@@ -279,6 +283,7 @@ func (a *Agent) adoptState(state *wire.SiteState) {
 	if state.Mode.Timeline != previous.Mode.Timeline || previous.LeaseWaitMs == 0 {
 		a.leaseTimes.waitStart = a.env.Now()
 	}
+	a.recordImpliedGrant(previous)
 	a.logStateChange(previous)
 	a.env.Send(a.config.Self, state)
 	a.updateUncheckedMajority()

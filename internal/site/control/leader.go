@@ -143,6 +143,7 @@ func (l *leader) flush() {
 	}
 	l.maybeSendUpdates()
 	l.maybeSendCrossSiteHeartbeat()
+	l.maybeAskWitness()
 	l.group.replica.RaiseTerm(getPromotionTerm(l.group.machine.State))
 }
 
@@ -199,7 +200,7 @@ func (l *leader) observe() failover.Observation {
 		Lag: l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.getLagLimit(),
 		ProcedureTime: now - l.procedureSeenAt, LeadershipTime: now - l.startedAt,
 		LeadershipID: l.continuity.getID(l.env), AnnouncementTime: now - l.announcementSeenAt,
-		LeaseGrantAge: l.getLeaseGrantAge(), LeaseWaitTime: now - l.leaseTimes.waitStart,
+		Arbiters: l.observeArbiters(), LeaseGrantAge: l.getLeaseGrantAge(), LeaseWaitTime: now - l.leaseTimes.waitStart,
 		NextEpoch: l.sequencer.next, EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),
 		WallTime: l.env.WallTime(), Random: l.env.Random, FinishedTombstones: l.merges.getFinishedTombstones(),
 	}

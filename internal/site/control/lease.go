@@ -7,6 +7,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
@@ -29,6 +30,9 @@ type leaseExchange struct {
 	nextRequest time.Duration
 	// grantedEpoch is wire.SiteProgress.LeaseEpoch.
 	grantedEpoch uint64
+	// These times end failover.Arbiters.HasRecentGrant and IsRequestPending.
+	grantRecentUntil, requestPendingUntil time.Duration
+	witness                               witnessExchange
 	// pendingGrants are in the order of their rounds.
 	pendingGrants []pendingGrant
 	// lastReportedGrant is the latest leaseTimes.lastGrant of the nodes that have reported shards, on this node's clock.
@@ -47,11 +51,15 @@ func (l *leader) maybeRequestLease() {
 		return
 	}
 	l.leases.nextRequest = now.Truncate(timing.LeaseRequestInterval) + timing.LeaseRequestInterval
-	if l.leases.grantedEpoch == 0 && l.link.getSilence(now) < timing.LinkTimeout {
+	isAlone := arbiter.IsPrimaryAlone(state, l.nodes.Live)
+	if l.leases.grantedEpoch == 0 && (isAlone || l.link.getSilence(now) < timing.LinkTimeout) {
 		// Reads may be waiting, after a switchover for example.
 		l.leases.nextRequest = now + timing.LeaseRequestInterval/4
 	}
-	request := &wire.LeaseRequest{Timeline: state.Mode.Timeline, Term: l.term, Epoch: uint64(l.sequencer.next - 1)}
+	request := &wire.LeaseRequest{Timeline: state.Mode.Timeline, Term: l.term, Epoch: l.getLeaseEpoch(), Vote: arbiter.GetVote(state.Arbitration)}
+	if isAlone {
+		l.leases.grantedEpoch = request.Epoch
+	}
 	if count := len(state.Timelines); count > 1 && state.Timelines[count-1].Lossless {
 		request.HandoverTimeline = state.Timelines[count-2].Id
 	}
@@ -65,8 +73,18 @@ func (l *leader) receiveLeaseGrant(from kv.NodeID, grant *wire.LeaseGrant) {
 	isAttached := state.FindMember(uint32(from)) != nil && grant.InstanceId == state.Attachment.GetInstanceId()
 	// A node with an older summary may have missed a change that lets its site be promoted without it.
 	isCurrent := grant.SummaryVersion >= state.Remote.GetVersion()
-	if isAttached && isCurrent && request.GetTimeline() == state.Mode.Timeline && request.Term == l.term && request.Epoch > l.leases.grantedEpoch {
-		l.leases.grantedEpoch, l.isStale = request.Epoch, true
+	if isAttached && isCurrent && request.GetTimeline() == state.Mode.Timeline && request.Term == l.term {
+		l.recordGrant(request.Epoch)
+	}
+}
+
+// getLeaseEpoch returns wire.LeaseRequest.Epoch.
+func (l *leader) getLeaseEpoch() uint64 { return uint64(l.sequencer.next - 1) }
+
+func (l *leader) recordGrant(epoch uint64) {
+	l.leases.grantRecentUntil = l.env.Now() + timing.LinkTimeout
+	if epoch > l.leases.grantedEpoch {
+		l.leases.grantedEpoch, l.isStale = epoch, true
 	}
 }
 
@@ -108,6 +126,16 @@ func (l *leader) sendConfirmedGrants() {
 func (n *nodeView) grantLease(to kv.NodeID, request *wire.LeaseRequest) {
 	n.leaseTimes.lastGrant = n.env.Now()
 	n.env.Send(to, &wire.LeaseGrant{Request: request, InstanceId: n.state.InstanceId, SummaryVersion: n.state.SummaryVersion})
+}
+
+// recordImpliedGrant counts each new record of the other site as a grant. Until then that site may
+// have got leases from itself or from an earlier witness, of which the new record tells a promotion nothing.
+func (n *nodeView) recordImpliedGrant(previous *wire.SiteState) {
+	isNewHere := arbiter.Compare(n.state.GetArbiterRecord(), previous.GetArbiterRecord()) != 0
+	isNewThere := arbiter.Compare(n.state.Remote.GetVote().GetRecord(), previous.Remote.GetVote().GetRecord()) != 0
+	if !arbiter.IsHolder(n.state) && (isNewHere || isNewThere) {
+		n.leaseTimes.lastGrant = n.env.Now()
+	}
 }
 
 // recordGrantAge takes wire.NodeReports.LeaseGrantAgeMs.

@@ -143,9 +143,10 @@ func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 		return
 	case err != nil:
 		procedure = &pb.Procedure{Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED, Message: err.Error()}
-		if refusal, isUnconfirmed := errors.AsType[failover.AnnouncementError](err); isUnconfirmed {
+		if refusal, isUnconfirmed := errors.AsType[failover.OverrideError](err); isUnconfirmed {
 			remote := l.state.Remote
-			procedure.AnnouncementId, procedure.ControlVoters, procedure.SummaryVersion = refusal.ID, remote.GetControl().GetNodes(), remote.GetVersion()
+			procedure.NeedsOverride = true
+			procedure.AnnouncementId, procedure.ControlVoters, procedure.SummaryVersion = refusal.AnnouncementID, remote.GetControl().GetNodes(), remote.GetVersion()
 		} else if request.Kind == pb.ProcedureKind_RECORD_SUSPENSION && failover.CheckSuspensionRecord(l.state) != nil {
 			procedure.SummaryVersion = l.state.SummaryVersion
 		}
@@ -186,6 +187,9 @@ func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wi
 			return nil, nil, err
 		}
 		return next, procedure, nil
+	}
+	if request.Kind == pb.ProcedureKind_SUSPEND_STANDBY || request.Kind == pb.ProcedureKind_ATTACH_STANDBY {
+		l.leases.requestPendingUntil = l.env.Now() + timing.PendingRequestTimeout
 	}
 	l.monitor.aggregateShards()
 	l.updateProgress()

@@ -74,6 +74,7 @@ func (a *Agent) answerEpochRequests() {
 			}
 			response.Epoch, response.Voters, response.Timeline = uint64(s.next), voters, mode.Timeline
 			response.RequiresReadLease = a.lifecycle.group.machine.State.RequiresReadLease()
+			response.HasShortLease = a.lifecycle.group.machine.State.HasShortLease()
 			response.IsFenced = mode.Role == wire.Role_ROLE_FENCED_PRIMARY
 			response.Continuation = wire.GetLastContinuation(a.lifecycle.group.machine.State.Timelines).GetId()
 			s.next++

@@ -18,7 +18,7 @@ func TestStatusAndPromotionAgreeOnTheCut(t *testing.T) {
 	for _, timestamp := range []uint64{0, 100} {
 		var result *pb.Procedure
 		s.report(timestamp, timestamp, nil)
-		s.nodes[0].agent.StartProcedure(&pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, DryRun: true}, func(p *pb.Procedure, _ error) { result = p })
+		s.nodes[0].agent.StartProcedure(&pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, DryRun: true, AllowUnreportedLoss: true}, func(p *pb.Procedure, _ error) { result = p })
 		s.advance(200 * time.Millisecond)
 		expected := ""
 		if timestamp == 0 {

@@ -3,44 +3,44 @@ package failover
 import (
 	"fmt"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// advanceAutoSuspension follows auto_suspend_delay. As with a higher lag limit, the other site
-// must have replicated the announcement first, because it takes the end from its loss window.
+// advanceAutoSuspension follows auto_suspend_delay, which needs a witness for the second vote.
 func (t *transition) advanceAutoSuspension() {
-	current, isConfigured := t.state.LagLimit, t.Nodes.AutoSuspendDelay != 0
+	current, isPossible := t.state.LagLimit, t.Nodes.AutoSuspendDelay != 0 && t.getRecord().HasEnrolledWitness()
 	switch {
 	case current == nil:
-	case !isConfigured && current.AutoSuspensionEnabled:
+	case !isPossible && current.AutoSuspensionEnabled:
 		t.edit().LagLimit.AutoSuspensionEnabled = false
 	case len(t.Nodes.Silent) > 0:
 		// A silent node may have the setting off.
-	case isConfigured && !current.AutoSuspensionAnnounced:
-		t.announceAutoSuspension(true)
-	case isConfigured && !current.AutoSuspensionEnabled && t.isAnnouncementKnown():
+	case isPossible && !current.AutoSuspensionEnabled:
 		t.edit().LagLimit.AutoSuspensionEnabled = true
-	case !isConfigured && current.AutoSuspensionAnnounced && !t.isChanged && t.Nodes.HaveCurrentState &&
-		(t.getRole().IsStandby() || t.state.IsLimitEnforced() && t.hasStandbyCaughtUp()):
-		t.announceAutoSuspension(false)
+	case current.AutoSuspensionAnnounced && t.state.Allows(version.V4):
+		t.edit().LagLimit.AutoSuspensionAnnounced = false
 	}
 }
 
-func (t *transition) announceAutoSuspension(isPossible bool) {
-	state := t.edit()
-	state.LagLimit.AutoSuspensionAnnounced, state.LagLimit.Announcement = isPossible, state.Version
-}
-
-// maybeSuspendAutomatically needs a confirmed cut. Without one, the site
-// may have started from old disks, which only the standby could detect.
+// maybeSuspendAutomatically needs a confirmed cut, or a handover that has just ended. Without
+// either, the site may have started from old disks, which only the standby could detect.
 func (t *transition) maybeSuspendAutomatically() {
 	delay := t.Nodes.AutoSuspendDelay
-	if t.state.LagLimit.GetAutoSuspensionEnabled() && delay != 0 && t.StandbyStallTime >= delay && t.Cut != 0 && !t.hasStandbyCaughtUp() {
+	isDue := t.state.LagLimit.GetAutoSuspensionEnabled() && delay != 0 && t.StandbyStallTime >= delay && !t.hasStandbyCaughtUp()
+	switch {
+	case !isDue || t.getRecord() == nil || t.Cut == 0 && !t.isTakingOver():
+	case t.isAuthorized(recordLiftedLimit):
 		t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, fmt.Sprintf("suspended automatically, because the standby made no progress for %v", delay))
+	default:
+		t.Arbiters.IsRequestPending = true
+		if !t.getRecord().IsLimitLifted {
+			t.requestChange(recordLiftedLimit)
+		}
 	}
 }
 
-// mayRemoteSuspendAutomatically also trusts the nodes' own settings, which cover a state from an old disk.
+// mayRemoteSuspendAutomatically reports whether the primary may run an earlier release, which needs no arbiter for that.
 func (t *transition) mayRemoteSuspendAutomatically() bool {
-	return t.state.Remote.GetLagLimit().GetAutoSuspensionAnnounced() || t.Nodes.AutoSuspendDelay != 0
+	return t.state.Remote.GetLagLimit().GetAutoSuspensionAnnounced()
 }

@@ -21,7 +21,7 @@
 //   - A primary that learns of a descendant or sibling timeline fences itself. So does one whose
 //     standby has a part of its timeline that it lacks; it serves again only on a new timeline.
 //   - A handover is offered only while every shard has accepted its standby's history.
-//   - An operator lifts the lag limit only once the other site knows of it, or with AllowUnreportedLoss.
+//   - A site is the primary, and lifts its lag limit, only while the arbiter record that it knows says so.
 //   - A newly initialized primary serves nothing until its standby has reported
 //     that it is empty, or an operator has suspended the standby.
 package failover
@@ -37,6 +37,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
 
 // TransientError is a refusal whose cause can end without an operator.
@@ -121,6 +122,7 @@ type Observation struct {
 	Remote        *wire.SiteSummary
 	RemoteMembers []*wire.Member
 	LinkSilence   time.Duration
+	Arbiters      Arbiters
 	// HasLostAttachment is the result of that function for the sender of Remote.
 	HasLostAttachment bool
 	// RemoteUnreadyCount is the number of the standby's groups that could not take over now.
@@ -173,6 +175,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	t := &transition{Observation: observation, state: state}
 	t.recordRemote()
 	t.advanceVersion()
+	t.advanceArbitration()
 	t.advanceSuspension()
 	t.recordDrainedFence()
 	t.recordRedundancy()
@@ -192,12 +195,14 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 			t.advanceRejoin()
 		}
 	}
+	t.obeyRecord()
 	t.advanceLimit()
 	t.advanceLagLimit()
 	t.advanceAutoSuspension()
 	t.clearStaleReads()
 	t.advanceTombstones()
 	t.advanceArchive()
+	t.maintainRecord()
 	if !t.state.HasStartedShards && t.Shards.PendingCount == 0 {
 		t.edit().HasStartedShards = true
 	}
@@ -212,8 +217,11 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 		// The request is for the opposite direction, so it does not repeat the running procedure.
 		return nil, nil, TransientError{fmt.Errorf("site %q is still taking over in the previous switchover", state.Site)}
 	}
-	if request.Kind == pb.ProcedureKind_PROMOTE && request.AllowFewerReplicas && t.isRunning(request.Kind) {
-		return t.allowFewerReplicas(request)
+	if request.Kind == pb.ProcedureKind_PROMOTE && t.isRunning(request.Kind) {
+		if t.addOverride(request); request.AllowFewerReplicas {
+			return t.allowFewerReplicas(request)
+		}
+		return t.getResult(), t.state.SiteProcedure, nil
 	}
 	// A rejoin that still waits for its shards can be told that some are destroyed.
 	if t.isRunning(request.Kind) && (len(request.Nodes) == 0 || !t.getRole().IsPrimary()) {
@@ -240,18 +248,24 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 		start = t.startRejoin
 	case pb.ProcedureKind_FINALIZE_UPGRADE:
 		start = t.finalizeBothSites
+	case pb.ProcedureKind_ADD_WITNESS:
+		start = t.addWitness
+	case pb.ProcedureKind_REMOVE_WITNESS:
+		start = t.removeWitness
 	case pb.ProcedureKind_DISCARD_COMMIT_ARCHIVE:
 		start = t.discardCommitArchive
 	default:
 		return nil, nil, fmt.Errorf("procedure kind %v is not supported", request.Kind)
 	}
 	procedure, err := start(request)
-	isAnnounced := t.state.Suspension.GetAnnouncementId() != state.Suspension.GetAnnouncementId() || t.state.DeploymentVersion != state.DeploymentVersion
+	isAnnounced := t.state.Suspension.GetAnnouncementId() != state.Suspension.GetAnnouncementId() ||
+		t.state.DeploymentVersion != state.DeploymentVersion || !proto.Equal(t.state.Arbitration, state.Arbitration)
 	if err != nil && isAnnounced {
 		return t.state, nil, err
 	} else if err != nil {
 		return nil, nil, err
 	}
+	t.maybeCreateRecord()
 	procedure.Kind, procedure.RequestId = request.Kind, request.RequestId
 	return t.getResult(), procedure, nil
 }
@@ -267,6 +281,7 @@ func Summarize(state *wire.SiteState) *wire.SiteSummary {
 		KnownLagLimitAnnouncement: state.Remote.GetLagLimit().GetAnnouncement(),
 		AttachmentCount:           state.Attachment.GetCount(),
 	}
+	summary.Vote = arbiter.GetVote(state.Arbitration)
 	summarizeRedundancy(state, summary)
 	if count := state.Attachment.GetRemoteCount(); count > 0 {
 		summary.KnownAttachmentCount, summary.KnownInstanceId = count, state.Attachment.InstanceId

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
 
 // fence stops a primary's writes, or changes the cause for which they are stopped.
@@ -56,7 +57,7 @@ func (t *transition) reactToStandby() {
 		cause == wire.Fence_SIBLING && remote.Role.IsStandby():
 		// The promotion was cancelled, or the sibling has rejoined.
 		if !t.isRunning(pb.ProcedureKind_REJOIN) && !t.isRunning(pb.ProcedureKind_PROMOTE) {
-			t.setRole(wire.Role_ROLE_PRIMARY)
+			t.maybeResume()
 		}
 	case t.state.IsAwaitingStandby() && fence == nil && t.Remote.GetRole() == wire.Role_ROLE_STANDBY && t.IsStandbyEmpty:
 		t.setLimit(wire.LimitState_LIMIT_ENFORCED, "")
@@ -125,6 +126,9 @@ func DescribeFence(state *wire.SiteState) string {
 	case wire.Fence_HANDOVER:
 		return "a switchover has offered the primary role to the other site; " + describeHandoverRemedy(state)
 	case wire.Fence_PROMOTION:
+		if record := state.GetArbiterRecord(); !arbiter.IsHolder(state) && record.PrimarySite == state.Site {
+			return "the arbiters know a later promotion or recovery of this site than its disks do; run `plimsoll promote --force` on the other site"
+		}
 		return "the other site is being promoted"
 	case wire.Fence_SUPERSEDED:
 		return "the other site has a later history; run `plimsoll rejoin` to become its standby"

@@ -7,13 +7,17 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
 
 // MayGrantLease reports whether a promotion that follows state would wait for a lease that answers request.
 func MayGrantLease(state *wire.SiteState, request *wire.LeaseRequest) bool {
 	t := &transition{state: state}
-	if t.isRunning(pb.ProcedureKind_PROMOTE) {
+	if t.isRunning(pb.ProcedureKind_PROMOTE) || !arbiter.MayGrantLease(state, request.Vote) {
 		return false
+	}
+	if state.Fence != nil && state.GetArbiterRecord() != nil {
+		return true
 	}
 	if state.Fence.GetCause() == wire.Fence_HANDOVER {
 		// The new primary of a switchover serves reads before this site has become its standby.
@@ -32,14 +36,36 @@ func (t *transition) clearStaleReads() {
 
 // computeLeaseWait returns how long the other site may still hold a read lease from this one, which is drained and about to be promoted.
 func (t *transition) computeLeaseWait() time.Duration {
+	replaced := t.getReplacedRecord()
 	// A fenced primary has granted leases only after a handover, or as the standby that its restored disks have forgotten.
-	mayHaveGranted := t.getRole().IsStandby() || t.state.Fence.GetCause() == wire.Fence_HANDOVER || t.state.Remote.GetRole() == wire.Role_ROLE_PRIMARY
+	mayHaveGranted := t.getRole().IsStandby() || t.state.Fence.GetCause() == wire.Fence_HANDOVER ||
+		t.state.Remote.GetRole() == wire.Role_ROLE_PRIMARY || replaced != nil && replaced.PrimarySite != t.state.Site
 	if !mayHaveGranted || t.hasRemoteStoppedServing() || t.findRemoteFence() != nil {
 		return 0
 	}
 	// The nodes' own values cover a state from an old disk.
 	duration := max(time.Duration(t.state.Remote.GetLagLimit().GetAnnouncedMs())*time.Millisecond, t.Nodes.LowestLagLimit)
-	return max(timing.ComputeMaxLeaseWait(duration)-t.LeaseGrantAge, 0)
+	if replaced.HasEnrolledWitness() {
+		duration = min(duration, timing.WitnessLeaseDuration)
+	}
+	return max(timing.ComputeMaxLeaseWait(duration)-t.findLastGrantAge(replaced), 0)
+}
+
+// findLastGrantAge returns a lower bound on the time since any arbiter has granted a lease to the holder of replaced.
+// Once the claim is decided, that site has stopped asking, or the witness has stopped granting.
+func (t *transition) findLastGrantAge(replaced *wire.ArbiterRecord) time.Duration {
+	claimID, witness := t.getRecord().GetClaimId(), t.Arbiters.Witness
+	switch {
+	case replaced.IsLeaseWaived() && t.state.Remote.GetVote().GetRecord().GetClaimId() == claimID:
+		// The other site has granted leases to itself until it accepted the claim.
+		return 0
+	case !replaced.HasEnrolledWitness():
+		return t.LeaseGrantAge
+	case witness.GetSession() == replaced.WitnessSession && witness.Record.GetClaimId() == claimID:
+		return min(t.LeaseGrantAge, time.Duration(witness.ReplacedGrantAgeMs)*time.Millisecond)
+	default:
+		return 0
+	}
 }
 
 // hasRemoteStoppedServing reports whether every shard of the other site has applied a fence that ends only with a new timeline or with this promotion.
@@ -47,7 +73,8 @@ func (t *transition) hasRemoteStoppedServing() bool {
 	remote := t.state.Remote
 	fence := remote.GetFence()
 	// The earlier instance of a site that was initialized again, or the second majority of a split one, may be running.
-	if !fence.GetDrained() || remote.LimitState == wire.LimitState_LIMIT_AWAITING_STANDBY || len(fence.SplitShards) > 0 {
+	if !fence.GetDrained() || remote.LimitState == wire.LimitState_LIMIT_AWAITING_STANDBY || len(fence.SplitShards) > 0 ||
+		t.isRemoteSummaryOutdated() {
 		return false
 	}
 	return fence.Cause == wire.Fence_SUPERSEDED || fence.Cause == wire.Fence_LOST_HISTORY ||

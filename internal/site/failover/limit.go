@@ -80,10 +80,8 @@ func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure
 	if err != nil && !isAlreadyLifted {
 		return nil, err
 	}
-	if !t.isLimitKnownLifted() {
-		if err := t.announceSuspension(request); err != nil {
-			return nil, err
-		}
+	if err := t.authorizeLift(request); err != nil {
+		return nil, err
 	}
 	t.expireIDsBeforeRestore()
 	if t.waiveRestoreChecks(); isAlreadyLifted {
@@ -134,6 +132,13 @@ func (t *transition) attachStandby(request *pb.ProcedureRequest) (*pb.Procedure,
 		return nil, errors.New("a standby is attached and the lag limit is in force: to replace it, run `plimsoll standby suspend` first")
 	}
 	if err := t.requireWholeRestore(); err != nil {
+		return nil, err
+	}
+	excludeStandby := func(record *wire.ArbiterRecord) { record.IsLimitLifted, record.StandbyInstanceId = true, 0 }
+	if err := t.authorizeChange(request, excludeStandby); err != nil {
+		if _, needsOverride := errors.AsType[OverrideError](err); needsOverride {
+			err = fmt.Errorf("%w to `plimsoll standby suspend` first", err)
+		}
 		return nil, err
 	}
 	t.replaceRemoteSite(members)

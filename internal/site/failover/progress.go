@@ -32,6 +32,8 @@ func (t *transition) describeStep() string {
 			t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp), describeLoss(t.state.SiteProcedure.LossWindow), t.describeRedundancyWait())
 	case t.Shards.PendingCount > 0:
 		return fmt.Sprintf("waiting for %d shards to change their role, shard %d among them", t.Shards.PendingCount, t.Shards.FirstPending)
+	case t.isAwaitingArbiters():
+		return t.describeArbiterWait()
 	case t.state.Fence != nil && t.Shards.InDoubtCount > 0:
 		return fmt.Sprintf("resolving %d transactions in doubt", t.Shards.InDoubtCount)
 	case t.isRunning(pb.ProcedureKind_REJOIN) && t.maySiblingRejoin():

@@ -38,7 +38,7 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 	if err != nil {
 		return nil, err
 	}
-	if err := t.announcePromotion(request); err != nil {
+	if err := t.requireArbiters(request); err != nil {
 		return nil, err
 	}
 	procedure := t.beginProcedure(pb.ProcedureKind_PROMOTE, "")
@@ -46,7 +46,7 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 	procedure.Message = fmt.Sprintf("site %q becomes the primary at timestamp %v or later; %s",
 		t.state.Site, t.Shards.ResolvedTimestamp, describeLoss(procedure.LossWindow))
 	procedure.Message += rollbackPlan
-	procedure.AllowsFewerReplicas = request.AllowFewerReplicas
+	procedure.AllowsFewerReplicas, procedure.AllowsUnreportedLoss = request.AllowFewerReplicas, request.AllowUnreportedLoss
 	if wait := t.describeRedundancyWait(); wait != "" && !request.AllowFewerReplicas {
 		procedure.Message += "; " + wait
 	}
@@ -163,6 +163,9 @@ func (t *transition) completePromotion() {
 		t.finishProcedure(pb.Procedure_FAILED, "%s", DescribeFence(t.state))
 		return
 	}
+	if !t.authorizePromotion() {
+		return
+	}
 	if t.state.Fence.GetCause() == wire.Fence_SIBLING {
 		timelines := t.state.Remote.Timelines
 		t.edit().RejectedTimeline = timelines[len(timelines)-1].Id
@@ -191,7 +194,7 @@ func (t *transition) findRemoteFence() *wire.Fence {
 		// The site may have been restored or initialized again, and its fence says nothing about the commits before that.
 		return nil
 	}
-	if relation == same && fence.GetDrained() && (fence.PromotionId == t.state.SiteProcedure.Id || t.hasHandoverOffer()) {
+	if relation == same && fence.GetDrained() && !t.isRemoteSummaryOutdated() && (fence.PromotionId == t.state.SiteProcedure.Id || t.hasHandoverOffer()) {
 		return fence
 	}
 	return nil
@@ -212,12 +215,13 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.Shards.EarliestWallTime).Add(-wallTimeMargin).UnixMilli()}
 	relation, _ := t.compareWithRemote()
 	switch fence := t.findRemoteFence(); {
-	case t.mayRemoteHaveLiftedLimit():
+	case t.mayRemoteHaveLiftedLimit(), t.isRemoteSummaryOutdated():
 	case fence != nil && kv.Timestamp(fence.LastCommitTimestamp) <= t.Shards.ResolvedTimestamp:
 		return &pb.LossWindow{Bound: pb.LossWindow_EMPTY}
 	case fence != nil:
 		window.Bound, window.LastCommitTimestamp = pb.LossWindow_FENCE, fence.LastCommitTimestamp
 		window.EndUnixMs = time.Unix(0, fence.WallTime).UnixMilli() + 1
+	case t.getReplacedRecord().GetIsLimitLifted():
 	case t.Shards.ResolvedTimestamp < t.Cut:
 		// The primary has measured its lag from a cut that the site no longer has.
 	case relation == same && t.state.Remote.LimitState == wire.LimitState_LIMIT_ENFORCED && t.Shards.ResolvedWallTime != 0 && !t.mayRemoteSuspendAutomatically():
@@ -255,7 +259,7 @@ func describeLoss(window *pb.LossWindow) string {
 	case pb.LossWindow_FENCE:
 		return fmt.Sprintf("commits from %s until the old primary's fence at %s may be lost", start, end)
 	case pb.LossWindow_LAG_LIMIT:
-		return fmt.Sprintf("commits from %s to %s may be lost, unless `standby suspend` ran on the old primary without reaching this site", start, end)
+		return fmt.Sprintf("commits from %s to %s may be lost", start, end)
 	default:
 		return fmt.Sprintf("any commit on the other site from %s on may be lost, because its lag limit was not known to be in force", start)
 	}

@@ -81,8 +81,12 @@ func (t *transition) describeFewerReplicas() string {
 	return fmt.Sprintf("site %q accepts writes without waiting for more replicas", t.state.Site)
 }
 
-// AwaitsOperator reports whether the site's wait for replicas can end only through a command.
+// AwaitsOperator reports whether the site's wait for an arbiter or for replicas needs a command.
 func AwaitsOperator(state *wire.SiteState, observation Observation) bool {
+	t := &transition{Observation: observation, state: state}
+	if t.isAwaitingArbiters() {
+		return t.areArbitersSilent() && !state.SiteProcedure.AllowsUnreportedLoss
+	}
 	return state.Mode.Role == wire.Role_ROLE_PRIMARY && state.RequiredReplicaCount > state.ReplicaCount &&
 		observation.Shards.PendingCount == 0 && observation.GrowthObstacle != ""
 }

@@ -72,7 +72,7 @@ func (t *transition) fenceForRecovery() {
 	}
 	fence := t.edit().Fence
 	if fence.HasRecoveredShards, fence.IsRecovery = true, isOnlyCause; isOnlyCause {
-		t.beginProcedure(pb.ProcedureKind_PROMOTE, "all shards go back to the last cut that has survived `node recover`")
+		t.beginProcedure(pb.ProcedureKind_PROMOTE, "all shards go back to the last cut that has survived `node recover`").AllowsUnreportedLoss = true
 	}
 }
 
@@ -195,7 +195,9 @@ func (t *transition) completeRollback(cut kv.Timestamp) {
 	wallTime := min(t.Shards.EarliestWallTime, t.Shards.Recovered.WallTime)
 	hasStartTime := isRecoveryFence(t.state) && !t.state.Fence.DiffersFromStandby && wallTime != 0
 	t.EpochCeiling, t.Shards.ResolvedTimestamp = max(t.EpochCeiling, t.Shards.ResolvedTimestamp.Epoch()), cut
-	t.completePromotion()
+	if t.completePromotion(); t.state.Fence != nil {
+		return
+	}
 	state := t.edit()
 	state.Mode.ExportsPrepares, state.Mode.KeepsPartialTransactions = true, false
 	state.Timelines[len(state.Timelines)-1].IsRollback = true

@@ -9,22 +9,11 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// A standby bounds its loss window by the primary's lag limit or fence, so it must know before an operator ends either:
+// A standby that may have missed a lift of the limit keeps a notice: its loss window is open, and it decides no promotion
+// alone. It starts one for each Observation.LeadershipID, because it may have been down or restored before
+// that, and on the operator's RECORD_SUSPENSION. The primary ends a notice by returning it, in a summary that shows any lift.
 //
-//	primary: replicate an announcement
-//	standby: replicate it from the link, or replicate a notice on the operator's RECORD_SUSPENSION
-//	primary: lift the limit
-//
-// A notice opens the window until the primary has returned it. The summary that does so is later than the
-// announcement, so it has the announcement, the lifted limit, or proof that neither applies any longer.
-// A standby also starts a notice for each Observation.LeadershipID, because it may have been down or restored before that.
-
-// AnnouncementError refuses a request whose announcement the other site has not confirmed.
-type AnnouncementError struct {
-	error
-	// ID is the value for pb.Procedure.AnnouncementId.
-	ID uint64
-}
+// Below version.V4 there is no arbiter record, and a primary replicates an announcement in place of a proposal.
 
 // announceSuspension returns an error until request may lift the limit. It changes the state even if it returns an error.
 func (t *transition) announceSuspension(request *pb.ProcedureRequest) error {
@@ -40,12 +29,11 @@ func (t *transition) announceSuspension(request *pb.ProcedureRequest) error {
 	if t.isSuspensionKnown() || request.RecordedAnnouncementId == id || request.AllowUnreportedLoss || isPlausible {
 		return nil
 	}
-	err := fmt.Errorf("site %q cannot tell the other site that it lifts its lag limit. If that site is down and has not been promoted, "+
-		"pass --allow-unreported-loss, which then gives up nothing. Otherwise that flag can make its loss window too short", t.state.Site)
+	err := t.newLiftError()
 	if hasLink && t.MayWait {
 		return TransientError{err}
 	}
-	return AnnouncementError{err, id}
+	return OverrideError{err, id}
 }
 
 // announcePromotion is announceSuspension for the promotion of a fenced primary, which ends its fence and its limit.

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
 
 // A switchover takes these steps, each a replicated state:
@@ -17,6 +18,8 @@ import (
 //	primary: fence; once the standby has confirmed the last commit, offer the handover
 //	standby: fence; start a lossless timeline as its primary, or decline on a timeout
 //	primary: become the standby of that timeline, or resume writes if declined
+//
+// If the link fails after the offer, the primary withdraws it and the standby claims the record. A witness accepts one of the two.
 
 func (t *transition) startSwitchover(request *pb.ProcedureRequest) (*pb.Procedure, error) {
 	if err := t.requirePrimary(); err != nil {
@@ -106,6 +109,18 @@ func (t *transition) advanceHandover() {
 			return
 		}
 		t.setRole(wire.Role_ROLE_PRIMARY)
+	case fence.Cause == wire.Fence_HANDOVER && fence.PromotionId == 0 && t.getRecord() != nil && arbiter.IsHolder(t.state):
+		t.maybeWithdrawHandover(fence.Id)
+	}
+}
+
+func (t *transition) maybeWithdrawHandover(fenceID uint64) {
+	switch {
+	case t.getRecord().CancelledHandover == fenceID:
+		t.finishProcedure(pb.Procedure_FAILED, "the link failed during the handover; site %q has withdrawn it, and stays the primary", t.state.Site)
+		t.setRole(wire.Role_ROLE_PRIMARY)
+	case t.requireLink() != nil && t.isWitnessVoting():
+		t.requestChange(func(record *wire.ArbiterRecord) { record.CancelledHandover = fenceID })
 	}
 }
 
@@ -116,11 +131,12 @@ func (t *transition) isHandoverAccepted() bool {
 		relation == descendant && t.state.Remote.Timelines[len(t.state.Timelines)].Lossless
 }
 
-// hasHandoverOffer reports whether the primary has offered a handover that this site has not declined.
+// hasHandoverOffer reports whether the primary has offered a handover that it has not withdrawn, and that this site has not declined.
 func (t *transition) hasHandoverOffer() bool {
 	relation, _ := t.compareWithRemote()
 	fence := t.state.Remote.GetFence()
-	return relation == same && fence.GetCause() == wire.Fence_HANDOVER && fence.Id > t.state.DeclinedHandover
+	return relation == same && fence.GetCause() == wire.Fence_HANDOVER && fence.Id > t.state.DeclinedHandover &&
+		fence.Id != t.getRecord().GetCancelledHandover() && !t.isRemoteSummaryOutdated()
 }
 
 func (t *transition) maybeAcceptHandover() {
@@ -133,12 +149,14 @@ func (t *transition) maybeAcceptHandover() {
 // advanceTakeover runs on the standby.
 func (t *transition) advanceTakeover() {
 	offer := t.state.Remote.GetFence()
+	isReady := t.isDrained() && t.Redundancy.DeficientGroupCount == 0 && t.Shards.HasCut(max(t.Cut, kv.Timestamp(offer.GetLastCommitTimestamp())))
 	switch {
 	case !t.hasHandoverOffer():
 		t.finishProcedure(pb.Procedure_FAILED, "the primary no longer offers a handover")
 		t.setRole(wire.Role_ROLE_STANDBY)
-	case t.isDrained() && t.Redundancy.DeficientGroupCount == 0 && t.Shards.HasCut(max(t.Cut, kv.Timestamp(offer.LastCommitTimestamp))):
+	case isReady && t.authorizeTakeover(false):
 		t.startTimeline(true)
+	case t.isAwaitingArbiters() || t.hasUnusedClaim():
 	case t.ProcedureTime >= timing.SwitchoverTimeout:
 		t.finishProcedure(pb.Procedure_FAILED, "declined the handover after %v of %s", timing.SwitchoverTimeout, t.describeStep())
 		t.edit().DeclinedHandover = offer.Id

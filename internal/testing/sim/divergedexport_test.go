@@ -69,6 +69,9 @@ func (c intactReplicaCase) checkExport(seed uint64) error {
 				m.start()
 			}
 		}
+		if s.hasStandby() {
+			s.requireSuccess(p, majority[0], &pb.ProcedureRequest{Kind: suspendKind, AllowUnreportedLoss: true})
+		}
 		s.requirePut(p, majority[0], later)
 		if c.restarts {
 			allowExport := s.dropMessages(func(_, _ *machine, message wire.Message) bool {

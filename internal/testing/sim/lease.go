@@ -8,7 +8,8 @@ import (
 
 // isLeasePromised reports whether m must give no stale answer now. The site's state decides that, whatever m knows of it.
 func (s *simulation) isLeasePromised(m *machine) bool {
-	return s.monitor.siteStates[m.settings.Site].RequiresReadLease()
+	state := s.monitor.siteStates[m.settings.Site]
+	return state.RequiresReadLease() || state.GetArbiterRecord() != nil && !s.monitor.arbitration.hasOverride
 }
 
 // markReplacedTimelines follows the first acknowledgment of t.

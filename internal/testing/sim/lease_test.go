@@ -186,6 +186,7 @@ func TestRestartOfPromotedSiteKeepsLeaseWait(t *testing.T) {
 		m := s.listMachines(west)[0]
 		m.crash(true)
 		m.start()
+		s.requireSuccess(p, m, &pb.ProcedureRequest{Kind: suspendKind, AllowUnreportedLoss: true})
 		s.waitForCondition(p, "a write on the new primary", func() bool { return s.monitor.timelineOrder[0].isReplaced })
 		p.sleep(time.Second)
 	})

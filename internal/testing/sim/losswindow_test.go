@@ -209,7 +209,7 @@ func checkSecondPromotion(usesOverride bool) error {
 		s.dropMessages(isBetweenSites)
 		p.sleep(5 * time.Second)
 		request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowUnreportedLoss: usesOverride}
-		if s.runRequest(p, s.machines[0], request).GetAnnouncementId() == 0 {
+		if !s.runRequest(p, s.machines[0], request).GetNeedsOverride() {
 			s.requireInWindow(window, s.commitInEast(p))
 		} else if s.tryPut(p, s.machines[0], formatKey(paddingPrefix, 0)) {
 			s.fail("P7 loss window", "east commits after its promotion was refused")

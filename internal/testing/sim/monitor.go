@@ -26,6 +26,7 @@ type monitor struct {
 	inDoubtSince map[requestKey]time.Duration
 	// sheddingOffers has the latest offer of each shard whose leadership has not returned.
 	sheddingOffers map[siteShard]*sheddingOffer
+	arbitration    arbitrationMonitor
 }
 
 // timeline is what the monitor and the history know about one timeline.
@@ -107,6 +108,8 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 		s.observeChanges(from, to, message)
 	case *wire.SiteState:
 		s.observeSiteState(from, message)
+	case *wire.ArbiterReply:
+		s.observeVote(witnessLocation, message.Record)
 	case *wire.EpochResponse:
 		s.observeEpoch(message)
 	case *wire.SiteProgress:
@@ -140,6 +143,7 @@ func (s *simulation) observeSiteState(m *machine, state *wire.SiteState) {
 	if monitor.seenVersions[version] {
 		return
 	}
+	s.checkArbitration(state)
 	// A restored disk may publish an old state that no node has published before.
 	if !s.hasNodeWithNewerState(state) {
 		m.logger.Info("new site state", "state", state)

@@ -18,13 +18,17 @@ func (s *simulation) startProcedure(site string, request *pb.ProcedureRequest) b
 	}
 	request.RequestId = s.random.Uint64() | 1
 	s.maybeAllowFewerReplicas(site, request)
+	s.observeRequest(request)
 	i.machine.logger.Info("requesting a procedure", "request", request)
 	i.pendingRequestCount++
 	i.loops[actor.Agent].Post(func() {
 		i.node.Agent.StartProcedure(request, func(procedure *pb.Procedure, err error) {
 			i.pendingRequestCount--
 			i.machine.logger.Info("procedure reply", "procedure", procedure, "error", err)
-			if procedure.GetAnnouncementId() != 0 {
+			if procedure.GetAnnouncementId() == 0 && procedure.GetNeedsOverride() && s.drawChance(0.5) {
+				s.faults.mayExceedLagLimit = s.faults.mayExceedLagLimit || s.monitor.siteStates[site].Mode.Role.IsPrimary()
+				s.startProcedure(site, addOverride(request))
+			} else if procedure.GetAnnouncementId() != 0 {
 				status := i.node.Agent.GetStatus()
 				s.startProcess(func(p *process) { s.recordSuspension(p, status, request, procedure) })
 			}

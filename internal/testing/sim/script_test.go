@@ -57,8 +57,18 @@ func (s *simulation) runProcedure(p *process, m *machine, kind pb.ProcedureKind)
 	return s.runRequest(p, m, &pb.ProcedureRequest{Kind: kind, Force: true})
 }
 
-// runRequest sends request to m, and returns its procedure once that has finished, or nil after a refusal.
+// runRequest is runExactRequest for an operator who adds the override if a standby's promotion needs it.
 func (s *simulation) runRequest(p *process, m *machine, request *pb.ProcedureRequest) *pb.Procedure {
+	procedure := s.runExactRequest(p, m, request)
+	if s.isStandbyPromotionRefused(m.settings.Site, procedure) {
+		return s.runExactRequest(p, m, addOverride(request))
+	}
+	return procedure
+}
+
+// runExactRequest sends request to m, and returns its procedure once that has finished, or nil after a refusal.
+func (s *simulation) runExactRequest(p *process, m *machine, request *pb.ProcedureRequest) *pb.Procedure {
+	s.observeRequest(request)
 	i := m.instance
 	s.maybeAllowFewerReplicas(m.settings.Site, request)
 	procedure := awaitResult(p, recoveryTimeout, func(complete func(*pb.Procedure)) {

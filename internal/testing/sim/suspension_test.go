@@ -34,16 +34,16 @@ func (s *simulation) cutLinkPastLagLimit(p *process) (heal func()) {
 }
 
 func TestAutoSuspensionNeedsEveryNode(t *testing.T) {
-	runOnDeployments(t, 1, siteShape{2, 1}, func(s *simulation, p *process) {
+	runWitnessScript(t, siteShape{2, 1}, func(s *simulation, p *process) {
 		setAutoSuspendDelay(p, autoSuspendDelay, append(s.listMachines(east), s.listMachines(west)[1:]...)...)
 		defer s.cutLinkPastLagLimit(p)()
 		s.requireLimitLifted(false, "with the setting off on a standby node")
 	})
 }
 
-// The standby's nodes lose the setting during the outage, so only the announcement keeps the window true.
+// The standby's nodes lose the setting during the outage, so only the arbiter record keeps the window true.
 func TestLossWindowCoversAutoSuspension(t *testing.T) {
-	runOnDeployments(t, 2, siteShape{2, 1}, func(s *simulation, p *process) {
+	runWitnessScript(t, siteShape{2, 1}, func(s *simulation, p *process) {
 		setAutoSuspendDelay(p, autoSuspendDelay, append(s.listMachines(east), s.listMachines(west)...)...)
 		defer s.cutLinkPastLagLimit(p)()
 		s.requireLimitLifted(true, "with the link cut")

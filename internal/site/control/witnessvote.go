@@ -1,0 +1,74 @@
+package control
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+)
+
+// witnessExchange carries a leader's vote and lease requests to the witness.
+type witnessExchange struct {
+	// address is the one that reply has come from.
+	address *pb.WitnessAddress
+	reply   *wire.ArbiterReply
+	// minSendTime excludes the replies that are older than reply, or come from an earlier address.
+	minSendTime time.Duration
+	nextRequest time.Duration
+	// sentVersion is the version of the state in the last request.
+	sentVersion uint64
+}
+
+// maybeAskWitness sends the proposal in every lease request. A witness that got the request alone
+// could go on granting leases after the standby has accepted its removal, and has been promoted.
+func (l *leader) maybeAskWitness() {
+	now, state, exchange := l.env.Now(), l.state, &l.leases.witness
+	if state.Version == exchange.sentVersion && now < exchange.nextRequest {
+		return
+	}
+	l.followWitnessAddress()
+	exchange.sentVersion, exchange.nextRequest = state.Version, now+timing.LeaseRequestInterval
+	if state.Witness == nil || !state.Allows(version.V4) {
+		return
+	}
+	request := &wire.ArbiterRequest{Vote: arbiter.GetVote(state.Arbitration), LeaderTerm: l.term, SendTime: int64(now)}
+	if state.Mode.Role == wire.Role_ROLE_PRIMARY {
+		request.LeaseEpoch = new(l.getLeaseEpoch())
+	}
+	l.env.Send(kv.WitnessNode, request)
+}
+
+func (l *leader) followWitnessAddress() {
+	if exchange, address := &l.leases.witness, l.state.Witness; exchange.address == address || proto.Equal(exchange.address, address) {
+		exchange.address = address
+	} else {
+		*exchange = witnessExchange{address: address, minSendTime: l.env.Now()}
+	}
+}
+
+func (l *leader) receiveWitnessReply(reply *wire.ArbiterReply) {
+	exchange, sendTime := &l.leases.witness, time.Duration(reply.SendTime)
+	if reply.LeaderTerm != l.term || sendTime < exchange.minSendTime || sendTime > l.env.Now() {
+		return
+	}
+	exchange.reply, exchange.minSendTime, l.isStale = reply, sendTime, true
+	if reply.LeaseEpoch != nil && reply.Record.GetClaimId() == l.state.Arbitration.GetClaimId() {
+		l.recordGrant(*reply.LeaseEpoch)
+	}
+}
+
+func (l *leader) observeArbiters() failover.Arbiters {
+	now := l.env.Now()
+	arbiters := failover.Arbiters{HasRecentGrant: now < l.leases.grantRecentUntil, IsRequestPending: now < l.leases.requestPendingUntil}
+	if l.followWitnessAddress(); now-l.leases.witness.minSendTime < timing.LinkTimeout {
+		arbiters.Witness = l.leases.witness.reply
+	}
+	return arbiters
+}

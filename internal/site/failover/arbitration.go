@@ -1,0 +1,216 @@
+package failover
+
+import (
+	"cmp"
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
+)
+
+// This file is the site's part as an arbiter. authorization.go has the steps that need a decision.
+
+// Arbiters is what the control leader has heard from the other arbiters, beside Observation.Remote.
+type Arbiters struct {
+	// Witness is the last reply of the witness, or nil if it is silent.
+	Witness *wire.ArbiterReply
+	// HasRecentGrant means that one of them has granted a lease to this leader within timing.LinkTimeout.
+	HasRecentGrant bool
+	// IsRequestPending means that an operator's request waits for a decision, and is about to be repeated.
+	IsRequestPending bool
+}
+
+func (t *transition) usesArbiterRecord() bool {
+	return t.state.Allows(version.V4) && t.state.UsesReadLease()
+}
+
+func (t *transition) getRecord() *wire.ArbiterRecord { return t.state.GetArbiterRecord() }
+
+func (t *transition) getProposal() *wire.ArbiterRecord { return t.state.Arbitration.GetProposal() }
+
+func (t *transition) editArbitration() *wire.Arbitration {
+	state := t.edit()
+	state.Arbitration = cmp.Or(state.Arbitration, &wire.Arbitration{})
+	return state.Arbitration
+}
+
+// advanceArbitration learns decisions, and votes on the other site's proposal.
+func (t *transition) advanceArbitration() {
+	if !t.usesArbiterRecord() {
+		return
+	}
+	t.maybeCreateRecord()
+	if record := t.Arbiters.Witness.GetRecord(); arbiter.Compare(record, t.getRecord()) > 0 {
+		t.adoptRecord(record)
+	}
+	isStandby := t.getRecord().GetPrimarySite() != t.state.Site
+	if record := arbiter.FindDecision(t.state.Arbitration, t.Remote.GetVote(), isStandby); record != nil {
+		t.adoptRecord(record)
+	}
+	t.advanceContinuity()
+}
+
+// maybeCreateRecord makes the first record, which only describes what the primary may already do.
+// Its term outranks that of any site which this one has replaced before there was a record.
+func (t *transition) maybeCreateRecord() {
+	if t.getRecord() != nil || !t.usesArbiterRecord() || t.getRole() != wire.Role_ROLE_PRIMARY {
+		return
+	}
+	claim := t.newClaim(0, !t.state.IsLimitEnforced())
+	t.decideAlone(func(record *wire.ArbiterRecord) {
+		claim(record)
+		record.Term = uint64(len(t.state.Timelines))
+	})
+}
+
+// newClaim returns the change that makes this site the holder. From now on it does not hold the current record.
+func (t *transition) newClaim(parentTimeline uint64, liftsLimit bool) arbiter.Change {
+	claimID, state := t.Random()|1, t.edit()
+	t.editArbitration().ClaimId = claimID
+	return func(record *wire.ArbiterRecord) {
+		record.Term, record.ClaimId = max(record.Term, uint64(len(state.Timelines)))+1, claimID
+		record.PrimarySite, record.ParentTimeline, record.IsLimitLifted = state.Site, parentTimeline, liftsLimit
+		record.PrimaryInstanceId, record.StandbyInstanceId = state.InstanceId, state.Attachment.GetInstanceId()
+		record.CancelledHandover, record.Witness = 0, state.Witness
+	}
+}
+
+func (t *transition) adoptRecord(record *wire.ArbiterRecord) {
+	arbiter.Adopt(t.editArbitration(), record)
+	t.edit().Witness = t.getRecord().Witness
+}
+
+// requestChange starts the decision of change, unless the site has already voted for the next generation.
+func (t *transition) requestChange(change arbiter.Change) {
+	switch {
+	case t.isPrimaryAlone():
+		t.decideAlone(change)
+	case t.getProposal() == nil:
+		site := t.editArbitration()
+		site.Proposal, site.ContinuousProcessIds = arbiter.NewSuccessor(site, change), t.listLocalProcessIDs()
+	}
+}
+
+// decideAlone is for a site that is the only arbiter, or has the override.
+func (t *transition) decideAlone(change arbiter.Change) {
+	t.adoptRecord(arbiter.NewSuccessor(t.state.Arbitration, change))
+	t.editArbitration().ContinuousProcessIds = t.listLocalProcessIDs()
+	t.advanceContinuity()
+}
+
+func (t *transition) isPrimaryAlone() bool { return arbiter.IsPrimaryAlone(t.state, t.Nodes.Live) }
+
+// advanceContinuity passes a waived lease on to the processes that start while the site keeps running.
+func (t *transition) advanceContinuity() {
+	var processIDs []uint64
+	isWaived := t.getRecord().IsLeaseWaived() && arbiter.IsHolder(t.state)
+	switch {
+	case t.getProposal() != nil:
+		return
+	case isWaived && (t.isPrimaryAlone() || t.Arbiters.HasRecentGrant):
+		processIDs = t.listLocalProcessIDs()
+	case isWaived:
+		// One of the processes may only be cut off from this leader.
+		return
+	}
+	if !slices.Equal(processIDs, t.state.Arbitration.GetContinuousProcessIds()) {
+		t.editArbitration().ContinuousProcessIds = processIDs
+	}
+}
+
+func (t *transition) listLocalProcessIDs() (processIDs []uint64) {
+	for _, node := range t.Nodes.Live {
+		if t.state.FindMember(node.Node).GetSite() == t.state.Site {
+			processIDs = append(processIDs, node.ProcessId)
+		}
+	}
+	slices.Sort(processIDs)
+	return processIDs
+}
+
+// obeyRecord stops a primary from doing what the record does not permit. It runs after every step that can end a fence.
+func (t *transition) obeyRecord() {
+	mayResume := t.getRole() == wire.Role_ROLE_PRIMARY || t.state.Fence.GetCause() == wire.Fence_SWITCHOVER
+	switch record := t.getRecord(); {
+	case record == nil || !mayResume:
+	case !arbiter.IsHolder(t.state):
+		t.supersede(wire.Fence_PROMOTION)
+	case t.state.GetLimitPolicy() == wire.LimitLifted && !record.IsLimitLifted:
+		// The site's disks are from before the return of the limit.
+		t.setLimit(wire.LimitState_LIMIT_ENFORCED, "")
+	}
+}
+
+// maybeResume ends a fence whose cause is gone, once the record permits what the site would do.
+func (t *transition) maybeResume() {
+	switch record := t.getRecord(); {
+	case !arbiter.IsHolder(t.state):
+		t.maybeReclaimRecord()
+	case record != nil && !t.state.IsLimitEnforced() && (!record.IsLimitLifted || t.getProposal() != nil):
+		t.requestChange(recordLiftedLimit)
+	default:
+		t.setRole(wire.Role_ROLE_PRIMARY)
+	}
+}
+
+// maybeReclaimRecord runs on a fenced primary that could resume if it held the record. That is so after
+// a promotion that has failed since its claim, or after the rejoin of a sibling whose claim had prevailed.
+func (t *transition) maybeReclaimRecord() {
+	record, remoteVote := t.getRecord(), t.Remote.GetVote()
+	if t.Remote.GetRole() != wire.Role_ROLE_STANDBY || t.getProposal() != nil || arbiter.Compare(remoteVote.GetRecord(), record) != 0 {
+		return
+	}
+	// Otherwise the claim is that of `node recover`, or of a promotion that the standby's disks have forgotten.
+	isClaimUnused := record.ParentTimeline != t.state.Mode.Timeline || remoteVote.ClaimId == record.ClaimId
+	if t.state.IsAwaitingStandby() {
+		isClaimUnused = t.IsStandbyEmpty
+	}
+	if isClaimUnused {
+		t.requestChange(t.newClaim(0, !t.state.IsLimitEnforced()))
+	}
+}
+
+// maintainRecord records the return of the limit and a new standby, and enrolls each process of the witness.
+func (t *transition) maintainRecord() {
+	t.maybeCreateRecord()
+	if t.getRecord() == nil || t.getRole() != wire.Role_ROLE_PRIMARY || t.isChanged {
+		return
+	}
+	change := arbiter.Change(func(record *wire.ArbiterRecord) {
+		record.PrimaryInstanceId = t.state.InstanceId
+		record.WitnessSession = cmp.Or(t.Arbiters.Witness.GetSession(), record.WitnessSession)
+		if !t.Arbiters.IsRequestPending {
+			record.IsLimitLifted, record.StandbyInstanceId = !t.state.IsLimitEnforced(), t.state.Attachment.GetInstanceId()
+		}
+	})
+	if !change.IsApplied(t.getRecord()) {
+		t.requestChange(change)
+	}
+}
+
+// hasUnusedClaim reports whether the arbiters have decided that this site starts a timeline, and it has not yet.
+func (t *transition) hasUnusedClaim() bool {
+	return arbiter.IsHolder(t.state) && t.getRecord().GetParentTimeline() == t.state.Mode.Timeline
+}
+
+// getReplacedRecord returns the record that the site's promotion replaces, or would replace.
+func (t *transition) getReplacedRecord() *wire.ArbiterRecord {
+	if t.hasUnusedClaim() || t.getRole() == wire.Role_ROLE_PRIMARY {
+		return t.state.Arbitration.GetReplacedRecord()
+	}
+	return t.getRecord()
+}
+
+// isRemoteSummaryOutdated reports whether the other site and the witness have decided something since that site's last summary.
+func (t *transition) isRemoteSummaryOutdated() bool {
+	record := t.getReplacedRecord()
+	return record.GetPrimarySite() != t.state.Site && arbiter.Compare(record, arbiter.GetLastVote(t.state.Remote.GetVote())) > 0
+}
+
+// isAwaitingArbiters reports whether the running role change needs the decision of the site's proposal.
+func (t *transition) isAwaitingArbiters() bool {
+	isChangingRole := t.isRunning(pb.ProcedureKind_PROMOTE) || t.isTakingOver()
+	return isChangingRole && t.getRole() != wire.Role_ROLE_PRIMARY && t.getProposal() != nil
+}

@@ -1,0 +1,225 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
+)
+
+// A site lifts its lag limit or starts a timeline only after the arbiter record says so. That takes a second arbiter's
+// vote, unless the site is the only arbiter or has the override. Without an enrolled witness, the only arbiter is
+// the standby while the primary needs its leases, and the primary while it needs none.
+
+// OverrideError is a refusal that pb.ProcedureRequest.AllowUnreportedLoss would end.
+type OverrideError struct {
+	error
+	// AnnouncementID is the value for pb.Procedure.AnnouncementId, or zero.
+	AnnouncementID uint64
+}
+
+var errAwaitingWitness = TransientError{errors.New("the witness has not recorded the change yet: repeat the command")}
+
+// describeOverride is the end of an OverrideError.
+func (t *transition) describeOverride() string {
+	subject := "that site is"
+	if t.getRecord().HasEnrolledWitness() && t.Arbiters.Witness == nil {
+		subject = "that site and the witness are"
+	}
+	return fmt.Sprintf("If %s stopped, and that site has neither been promoted nor continued alone since the last contact, pass --allow-unreported-loss", subject)
+}
+
+// describeMissingVotes says why no other arbiter decides.
+func (t *transition) describeMissingVotes() string {
+	const siteSilence = "the other site does not answer"
+	switch {
+	case !t.getRecord().HasEnrolledWitness():
+		return siteSilence
+	case t.Arbiters.Witness == nil:
+		return "neither the other site nor the witness answers"
+	case !t.isWitnessVoting():
+		return siteSilence + ", and the witness has restarted, so it votes only after both sites have enrolled it again"
+	default:
+		return siteSilence + ", and the witness knows another site as its standby"
+	}
+}
+
+func (t *transition) isWitnessVoting() bool {
+	return t.Arbiters.Witness != nil && t.Arbiters.Witness.Session == t.getRecord().GetWitnessSession()
+}
+
+// enrollWitnessAlone is the whole effect of the override while a restarted witness answers. The other
+// site may have voted for its enrollment before it stopped, so that witness must order the sites' proposals.
+func (t *transition) enrollWitnessAlone() {
+	t.decideAlone(func(record *wire.ArbiterRecord) { record.WitnessSession = t.Arbiters.Witness.Session })
+}
+
+// overrideArbiters decides change on the operator's statement that both other arbiters are stopped.
+func (t *transition) overrideArbiters(change arbiter.Change) {
+	t.decideAlone(func(record *wire.ArbiterRecord) {
+		change(record)
+		record.WitnessSession = 0
+	})
+}
+
+func recordLiftedLimit(record *wire.ArbiterRecord) { record.IsLimitLifted = true }
+
+// isAuthorized reports whether a primary may act on change now. A record that it only has from its disks may be outdated.
+func (t *transition) isAuthorized(change arbiter.Change) bool {
+	isCurrent := t.isPrimaryAlone() || t.Arbiters.HasRecentGrant
+	return isCurrent && t.getProposal() == nil && change.IsApplied(t.getRecord())
+}
+
+// authorizeLift returns an error until request may lift the lag limit. It changes the state even if it returns an error.
+func (t *transition) authorizeLift(request *pb.ProcedureRequest) error {
+	if t.maybeCreateRecord(); t.getRecord() != nil {
+		return t.authorizeChange(request, recordLiftedLimit)
+	}
+	if t.isLimitKnownLifted() {
+		return nil
+	}
+	return t.announceSuspension(request)
+}
+
+// authorizeChange is authorizeLift for any change of a primary's record.
+func (t *transition) authorizeChange(request *pb.ProcedureRequest, change arbiter.Change) error {
+	if t.getRecord() == nil || t.isAuthorized(change) {
+		return nil
+	}
+	hasRelayedVote := t.isVoteRelayed(request)
+	if t.requestChange(change); t.isAuthorized(change) {
+		return nil
+	}
+	err := t.newLiftError()
+	isAnswered := t.requireLink() == nil || t.isWitnessVoting()
+	switch {
+	case request.DryRun && (isAnswered || request.RecordedAnnouncementId != 0):
+	case hasRelayedVote:
+		t.decideAlone(change)
+	case t.MayWait && (isAnswered || t.LeadershipTime < timing.ControlWarmUpTime):
+		return TransientError{err}
+	case t.isWitnessVoting():
+		return errAwaitingWitness
+	case request.AllowUnreportedLoss && t.Arbiters.Witness != nil && !request.DryRun:
+		t.enrollWitnessAlone()
+		return errAwaitingWitness
+	case request.AllowUnreportedLoss:
+		t.overrideArbiters(change)
+	default:
+		return OverrideError{err, t.getProposal().GetGeneration()}
+	}
+	return nil
+}
+
+func (t *transition) newLiftError() error {
+	return fmt.Errorf("site %q cannot continue alone, because %s. %s", t.state.Site, t.describeMissingVotes(), t.describeOverride())
+}
+
+// isVoteRelayed reports whether the operator has carried the pending lift to the standby, which then no longer
+// decides a promotion alone. With a witness it would not have to, so only the witness's own vote counts.
+func (t *transition) isVoteRelayed(request *pb.ProcedureRequest) bool {
+	proposal := t.getProposal()
+	return t.state.Witness == nil && proposal.IsLeaseWaived() && request.RecordedAnnouncementId == proposal.Generation
+}
+
+// isStandbyAlone reports whether a standby can prove that the primary serves only under its leases. One that
+// has stopped since their last contact cannot, because the override may truthfully have been used meanwhile.
+func (t *transition) isStandbyAlone() bool {
+	isLimitEnforced := t.state.Remote.GetLimitState().GetPolicy() == wire.LimitEnforced && !t.getRecord().GetIsLimitLifted()
+	return t.getRole().IsStandby() && !t.getRecord().HasEnrolledWitness() && isLimitEnforced &&
+		!t.mayRemoteHaveLiftedLimit() && !t.mayRemoteSuspendAutomatically()
+}
+
+func (t *transition) isOnlyArbiter() bool {
+	return !t.state.UsesReadLease() || t.isStandbyAlone() || t.isPrimaryAlone()
+}
+
+// mayWitnessAcceptClaim is false on a site that `standby attach` has replaced. Its successor may grant leases.
+func (t *transition) mayWitnessAcceptClaim() bool {
+	record, instanceID := t.getRecord(), t.state.InstanceId
+	return t.isWitnessVoting() && (record.StandbyInstanceId == instanceID || record.PrimaryInstanceId == instanceID)
+}
+
+// requireArbiters refuses a promotion that nobody could decide.
+func (t *transition) requireArbiters(request *pb.ProcedureRequest) error {
+	switch {
+	case t.getRole().IsPrimary() && !t.usesArbiterRecord():
+		return t.announcePromotion(request)
+	case request.AllowUnreportedLoss, t.hasUnusedClaim(), t.isOnlyArbiter(), t.requireLink() == nil, t.mayWitnessAcceptClaim():
+		return nil
+	default:
+		return t.newTakeoverError()
+	}
+}
+
+func (t *transition) newTakeoverError() error {
+	risk := "may be a primary"
+	if t.getRole().IsStandby() && !t.getRecord().HasEnrolledWitness() {
+		risk = "may be running without a lease: its lag limit was lifted, or this site has been down since their last contact"
+	}
+	return OverrideError{error: fmt.Errorf("site %q cannot take over, because %s. The other site %s. %s",
+		t.state.Site, t.describeMissingVotes(), risk, t.describeOverride())}
+}
+
+// authorizeTakeover reports whether the running procedure may start a timeline now, and otherwise asks the arbiters.
+// A claim cannot be withdrawn and stops the other site, so it is the last step, and is made only if some arbiter answers.
+func (t *transition) authorizeTakeover(liftsLimit bool) bool {
+	mayOverride := t.state.SiteProcedure.AllowsUnreportedLoss && (t.areArbitersSilent() || t.ProcedureTime >= timing.ProcedureReadinessTimeout)
+	if !t.usesArbiterRecord() {
+		isRemoteFenced := t.hasHandoverOffer() || t.state.Remote.GetFence() != nil && t.requireLink() == nil
+		return t.getRole().IsPrimary() || t.isOnlyArbiter() || isRemoteFenced || mayOverride
+	}
+	isAnswered := t.LinkSilence < timing.PrimarySilenceTimeout || t.mayWitnessAcceptClaim()
+	switch timeline := t.state.Mode.Timeline; {
+	case t.hasUnusedClaim() && t.getRecord().IsLimitLifted == liftsLimit:
+	case t.isOnlyArbiter():
+		t.decideAlone(t.newClaim(timeline, liftsLimit))
+	case mayOverride && t.getRecord() != nil && t.Arbiters.Witness != nil && !t.isWitnessVoting():
+		t.enrollWitnessAlone()
+		return false
+	case mayOverride && !t.mayWitnessAcceptClaim():
+		t.overrideArbiters(t.newClaim(timeline, liftsLimit))
+	case isAnswered && t.getProposal() == nil:
+		t.requestChange(t.newClaim(timeline, liftsLimit))
+		return false
+	default:
+		return false
+	}
+	return true
+}
+
+func (t *transition) areArbitersSilent() bool {
+	return t.requireLink() != nil && !t.mayWitnessAcceptClaim() && t.LeadershipTime >= timing.ControlWarmUpTime
+}
+
+// authorizePromotion is authorizeTakeover for a promotion, which fails if there is nobody to ask.
+func (t *transition) authorizePromotion() bool {
+	if t.authorizeTakeover(!isRecoveryFence(t.state) || !t.state.IsLimitEnforced()) {
+		return true
+	}
+	if t.getProposal() == nil && t.areArbitersSilent() {
+		t.finishProcedure(pb.Procedure_FAILED, "%v", t.newTakeoverError())
+		t.edit().SiteProcedure.NeedsOverride = true
+		if t.getRole().IsStandby() {
+			t.setRole(wire.Role_ROLE_STANDBY)
+		}
+	}
+	return false
+}
+
+// addOverride applies that option of a repeated request to the running promotion.
+func (t *transition) addOverride(request *pb.ProcedureRequest) {
+	if request.AllowUnreportedLoss && !request.DryRun && !t.state.SiteProcedure.AllowsUnreportedLoss {
+		t.edit().SiteProcedure.AllowsUnreportedLoss = true
+	}
+}
+
+func (t *transition) describeArbiterWait() string {
+	if !t.areArbitersSilent() {
+		return "waiting for the vote of a second arbiter"
+	}
+	return fmt.Sprintf("waiting for a second vote, but %s. %s to `plimsoll promote --force`", t.describeMissingVotes(), t.describeOverride())
+}

@@ -1,0 +1,65 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// addWitness records the address. maintainRecord then enrolls the process that answers there.
+func (t *transition) addWitness(request *pb.ProcedureRequest) (*pb.Procedure, error) {
+	address := request.Witness.GetPeerAddress()
+	if address == "" {
+		return nil, errors.New("the request has no witness.peer_address")
+	}
+	switch err := t.changeWitness(request.Witness, request.DryRun); {
+	case err != nil:
+		return nil, err
+	case t.getRecord() == nil:
+		return newSuccess("the witness is at %s; it votes once the deployment has a standby", address), nil
+	case !request.DryRun && !t.isWitnessVoting():
+		return nil, TransientError{fmt.Errorf("the sites have recorded the witness at %s, but could not enroll it: "+
+			"they do once it and both of them answer, and have no witness until then", address)}
+	default:
+		return newSuccess("the witness at %s votes; any two of it and the sites decide who is the primary", address), nil
+	}
+}
+
+func (t *transition) removeWitness(request *pb.ProcedureRequest) (*pb.Procedure, error) {
+	if err := t.changeWitness(nil, request.DryRun); err != nil {
+		return nil, err
+	}
+	return newSuccess("the deployment has no witness, so continuing without a site can need --allow-unreported-loss"), nil
+}
+
+// changeWitness returns an error until the record has address. The second vote is the standby's or the previous witness's.
+func (t *transition) changeWitness(address *pb.WitnessAddress, isDryRun bool) error {
+	if err := t.requirePrimary(); err != nil {
+		return err
+	}
+	t.maybeCreateRecord()
+	hasLink := t.requireLink() == nil
+	switch {
+	case proto.Equal(t.state.Witness, address):
+		return nil
+	case t.state.IsAwaitingStandby():
+		return TransientError{errors.New(wire.AwaitingStandbyReason)}
+	case !t.state.Allows(version.V4):
+		return errors.New("a witness needs deployment version 4: run `plimsoll upgrade finalize`")
+	case !hasLink && t.state.IsLimitEnforced():
+		// Without the previous witness nobody would grant leases.
+		return TransientError{fmt.Errorf("%w: to change the witness without it, run `plimsoll standby suspend` first", t.requireLink())}
+	case t.getRecord() != nil && !hasLink && !t.isWitnessVoting() && !t.isPrimaryAlone():
+		return TransientError{fmt.Errorf("%s. %s to `plimsoll standby suspend` first", t.describeMissingVotes(), t.describeOverride())}
+	case t.getRecord() == nil || isDryRun:
+		t.edit().Witness = address.CloneVT()
+		return nil
+	}
+	t.requestChange(func(record *wire.ArbiterRecord) { record.Witness, record.WitnessSession = address.CloneVT(), 0 })
+	return TransientError{errors.New("no second arbiter has voted for the change of the witness yet, which takes effect when one does")}
+}

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
+)
+
+// arbitrationMonitor checks that a site acts alone only with an arbiter's recorded consent.
+type arbitrationMonitor struct {
+	// hasOverride means that an operator has passed AllowUnreportedLoss, whose statement may be false.
+	hasOverride bool
+	// votes has each record that an arbiter has told another one.
+	votes []recordVote
+}
+
+type recordVote struct {
+	location string
+	record   *wire.ArbiterRecord
+}
+
+func (s *simulation) observeVote(location string, record *wire.ArbiterRecord) {
+	isSame := func(vote recordVote) bool {
+		return vote.location == location && arbiter.Compare(vote.record, record) == 0
+	}
+	if votes := &s.monitor.arbitration.votes; !slices.ContainsFunc(*votes, isSame) {
+		*votes = append(*votes, recordVote{location, record})
+	}
+}
+
+func (s *simulation) hasSecondVote(site string, record *wire.ArbiterRecord) bool {
+	return slices.ContainsFunc(s.monitor.arbitration.votes, func(vote recordVote) bool {
+		return vote.location != site && arbiter.Compare(vote.record, record) == 0
+	})
+}
+
+// observeRequest sees every request of an operator.
+func (s *simulation) observeRequest(request *pb.ProcedureRequest) {
+	if request.AllowUnreportedLoss && !request.DryRun {
+		s.monitor.arbitration.hasOverride = true
+	}
+}
+
+// addOverride returns a copy of request with AllowUnreportedLoss.
+func addOverride(request *pb.ProcedureRequest) *pb.ProcedureRequest {
+	request = request.CloneVT()
+	request.AllowUnreportedLoss, request.RequestId = true, 0
+	return request
+}
+
+// isStandbyPromotionRefused reports whether procedure is a promotion of the standby site that needs the override.
+func (s *simulation) isStandbyPromotionRefused(site string, procedure *pb.Procedure) bool {
+	isWaiting := procedure.GetAwaitsOperator() && s.monitor.siteStates[site].Arbitration.GetProposal() != nil
+	return procedure.GetKind() == pb.ProcedureKind_PROMOTE && (procedure.NeedsOverride || isWaiting) && s.monitor.siteStates[site].Mode.Role.IsStandby()
+}
+
+// checkArbitration runs for each new state of a site.
+func (s *simulation) checkArbitration(state *wire.SiteState) {
+	record := state.GetArbiterRecord()
+	s.observeVote(state.Site, record)
+	if record == nil || state.Mode.Role != wire.Role_ROLE_PRIMARY {
+		return
+	}
+	isLifted := state.GetLimitPolicy() == wire.LimitLifted
+	if !arbiter.IsHolder(state) || isLifted && !record.IsLimitLifted {
+		s.fail("arbiter's consent", "site %s is a primary with the limit %v, and has the record {%v}", state.Site, state.LimitState, record)
+	}
+	// Without a witness a site can be the only arbiter.
+	mayLackVote := !record.HasEnrolledWitness() || s.monitor.arbitration.hasOverride
+	previous := s.monitor.siteStates[state.Site]
+	isNewAct := state.Version > previous.GetVersion() && previous.GetArbiterRecord().HasEnrolledWitness() &&
+		(previous.Mode.Timeline != state.Mode.Timeline || isLifted && previous.IsLimitEnforced())
+	if isNewAct && !mayLackVote && !s.hasSecondVote(state.Site, record) {
+		s.fail("arbiter's consent", "site %s acts on the record {%v}, for which no other arbiter has voted", state.Site, record)
+	}
+}
