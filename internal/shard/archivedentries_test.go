@@ -1,7 +1,6 @@
 package shard_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 const entryKey = kv.ReconciliationKeyPrefix + "entry"
@@ -48,12 +46,13 @@ func TestForkBelowCheckpointExportsMergedEntries(t *testing.T) {
 
 func TestArchiveExportsAppliedAndPurgedEntry(t *testing.T) {
 	t.Parallel()
-	checkExport := func(hasArchive bool) error {
-		if len(exportReconciliationCommits(t, hasArchive, newPut(entryKey, "chunk"), newPut("applied", "1"), newDelete(entryKey))) == 0 {
-			return errors.New("the export has neither the entry nor its write")
+	for _, hasArchive := range []bool{false, true} {
+		keys := exportReconciliationCommits(t, hasArchive, newPut(entryKey, "chunk"), newPut("applied", "1"), newDelete(entryKey))
+		if hasArchive {
+			// The collector ignores a purge that follows no dismissal, so the entry is pending again.
+			require.Equal(t, []string{entryKey, entryKey}, keys, "the merge and the purge")
+		} else {
+			require.Contains(t, keys, "applied")
 		}
-		return nil
 	}
-	require.NoError(t, checkExport(false))
-	knownissue.RequireFailure(t, `neither the entry nor its write$`, checkExport(true))
 }

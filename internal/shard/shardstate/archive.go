@@ -51,13 +51,13 @@ func (s *State) beginStoreCheckpoint(timestamp kv.Timestamp, metadata []storage.
 	return checkpoint
 }
 
-// selectExportable reduces the reconciliation log's own commits to their dismissals. A lost apply leaves its entry pending, and
-// a merged batch stays at its source until the standby has confirmed the merge. Reconciliation thus needs no space in the archive.
+// selectExportable reduces the reconciliation log's own commits to its merges, dismissals and purges. A lost apply leaves its entry
+// pending. If the entry was then purged and its source has discarded the batch, the archived merge is the transaction's only copy.
 func selectExportable(commits iter.Seq[kv.Commit]) iter.Seq[kv.Commit] {
 	return func(yield func(kv.Commit) bool) {
 		for commit := range commits {
 			if commit.ID.IsReserved() {
-				if commit.Mutations = selectDismissals(commit.Mutations); len(commit.Mutations) == 0 {
+				if commit.Mutations = selectLogChanges(commit.Mutations); len(commit.Mutations) == 0 {
 					continue
 				}
 			}
@@ -68,16 +68,13 @@ func selectExportable(commits iter.Seq[kv.Commit]) iter.Seq[kv.Commit] {
 	}
 }
 
-func selectDismissals(mutations kv.Mutations) (dismissals kv.Mutations) {
+// selectLogChanges returns the writes to the reconciliation log, without the marks of applies.
+func selectLogChanges(mutations kv.Mutations) (changes kv.Mutations) {
 	for mutation := range mutations.All() {
-		if mutation.Kind == kv.Put && IsDismissal(mutation.Key, mutation.Payload) {
-			dismissals = dismissals.Append(mutation)
+		isApplyMark := bytes.Equal(mutation.Payload, []byte{byte(plimsollv1.LostTransaction_APPLIED)})
+		if bytes.HasPrefix(mutation.Key, []byte(kv.ReconciliationKeyPrefix)) && !isApplyMark {
+			changes = changes.Append(mutation)
 		}
 	}
-	return dismissals
-}
-
-// IsDismissal reports whether a row marks an entry of the reconciliation log as dismissed.
-func IsDismissal(key, value []byte) bool {
-	return bytes.HasPrefix(key, []byte(kv.ReconciliationKeyPrefix)) && bytes.Equal(value, []byte{byte(plimsollv1.LostTransaction_DISMISSED)})
+	return changes
 }
