@@ -227,8 +227,7 @@ func (s *Sender) addSamples(batch *wire.ChangeBatch) {
 		if uint64(timestamp) >= batch.UpTo {
 			break
 		}
-		batch.SampleTimestampOffsets = append(batch.SampleTimestampOffsets, batch.UpTo-uint64(timestamp))
-		batch.SampleWallTimeOffsets = append(batch.SampleWallTimeOffsets, batch.WallTime-wallTime)
+		batch.AddSample(timestamp, wallTime)
 	}
 }
 

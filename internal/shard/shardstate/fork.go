@@ -92,6 +92,7 @@ func (s *State) fork(passed *PassedFork, next *wire.Mode) error {
 	s.saveCommits(s.removeCommitsAbove(forkTimestamp), cause)
 	for _, batch := range s.backlog.batches {
 		if len(batch.Commits) > 0 {
+			s.addCommitTimes(batch)
 			s.saveLost(batch, cause)
 		}
 	}

@@ -100,6 +100,17 @@ func (w *wallTimeIndex) estimateCommitTime(timestamp kv.Timestamp) int64 {
 	return w.GetWallTime(timestamp)
 }
 
+// addCommitTimes gives batch, which a standby has received, samples that date its commits as estimateCommitTime does.
+// Its own wall time is that of the next close record, which is late by any outage that has followed a commit.
+func (w *wallTimeIndex) addCommitTimes(batch *wire.ChangeBatch) {
+	for timestamp := range w.ListWallTimes(kv.Timestamp(batch.After)) {
+		if uint64(timestamp) > batch.UpTo {
+			break
+		}
+		batch.AddSample(timestamp, w.estimateCommitTime(timestamp))
+	}
+}
+
 // ListWallTimes iterates over the timestamps above after that have a wall time of their own.
 func (w *wallTimeIndex) ListWallTimes(after kv.Timestamp) iter.Seq2[kv.Timestamp, int64] {
 	return func(yield func(kv.Timestamp, int64) bool) {

@@ -3,6 +3,7 @@ package shardstate
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -12,6 +13,20 @@ func TestTruncatedWallTimeIndexKeepsBoundsOfItsEnd(t *testing.T) {
 	index.truncateWallTimes(15)
 	if expected := []wallTimeSample{{10, 100, 110}, {15, 100, 210}}; !slices.Equal(index.wallTimes, expected) {
 		t.Fatalf("the samples are %v, expected %v", index.wallTimes, expected)
+	}
+}
+
+func TestLostBatchOfStandbyDatesCommitBeforeOutage(t *testing.T) {
+	const second = int64(time.Second)
+	index := wallTimeIndex{[]wallTimeSample{{20, second, second}}}
+	batch := &wire.ChangeBatch{After: 20, UpTo: 40, WallTime: 4*second + 1}
+	batch.AddSample(30, 4*second)
+	index.addBatchSamples(batch)
+	batch.SampleTimestampOffsets, batch.SampleWallTimeOffsets = nil, nil
+	index.addCommitTimes(batch)
+	times, expected := []int64{batch.FindWallTime(21), batch.FindWallTime(31)}, []int64{second + int64(MaxCloseGap), 4*second + 1}
+	if !slices.Equal(times, expected) {
+		t.Fatalf("the commits before and after the outage have the times %v, expected %v", times, expected)
 	}
 }
 

@@ -171,7 +171,7 @@ func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, timelin
 		key := id.getPrefix()
 		key = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(key, uint16(shard)), uint16(index))
 		rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: wire.Marshal(&wire.LostChunk{
-			FormatVersion: formatVersion, Timeline: timeline, ForkTimestamp: lost.ForkTimestamp, WallTime: lost.Batch.WallTime,
+			FormatVersion: formatVersion, Timeline: timeline, ForkTimestamp: lost.ForkTimestamp, WallTime: lost.Batch.FindWallTime(commit.Timestamp),
 			Participants: commit.Participants, ChunkCount: uint32(len(chunks)), Data: data, VoteTimestamp: uint64(vote),
 			OutcomeUnknown: lost.OutcomeUnknown || lost.Uncertain, Uncertain: lost.Uncertain, TimelineAbandoned: isAbandoned(timelines, timeline),
 		})})
