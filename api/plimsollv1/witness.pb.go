@@ -86,10 +86,8 @@ type WitnessStatus struct {
 	// The time since its last answer or, without one, since the node began to ask.
 	SilentMs    uint64 `protobuf:"varint,3,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
 	RoundTripUs uint64 `protobuf:"varint,4,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
-	// Identifies the data directory of the witness that has last answered. Zero if none has.
-	InstanceId uint64 `protobuf:"fixed64,5,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
-	// The only instance_id whose votes the sites count. Zero before they have enrolled one.
-	EnrolledInstanceId uint64 `protobuf:"fixed64,6,opt,name=enrolled_instance_id,json=enrolledInstanceId,proto3" json:"enrolled_instance_id,omitempty"`
+	// The sites have enrolled the process that has last answered, so it votes.
+	Enrolled bool `protobuf:"varint,5,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
 	// What `plimsoll version` prints on the witness.
 	Build string `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
 	// Why the node cannot connect, if a handshake has failed.
@@ -158,18 +156,11 @@ func (x *WitnessStatus) GetRoundTripUs() uint64 {
 	return 0
 }
 
-func (x *WitnessStatus) GetInstanceId() uint64 {
+func (x *WitnessStatus) GetEnrolled() bool {
 	if x != nil {
-		return x.InstanceId
+		return x.Enrolled
 	}
-	return 0
-}
-
-func (x *WitnessStatus) GetEnrolledInstanceId() uint64 {
-	if x != nil {
-		return x.EnrolledInstanceId
-	}
-	return 0
+	return false
 }
 
 func (x *WitnessStatus) GetBuild() string {
@@ -255,15 +246,13 @@ const file_api_plimsollv1_witness_proto_rawDesc = "" +
 	"\x0esite_addresses\x18\x02 \x03(\v2'.plimsoll.v1.WitnessAddress.SiteAddressR\rsiteAddresses\x1aD\n" +
 	"\vSiteAddress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xd1\x02\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\x9a\x02\n" +
 	"\rWitnessStatus\x12!\n" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x1b\n" +
 	"\tsilent_ms\x18\x03 \x01(\x04R\bsilentMs\x12\"\n" +
-	"\rround_trip_us\x18\x04 \x01(\x04R\vroundTripUs\x12\x1f\n" +
-	"\vinstance_id\x18\x05 \x01(\x06R\n" +
-	"instanceId\x120\n" +
-	"\x14enrolled_instance_id\x18\x06 \x01(\x06R\x12enrolledInstanceId\x12\x14\n" +
+	"\rround_trip_us\x18\x04 \x01(\x04R\vroundTripUs\x12\x1a\n" +
+	"\benrolled\x18\x05 \x01(\bR\benrolled\x12\x14\n" +
 	"\x05build\x18\a \x01(\tR\x05build\x12\x18\n" +
 	"\arefusal\x18\b \x01(\tR\arefusal\x12;\n" +
 	"\x1acertificate_expiry_unix_ms\x18\t \x01(\x03R\x17certificateExpiryUnixMsB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"

@@ -5,7 +5,6 @@
 package plimsollv1
 
 import (
-	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -72,8 +71,7 @@ func (m *WitnessStatus) CloneVT() *WitnessStatus {
 	r.Reachable = m.Reachable
 	r.SilentMs = m.SilentMs
 	r.RoundTripUs = m.RoundTripUs
-	r.InstanceId = m.InstanceId
-	r.EnrolledInstanceId = m.EnrolledInstanceId
+	r.Enrolled = m.Enrolled
 	r.Build = m.Build
 	r.Refusal = m.Refusal
 	r.CertificateExpiryUnixMs = m.CertificateExpiryUnixMs
@@ -236,17 +234,15 @@ func (m *WitnessStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x3a
 	}
-	if m.EnrolledInstanceId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EnrolledInstanceId))
+	if m.Enrolled {
 		i--
-		dAtA[i] = 0x31
-	}
-	if m.InstanceId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InstanceId))
+		if m.Enrolled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
-		dAtA[i] = 0x29
+		dAtA[i] = 0x28
 	}
 	if m.RoundTripUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripUs))
@@ -335,11 +331,8 @@ func (m *WitnessStatus) SizeVT() (n int) {
 	if m.RoundTripUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripUs))
 	}
-	if m.InstanceId != 0 {
-		n += 9
-	}
-	if m.EnrolledInstanceId != 0 {
-		n += 9
+	if m.Enrolled {
+		n += 2
 	}
 	l = len(m.Build)
 	if l > 0 {
@@ -708,25 +701,25 @@ func (m *WitnessStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 5:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Enrolled", wireType)
 			}
-			m.InstanceId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.InstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EnrolledInstanceId", wireType)
-			}
-			m.EnrolledInstanceId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EnrolledInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
+			m.Enrolled = bool(v != 0)
 		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Build", wireType)
@@ -1200,25 +1193,25 @@ func (m *WitnessStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 5:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Enrolled", wireType)
 			}
-			m.InstanceId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.InstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EnrolledInstanceId", wireType)
-			}
-			m.EnrolledInstanceId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EnrolledInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
+			m.Enrolled = bool(v != 0)
 		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Build", wireType)

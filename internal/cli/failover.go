@@ -22,8 +22,8 @@ returns by itself once the standby has fallen behind and caught up again.
 With --node, it returns once those nodes have restarted or been removed, and the
 standby has caught up.
 
-The command first tells the standby, over the link or on its own connection, so
-that a promotion reports an open-ended loss window.`,
+The standby or the witness must agree first. Without a witness, the command can
+also reach the standby on its own connection.`,
 		Args: cobra.NoArgs,
 	}
 	nodes := suspend.Flags().StringSlice("node", nil, "`IDs` of the standby nodes that you will reboot or replace")
@@ -88,8 +88,8 @@ func newSwitchoverCommand(a *app) *cobra.Command {
 The command first waits up to 5 s for the standby to catch up. Writes then pause
 while the primary ships its last commits, and clients move to the new primary.
 If that does not finish within seconds, the original primary resumes writes and
-the command fails. If the link fails at the handover, no site accepts writes, and
-the command names the steps that end that.`,
+the command fails. If the link fails at the handover, the witness decides for one
+site. Without one, no site accepts writes, and the command names the next steps.`,
 		Args: cobra.NoArgs,
 	}
 	p := newProcedureCommand(a, pb.ProcedureKind_SWITCHOVER, command, func(ctx context.Context, p *procedureCommand, _ []string) (string, error) {
@@ -112,6 +112,8 @@ func newPromoteCommand(a *app) *cobra.Command {
 The old primary is fenced if it answers. Commits that the standby does not have
 whole are left out, and go to the reconciliation log. The result names the time
 window that contains them. Run "plimsoll rejoin" when the old primary is back.
+Unless the old primary or the witness answers, the command needs
+--allow-unreported-loss if that site may be running without a read lease.
 
 A site with fewer replicas per shard than the old primary serves only reads until
 it has grown to that count. The command prints the window at once, and returns
@@ -180,8 +182,8 @@ have started with empty disks, or have been removed.`,
 	return command
 }
 
-// addUnreportedLossFlag adds the override of a command that can lift the lag limit.
+// addUnreportedLossFlag adds the override of a command that needs the arbiters.
 func (p *procedureCommand) addUnreportedLossFlag(command *cobra.Command) {
 	command.Flags().BoolVar(&p.request.AllowUnreportedLoss, "allow-unreported-loss", false,
-		"lift the lag limit although the other site cannot be told; if it is running or was promoted, its loss window can be too short")
+		"state that whoever does not answer is stopped, and has neither been promoted nor continued alone since the last contact")
 }

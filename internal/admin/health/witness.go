@@ -10,7 +10,7 @@ import (
 
 // IsWitnessVoting reports whether the witness would decide with the site of the node that reports witness.
 func IsWitnessVoting(witness *pb.WitnessStatus) bool {
-	return witness.GetReachable() && witness.GetInstanceId() == witness.GetEnrolledInstanceId()
+	return witness.GetReachable() && witness.GetEnrolled()
 }
 
 // DescribeWitness returns the witness's address and state, or an empty string if site has no witness.

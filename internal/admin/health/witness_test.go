@@ -10,7 +10,7 @@ import (
 )
 
 func addVotingWitness(site *pb.SiteStatus) *pb.WitnessStatus {
-	site.Witness = &pb.WitnessStatus{PeerAddress: "north:1", Reachable: true, InstanceId: 7, EnrolledInstanceId: 7}
+	site.Witness = &pb.WitnessStatus{PeerAddress: "north:1", Reachable: true, Enrolled: true}
 	return site.Witness
 }
 
@@ -22,7 +22,7 @@ func TestWitnessThatCannotVoteIsAProblem(t *testing.T) {
 		witness := addVotingWitness(site)
 		witness.Reachable, witness.Refusal = false, "wrong deployment"
 	})
-	expectFinding(t, Kind{"witness_not_enrolled", Problem}, "does not vote", func(site *pb.SiteStatus) { addVotingWitness(site).InstanceId++ })
+	expectFinding(t, Kind{"witness_not_enrolled", Problem}, "does not vote", func(site *pb.SiteStatus) { addVotingWitness(site).Enrolled = false })
 	expectFinding(t, Kind{"expiring_witness_certificate", Warning}, "valid only until", func(site *pb.SiteStatus) {
 		addVotingWitness(site).CertificateExpiryUnixMs = time.Now().Add(time.Hour).UnixMilli()
 	})

@@ -23,11 +23,9 @@ const (
 
 // WitnessState is all that the witness stores.
 type WitnessState struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random. It is drawn on an empty disk, and is durable before any answer names it.
-	InstanceId    uint64          `protobuf:"fixed64,1,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
-	Stamps        *ObservedStamps `protobuf:"bytes,20,opt,name=stamps,proto3" json:"stamps,omitempty"`
-	Record        *ArbiterRecord  `protobuf:"bytes,10,opt,name=record,proto3" json:"record,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamps        *ObservedStamps        `protobuf:"bytes,20,opt,name=stamps,proto3" json:"stamps,omitempty"`
+	Record        *ArbiterRecord         `protobuf:"bytes,10,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -60,13 +58,6 @@ func (x *WitnessState) ProtoReflect() protoreflect.Message {
 // Deprecated: Use WitnessState.ProtoReflect.Descriptor instead.
 func (*WitnessState) Descriptor() ([]byte, []int) {
 	return file_internal_base_wire_witness_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *WitnessState) GetInstanceId() uint64 {
-	if x != nil {
-		return x.InstanceId
-	}
-	return 0
 }
 
 func (x *WitnessState) GetStamps() *ObservedStamps {
@@ -141,9 +132,10 @@ func (x *WitnessProbe) GetSendTime() int64 {
 type WitnessReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// WitnessProbe.send_time.
-	ProbeTime  int64  `protobuf:"varint,1,opt,name=probe_time,json=probeTime,proto3" json:"probe_time,omitempty"`
-	InstanceId uint64 `protobuf:"fixed64,2,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
-	Build      string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	ProbeTime int64 `protobuf:"varint,1,opt,name=probe_time,json=probeTime,proto3" json:"probe_time,omitempty"`
+	// The process's ArbiterReply.session if its record enrolls it, and otherwise zero.
+	EnrolledSession uint64 `protobuf:"fixed64,2,opt,name=enrolled_session,json=enrolledSession,proto3" json:"enrolled_session,omitempty"`
+	Build           string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
 	// Zero without TLS.
 	CertificateExpiryUnixMs int64 `protobuf:"varint,4,opt,name=certificate_expiry_unix_ms,json=certificateExpiryUnixMs,proto3" json:"certificate_expiry_unix_ms,omitempty"`
 	unknownFields           protoimpl.UnknownFields
@@ -187,9 +179,9 @@ func (x *WitnessReport) GetProbeTime() int64 {
 	return 0
 }
 
-func (x *WitnessReport) GetInstanceId() uint64 {
+func (x *WitnessReport) GetEnrolledSession() uint64 {
 	if x != nil {
-		return x.InstanceId
+		return x.EnrolledSession
 	}
 	return 0
 }
@@ -212,21 +204,18 @@ var File_internal_base_wire_witness_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_witness_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/witness.proto\x12\rplimsoll.wire\x1a internal/base/wire/arbiter.proto\x1a!internal/base/wire/observer.proto\"\x9c\x01\n" +
-	"\fWitnessState\x12\x1f\n" +
-	"\vinstance_id\x18\x01 \x01(\x06R\n" +
-	"instanceId\x125\n" +
+	" internal/base/wire/witness.proto\x12\rplimsoll.wire\x1a internal/base/wire/arbiter.proto\x1a!internal/base/wire/observer.proto\"{\n" +
+	"\fWitnessState\x125\n" +
 	"\x06stamps\x18\x14 \x01(\v2\x1d.plimsoll.wire.ObservedStampsR\x06stamps\x124\n" +
 	"\x06record\x18\n" +
 	" \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\"?\n" +
 	"\fWitnessProbe\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
-	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\"\xa2\x01\n" +
+	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\"\xac\x01\n" +
 	"\rWitnessReport\x12\x1d\n" +
 	"\n" +
-	"probe_time\x18\x01 \x01(\x03R\tprobeTime\x12\x1f\n" +
-	"\vinstance_id\x18\x02 \x01(\x06R\n" +
-	"instanceId\x12\x14\n" +
+	"probe_time\x18\x01 \x01(\x03R\tprobeTime\x12)\n" +
+	"\x10enrolled_session\x18\x02 \x01(\x06R\x0fenrolledSession\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12;\n" +
 	"\x1acertificate_expiry_unix_ms\x18\x04 \x01(\x03R\x17certificateExpiryUnixMsB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 

@@ -26,7 +26,6 @@ func (m *WitnessState) CloneVT() *WitnessState {
 		return (*WitnessState)(nil)
 	}
 	r := new(WitnessState)
-	r.InstanceId = m.InstanceId
 	r.Stamps = m.Stamps.CloneVT()
 	r.Record = m.Record.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -64,7 +63,7 @@ func (m *WitnessReport) CloneVT() *WitnessReport {
 	}
 	r := new(WitnessReport)
 	r.ProbeTime = m.ProbeTime
-	r.InstanceId = m.InstanceId
+	r.EnrolledSession = m.EnrolledSession
 	r.Build = m.Build
 	r.CertificateExpiryUnixMs = m.CertificateExpiryUnixMs
 	if len(m.unknownFields) > 0 {
@@ -129,12 +128,6 @@ func (m *WitnessState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x52
-	}
-	if m.InstanceId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InstanceId))
-		i--
-		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -226,9 +219,9 @@ func (m *WitnessReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.InstanceId != 0 {
+	if m.EnrolledSession != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InstanceId))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EnrolledSession))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -246,9 +239,6 @@ func (m *WitnessState) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.InstanceId != 0 {
-		n += 9
-	}
 	if m.Record != nil {
 		l = m.Record.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -287,7 +277,7 @@ func (m *WitnessReport) SizeVT() (n int) {
 	if m.ProbeTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProbeTime))
 	}
-	if m.InstanceId != 0 {
+	if m.EnrolledSession != 0 {
 		n += 9
 	}
 	l = len(m.Build)
@@ -330,16 +320,6 @@ func (m *WitnessState) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: WitnessState: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
-			}
-			m.InstanceId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.InstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Record", wireType)
@@ -586,13 +566,13 @@ func (m *WitnessReport) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EnrolledSession", wireType)
 			}
-			m.InstanceId = 0
+			m.EnrolledSession = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.InstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.EnrolledSession = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 2 {
@@ -696,16 +676,6 @@ func (m *WitnessState) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: WitnessState: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
-			}
-			m.InstanceId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.InstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Record", wireType)
@@ -956,13 +926,13 @@ func (m *WitnessReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EnrolledSession", wireType)
 			}
-			m.InstanceId = 0
+			m.EnrolledSession = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.InstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.EnrolledSession = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 2 {

@@ -201,10 +201,13 @@ func (t *trial) waitUntilSynchronized(nodes ...kv.NodeID) {
 	t.require(t.cluster.WaitUntilSynchronized(ctx, nodes...))
 }
 
-// waitUntilHealthy waits until every replica of both sites is current, and the standby has caught up.
+// waitUntilHealthy waits until every replica of both sites is current, the standby has caught up, and any witness votes.
 func (t *trial) waitUntilHealthy() {
 	t.waitUntilSynchronized()
 	t.waitForStandby()
+	if t.hasWitness() {
+		t.waitForWitness(true)
+	}
 }
 
 // waitForCommit returns the result of a commit that began after the call.

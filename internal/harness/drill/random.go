@@ -69,6 +69,10 @@ func (t *trial) runRandomRound() {
 		t.waitUntilHealthy()
 	}
 	var heals []func()
+	if t.hasWitness() && t.random.IntN(3) == 0 {
+		t.injectWitnessFault(witnessFaults[t.random.IntN(len(witnessFaults))])
+		heals = append(heals, t.healWitness)
+	}
 	isFaulty := make(map[kv.NodeID]bool)
 	for range 1 + t.random.IntN(3) {
 		node, fault := nodes[t.random.IntN(len(nodes))], transientFaults[t.random.IntN(len(transientFaults))]

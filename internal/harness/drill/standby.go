@@ -63,7 +63,7 @@ func (t *trial) waitUntilPinned(isExpected func(*pb.StandbyStatus) bool) {
 }
 
 // waitPastLagLimit waits until the lag is well above the limit. Writes must then be
-// refused, and reads must go on unless the standby is silent.
+// refused, and reads must go on unless the standby is silent and there is no witness.
 func (t *trial) waitPastLagLimit(isStandbySilent bool) {
 	t.waitForStatus(t.listPrimaryNodes()[0], "a lag above the limit", func(status *pb.SiteStatus) bool {
 		return status.Standby.GetLagMs() > uint64((t.getLagLimit() * 5 / 4).Milliseconds())
@@ -73,7 +73,7 @@ func (t *trial) waitPastLagLimit(isStandbySilent bool) {
 		return
 	}
 	t.waitForRefusal("lag")
-	if isStandbySilent {
+	if isStandbySilent && !t.hasWitness() {
 		t.waitForStatus(t.listPrimaryNodes()[0], "reads to be refused", func(status *pb.SiteStatus) bool { return status.Standby.GetReadsRefused() })
 	} else {
 		t.fetchTimestamp()
@@ -141,7 +141,7 @@ func runSuspendStandby(t *trial) {
 	t.killNodes(t.listStandbyNodes()...)
 	t.waitForRefusal("lag")
 	t.liftLimit()
-	t.runProcedure(t.primarySite, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true})
+	t.runProcedure(t.primarySite, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: !t.hasWitness()})
 	t.sleep(t.getLagLimit() + t.options.FaultDuration)
 	t.waitForCommit()
 

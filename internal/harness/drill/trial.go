@@ -45,6 +45,7 @@ type trial struct {
 	// primarySite and standbySite follow the changes of roles.
 	primarySite, standbySite string
 	removedNodes             []kv.NodeID
+	hasSavedWitnessDisk      bool
 
 	store    *workload.ClientStore
 	session  *bench.Session

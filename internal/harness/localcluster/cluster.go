@@ -74,7 +74,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	if err = c.Up(ctx); err == nil {
-		err = c.WaitUntilWritable(ctx)
+		err = c.WaitUntilStarted(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.Close())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/admin/health"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
@@ -52,6 +53,19 @@ func (c *Cluster) WaitUntilWritable(ctx context.Context, ids ...kv.NodeID) error
 			return fmt.Errorf("refuses writes at a standby lag of %d ms", status.GetStandby().GetLagMs())
 		}
 		return checkAvailable(status)
+	})
+}
+
+// WaitUntilStarted is WaitUntilWritable for a new cluster, and also waits until any witness votes.
+func (c *Cluster) WaitUntilStarted(ctx context.Context) error {
+	if err := c.WaitUntilWritable(ctx); err != nil || c.Config().Witness == nil {
+		return err
+	}
+	return c.WaitUntil(ctx, c.ProcessIDs(), func(status *plimsollv1.SiteStatus) error {
+		if !health.IsWitnessVoting(status.GetWitness()) {
+			return fmt.Errorf("reports the witness as %q", health.DescribeWitness(status))
+		}
+		return nil
 	})
 }
 

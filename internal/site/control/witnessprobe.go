@@ -44,8 +44,9 @@ func (a *Agent) getWitnessStatus() *pb.WitnessStatus {
 		silence := a.env.Now() - p.contactTime
 		status.Reachable = p.report != nil && silence < timing.WitnessSilenceTimeout
 		status.SilentMs, status.RoundTripUs = uint64(silence.Milliseconds()), uint64(p.roundTrip.Microseconds())
-		status.InstanceId, status.Build = p.report.GetInstanceId(), p.report.GetBuild()
-		status.CertificateExpiryUnixMs = p.report.GetCertificateExpiryUnixMs()
+		status.Build, status.CertificateExpiryUnixMs = p.report.GetBuild(), p.report.GetCertificateExpiryUnixMs()
+		session := p.report.GetEnrolledSession()
+		status.Enrolled = session != 0 && session == a.state.GetArbiterRecord().GetWitnessSession()
 	}
 	return status
 }

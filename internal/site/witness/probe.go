@@ -12,13 +12,12 @@ import (
 // probeResponder tells the nodes that the witness works.
 type probeResponder struct {
 	witness *Witness
-	section *section
 	// contactTimes is parallel to Config.Sites.
 	contactTimes []time.Duration
 }
 
 func newProbeResponder(w *Witness) probeResponder {
-	return probeResponder{witness: w, section: w.store.newSection(), contactTimes: make([]time.Duration, len(w.config.Sites))}
+	return probeResponder{witness: w, contactTimes: make([]time.Duration, len(w.config.Sites))}
 }
 
 // answerProbe stays silent while the disk hangs, because the witness cannot vote then, and the status must show that.
@@ -30,11 +29,14 @@ func (p *probeResponder) answerProbe(from kv.NodeID, probe *wire.WitnessProbe) {
 	if w.store.getWriteStall() >= timing.WitnessSilenceTimeout {
 		return
 	}
-	report := &wire.WitnessReport{ProbeTime: probe.SendTime, InstanceId: w.state.InstanceId, Build: w.config.Build}
+	report := &wire.WitnessReport{ProbeTime: probe.SendTime, Build: w.config.Build}
+	if acceptor := w.voter.acceptor; acceptor.IsEnrolled() {
+		report.EnrolledSession = acceptor.GetSession()
+	}
 	if w.config.GetCertificateExpiry != nil {
 		report.CertificateExpiryUnixMs = w.config.GetCertificateExpiry().UnixMilli()
 	}
-	p.section.sendWhenSynced(from, report)
+	w.env.Send(from, report)
 }
 
 func (p *probeResponder) getSiteSilence() map[string]time.Duration {

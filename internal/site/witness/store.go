@@ -26,9 +26,8 @@ type store struct {
 	disk  Disk
 	state *wire.WitnessState
 
-	// identityChange drew the instance ID. It is zero if the disk had one.
-	identityChange, lastChange, syncedChange uint64
-	heldReplies                              []heldReply
+	lastChange, syncedChange uint64
+	heldReplies              []heldReply
 
 	isWriting  bool
 	writeStart time.Duration
@@ -38,15 +37,6 @@ type store struct {
 type heldReply struct {
 	actor.Envelope
 	requiredChange uint64
-}
-
-// newStore gives state an instance ID if it has none.
-func newStore(env actor.Env, disk Disk, state *wire.WitnessState) *store {
-	s := &store{env: env, disk: disk, state: state}
-	if state.InstanceId == 0 {
-		state.InstanceId, s.identityChange, s.lastChange = env.Random()|1, 1, 1
-	}
-	return s
 }
 
 func (s *store) maybeStartWrite() {
@@ -89,7 +79,7 @@ type section struct {
 	lastChange uint64
 }
 
-func (s *store) newSection() *section { return &section{store: s, lastChange: s.identityChange} }
+func (s *store) newSection() *section { return &section{store: s} }
 
 // markChanged must follow every change of the section's fields.
 func (s *section) markChanged() {

@@ -28,21 +28,21 @@ func startWitness(t *testing.T, seed uint64, disk *memoryDisk) (*Witness, *actor
 	return w, env
 }
 
-func TestInstanceIDIsDurableBeforeAnyAnswer(t *testing.T) {
+var recordRequest = &wire.ArbiterRequest{Vote: &wire.ArbiterVote{Record: &wire.ArbiterRecord{Term: 1}}}
+
+func TestRecordIsDurableBeforeItsAnswer(t *testing.T) {
 	disk := &memoryDisk{}
 	w, env := startWitness(t, 1, disk)
 	env.HoldsJobs = true
-	env.Deliver(w, 1, &wire.WitnessProbe{})
+	env.Deliver(w, 1, recordRequest)
+	env.Deliver(w, 2, &wire.ArbiterRequest{})
 	require.Empty(t, env.Sent)
 	env.HoldsJobs = false
 	env.Flush(w)
-	reports := actortest.Take[*wire.WitnessReport](env)
-	require.Len(t, reports, 1)
+	require.Len(t, actortest.Take[*wire.ArbiterReply](env), 2)
 
 	restarted, _ := startWitness(t, 2, disk)
-	require.Equal(t, reports[0].Message.InstanceId, restarted.state.InstanceId)
-	wiped, _ := startWitness(t, 3, &memoryDisk{})
-	require.NotEqual(t, reports[0].Message.InstanceId, wiped.state.InstanceId)
+	require.EqualValues(t, 1, restarted.state.Record.GetTerm())
 }
 
 func TestReplyWaitsForItsOwnChangeOnly(t *testing.T) {
@@ -90,6 +90,6 @@ func TestStalledDiskBoundsRepliesAndSilencesProbes(t *testing.T) {
 
 func TestFailedWriteStopsTheWitness(t *testing.T) {
 	w, env := startWitness(t, 1, &memoryDisk{err: errors.New("input/output error")})
-	require.PanicsWithError(t, "write the state of the witness: input/output error", func() { env.Deliver(w, 1, &wire.WitnessProbe{}) })
+	require.PanicsWithError(t, "write the state of the witness: input/output error", func() { env.Deliver(w, 1, recordRequest) })
 	require.Empty(t, env.Sent)
 }

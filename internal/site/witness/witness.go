@@ -3,7 +3,7 @@
 // Invariants:
 //   - It only answers: it starts no exchange, and needs no list of members.
 //   - A reply leaves only when the state that it depends on is durable.
-//   - An empty disk gets a new instance ID, so the sites can tell that it has lost its state.
+//   - It trusts no disk: each process votes only once the sites have enrolled it.
 package witness
 
 import (
@@ -46,7 +46,7 @@ func New(env actor.Env, disk Disk, stored []byte, config Config) (*Witness, erro
 	if err := w.state.UnmarshalVT(stored); err != nil {
 		return nil, fmt.Errorf("decode the state of the witness: %w", err)
 	}
-	w.store = newStore(env, disk, w.state)
+	w.store = &store{env: env, disk: disk, state: w.state}
 	w.probes = newProbeResponder(w)
 	w.stamps = newStampKeeper(w)
 	w.voter = newVoter(w)
@@ -73,8 +73,6 @@ func (w *Witness) Flush() { w.store.maybeStartWrite() }
 
 // Stats describes a running witness.
 type Stats struct {
-	// State is a copy, which may be ahead of the disk.
-	State *wire.WitnessState
 	// WriteCount is the number of finished writes, and WriteStall the age of the running one.
 	WriteCount uint64
 	WriteStall time.Duration
@@ -85,7 +83,7 @@ type Stats struct {
 // GetStats returns the current statistics.
 func (w *Witness) GetStats() Stats {
 	return Stats{
-		State: w.state.CloneVT(), WriteCount: w.store.writeCount, WriteStall: w.store.getWriteStall(),
+		WriteCount: w.store.writeCount, WriteStall: w.store.getWriteStall(),
 		SiteSilence: w.probes.getSiteSilence(),
 	}
 }

@@ -60,13 +60,13 @@ func (r *run) deleteTables(node kv.NodeID) {
 	r.requireNoError(os.RemoveAll(filepath.Join(r.getDataDirectory(node), "base")))
 }
 
-func (r *run) loseDiskOfWitnessAtRandom() {
-	r.loseDiskOfWitness(forgettingFaults[r.random.IntN(len(forgettingFaults))])
+func (r *run) loseDiskOfCurrentNodeAtRandom() {
+	r.loseDiskOfCurrentNode(forgettingFaults[r.random.IntN(len(forgettingFaults))])
 }
 
-// loseDiskOfWitness makes commits that only the nodes that are up have, and then damages the disk
+// loseDiskOfCurrentNode makes commits that only the nodes that are up have, and then damages the disk
 // of one and stops the others. The damaged node must not form a majority with the node that missed them.
-func (r *run) loseDiskOfWitness(damage diskFault) {
+func (r *run) loseDiskOfCurrentNode(damage diskFault) {
 	nodes := r.shuffleNodes(r.primary)
 	lagging, damaged, intact := nodes[0], nodes[1], nodes[2:]
 	r.requireNoError(r.cluster.SaveDisk(damaged))

@@ -11,8 +11,12 @@ import (
 )
 
 // observeStandbySilence holds a fault that has just silenced the standby until past the lag limit.
-// Reads must continue at first, and only those of an open snapshot afterwards.
+// Reads must continue at first, and only those of an open snapshot afterwards. With a witness, all must continue.
 func (r *run) observeStandbySilence() {
+	if r.options.cluster.HasWitness {
+		r.observeStandbyOutage()
+		return
+	}
 	// A grant that was already on the link renews the lease from its request, which precedes the fault.
 	start := r.getTime()
 	snapshot, err := r.database.OpenSnapshot(r.t.Context(), client.SnapshotOptions{Unconfirmed: true})

@@ -36,7 +36,7 @@ func TestPromises(t *testing.T) {
 	})
 	r.contendForRows()
 	failOver := func(r *run) { r.failOver(failoverOptions{stopsOneStream: true, cutsLink: true, killsPrimary: true}) }
-	repeatInit := func(r *run) { r.loseDiskOfWitness((*run).reinitializeDisk) }
+	repeatInit := func(r *run) { r.loseDiskOfCurrentNode((*run).reinitializeDisk) }
 	for _, injectFault := range []func(*run){
 		(*run).killCoordinator, (*run).pauseNode, (*run).impairNode, (*run).stallMajority, repeatInit,
 		(*run).cutLink, failOver, (*run).switchOver, (*run).restorePrimary,
@@ -84,7 +84,7 @@ var randomFaults = []struct {
 	{"replace-node", 1, (*run).replaceNode},
 	{"standby-replicas", 1, (*run).changeStandbyReplicaCount},
 	{"disk", 1, (*run).loseDisk},
-	{"disk-of-witness", 1, (*run).loseDiskOfWitnessAtRandom},
+	{"disk-of-current-node", 1, (*run).loseDiskOfCurrentNodeAtRandom},
 	{"cut-link", 1, (*run).cutLink},
 	{"raise-lag-limit", 1, (*run).raisePrimaryLagLimit},
 	{"degrade-link", 1, (*run).degradeLink},
@@ -105,6 +105,7 @@ var randomFaults = []struct {
 	{"replace-standby-disk", 1, (*run).replaceStandbyDisk},
 	{"failover-auto-suspended", 1, (*run).failOverAfterAutoSuspension},
 	{"reform-standby", 1, (*run).restoreDiskBetweenQuorumRecoveries},
+	{"lose-witness", 1, (*run).loseWitness},
 	{"switchover-in-outage", 1, (*run).switchOverDuringOutage},
 }
 
@@ -165,5 +166,6 @@ func chooseCluster(seed uint64) localcluster.Options {
 		LagLimit:            []time.Duration{3 * time.Second, 10 * time.Second}[random.IntN(2)],
 		UseTLS:              random.IntN(4) == 0,
 		Budgets:             []config.Budgets{{}, {LogRetention: config.MiB}, {LogRetention: config.MiB, Memory: 64 * config.MiB}}[random.IntN(3)],
+		HasWitness:          random.IntN(2) == 0,
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/admin/health"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
@@ -43,12 +44,11 @@ func (s *simulation) requireWitnessStatus(p *process, site string, isExpected fu
 func TestStatusFollowsTheWitness(t *testing.T) {
 	runWitnessScript(t, siteShape{1, 1}, func(s *simulation, p *process) {
 		isUnreachable := func(status *pb.WitnessStatus) bool { return !status.Reachable }
-		firstID := s.witness.getState().InstanceId
-		isFirstInstance := func(status *pb.WitnessStatus) bool { return status.Reachable && status.InstanceId == firstID }
+		isWaiting := func(status *pb.WitnessStatus) bool { return status.Reachable && !status.Enrolled }
 
 		heal := s.cutLocations(west, witnessLocation)
 		s.requireWitnessStatus(p, west, isUnreachable)
-		s.requireWitnessStatus(p, east, isFirstInstance)
+		s.requireWitnessStatus(p, east, health.IsWitnessVoting)
 		heal()
 
 		resume := s.witness.pause()
@@ -56,14 +56,13 @@ func TestStatusFollowsTheWitness(t *testing.T) {
 		resume()
 		s.witness.crash(true)
 		s.witness.start()
-		s.requireWitnessStatus(p, west, isFirstInstance)
+		s.requireWitnessStatus(p, west, health.IsWitnessVoting)
 
-		saved := s.witness.saveDisk()
+		heal = s.cutLocations(east, west)
 		s.witness.replaceDisk(nil)
 		s.witness.start()
-		s.requireWitnessStatus(p, east, func(status *pb.WitnessStatus) bool { return status.Reachable && status.InstanceId != firstID })
-		s.witness.replaceDisk(saved)
-		s.witness.start()
-		s.requireWitnessStatus(p, east, isFirstInstance)
+		s.requireWitnessStatus(p, east, isWaiting)
+		heal()
+		s.requireWitnessStatus(p, east, health.IsWitnessVoting)
 	})
 }

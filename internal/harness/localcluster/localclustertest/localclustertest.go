@@ -93,7 +93,7 @@ func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	if err := cluster.Up(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if err := cluster.WaitUntilWritable(t.Context()); err != nil {
+	if err := cluster.WaitUntilStarted(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	return cluster

@@ -1,0 +1,61 @@
+package acceptance
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+)
+
+// TestPromisesWithWitness runs the faults of whole sites in a deployment that has a witness.
+func TestPromisesWithWitness(t *testing.T) {
+	t.Parallel()
+	cluster := localcluster.Options{ShardCount: 4, LagLimit: 3 * time.Second, HasWitness: true}
+	r := startRun(t, runOptions{cluster: cluster, seed: 3, rate: 300, resolutionLimit: promisedResolutionLimit, maxHold: time.Second})
+	failOverBesideRunningPrimary := func(r *run) { r.failOver(failoverOptions{cutsLink: true}) }
+	for _, injectFault := range []func(*run){
+		(*run).loseWitness, (*run).cutLink, failOverBesideRunningPrimary, (*run).suspendStandby, (*run).failOverAfterAutoSuspension,
+	} {
+		injectFault(r)
+		r.waitForRecovery()
+	}
+	if counts := r.finish(); counts.LostAcknowledged == 0 {
+		t.Errorf("the failovers left nothing to check for P7 and P8: %+v", counts)
+	}
+}
+
+// runWithWitness calls action. A deployment without a witness gets one for that time.
+func (r *run) runWithWitness(action func()) {
+	if r.options.cluster.HasWitness {
+		action()
+		return
+	}
+	r.logStep("adding a witness")
+	if r.cluster.Config().Witness == nil {
+		r.requireNoError(r.cluster.AddWitness(r.t.Context()))
+	}
+	r.repeatCommand(nil, "witness", "add")
+	r.waitUntilHealthy()
+	action()
+	r.repeatCommand(nil, "witness", "remove")
+}
+
+// loseWitness keeps the witness down past the lag limit, and starts it with its own, an empty or an old disk.
+func (r *run) loseWitness() {
+	r.runWithWitness(func() {
+		r.requireNoError(r.cluster.SaveDisk(kv.WitnessNode))
+		r.hold()
+		r.requireNoError(r.cluster.Kill(kv.WitnessNode))
+		time.Sleep(r.history.LagLimit)
+		r.observeMinorityFault("killing the witness")
+		r.waitForCommits()
+		switch r.random.IntN(3) {
+		case 0:
+			r.requireNoError(r.cluster.Wipe(kv.WitnessNode))
+		case 1:
+			r.requireNoError(r.cluster.RestoreDisk(kv.WitnessNode))
+		}
+		r.startNodes(kv.WitnessNode)
+	})
+}
