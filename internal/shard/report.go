@@ -14,9 +14,10 @@ type reporter struct {
 	env  actor.Env
 	site *siteView
 	// isDue makes the next Flush look for changes.
-	isDue            bool
-	nextAnnouncement time.Duration
-	capacity         capacity
+	isDue              bool
+	nextAnnouncement   time.Duration
+	nextPositionRepeat time.Duration
+	capacity           capacity
 }
 
 // setCapacity announces at once that the worker has run out of capacity, or regained it.
@@ -42,6 +43,7 @@ func (p *reporter) sendReports(replicas []*replica) {
 	if len(reports) > 0 {
 		p.env.Send(p.site.self, &wire.ShardReports{Reports: reports})
 	}
+	p.sendStreamPositions(replicas)
 	if now := p.env.Now(); now >= p.nextAnnouncement {
 		nodes := p.site.ListLocalNodes()
 		interval := min(max(time.Duration(len(nodes))*timing.AnnouncementIntervalPerNode, timing.MinAnnouncementInterval), timing.MaxAnnouncementInterval)

@@ -77,6 +77,7 @@ type Agent struct {
 
 	reporter      reporter
 	witness       witnessProber
+	positions     positionForwarder
 	epochRequests []epochRequest
 	calls         callQueue
 	isStarted     bool
@@ -157,6 +158,12 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 		a.publishLiveness()
 	case *wire.ShardReports:
 		a.reporter.record(message.Reports, a.env.Now())
+	case *wire.StreamPositions:
+		a.receiveStreamPositions(from, message)
+	case *wire.DigestVector:
+		if a.leader != nil {
+			a.leader.receiveDigestVector(message)
+		}
 	case *wire.NodeReports:
 		if a.leader != nil && !a.state.IsRemoved(from) {
 			a.leader.receiveReports(from, message.Reports)
@@ -234,6 +241,7 @@ func (a *Agent) Flush() {
 	a.host.Flush()
 	a.answerEpochRequests()
 	a.forwardReports()
+	a.forwardStreamPositions()
 	if a.leader != nil {
 		a.leader.flush()
 		a.host.Flush()

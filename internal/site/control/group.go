@@ -102,7 +102,7 @@ func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
 		applyState(machine, record.State)
 	}
 	if record.ModeVersion == machine.State.Mode.Version {
-		machine.Cut = max(machine.Cut, record.Cut)
+		machine.Cut, machine.ProvenTimestamp = max(machine.Cut, record.Cut), max(machine.ProvenTimestamp, record.ProvenTimestamp)
 	}
 	// A state that is still ahead was derived from one that this group has not committed. Its own must not outrank that.
 	if version := record.MinStateVersion; version > machine.State.Version && record.State.GetVersion() <= machine.State.Version {
@@ -124,6 +124,9 @@ func applyState(machine *wire.ControlSnapshot, state *wire.SiteState) {
 		machine.Cut = next.ForkTimestamp
 	default:
 		machine.Cut = min(machine.Cut, next.ForkTimestamp)
+	}
+	if state.Mode.Timeline != machine.State.Mode.Timeline {
+		machine.ProvenTimestamp = min(machine.ProvenTimestamp, state.Mode.ForkTimestamp)
 	}
 	machine.State = state
 }

@@ -142,6 +142,7 @@ func (l *leader) flush() {
 		}
 	}
 	l.maybeSendUpdates()
+	l.maybeSendDigestVector()
 	l.maybeSendCrossSiteHeartbeat()
 	l.maybeAskWitness()
 	l.group.replica.RaiseTerm(getPromotionTerm(l.group.machine.State))
@@ -149,8 +150,10 @@ func (l *leader) flush() {
 
 func (l *leader) maybeProposeCut() {
 	cut, now := uint64(l.monitor.shards.ResolvedTimestamp), l.env.Now()
-	if l.state.Mode.Role == wire.Role_ROLE_STANDBY && cut > l.group.machine.Cut && !l.isProposingCut && now-l.lastCut >= timing.UrgentReportInterval {
-		l.isProposingCut = l.group.propose(&wire.ControlRecord{Cut: cut, ModeVersion: l.state.Mode.Version})
+	proven := uint64(l.monitor.getUnreplicatedRoundProof())
+	isNew := cut > l.group.machine.Cut || proven != 0
+	if l.state.Mode.Role == wire.Role_ROLE_STANDBY && isNew && !l.isProposingCut && now-l.lastCut >= timing.UrgentReportInterval {
+		l.isProposingCut = l.group.propose(&wire.ControlRecord{Cut: cut, ProvenTimestamp: proven, ModeVersion: l.state.Mode.Version})
 		l.lastCut = now
 	}
 }
@@ -172,6 +175,7 @@ func (l *leader) updateProgress() {
 		progress.RestoredUpTo = l.monitor.shards.Restore.CompleteUpTo
 		progress.FullArchiveNode = uint32(l.fullArchiveNode)
 		l.monitor.adoptStandbyProgress(progress)
+		l.monitor.limitToMatchedCuts(progress)
 	}
 	if l.adoptProgress(progress, l.monitor.hasCommonHistory()) {
 		l.updates.hasUnsentChanges, l.crossSiteHeartbeats.hasUnsentChanges = true, l.state.Mode.Role.IsStandby()

@@ -171,6 +171,7 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 			Timeline: p.Timeline, Cut: p.Cut, VisibleCut: p.VisibleCut, VisibleWallTime: p.VisibleWallTime, Backlogs: l.monitor.backlogs,
 		}
 		heartbeat.UnreadyGroupCount = uint32(max(l.monitor.shards.PendingCount+l.monitor.redundancy.DeficientGroupCount, len(l.monitor.shards.Leaderless)))
+		heartbeat.MatchedVectorHash = l.monitor.matcher.matchedHash
 		heartbeat.Empty = l.monitor.shards.PendingCount == 0 && !l.monitor.shards.HasData
 	} else {
 		heartbeat.Progress = &wire.SiteProgress{Timeline: p.Timeline, Watermark: p.Watermark, DivergedShards: l.monitor.listDivergedShards()}

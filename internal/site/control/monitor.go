@@ -22,10 +22,16 @@ type shardMonitor struct {
 	backlogs   []*wire.ShardBacklog
 	// challengedAt is the time of the last history challenge.
 	challengedAt time.Duration
+	// A primary uses vectors, and a standby matcher.
+	vectors *vectorSource
+	matcher *vectorMatcher
+	// unprovenRoundSince is when the running round of refills began to wait only for its digest vector, or zero.
+	unprovenRoundSince time.Duration
 }
 
 func (m *shardMonitor) aggregateShards() {
 	m.shards = m.table.aggregate(m.state, m.detector, m.env.Now())
+	m.limitToProvenTimestamp()
 	if m.group.replica.IsSplit() {
 		m.shards.Histories.AddVerdict(uint32(kv.ControlGroup), wire.HistoryCheck_HISTORY_SPLIT)
 	}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -17,11 +18,14 @@ import (
 //
 // Safety does not depend on rounds: promotion checks the shards' own reports.
 
+// roundProofTimeout outlasts a restart of the primary's nodes, because a new round repeats every transfer.
+const roundProofTimeout = 20 * time.Second
+
 // chooseRefillTimestamp returns the timestamp of the running round, or zero.
 func (m *shardMonitor) chooseRefillTimestamp(hasCut bool) kv.Timestamp {
 	current, shards := kv.Timestamp(m.progress.RefillTimestamp), &m.shards
 	isNeeded := shards.FetchingCount+shards.StagedCount > 0
-	if current > shards.ResolvedTimestamp && (!hasCut || isNeeded && !m.table.hasLaterRefill(current)) {
+	if current > shards.ResolvedTimestamp && (!hasCut || isNeeded && !m.table.hasLaterRefill(current) && !m.isRoundUnprovable(current)) {
 		return current
 	}
 	if !hasCut {
@@ -37,6 +41,28 @@ func (m *shardMonitor) chooseRefillTimestamp(hasCut bool) kv.Timestamp {
 	// No checkpoint of the primary passes its present watermark within the next seconds (S1).
 	if watermark := kv.Timestamp(primary.GetWatermark()); isPrimaryKnown && watermark > shards.ResolvedTimestamp {
 		return watermark
+	}
+	return 0
+}
+
+// isRoundUnprovable reports whether the staged refills at timestamp have long matched no vector of a reachable primary.
+// A primary that has restarted without its commit archive no longer has their digests.
+func (m *shardMonitor) isRoundUnprovable(timestamp kv.Timestamp) bool {
+	now := m.env.Now()
+	isWaiting := timestamp > m.getProvenTimestamp() && m.link.getSilence(now) < timing.LinkTimeout && m.table.canReach(timestamp)
+	if !isWaiting {
+		m.unprovenRoundSince = 0
+	} else if m.unprovenRoundSince == 0 {
+		m.unprovenRoundSince = now
+	}
+	return isWaiting && now-m.unprovenRoundSince >= roundProofTimeout
+}
+
+// getUnreplicatedRoundProof returns the timestamp of the running round if only this leader knows it to be proven, or else zero.
+// The first installation ends the old cut, so the proof of the new one must outlast a restart without the primary.
+func (m *shardMonitor) getUnreplicatedRoundProof() kv.Timestamp {
+	if round := kv.Timestamp(m.progress.RefillTimestamp); m.getReplicatedProof() < round && round <= m.getProvenTimestamp() {
+		return round
 	}
 	return 0
 }
@@ -66,7 +92,7 @@ func (l *leader) planRefills(progress *wire.SiteProgress) {
 	}
 	// A promotion would cancel the diffs that are not installed yet, and leave neither cut.
 	isPromoting := l.isProposingState || isRunning(l.state.SiteProcedure) && l.state.SiteProcedure.Kind == pb.ProcedureKind_PROMOTE
-	mayBegin := !isPromoting && len(l.monitor.shards.Leaderless) == 0
+	mayBegin := !isPromoting && len(l.monitor.shards.Leaderless) == 0 && timestamp <= l.monitor.getReplicatedProof()
 	progress.RefillsStaged = timestamp != 0 && l.monitor.table.canReach(timestamp) && (mayBegin || l.progress.RefillsStaged)
 }
 
