@@ -56,7 +56,7 @@ short sent_record[2] = FIRST_RECORD, sent_proposal[2], sent_witness_record;
 /* History variables. */
 byte claim_term[2] = 1, last_writer_term = 1, automatic_term;
 bit last_writer;
-bool has_offered, is_handover_accepted;
+bool has_offered, is_handover_accepted, has_overridden_since_contact[2];
 
 #define other (1 - self)
 #define own record[self]
@@ -89,7 +89,8 @@ bool has_offered, is_handover_accepted;
 #endif
 #define SKIPPED_GENERATIONS (proposal[self] != 0 -> RECORD(0, 2, 0, 0, 0, 0, 0) : 0)
 /* What --allow-unreported-loss states. A witness that is not enrolled may answer. */
-#define IS_OVERRIDE_TRUE (!is_running[other] && !(is_witness_running && (IS_ENROLLED || SESSION(own) == witness_session)) && \
+#define IS_OVERRIDE_TRUE (!is_running[other] && !has_overridden_since_contact[other] && \
+	!(is_witness_running && (IS_ENROLLED || SESSION(own) == witness_session)) && \
 	(record[other] <= own || PRIMARY(record[other]) == self) && (witness_record <= own || PRIMARY(witness_record) == self) && \
 	(sent_witness_record <= own || PRIMARY(sent_witness_record) == self))
 
@@ -132,6 +133,11 @@ inline decide_alone() {
 	scratch = 0
 }
 
+inline override() {
+	has_overridden_since_contact[self] = true;
+	decide_alone()
+}
+
 /* Without an enrolled witness, a primary whose lease is waived is the only arbiter. */
 inline update(session, lifted, cancelled) {
 	scratch = UPDATE(session, lifted, cancelled);
@@ -167,7 +173,8 @@ end:
 		:: else
 		fi }
 	/* The other site returns a notice, in a summary that has its record and proposal. */
-	:: d_step { is_running[self] && is_running[other] && own == record[other] && proposal[other] == 0 -> is_continuous[self] = true }
+	:: d_step { is_running[self] && is_running[other] && own == record[other] && proposal[other] == 0 ->
+		is_continuous[self] = true; has_overridden_since_contact[other] = false }
 
 	/* Leases. A replaced primary's gateways learn of its fence at any later time. */
 	:: d_step { is_running[self] && IS_PRIMARY(self) && PRIMARY(own) == self && (is_exempt[self] ||
@@ -245,13 +252,13 @@ end:
 
 	/* The override, for a suspension or a promotion. It skips the generation of a proposal that another arbiter may have accepted. */
 	:: d_step { MAY_CHANGE && IS_OVERRIDE_TRUE && !IS_WITNESS_ANSWERING && IS_PRIMARY(self) && PRIMARY(own) == self ->
-		scratch = UPDATE(0, 1, IS_CANCELLED(own)) + SKIPPED_GENERATIONS; decide_alone() }
+		scratch = UPDATE(0, 1, IS_CANCELLED(own)) + SKIPPED_GENERATIONS; override() }
 	:: d_step { MAY_CHANGE && IS_OVERRIDE_TRUE && !IS_WITNESS_ANSWERING && !IS_PRIMARY(self) -> role[self] = MANUAL_CLAIM;
-		scratch = CLAIM(0, 1) + SKIPPED_GENERATIONS; decide_alone() }
+		scratch = CLAIM(0, 1) + SKIPPED_GENERATIONS; override() }
 	/* If a restarted witness answers, the override only enrolls it. */
 	:: d_step { MAY_CHANGE && IS_OVERRIDE_TRUE && IS_WITNESS_ANSWERING -> role[self] = (IS_CLAIMING(self) -> STANDBY : role[self]);
 		scratch = RECORD(TERM(own), NEXT_GENERATION(own), PRIMARY(own), witness_session, IS_LIFTED(own), 0, IS_CANCELLED(own)) + SKIPPED_GENERATIONS;
-		decide_alone() }
+		override() }
 
 	/* The whole site stops and starts. */
 	:: d_step { is_running[self] -> is_running[self] = false; is_continuous[self] = false; lease[self] = NO_LEASE;

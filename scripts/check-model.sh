@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Checks the model of the arbiter protocol exhaustively, and requires a violation in each of its broken variants.
+# It needs spin and gcc. A higher MAX_GENERATION allows more decisions in a run: 4 takes 3 GB of memory, and 6 over 30 GB.
+#
+# usage: scripts/check-model.sh [MAX_GENERATION]
+set -euo pipefail
+model="$(cd "$(dirname "$0")/.." && pwd)/internal/site/arbiter/arbiter.pml"
+max_generation=${1:-4}
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+cd "$work_directory"
+
+# check_variant EXPECTED_ERROR_COUNT MACRO
+check_variant() {
+  spin -o7 "-DMAX_GENERATION=$max_generation" "-D$2" -a "$model"
+  gcc -O1 -w -DSAFETY -DBFS -DNOREDUCE -DMEMLIM=65536 -o pan pan.c
+  ./pan -w26 >report || true
+  if ! grep -q "errors: $1\$" report || { [ "$1" = 0 ] && grep -q 'Search not completed' report; }; then
+    cat report
+    echo "$2: expected $1 violations in a complete search" >&2
+    exit 1
+  fi
+  echo "$2: $1 violations in $(awk '/states, stored/ {print $1}' report) states"
+}
+
+check_variant 0 FIRST_SESSION=1
+check_variant 0 FIRST_SESSION=0
+for macro in $(grep -oE 'BROKEN_[A-Z_]+' "$model" | sort -u); do
+  check_variant 1 "$macro"
+done
