@@ -203,6 +203,12 @@ func (t *transition) getReplacedRecord() *wire.ArbiterRecord {
 	return t.getRecord()
 }
 
+// hasReplacedRemoteClaim reports whether this site's promotion has ended the other site's leases. No operator then has to choose between their timelines.
+func (t *transition) hasReplacedRemoteClaim() bool {
+	replaced := t.state.Arbitration.GetReplacedRecord()
+	return arbiter.IsHolder(t.state) && replaced.HasEnrolledWitness() && replaced.ClaimId == t.state.Remote.GetVote().GetClaimId()
+}
+
 // isRemoteSummaryOutdated reports whether the other site and the witness have decided something since that site's last summary.
 func (t *transition) isRemoteSummaryOutdated() bool {
 	record := t.getReplacedRecord()

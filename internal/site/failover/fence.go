@@ -85,6 +85,7 @@ func (t *transition) fenceForTimeline(relation relation) {
 		}
 	case t.Remote == nil:
 		// An operator has promoted this site although it knew of the sibling, which is silent.
+	case t.hasReplacedRemoteClaim():
 	case remote.Role.IsPrimary() && remote.Timelines[len(remote.Timelines)-1].Id != t.state.RejectedTimeline:
 		t.supersede(wire.Fence_SIBLING)
 		if t.state.LimitState == wire.LimitState_LIMIT_ENFORCED {

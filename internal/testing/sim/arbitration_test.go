@@ -74,6 +74,13 @@ func (s *simulation) isolateSite(site string) (heal func()) {
 	})
 }
 
+// isVoteOrGrant selects the sites' messages as arbiters. Without those, they still vouch for each other's disks.
+func isVoteOrGrant(_, _ *machine, message wire.Message) bool {
+	_, isGrant := message.(*wire.LeaseGrant)
+	_, isHeartbeat := message.(*wire.CrossSiteHeartbeat)
+	return isGrant || isHeartbeat
+}
+
 func (s *simulation) stopWholeSite(site string) (restart func()) {
 	machines := s.listMachines(site)
 	for _, m := range machines {
@@ -149,12 +156,7 @@ func TestRestartedPrimaryWithLiftedLimitAwaitsArbiter(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runArbiterScript(t, false, func(s *simulation, p *process) {
 				s.requireDecision(p, east, newSuspension())
-				// The standby still vouches for the disks.
-				healLink := s.dropMessages(func(_, _ *machine, message wire.Message) bool {
-					_, isGrant := message.(*wire.LeaseGrant)
-					_, isHeartbeat := message.(*wire.CrossSiteHeartbeat)
-					return isGrant || isHeartbeat
-				})
+				healLink := s.dropMessages(isVoteOrGrant)
 				restartWithSettings(p, s.listMachines(east), func(*startSettings) {})
 				s.requireService(p, east)
 				s.stopWholeSite(east)()

@@ -9,7 +9,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 const suspendKind = pb.ProcedureKind_SUSPEND_STANDBY
@@ -239,15 +238,31 @@ func TestRejoinReportsWindowOfAbandonedTimeline(t *testing.T) {
 	}))
 }
 
-// Neither override can reach the other site, which runs.
+// The override has no effect while the witness answers, whichever site asks it first.
 func TestLossWindowCoversCommitsAfterOverride(t *testing.T) {
-	t.Parallel()
-	const expected = `^P7 loss window at .*: a lost commit is outside the window with the bound `
-	knownissue.RequireFailure(t, expected+`(EMPTY|FENCE)$`, checkSecondPromotion(true))
-	knownissue.RequireFailure(t, expected+`LAG_LIMIT$`, checkWindowScript(siteShape{1, 1}, func(s *simulation, p *process) {
+	runArbiterScript(t, true, func(s *simulation, p *process) {
 		s.cutLinkPastLagLimit(p)
-		s.requireSuccess(p, s.machines[0], &pb.ProcedureRequest{Kind: suspendKind, AllowUnreportedLoss: true})
+		s.requireDecision(p, east, addOverride(newSuspension()))
 		sendUnixMs := s.commitInEast(p)
-		s.requireInWindow(s.promoteWest(p), sendUnixMs)
-	}))
+		s.requireInWindow(s.requireDecision(p, west, newPromotion()).LossWindow, sendUnixMs)
+		s.requireNoService(p, east)
+	})
+	runArbiterScript(t, true, func(s *simulation, p *process) {
+		s.cutLinkPastLagLimit(p)
+		s.requireBound(s.requireDecision(p, west, newPromotion()).LossWindow, pb.LossWindow_LAG_LIMIT)
+		s.runExactRequest(p, s.machines[0], addOverride(newSuspension()))
+		s.requireNoService(p, east)
+	})
+	// Without a witness, the standby that was stopped during the override cannot decide its promotion alone.
+	runArbiterScript(t, false, func(s *simulation, p *process) {
+		restartWest := s.stopWholeSite(west)
+		s.dropMessages(isVoteOrGrant)
+		s.requireDecision(p, east, addOverride(newSuspension()))
+		restartWest()
+		p.sleep(s.getLeaseExpiryTime())
+		sendUnixMs := s.commitInEast(p)
+		s.requireOverrideRefusal(p, west, newPromotion())
+		s.stopWholeSite(east)
+		s.requireInWindow(s.requireDecision(p, west, addOverride(newPromotion())).LossWindow, sendUnixMs)
+	})
 }
