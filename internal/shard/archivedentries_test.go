@@ -39,7 +39,12 @@ func TestForkBelowCheckpointExportsMergedEntries(t *testing.T) {
 	for name, hasArchive := range map[string]bool{"archive": true, "rows": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			require.Equal(t, []string{entryKey}, exportReconciliationCommits(t, hasArchive, newPut(entryKey, "chunk")))
+			expected := []string{entryKey}
+			if hasArchive {
+				// The row follows its archived merge, which an earlier release's archive lacks. Merging it again changes nothing.
+				expected = append(expected, entryKey)
+			}
+			require.Equal(t, expected, exportReconciliationCommits(t, hasArchive, newPut(entryKey, "chunk")))
 		})
 	}
 }
