@@ -35,14 +35,16 @@ func (a *Acceptor) AnswerRequest(request *wire.ArbiterRequest, now time.Duration
 	if Compare(vote.GetRecord(), a.record) > 0 {
 		a.adoptRecord(vote.Record, now)
 	}
-	if a.IsEnrolled() && vote.GetProposal() != nil && Compare(vote.Record, a.record) == 0 {
+	if a.IsEnrolled() && vote.GetProposal() != nil && Compare(vote.Record, a.record) == 0 && !changesWitness(vote) {
 		a.adoptRecord(vote.Proposal, now)
 	}
 	reply := &wire.ArbiterReply{
 		Record: a.record, LeaderTerm: request.LeaderTerm, SendTime: request.SendTime, Session: a.session,
 		ReplacedGrantAgeMs: uint64((now - a.lastReplacedGrant).Milliseconds()),
 	}
-	if request.LeaseEpoch != nil && a.IsEnrolled() && isVoteCurrent(vote, a.record) {
+	// The standby may have accepted a pending removal of this witness, and would then not wait for its leases.
+	isSettled := Compare(GetLastVote(vote), a.record) == 0
+	if request.LeaseEpoch != nil && a.IsEnrolled() && isSettled && isVoteCurrent(vote, a.record) {
 		reply.LeaseEpoch, a.lastGrant = new(*request.LeaseEpoch), now
 	}
 	return reply

@@ -77,6 +77,11 @@ bool has_offered, is_handover_accepted, has_overridden_since_contact[2];
 #else
 #define LAST_VOTE (proposal[self] != 0 -> proposal[self] : own)
 #endif
+#ifdef BROKEN_WITNESS_CHANGE_IS_ORDINARY
+#define CHANGES_WITNESS(successor, r) false
+#else
+#define CHANGES_WITNESS(successor, r) (SESSION(successor) != SESSION(r))
+#endif
 #define MAY_CHANGE (is_running[self] && NEXT_GENERATION(own) <= MAX_GENERATION)
 #define MAY_PROPOSE (MAY_CHANGE && proposal[self] == 0)
 #define UPDATE(session, lifted, cancelled) \
@@ -159,11 +164,11 @@ end:
 		if
 		:: sent_proposal[other] != 0 && sent_record[other] == own ->
 			if
-			:: proposal[self] == 0 -> scratch = sent_proposal[other]
+			:: proposal[self] == 0 || CHANGES_WITNESS(proposal[self], own) -> scratch = sent_proposal[other]
 #ifdef BROKEN_BOTH_YIELD
 			:: proposal[self] != 0 ->
 #else
-			:: proposal[self] != 0 && PRIMARY(own) != self ->
+			:: proposal[self] != 0 && PRIMARY(own) != self && !CHANGES_WITNESS(sent_proposal[other], own) ->
 #endif
 				scratch = (sent_proposal[other] & 2047) + RECORD(TERM(proposal[self]), 1, 0, 0, 0, 0, 0)
 			:: else
@@ -277,7 +282,8 @@ inline receive_request(sender) {
 #ifdef BROKEN_WITNESS_VOTES_TWICE
 	:: IS_ENROLLED && sent_proposal[sender] > witness_record -> witness_record = sent_proposal[sender]
 #else
-	:: IS_ENROLLED && sent_proposal[sender] != 0 && sent_record[sender] == witness_record -> witness_record = sent_proposal[sender]
+	:: IS_ENROLLED && sent_proposal[sender] != 0 && sent_record[sender] == witness_record &&
+			!CHANGES_WITNESS(sent_proposal[sender], witness_record) -> witness_record = sent_proposal[sender]
 #endif
 	:: else
 	fi

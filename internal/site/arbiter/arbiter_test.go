@@ -79,3 +79,13 @@ func TestSiteGrantsLeaseOnlyForCurrentVote(t *testing.T) {
 	east.Proposal = nil
 	require.False(t, MayGrantLease(state, GetVote(east)), "for an outdated record")
 }
+
+func TestRemovalOfWitnessNeedsOtherSiteAndYieldsToClaim(t *testing.T) {
+	east, west := newRacingSites()
+	east.Proposal.WitnessSession = 0
+	reply := requestLease(NewAcceptor(session, nil), east, 0)
+	require.Nil(t, reply.LeaseEpoch)
+	require.Zero(t, Compare(east.Record, reply.Record))
+	require.Nil(t, FindDecision(west, GetVote(east), true))
+	require.Zero(t, Compare(west.Proposal, FindDecision(east, GetVote(west), false)))
+}

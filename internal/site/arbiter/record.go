@@ -46,6 +46,12 @@ func GetLastVote(vote *wire.ArbiterVote) *wire.ArbiterRecord {
 	return cmp.Or(vote.GetProposal(), vote.GetRecord())
 }
 
+// changesWitness reports whether the proposal in vote changes who votes. Only the other site may accept that. Otherwise,
+// after a standby has yielded, one site could go on with the witness from the outranked record, and the other one without it.
+func changesWitness(vote *wire.ArbiterVote) bool {
+	return vote.Proposal.WitnessSession != vote.Record.GetWitnessSession()
+}
+
 // isVoteCurrent reports whether the sender of vote holds record or a later one. Its proposal counts,
 // because the receiver may have accepted that without the sender's knowledge.
 func isVoteCurrent(vote *wire.ArbiterVote, record *wire.ArbiterRecord) bool {

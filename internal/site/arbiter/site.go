@@ -38,9 +38,9 @@ func FindDecision(site *wire.Arbitration, vote *wire.ArbiterVote, isStandby bool
 		return vote.Record
 	case order < 0 || vote.GetProposal() == nil:
 		return nil
-	case site.GetProposal() == nil:
+	case site.GetProposal() == nil || changesWitness(GetVote(site)):
 		return vote.Proposal
-	case !isStandby:
+	case !isStandby || changesWitness(vote):
 		return nil
 	}
 	// The standby yields, or two proposals would wait for each other while the witness is down. The

@@ -37,13 +37,12 @@ func (t *transition) removeWitness(request *pb.ProcedureRequest) (*pb.Procedure,
 	return newSuccess("the deployment has no witness, so continuing without a site can need --allow-unreported-loss"), nil
 }
 
-// changeWitness returns an error until the record has address. The second vote is the standby's or the previous witness's.
+// changeWitness returns an error until the record has address. That takes the standby's vote, unless this site is the only arbiter.
 func (t *transition) changeWitness(address *pb.WitnessAddress, isDryRun bool) error {
 	if err := t.requirePrimary(); err != nil {
 		return err
 	}
 	t.maybeCreateRecord()
-	hasLink := t.requireLink() == nil
 	switch {
 	case proto.Equal(t.state.Witness, address):
 		return nil
@@ -51,15 +50,12 @@ func (t *transition) changeWitness(address *pb.WitnessAddress, isDryRun bool) er
 		return TransientError{errors.New(wire.AwaitingStandbyReason)}
 	case !t.state.Allows(version.V4):
 		return errors.New("a witness needs deployment version 4: run `plimsoll upgrade finalize`")
-	case !hasLink && t.state.IsLimitEnforced():
-		// Without the previous witness nobody would grant leases.
-		return TransientError{fmt.Errorf("%w: to change the witness without it, run `plimsoll standby suspend` first", t.requireLink())}
-	case t.getRecord() != nil && !hasLink && !t.isWitnessVoting() && !t.isPrimaryAlone():
-		return TransientError{fmt.Errorf("%s. %s to `plimsoll standby suspend` first", t.describeMissingVotes(), t.describeOverride())}
+	case t.getRecord() != nil && !t.isPrimaryAlone() && t.requireLink() != nil:
+		return TransientError{fmt.Errorf("%w, and a change of the witness needs both sites", t.requireLink())}
 	case t.getRecord() == nil || isDryRun:
 		t.edit().Witness = address.CloneVT()
 		return nil
 	}
 	t.requestChange(func(record *wire.ArbiterRecord) { record.Witness, record.WitnessSession = address.CloneVT(), 0 })
-	return TransientError{errors.New("no second arbiter has voted for the change of the witness yet, which takes effect when one does")}
+	return TransientError{errors.New("the other site has not voted for the change of the witness yet, which takes effect when it does")}
 }
