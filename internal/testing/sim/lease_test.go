@@ -4,12 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 var leaseShapes = []siteShape{{1, 1}, {2, 1}, {3, 3}}
@@ -275,23 +272,18 @@ func killStandbyLeader(s *simulation, _ *process) (heal func()) {
 }
 
 func TestIsolatedPrimaryWithLiftedLimitServesNoStaleRead(t *testing.T) {
-	t.Parallel()
-	checkRead := func(suspends bool) error {
-		return checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
-			m := s.listMachines(east)[0]
-			if suspends {
-				s.runRequest(p, m, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY})
-			}
-			defer s.dropMessages(isBetweenSites)()
-			defer s.startWriter()()
-			s.promoteAndWrite(p)
-			if s.callOnce(p, m, newFreshRead()).GetGet() != nil {
-				s.fail("P4 stale read", "the old primary answered after a write on the new one")
-			}
-		})
-	}
-	require.NoError(t, checkRead(false))
-	knownissue.RequireFailure(t, `^P4 stale read at .*: the old primary answered`, checkRead(true))
+	runWitnessScript(t, siteShape{1, 1}, func(s *simulation, p *process) {
+		s.requireDecision(p, east, newSuspension())
+		defer s.isolateSite(east)()
+		s.failOverUnderReads(p)
+		s.requireNoService(p, east)
+	})
+	runArbiterScript(t, false, func(s *simulation, p *process) {
+		s.requireDecision(p, east, newSuspension())
+		s.isolateSite(east)
+		s.requireOverrideRefusal(p, west, newPromotion())
+		s.requireService(p, east)
+	})
 }
 
 // The old primary hears of no takeover, so it stays fenced and does not become the standby.
