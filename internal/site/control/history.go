@@ -66,9 +66,14 @@ func (m *shardMonitor) hasCommonHistory() bool {
 	return m.link.heardAt > m.challengedAt && m.shards.Histories.IsCommon()
 }
 
+// mayClearProcesses reports whether the site's started processes count as checked. Restored ones first need a timeline of their own.
+func (l *leader) mayClearProcesses() bool {
+	return l.monitor.hasCommonHistory() && !failover.AwaitsContinuation(l.state, l.monitor.shards, l.listRestoredProcessIDs())
+}
+
 // getCheckedProcessID returns wire.Heartbeat.CheckedProcessId for p.
 func (a *Agent) getCheckedProcessID(p *peer) uint64 {
-	if a.leader == nil || !a.leader.monitor.hasCommonHistory() {
+	if a.leader == nil || !a.leader.mayClearProcesses() {
 		return 0
 	}
 	return p.last.GetSettings().GetProcessId()
@@ -78,7 +83,7 @@ func (a *Agent) getCheckedProcessID(p *peer) uint64 {
 // while other nodes kept running, and the cut that those remember proves nothing about them.
 func (a *Agent) isCheckedByLeader() bool {
 	if a.leader != nil {
-		return a.leader.monitor.hasCommonHistory()
+		return a.leader.mayClearProcesses()
 	}
 	p := a.detector.findPeer(a.view.leader)
 	return p != nil && p.last != nil && p.last.CheckedProcessId == a.settings.ProcessId

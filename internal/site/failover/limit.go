@@ -83,8 +83,7 @@ func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure
 	if err := t.authorizeLift(request); err != nil {
 		return nil, err
 	}
-	t.expireIDsBeforeRestore()
-	if t.waiveRestoreChecks(); isAlreadyLifted {
+	if t.continueWithoutStandby(); isAlreadyLifted {
 		return newSuccess("the lag limit is already lifted: %s", t.state.LimitLiftedReason), nil
 	}
 	if len(request.Nodes) > 0 {
@@ -142,8 +141,7 @@ func (t *transition) attachStandby(request *pb.ProcedureRequest) (*pb.Procedure,
 		return nil, err
 	}
 	t.replaceRemoteSite(members)
-	t.expireIDsBeforeRestore()
-	t.waiveRestoreChecks()
+	t.acceptRestoredDisks()
 	t.setLimit(wire.LimitState_LIMIT_FIRST_COPY, "the standby is taking its first copy")
 	return newSuccess("site %q is the standby; the lag limit applies once it has taken its first copy", site), nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -19,14 +20,23 @@ func (t *transition) waiveRestoreChecks() {
 	}
 }
 
-// restoreEpochGap exceeds the epochs that 63 control leaders reserve, and is an eighth of a stripe.
-const restoreEpochGap = epochStripeSize / 8
+// acceptRestoredDisks lets the site's restored disks serve. If a shard depends on them, it starts a timeline and returns true.
+func (t *transition) acceptRestoredDisks() bool {
+	isDiscontinuity := t.Shards.RestoredCount > 0 && t.hasUnwaivedRestore()
+	if t.waiveRestoreChecks(); isDiscontinuity {
+		t.continueTimeline()
+	}
+	return isDiscontinuity
+}
 
-// expireIDsBeforeRestore precedes an operator's waiver. The standby may have commits whose outcomes the restored
-// disks lack, and a repeated request would commit again. So the sequencer skips the epochs of their IDs.
-func (t *transition) expireIDsBeforeRestore() {
-	if t.Shards.RestoredCount > 0 && t.hasUnwaivedRestore() {
-		t.edit().RestoredEpoch = uint64(max(t.NextEpoch, t.EpochCeiling) + restoreEpochGap)
+// continueWithoutStandby follows the authorization of a suspension. Until the standby
+// has confirmed a cut since the site started, the site cannot tell that start from a rollback of its disks.
+func (t *transition) continueWithoutStandby() {
+	// Under a lifted limit, the authorization changes the state only for a site that has restarted.
+	enablesWrites := t.state.IsLimitEnforced() || t.isChanged
+	mayBeRolledBack := t.Cut == 0 && t.state.HasOtherSite() && !t.state.IsAwaitingStandby()
+	if !t.acceptRestoredDisks() && enablesWrites && mayBeRolledBack {
+		t.continueTimeline()
 	}
 }
 
@@ -47,7 +57,7 @@ func (t *transition) isLimitKnownLifted() bool {
 
 // NeedsRestoreWaiver reports whether restored disks wait for wire.SiteState.WaivedProcessIds although the lag limit is lifted.
 func NeedsRestoreWaiver(state *wire.SiteState) bool {
-	return state.LimitState != wire.LimitState_LIMIT_NO_STANDBY || NeedsRestoreComparison(state)
+	return state.Allows(version.V4) || state.LimitState != wire.LimitState_LIMIT_NO_STANDBY || NeedsRestoreComparison(state)
 }
 
 // NeedsRestoreComparison reports whether a restore can give a primary's shards different ages. That is possible even if
@@ -126,6 +136,6 @@ func (t *transition) findRestoredCut() (kv.Timestamp, error) {
 // maybeWaiveRestoreWithoutStandby needs a leader of every shard, because only then does RestoredCount cover a majority of each.
 func (t *transition) maybeWaiveRestoreWithoutStandby() {
 	if NeedsRestoreWaiver(t.state) && t.Shards.PendingCount == 0 && len(t.Shards.Leaderless) == 0 && t.requireWholeRestore() == nil {
-		t.waiveRestoreChecks()
+		t.acceptRestoredDisks()
 	}
 }

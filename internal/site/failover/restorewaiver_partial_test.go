@@ -1,7 +1,7 @@
 package failover
 
 import (
-	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -10,16 +10,15 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 func TestOnlyTheFlagWaivesTheRestoreOfSomeShards(t *testing.T) {
 	state := &wire.SiteState{
 		Version: 1, Site: "east", Mode: &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1}, Timelines: []*wire.Timeline{{Id: 1}},
-		Shards: []*wire.Placement{{Nodes: []uint32{1}}, {Nodes: []uint32{2}}}, ReplicaCount: 1, DeploymentVersion: uint32(version.V3),
+		Shards: []*wire.Placement{{Nodes: []uint32{1}}, {Nodes: []uint32{2}}}, ReplicaCount: 1, DeploymentVersion: uint32(version.V4),
 		LimitState: wire.LimitState_LIMIT_NO_STANDBY, LimitLiftedReason: "no standby", HasStartedShards: true,
 	}
-	observation := Observation{LinkSilence: time.Hour}
+	observation := Observation{LinkSilence: time.Hour, Random: rand.Uint64}
 	observation.Nodes.RestoredProcessIDs = []uint64{7}
 	isWaivedWithoutOperator := func(shards Shards) bool {
 		observation.Shards = shards
@@ -76,15 +75,15 @@ func TestRecoveryOfRestoredSiteGoesBackToTheOldestCopy(t *testing.T) {
 func newRestoredSite() (*wire.SiteState, Observation) {
 	state := &wire.SiteState{
 		Version: 1, Site: "east", Mode: &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1}, Timelines: []*wire.Timeline{{Id: 1}},
-		Shards: []*wire.Placement{{Nodes: []uint32{1}}}, ReplicaCount: 1, DeploymentVersion: uint32(version.V3),
+		Shards: []*wire.Placement{{Nodes: []uint32{1}}}, ReplicaCount: 1, DeploymentVersion: uint32(version.V4),
 		LimitState: wire.LimitState_LIMIT_NO_STANDBY, LimitLiftedReason: "no standby", HasStartedShards: true,
 	}
-	observation := Observation{LinkSilence: time.Hour, Shards: Shards{RestoredCount: 1}, EpochCeiling: 100}
+	observation := Observation{LinkSilence: time.Hour, Shards: Shards{RestoredCount: 1}, EpochCeiling: 100, Random: rand.Uint64}
 	observation.Nodes.RestoredProcessIDs = []uint64{7}
 	return state, observation
 }
 
-func TestEachWaiverExpiresEarlierIDs(t *testing.T) {
+func TestEachWaiverStartsTimeline(t *testing.T) {
 	state, observation := newRestoredSite()
 	for _, request := range []*pb.ProcedureRequest{
 		{Kind: pb.ProcedureKind_SUSPEND_STANDBY},
@@ -92,17 +91,21 @@ func TestEachWaiverExpiresEarlierIDs(t *testing.T) {
 	} {
 		next, _, err := Start(state, request, observation)
 		require.NoError(t, err)
-		require.Greater(t, next.RestoredEpoch, uint64(observation.EpochCeiling), request.Kind)
+		require.NotEqual(t, state.GetClientTimeline(), next.GetClientTimeline(), request.Kind)
 	}
+	next := Advance(state, observation)
+	require.Equal(t, observation.Nodes.RestoredProcessIDs, next.WaivedProcessIds, "a site without a standby needs no command")
+	require.NotEqual(t, state.GetClientTimeline(), next.GetClientTimeline())
 }
 
+// An ID expires with its timeline, so neither the age of the copy nor an earlier restore of it matters.
 func TestWaiverOfOldCopyExpiresEarlierIDs(t *testing.T) {
-	const electionCount, epochsPerLeader = 68, 1 << 24
 	state, observation := newRestoredSite()
-	next, _, err := Start(state, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, observation)
-	require.NoError(t, err)
-	if lostEpoch := uint64(observation.EpochCeiling) + electionCount*epochsPerLeader; lostEpoch > next.RestoredEpoch {
-		err = fmt.Errorf("an ID of the lost epoch %d has not expired", lostEpoch)
+	earlierTimelines := state.ListClientTimelines()
+	for range 2 {
+		next, _, err := Start(state, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, observation)
+		require.NoError(t, err)
+		require.NotContains(t, earlierTimelines, next.GetClientTimeline())
+		earlierTimelines = append(earlierTimelines, next.GetClientTimeline())
 	}
-	knownissue.RequireFailure(t, "has not expired", err)
 }

@@ -15,7 +15,10 @@ func (t *transition) raiseVersion(target version.Deployment) {
 }
 
 // chooseFirstVersion runs when a new primary starts to serve. It has no data that a rollback would have to keep.
-func (t *transition) chooseFirstVersion() { t.raiseVersion(t.Nodes.LowestVersion) }
+func (t *transition) chooseFirstVersion() {
+	t.raiseVersion(t.Nodes.LowestVersion)
+	t.continueFirstTimeline(t.IsStandbyEmpty)
+}
 
 // advanceVersion follows the other site's deployment version.
 func (t *transition) advanceVersion() {
@@ -28,6 +31,7 @@ func (t *transition) advanceVersion() {
 		target = max(target, version.Oldest)
 	}
 	t.raiseVersion(min(target, t.Nodes.LowestVersion))
+	t.advanceContinuation()
 }
 
 // finalizeUpgrade works in every role, because a site that has lost the other one may need the new version to continue.

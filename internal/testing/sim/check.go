@@ -127,7 +127,7 @@ func (s *simulation) replayTimeline(line *timeline, end kv.Timestamp, transactio
 		// Every read is checked, whatever became of its transaction. Only one that
 		// asked for pending writes and got some promises nothing unless that commits.
 		switch _, point := c.getReadPoints(); {
-		case point.Timeline != line.getID() || kv.Timestamp(point.Timestamp) > end || point.Binding.GetHasPendingWrites():
+		case s.monitor.timelines[point.Timeline] != line || kv.Timestamp(point.Timestamp) > end || point.Binding.GetHasPendingWrites():
 		case c.continuedPoint != nil:
 			if kv.Timestamp(c.continuedPoint.Timestamp) <= end {
 				s.checkRead(m, c, c.continuedPoint)

@@ -40,6 +40,10 @@ func (c intactReplicaCase) writeAndCrash(s *simulation, p *process, intact *mach
 			}
 		}
 	}
+	if !c.retainsLog {
+		// Otherwise chance decides whether the log still has the commit.
+		intact.disk.Compact()
+	}
 	for _, m := range s.listMachines(east) {
 		m.crash(true)
 	}

@@ -55,7 +55,7 @@ func (s *simulation) returnToRolledBackMajority(p *process, absenceKind string) 
 }
 
 func (r returningReplica) newPinnedRead() *wire.Read {
-	return &wire.Read{RequestId: probeID, Timeline: r.snapshot.Timeline, Timestamp: r.snapshot.Timestamp, Keys: [][]byte{r.lostKey}, Pinned: true}
+	return &wire.Read{RequestId: probeID, Timeline: r.intact.initialState.Mode.Timeline, Timestamp: r.snapshot.Timestamp, Keys: [][]byte{r.lostKey}, Pinned: true}
 }
 
 // The requests are ones that the second history can make, and that need no confirmation of a leadership.
@@ -84,7 +84,7 @@ func TestDivergedReplicaAnswersNothingFromLostHistory(t *testing.T) {
 					}
 					return false
 				})
-				timeline, timestamp := r.snapshot.Timeline, r.snapshot.Timestamp+1
+				timeline, timestamp := r.intact.initialState.Mode.Timeline, r.snapshot.Timestamp+1
 				for range 100 {
 					for _, request := range []wire.Message{
 						&wire.FetchChanges{FeedId: probeID, Timeline: timeline, After: timestamp - 1, UpTo: timestamp},

@@ -35,10 +35,9 @@ type historyLoss struct {
 	// commonEnd is a timestamp up to which both histories have the same commits.
 	commonEnd     kv.Timestamp
 	repeatedCalls []repeatedCall
-	// epochAtCopy is the highest that the replaced disks can have.
-	epochAtCopy kv.Epoch
-	// preparedIDs are those of the prepares that were sent after the loss.
-	preparedIDs map[kv.TxnID]bool
+	// earlierIDs are those of earlier, and clientTimelines is monitor.timelines at the loss.
+	earlierIDs      map[kv.TxnID]bool
+	clientTimelines map[uint64]*timeline
 	// checkHistoryLoss sets the transactions of the original history, and of the one that the final timeline continues.
 	originalTransactions, keptTransactions []*transaction
 	// cut is the standby's at the loss.
@@ -52,8 +51,8 @@ type historyLoss struct {
 	isFenced bool
 	// allowsPartialTransactions means that the operator has passed that flag, after a refusal.
 	allowsPartialTransactions bool
-	// isKnownRestore means that all nodes of the primary have started with `--restored`.
-	isKnownRestore bool
+	// hasStoppedPrimary means that every node of the primary, except thirdNode, was down at the loss.
+	hasStoppedPrimary bool
 	// isSplit means that the first timeline may have two control groups.
 	isSplit bool
 	// isRecovery means that `node recover` follows a loss of disks, and no timestamp is issued again. The history is then replayed.
@@ -100,7 +99,6 @@ func startFromBackups(machines []*machine, kind string, backups []*disk) {
 }
 
 func (s *simulation) restoreSite(_ *process, machines []*machine, backups []*disk) {
-	s.faults.historyLoss.isKnownRestore = true
 	startFromBackups(machines, diskRestored, backups)
 }
 
@@ -203,9 +201,6 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	if kind.name != reinitializationKindName && kind.name != recoveryKindName {
 		loss.commonEnd = cutAtCopy
 	}
-	if kind.name != reinitializationKindName {
-		loss.epochAtCopy = epochAtCopy
-	}
 	resumeStream()
 	s.logger.Info("losing history", "kind", kind.name, "survivor", loss.survivor)
 	kind.inject(s, p, machines, backups)
@@ -282,7 +277,7 @@ func (s *simulation) runWithCheckpoints(p *process) {
 
 // stopPrimary crashes the primary, and records what the standby has then. With sparesThirdNode, one node may keep its process.
 func (s *simulation) stopPrimary(p *process, sparesThirdNode bool) *historyLoss {
-	loss := &historyLoss{survivor: drawElement(s, east, west)}
+	loss := &historyLoss{survivor: drawElement(s, east, west), hasStoppedPrimary: true}
 	for _, m := range s.listMachines(east) {
 		if sparesThirdNode && uint32(m.settings.ID) == s.monitor.siteStates[east].Shards[0].Nodes[0] {
 			loss.thirdNode, loss.endAbsence = m, sync.OnceFunc(s.startAbsence(m))
@@ -299,10 +294,11 @@ func (s *simulation) stopPrimary(p *process, sparesThirdNode bool) *historyLoss 
 
 func (s *simulation) recordHistoryLoss(loss *historyLoss) {
 	loss.earlier, loss.timelines, loss.readCount = map[*transaction]*transaction{}, slices.Clone(s.monitor.timelineOrder), len(s.history.reads)
+	loss.earlierIDs = map[kv.TxnID]bool{}
 	for _, t := range s.history.transactionOrder {
-		loss.earlier[t], t.isFinal = new(*t), true
+		loss.earlier[t], t.isFinal, loss.earlierIDs[t.id] = new(*t), true, true
 	}
-	loss.pinnedPoints, loss.preparedIDs = slices.Clone(s.history.pinnedPoints), map[kv.TxnID]bool{}
+	loss.pinnedPoints, loss.clientTimelines = slices.Clone(s.history.pinnedPoints), maps.Clone(s.monitor.timelines)
 	for _, line := range loss.timelines {
 		line.completed, line.isSuperseded, line.isReplaced = 0, false, false
 	}

@@ -86,14 +86,6 @@ func (s *simulation) isRefusedForLostEpoch(c *call) bool {
 	return s.faults.historyLoss != nil && c.response.Error.GetCode() == pb.Error_INVALID_ARGUMENT && unissuedEpochPattern.MatchString(c.response.Error.Message)
 }
 
-// mayHaveCommittedTwice excepts the open bug of TestRepeatedCommitAfterRollbackTakesEffectOnce: t was sent again after
-// the loss of its outcome, and its timestamps are not those of one commit that both histories have inherited.
-func (s *simulation) mayHaveCommittedTwice(t *transaction, timestamp, otherTimestamp kv.Timestamp) bool {
-	loss := s.faults.historyLoss
-	wasRepeated := loss.isEarlier(t) && (t.submitCount > loss.earlier[t].submitCount || loss.preparedIDs[t.id])
-	return wasRepeated && !loss.isKnownRestore && (timestamp != otherTimestamp || timestamp.Epoch() > loss.epochAtCopy)
-}
-
 // checkHistoryLoss requires that each commit that either site had after the loss is live or
 // exported, and never both, and that every answer agrees with the history that has given it.
 func (s *simulation) checkHistoryLoss(final finalState) {
@@ -125,12 +117,7 @@ func (s *simulation) checkHistoryLoss(final finalState) {
 
 // indexDivergedMarkers returns the markers in the reconciliation log by key.
 func (s *simulation) indexDivergedMarkers(final finalState) map[string]exportedMarker {
-	markers, transactions := map[string]exportedMarker{}, map[string]*transaction{}
-	for _, t := range s.history.transactionOrder {
-		for _, key := range listMarkers(t) {
-			transactions[key] = t
-		}
-	}
+	markers := map[string]exportedMarker{}
 	for _, entry := range s.decodeEntries(final) {
 		id, _ := kv.DecodeTxnID(entry.TransactionId)
 		isRow := s.history.requestCounts[id] == 0
@@ -142,8 +129,7 @@ func (s *simulation) indexDivergedMarkers(final finalState) map[string]exportedM
 				continue
 			}
 			other, isRepeated := markers[string(mutation.Key)]
-			if isRepeated && other.isRow == isRow &&
-				!s.mayHaveCommittedTwice(transactions[string(mutation.Key)], kv.Timestamp(other.entry.CommitTimestamp), kv.Timestamp(entry.CommitTimestamp)) {
+			if isRepeated && other.isRow == isRow {
 				s.fail("P8 export", "%q is in the entries {%v} and {%v}", mutation.Key, other.entry, entry)
 			}
 			if !isRepeated || !isRow {
@@ -175,7 +161,7 @@ func (s *simulation) checkAmbiguousOutcome(t *transaction, final *timeline, live
 			s.checkExportedMutations(t, marker.entry)
 		}
 		switch {
-		case isLive && isExported && !s.mayHaveCommittedTwice(t, version, kv.Timestamp(marker.entry.CommitTimestamp)):
+		case isLive && isExported:
 			s.fail("P8 export", "the marker %q is live at %v, and in the entry {%v}", key, version, marker.entry)
 		case isLive && version > limit:
 			s.fail("P7 fork", "the marker %q is live at %v, above the fork at %v", key, version, limit)
@@ -273,7 +259,7 @@ func (s *simulation) replayOriginalHistory() {
 	}
 	reads, first := slices.Clone(s.history.reads[:loss.readCount]), s.monitor.timelineOrder[0]
 	for _, c := range s.history.reads[loss.readCount:] {
-		if _, point := c.getReadPoints(); point.Standby && point.Timeline == first.getID() && loss.hasDivergedStandby() {
+		if _, point := c.getReadPoints(); point.Standby && s.monitor.timelines[point.Timeline] == first && loss.hasDivergedStandby() {
 			if s.counts["standby read after lost history"]++; kv.Timestamp(point.Timestamp) > loss.shipped.getEnd() {
 				s.fail("P5 standby read", "node %d read at {%v}, but the original history was shipped only up to %v", c.machine.settings.ID, point, loss.shipped.getEnd())
 			}

@@ -79,6 +79,7 @@ func (s *simulation) sendMessage(from *machine, toID kv.NodeID, message wire.Mes
 		s.fail("node failure", "node %d sent a %T to node %d, which the transport refuses", from.settings.ID, message, toID)
 	}
 	s.observeMessage(from, to, message)
+	s.observeClientTimelines(from, message)
 	if to == from {
 		from.instance.deliver(toID, message)
 		return

@@ -76,9 +76,6 @@ func (s *simulation) observePrepare(to *machine, prepare *wire.Prepare) {
 	if prepares, recipient := s.faults.preparesByReplica, (shardReplica{to, prepare.Shard}); prepares != nil {
 		prepares[recipient] = append(prepares[recipient], prepare.TxnID())
 	}
-	if loss := s.faults.historyLoss; loss != nil && loss.preparedIDs != nil {
-		loss.preparedIDs[prepare.TxnID()] = true
-	}
 }
 
 // mayHaveUncertainVote reports whether entry has all of its parts, of which the survivor of `node recover` can have voted on one itself.

@@ -8,7 +8,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // checkRepeatedCommit sends a commit that the standby has again, after the primary has lost it and has lifted its lag limit.
@@ -51,8 +50,8 @@ func TestRestoredPrimaryCommitsNoEarlierID(t *testing.T) {
 	require.NoError(t, checkRepeatedCommit(diskRestored))
 }
 
-// A primary that has not noticed its rollback commits the request again.
+// A primary that has not noticed its rollback must not commit the request again.
 func TestRepeatedCommitAfterRollbackTakesEffectOnce(t *testing.T) {
 	t.Parallel()
-	knownissue.RequireFailure(t, `^P8 export at .*: the commit is live, and has 1 entries$`, checkRepeatedCommit(diskRolledBack))
+	require.NoError(t, checkRepeatedCommit(diskRolledBack))
 }
