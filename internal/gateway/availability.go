@@ -38,6 +38,9 @@ func (g *Gateway) findRefusals() Refusals {
 	if err != nil {
 		return Refusals{Read: err.Message, Write: err.Message}
 	}
+	if reason := g.site.DescribeReadOnlyCause(); reason != "" {
+		return Refusals{Write: reason}
+	}
 	if g.admission.isAwaitingFirstMeasurement() {
 		return Refusals{}
 	}

@@ -82,6 +82,10 @@ func (commit *commitOperation) resume(s *services, call *Call) {
 // holds locks and the watermark, and a call that has sent none can fail with a definite error.
 func (commit *commitOperation) prepare(s *services, call *Call) {
 	t := &commit.transaction
+	if err := s.checkWritable(t.id, commit.prepares); err != nil {
+		s.calls.finishCall(call, err)
+		return
+	}
 	if s.waitForRoutes(call, t) {
 		return
 	}

@@ -31,6 +31,7 @@ const (
 	// The last log that was found damaged. It is kept for inspection and never read.
 	damagedLogDirectoryName = "wal.damaged"
 	baseDirectoryName       = "base"
+	auditDirectoryName      = "audit"
 )
 
 // ErrAlreadyInitialized reports that Initialize found a data directory in use.
@@ -130,6 +131,9 @@ func (d *dataDirectory) close() { d.lock.Close() }
 
 // establishIdentity checks the identity file, or writes it if there is no data yet.
 func (d *dataDirectory) establishIdentity(expected identity) error {
+	if err := d.requireFinishedDetach(); err != nil {
+		return err
+	}
 	text, err := os.ReadFile(d.joinPath(identityFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		d.isNew, d.identity = true, expected

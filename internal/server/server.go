@@ -140,7 +140,7 @@ func (s *server) start(options Options) (err error) {
 		return err
 	}
 	s.addCleanup(s.directory.close)
-	s.auditor = newAuditor(s.self.ID, s.logger, s.directory.joinPath("audit"))
+	s.auditor = newAuditor(s.self.ID, s.logger, s.directory.joinPath(auditDirectoryName))
 	if s.directory.isNew && !s.self.JoinsLater {
 		s.logger.Warn("the data directory is empty, so the node waits to refill from its peers; "+
 			"if the deployment has never run, stop the node, empty the directory again and run `plimsoll init --node`", "path", s.directory.path)

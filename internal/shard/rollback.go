@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -11,32 +9,20 @@ import (
 
 // After a primary has lost commits on some shards, all of them fork at a timestamp up to which none lacks any (H7).
 
-// maxBlockedVoterCount is the largest group in which any two voters block every majority.
-const maxBlockedVoterCount = 4
-
 // addRecoveryRecords adds what a primary's replica logs first when it becomes the only voter of its group.
 func (s *localShard) addRecoveryRecords(entry *shardstate.EntryBuilder) {
 	descendants, _ := wire.ListDescendants(s.site.Timelines, s.state.Mode().Timeline)
-	record := &wire.Recovery{Timeline: s.site.Mode.Timeline, CommittedUpTo: uint64(s.getCompleteTimestamp()), MissedFork: uint64(wire.FindLowestFork(descendants))}
-	record.LastCommittedVote = uint64(s.state.GetLastVote())
+	record := s.state.NewRecovery(s.raft.AppliedPosition().Voters, s.raft.ID())
+	record.Timeline, record.MissedFork = s.site.Mode.Timeline, uint64(wire.FindLowestFork(descendants))
 	if s.state.Mode().Version == 0 {
 		// A replica that has applied nothing has no timeline yet.
 		record.MissedFork = uint64(wire.FindLowestFork(s.site.Timelines[1:]))
-	}
-	if voters := s.raft.AppliedPosition().Voters; len(voters) <= maxBlockedVoterCount && slices.Contains(voters, s.raft.ID()) {
-		record.BlockingVoter = uint32(s.site.self)
 	}
 	entry.AddRecovery(record)
 	recovered := s.newIncarnation()
 	// The survivor has not applied the end of its log, so it does not know its last vote.
 	recovered.FollowsRecovery, recovered.LeaderNode, recovered.LastVote = true, 0, 0
 	entry.AddIncarnation(recovered, nil)
-}
-
-// getCompleteTimestamp returns how far the applied log or the base has every commit.
-func (s *localShard) getCompleteTimestamp() kv.Timestamp {
-	recovered, _ := s.state.GetRecoveredTimestamp()
-	return min(max(s.state.ResolvedTimestamp(), s.state.GetUnloggedCheckpoint()), recovered)
 }
 
 // mayHaveLostVotes reports whether the shard must not abort an ID that it does not know.
@@ -76,7 +62,7 @@ func (w *Worker) reportRollbackFloors() {
 		replica := &wire.RollbackFloors_Replica{Shard: uint32(r.shard)}
 		// A stale base is replaced by that of another replica.
 		if !r.state.IsStale() {
-			floor, complete := r.state.GetRollbackFloor(), r.getCompleteTimestamp()
+			floor, complete := r.state.GetRollbackFloor(), r.state.GetCompleteTimestamp()
 			replica.Floor, replica.FloorWallTime = uint64(floor), r.state.GetEarliestWallTime(r.state.CheckpointTimestamp())
 			replica.CompleteUpTo, replica.CompleteWallTime = uint64(complete), r.state.GetWallTime(complete)
 		}

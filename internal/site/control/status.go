@@ -42,6 +42,7 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	} else if awaited != "" {
 		status.FenceReason += "; " + awaited
 	}
+	status.ReadOnlyReason = state.DescribeReadOnlyCause()
 	if status.Timelines = state.ListClientTimelines(); status.Timeline != state.Mode.Timeline {
 		status.BaseTimeline = state.Mode.Timeline
 	}

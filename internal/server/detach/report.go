@@ -1,0 +1,110 @@
+package detach
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/control"
+)
+
+// Report describes one disk.
+type Report struct {
+	Node kv.NodeID `json:"node_id"`
+	// LogPosition changes if the node runs again.
+	LogPosition uint64 `json:"log_position"`
+	// State is the newest that the node has seen, or nil.
+	State *wire.SiteState `json:"site_state,omitempty"`
+	// IsRestored means that the disk is a copy that no peer and no other site has checked.
+	IsRestored bool `json:"is_restored,omitempty"`
+	// Replicas omits the shards of which the disk has nothing.
+	Replicas []ReplicaReport `json:"replicas"`
+	// Warnings name the data on the disk that a plan cannot use.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// ReplicaReport describes what one disk has of one shard.
+type ReplicaReport struct {
+	Node  kv.NodeID  `json:"node_id"`
+	Shard kv.ShardID `json:"shard"`
+	Mode  *wire.Mode `json:"mode"`
+	// Term and Index are those of the last usable log entry.
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+	// The replica can provide the shard's rows as of any timestamp from Floor to CompleteUpTo.
+	Floor        kv.Timestamp `json:"floor"`
+	CompleteUpTo kv.Timestamp `json:"complete_up_to"`
+	// Highest is at least every timestamp that the replica has.
+	Highest kv.Timestamp `json:"highest"`
+	// These Unix times in nanoseconds precede the commits above the checkpoint and above CompleteUpTo.
+	CheckpointWallTime int64         `json:"checkpoint_wall_time"`
+	CompleteWallTime   int64         `json:"complete_wall_time"`
+	History            *wire.History `json:"history"`
+	Checksums          Checksums     `json:"checksums"`
+}
+
+// Inspect describes disk. It reports a damaged part as a warning, so that the other parts stay usable.
+func Inspect(disk Disk, shardCount int) (*Report, error) {
+	report := &Report{Node: disk.Node}
+	if disk.Log == nil {
+		report.addWarning("its log is damaged, so only its tables are used")
+	} else {
+		var err error
+		if report.State, err = control.LoadState(disk.Log); err != nil {
+			return nil, err
+		}
+		report.LogPosition, report.IsRestored = disk.Log.GetStats().Position, control.HasRestoreMark(disk.Log)
+	}
+	for index := range shardCount {
+		if err := report.addReplica(disk, kv.ShardID(index)); err != nil {
+			report.addWarning("its replica of shard %d is unusable: %v", index, err)
+		}
+	}
+	pages, err := disk.Engine.ListSpoolPages()
+	if len(pages) > 0 {
+		report.addWarning("it has %d spooled pages with the commits of a second majority, which the new deployment lacks", len(pages))
+	}
+	return report, err
+}
+
+func (report *Report) addWarning(format string, arguments ...any) {
+	report.Warnings = append(report.Warnings, fmt.Sprintf("node %d: ", report.Node)+fmt.Sprintf(format, arguments...))
+}
+
+func (report *Report) addReplica(disk Disk, shard kv.ShardID) (err error) {
+	r, err := openReplica(disk, shard)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.store.Close()) }()
+	if r.logError != nil {
+		report.addWarning("its log of shard %d is used only up to entry %d: %v", shard, r.index, r.logError)
+	}
+	state, complete := r.state, r.getCompleteTimestamp()
+	highest := max(state.Closed(), state.ResolvedTimestamp(), state.CheckpointTimestamp(), state.GetLastVote())
+	if hasRows, err := r.hasStoredRows(); err != nil || highest == 0 && !hasRows {
+		return err
+	}
+	report.Replicas = append(report.Replicas, ReplicaReport{
+		Node: disk.Node, Shard: shard, Mode: state.Mode(), Term: r.term, Index: r.index,
+		Floor: state.GetRollbackFloor(), CompleteUpTo: complete, Highest: highest,
+		CheckpointWallTime: state.GetEarliestWallTime(state.CheckpointTimestamp()), CompleteWallTime: state.GetEarliestWallTime(complete),
+		History: state.DescribeHistory(0, complete), Checksums: r.computeChecksums(shard),
+	})
+	return nil
+}
+
+// hasStoredRows also finds the rows of an unfinished first copy, which the store hides.
+func (r *replica) hasStoredRows() (hasRows bool, err error) {
+	view, err := r.base.NewView()
+	if err != nil {
+		return false, err
+	}
+	defer view.Close()
+	err = view.Scan(kv.Range{}, func(kv.Row) bool {
+		hasRows = true
+		return false
+	})
+	return hasRows, err
+}

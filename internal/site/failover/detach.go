@@ -1,0 +1,78 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// DetachedSite describes the data with which `site detach` starts a deployment.
+type DetachedSite struct {
+	// Timeline is random.
+	Timeline uint64
+	// The shards have the commits up to Cut, and no timestamp above Start.
+	Cut, Start kv.Timestamp
+	// ReplicaCount is what the site grows to before it accepts writes.
+	ReplicaCount  uint32
+	ReadOnlyCause wire.ReadOnlyCause
+}
+
+// StartDetachedSite returns the successor of initial, a new deployment's state, in which it has been promoted with the data of site.
+func StartDetachedSite(initial *wire.SiteState, site DetachedSite) *wire.SiteState {
+	t := &transition{state: initial}
+	t.setRole(wire.Role_ROLE_PRIMARY)
+	state := t.edit()
+	state.Timelines = []*wire.Timeline{
+		{Id: initial.Mode.Timeline, InheritedUpTo: uint64(GetParentTimestampLimit(site.Start))},
+		{Id: site.Timeline, ForkTimestamp: uint64(site.Cut), Tombstones: wire.Timeline_RECORDING},
+	}
+	state.Mode.Timeline, state.Mode.ForkTimestamp = site.Timeline, uint64(site.Cut)
+	state.EpochFloor = uint64(t.findOwnStripe(site.Start.Epoch() + epochGap))
+	state.DeploymentVersion, state.ReadOnlyCause = uint32(version.Latest), site.ReadOnlyCause
+	if site.ReplicaCount > state.ReplicaCount && site.ReadOnlyCause == wire.ReadOnlyCause_READ_ONLY_NONE {
+		state.AwaitsRedundancy, state.RequiredReplicaCount = true, site.ReplicaCount
+	}
+	return state
+}
+
+// recordOtherSiteDetached is this site's consent that the other one accepts writes as a deployment of its own.
+func (t *transition) recordOtherSiteDetached(*pb.ProcedureRequest) (*pb.Procedure, error) {
+	if !t.state.Allows(version.V4) {
+		return nil, errors.New("that needs deployment version 4")
+	}
+	cause := t.state.Fence.GetCause()
+	needsPromotion := t.getRole() == wire.Role_ROLE_STANDBY && !t.hasHandoverOffer() ||
+		cause == wire.Fence_SUPERSEDED || cause == wire.Fence_LOST_HISTORY
+	if !needsPromotion || t.isRunning(pb.ProcedureKind_PROMOTE) {
+		return nil, fmt.Errorf("site %q is the primary, or may become it without a command", t.state.Site)
+	}
+	if t.requireLink() == nil {
+		return nil, TransientError{fmt.Errorf("site %q still hears from the site that is being detached", t.state.Site)}
+	}
+	t.edit().IsOtherSiteDetached = true
+	return newSuccess("site %q refuses a promotion from now on", t.state.Site), nil
+}
+
+// advanceOtherSiteDetached withdraws that consent if the other site runs again in this deployment, because its detachment was undone.
+func (t *transition) advanceOtherSiteDetached() {
+	if t.state.IsOtherSiteDetached && t.Remote != nil && t.requireLink() == nil {
+		t.edit().IsOtherSiteDetached = false
+	}
+}
+
+// requireNoSecondWriter refuses the procedures by which `site detach` would end in two writable deployments, or in one with partial transactions.
+func (t *transition) requireNoSecondWriter(kind pb.ProcedureKind) error {
+	if kind == pb.ProcedureKind_PROMOTE && t.state.IsOtherSiteDetached {
+		return fmt.Errorf("the other site has been detached, and accepts writes as a deployment of its own; "+
+			"to export the data of site %q, stop its nodes and run `plimsoll site detach`", t.state.Site)
+	}
+	if reason := t.state.DescribeReadOnlyCause(); kind == pb.ProcedureKind_ATTACH_STANDBY && reason != "" {
+		// The standby could be promoted, and would be writable.
+		return errors.New(reason)
+	}
+	return nil
+}
