@@ -173,7 +173,7 @@ func (i *importer) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) 
 		request.MinIndex = i.repair.staleIndex
 	}
 	c.fetcher = rowdiff.StartFetcher(i.env, i.jobs.runInfallible, rowdiff.Transfer{
-		Source: source, Request: request, Import: c.target, Pacer: pacer, Version: i.scratch.Version,
+		Source: source, Request: request, Import: c.target, Pacer: pacer,
 		MayWait: func() bool { return i.mayWaitForSource(c, source) },
 		OnResponse: func(response *wire.DiffResponse) {
 			c.initialPosition, c.wallTimes = response.InitialPosition.CloneVT(), response.WallTimes.CloneVT()

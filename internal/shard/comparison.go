@@ -45,7 +45,7 @@ func (c *rowComparison) compareNextRange(done func()) {
 func (c *rowComparison) startTransfer() {
 	c.target = c.store.NewComparison(func(key []byte) { c.keys = append(c.keys, bytes.Clone(key)) })
 	c.fetcher = rowdiff.StartFetcher(c.env, c.jobs.runInfallible, rowdiff.Transfer{
-		Source: c.findSource(), Import: c.target, Pacer: c.pacers.GetCrossSite(), Version: c.scratch.Version,
+		Source: c.findSource(), Import: c.target, Pacer: c.pacers.GetCrossSite(),
 		Request: &wire.DiffRequest{
 			Shard: uint32(c.shard), Timeline: c.state.Mode().Timeline, Timestamp: uint64(c.chooseTimestamp()), History: c.describeHistoryEnd(),
 		},

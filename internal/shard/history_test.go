@@ -152,6 +152,8 @@ func TestFollowerDropsTheUnloggedCommitsThatItsLeaderLacks(t *testing.T) {
 	restoreDisk := c.saveDisk(leader)
 	closed := uint64(c.issueTimestamp())
 	c.isCutFrozen = true
+	// Every mark up to closed must precede the decision, so that the checkpoint has an unlogged commit.
+	c.advance(timing.MarkInterval)
 	c.decide(prepare, vote)
 	c.advance(time.Second)
 	c.standby.progress.Cut = closed

@@ -66,7 +66,7 @@ func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 	}
 	primary := changestream.Primary{
 		History: history, ForkTimestamp: kv.Timestamp(s.state.Mode().ForkTimestamp),
-		IsShippingHeld: s.isSiteUnchecked(),
+		IsShippingHeld: s.isSiteUnchecked(), HasLastCommits: s.state.HasLastCommits(ack.LastCommits, kv.Timestamp(ack.Received)),
 	}
 	if ack.FullHistory != nil && s.state.Mode().Role == wire.Role_ROLE_FENCED_PRIMARY {
 		s.commonHistory = incarnation.DescribeCommonHistory(ack.FullHistory, primary.History, s.state.GetLastVote())

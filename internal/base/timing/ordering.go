@@ -40,7 +40,6 @@ const (
 	_ = nonNegative(NodeFailureTimeout - MinSlowHoldTime)
 	_ = nonNegative(StartupCheckTimeout - LogReportTimeout)
 	_ = nonNegative(FenceTimeout - PrimarySilenceTimeout)
-	_ = nonNegative(StreamRestartTimeout - StreamGapTimeout)
 	_ = nonNegative(SubscriptionTimeout - StreamAckTimeout)
 	_ = nonNegative(DiffOutageTimeout - DiffStallTimeout)
 	_ = nonNegative(SameSiteAckTimeout - NodeSilenceTimeout)

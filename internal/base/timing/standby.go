@@ -28,9 +28,6 @@ const (
 	// SourceSearchTimePerNode stretches both, so that a large primary that has stalled
 	// does not get an acknowledgment per shard and node ten times a second.
 	SourceSearchTimePerNode = 10 * time.Millisecond
-	// StreamRestartTimeout is the silence after which the batches in flight are taken as lost, if the
-	// sender may be of version.V1. A later one sends probes, because on a slow link batches are only late.
-	StreamRestartTimeout = 2 * time.Second
 	// StreamGapTimeout is how long a missing batch may be late. A stream that moves to another
 	// connection overtakes its own batches, and a restart would send its whole window again.
 	StreamGapTimeout = 300 * time.Millisecond

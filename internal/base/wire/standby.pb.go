@@ -253,7 +253,9 @@ type StreamAck struct {
 	// The token that batches must have. The first release does not send it.
 	FencingToken uint64 `protobuf:"fixed64,101,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	// Sometimes set while the primary's fence has differs_from_standby: history with all of its incarnations.
-	FullHistory   *History `protobuf:"bytes,102,opt,name=full_history,json=fullHistory,proto3" json:"full_history,omitempty"`
+	FullHistory *History `protobuf:"bytes,102,opt,name=full_history,json=fullHistory,proto3" json:"full_history,omitempty"`
+	// Set if history has no incarnation.
+	LastCommits   *LastCommits `protobuf:"bytes,103,opt,name=last_commits,json=lastCommits,proto3" json:"last_commits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +367,67 @@ func (x *StreamAck) GetFullHistory() *History {
 	return nil
 }
 
+func (x *StreamAck) GetLastCommits() *LastCommits {
+	if x != nil {
+		return x.LastCommits
+	}
+	return nil
+}
+
+// LastCommits identifies a history without incarnations, by its commits above a timestamp.
+type LastCommits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	// Zero if no commit is known.
+	HashSum       uint64 `protobuf:"fixed64,2,opt,name=hash_sum,json=hashSum,proto3" json:"hash_sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastCommits) Reset() {
+	*x = LastCommits{}
+	mi := &file_internal_base_wire_standby_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastCommits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastCommits) ProtoMessage() {}
+
+func (x *LastCommits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_standby_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastCommits.ProtoReflect.Descriptor instead.
+func (*LastCommits) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_standby_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LastCommits) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *LastCommits) GetHashSum() uint64 {
+	if x != nil {
+		return x.HashSum
+	}
+	return 0
+}
+
 // LostBatch holds commits that a fork moved out of a shard's live state.
 type LostBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -388,7 +451,7 @@ type LostBatch struct {
 
 func (x *LostBatch) Reset() {
 	*x = LostBatch{}
-	mi := &file_internal_base_wire_standby_proto_msgTypes[2]
+	mi := &file_internal_base_wire_standby_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +463,7 @@ func (x *LostBatch) String() string {
 func (*LostBatch) ProtoMessage() {}
 
 func (x *LostBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_standby_proto_msgTypes[2]
+	mi := &file_internal_base_wire_standby_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +476,7 @@ func (x *LostBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostBatch.ProtoReflect.Descriptor instead.
 func (*LostBatch) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_standby_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_wire_standby_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LostBatch) GetSequence() uint64 {
@@ -487,7 +550,7 @@ type FetchLost struct {
 
 func (x *FetchLost) Reset() {
 	*x = FetchLost{}
-	mi := &file_internal_base_wire_standby_proto_msgTypes[3]
+	mi := &file_internal_base_wire_standby_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +562,7 @@ func (x *FetchLost) String() string {
 func (*FetchLost) ProtoMessage() {}
 
 func (x *FetchLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_standby_proto_msgTypes[3]
+	mi := &file_internal_base_wire_standby_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +575,7 @@ func (x *FetchLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchLost.ProtoReflect.Descriptor instead.
 func (*FetchLost) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_standby_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_wire_standby_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FetchLost) GetShard() uint32 {
@@ -583,7 +646,7 @@ type FetchLostResult struct {
 
 func (x *FetchLostResult) Reset() {
 	*x = FetchLostResult{}
-	mi := &file_internal_base_wire_standby_proto_msgTypes[4]
+	mi := &file_internal_base_wire_standby_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +658,7 @@ func (x *FetchLostResult) String() string {
 func (*FetchLostResult) ProtoMessage() {}
 
 func (x *FetchLostResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_standby_proto_msgTypes[4]
+	mi := &file_internal_base_wire_standby_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +671,7 @@ func (x *FetchLostResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchLostResult.ProtoReflect.Descriptor instead.
 func (*FetchLostResult) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_standby_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_wire_standby_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FetchLostResult) GetShard() uint32 {
@@ -647,7 +710,7 @@ type DivergedExport struct {
 
 func (x *DivergedExport) Reset() {
 	*x = DivergedExport{}
-	mi := &file_internal_base_wire_standby_proto_msgTypes[5]
+	mi := &file_internal_base_wire_standby_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +722,7 @@ func (x *DivergedExport) String() string {
 func (*DivergedExport) ProtoMessage() {}
 
 func (x *DivergedExport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_standby_proto_msgTypes[5]
+	mi := &file_internal_base_wire_standby_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +735,7 @@ func (x *DivergedExport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DivergedExport.ProtoReflect.Descriptor instead.
 func (*DivergedExport) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_standby_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_wire_standby_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DivergedExport) GetShard() uint32 {
@@ -718,7 +781,7 @@ type DivergedExportResult struct {
 
 func (x *DivergedExportResult) Reset() {
 	*x = DivergedExportResult{}
-	mi := &file_internal_base_wire_standby_proto_msgTypes[6]
+	mi := &file_internal_base_wire_standby_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +793,7 @@ func (x *DivergedExportResult) String() string {
 func (*DivergedExportResult) ProtoMessage() {}
 
 func (x *DivergedExportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_standby_proto_msgTypes[6]
+	mi := &file_internal_base_wire_standby_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +806,7 @@ func (x *DivergedExportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DivergedExportResult.ProtoReflect.Descriptor instead.
 func (*DivergedExportResult) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_standby_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_wire_standby_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DivergedExportResult) GetShard() uint32 {
@@ -801,7 +864,7 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\fup_to_digest\x18\r \x01(\x06R\n" +
 	"upToDigest\x12-\n" +
 	"\x12omitted_timestamps\x18x \x03(\x04R\x11omittedTimestamps\x120\n" +
-	"\x14omitted_digest_terms\x18y \x03(\x06R\x12omittedDigestTerms\"\x9f\x03\n" +
+	"\x14omitted_digest_terms\x18y \x03(\x06R\x12omittedDigestTerms\"\xde\x03\n" +
 	"\tStreamAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x1a\n" +
@@ -815,7 +878,11 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\x10refill_timestamp\x18\x14 \x01(\x04R\x0frefillTimestamp\x120\n" +
 	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12#\n" +
 	"\rfencing_token\x18e \x01(\x06R\ffencingToken\x129\n" +
-	"\ffull_history\x18f \x01(\v2\x16.plimsoll.wire.HistoryR\vfullHistory\"\x93\x02\n" +
+	"\ffull_history\x18f \x01(\v2\x16.plimsoll.wire.HistoryR\vfullHistory\x12=\n" +
+	"\flast_commits\x18g \x01(\v2\x1a.plimsoll.wire.LastCommitsR\vlastCommits\">\n" +
+	"\vLastCommits\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
+	"\bhash_sum\x18\x02 \x01(\x06R\ahashSum\"\x93\x02\n" +
 	"\tLostBatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x120\n" +
@@ -865,31 +932,33 @@ func file_internal_base_wire_standby_proto_rawDescGZIP() []byte {
 	return file_internal_base_wire_standby_proto_rawDescData
 }
 
-var file_internal_base_wire_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_base_wire_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_base_wire_standby_proto_goTypes = []any{
 	(*ChangeBatch)(nil),          // 0: plimsoll.wire.ChangeBatch
 	(*StreamAck)(nil),            // 1: plimsoll.wire.StreamAck
-	(*LostBatch)(nil),            // 2: plimsoll.wire.LostBatch
-	(*FetchLost)(nil),            // 3: plimsoll.wire.FetchLost
-	(*FetchLostResult)(nil),      // 4: plimsoll.wire.FetchLostResult
-	(*DivergedExport)(nil),       // 5: plimsoll.wire.DivergedExport
-	(*DivergedExportResult)(nil), // 6: plimsoll.wire.DivergedExportResult
-	(*History)(nil),              // 7: plimsoll.wire.History
+	(*LastCommits)(nil),          // 2: plimsoll.wire.LastCommits
+	(*LostBatch)(nil),            // 3: plimsoll.wire.LostBatch
+	(*FetchLost)(nil),            // 4: plimsoll.wire.FetchLost
+	(*FetchLostResult)(nil),      // 5: plimsoll.wire.FetchLostResult
+	(*DivergedExport)(nil),       // 6: plimsoll.wire.DivergedExport
+	(*DivergedExportResult)(nil), // 7: plimsoll.wire.DivergedExportResult
+	(*History)(nil),              // 8: plimsoll.wire.History
 }
 var file_internal_base_wire_standby_proto_depIdxs = []int32{
-	7, // 0: plimsoll.wire.ChangeBatch.history:type_name -> plimsoll.wire.History
-	7, // 1: plimsoll.wire.StreamAck.history:type_name -> plimsoll.wire.History
-	7, // 2: plimsoll.wire.StreamAck.full_history:type_name -> plimsoll.wire.History
-	0, // 3: plimsoll.wire.LostBatch.batch:type_name -> plimsoll.wire.ChangeBatch
-	7, // 4: plimsoll.wire.LostBatch.origin:type_name -> plimsoll.wire.History
-	2, // 5: plimsoll.wire.FetchLostResult.lost:type_name -> plimsoll.wire.LostBatch
-	2, // 6: plimsoll.wire.DivergedExport.batches:type_name -> plimsoll.wire.LostBatch
-	7, // 7: plimsoll.wire.DivergedExportResult.history:type_name -> plimsoll.wire.History
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8, // 0: plimsoll.wire.ChangeBatch.history:type_name -> plimsoll.wire.History
+	8, // 1: plimsoll.wire.StreamAck.history:type_name -> plimsoll.wire.History
+	8, // 2: plimsoll.wire.StreamAck.full_history:type_name -> plimsoll.wire.History
+	2, // 3: plimsoll.wire.StreamAck.last_commits:type_name -> plimsoll.wire.LastCommits
+	0, // 4: plimsoll.wire.LostBatch.batch:type_name -> plimsoll.wire.ChangeBatch
+	8, // 5: plimsoll.wire.LostBatch.origin:type_name -> plimsoll.wire.History
+	3, // 6: plimsoll.wire.FetchLostResult.lost:type_name -> plimsoll.wire.LostBatch
+	3, // 7: plimsoll.wire.DivergedExport.batches:type_name -> plimsoll.wire.LostBatch
+	8, // 8: plimsoll.wire.DivergedExportResult.history:type_name -> plimsoll.wire.History
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_standby_proto_init() }
@@ -904,7 +973,7 @@ func file_internal_base_wire_standby_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_standby_proto_rawDesc), len(file_internal_base_wire_standby_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

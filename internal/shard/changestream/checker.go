@@ -21,6 +21,8 @@ type Primary struct {
 	ForkTimestamp kv.Timestamp
 	// IsShippingHeld means that the site ships nothing yet, because it has just started.
 	IsShippingHeld bool
+	// HasLastCommits means that the shard has the commits of wire.StreamAck.LastCommits.
+	HasLastCommits bool
 }
 
 // HistoryChecker compares the standby's history with that of one primary leader.
@@ -62,7 +64,7 @@ func (c *HistoryChecker) CheckAck(ack *wire.StreamAck, primary Primary) wire.His
 		if incarnation.Chain(primary.History.Incarnations).IsSkippedByRecovery(received) {
 			c.verdict = wire.HistoryCheck_HISTORY_LOST_BY_RECOVERY
 		}
-	case relation == incarnation.Prefix:
+	case relation == incarnation.Prefix, relation == incarnation.Unknown && primary.HasLastCommits && uint64(received) == ack.Received:
 		c.verdict = wire.HistoryCheck_HISTORY_PROVEN
 	default:
 		c.verdict = wire.HistoryCheck_HISTORY_DIVERGED

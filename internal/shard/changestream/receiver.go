@@ -47,8 +47,11 @@ type Receiver struct {
 	version         version.Deployment
 
 	sendsFullHistory bool
+	// lastCommits describes the log at lastCommitsEnd.
+	lastCommits    *wire.LastCommits
+	lastCommitsEnd kv.Timestamp
 
-	lastBatch, lastRestart, nextAck, nextFullHistory time.Duration
+	lastBatch, nextAck, nextFullHistory time.Duration
 }
 
 // NewReceiver returns a receiver that continues history after received.
@@ -60,7 +63,7 @@ func NewReceiver(env actor.Env, leadership Leadership, shard kv.ShardID, timelin
 }
 
 func (r *Receiver) restart() {
-	r.streamID, r.lastRestart, r.nextAck = r.streamID+1, r.env.Now(), 0
+	r.streamID, r.nextAck = r.streamID+1, 0
 	r.early, r.earlyBytes = nil, 0
 }
 
@@ -199,6 +202,7 @@ func (r *Receiver) GetSource() kv.NodeID { return r.source }
 
 // Log is the part of the standby replica's state that is committed.
 type Log interface {
+	DescribeLastCommits() *wire.LastCommits
 	// ResolvedTimestamp returns the received timestamp.
 	ResolvedTimestamp() kv.Timestamp
 	// IsStale reports whether accepted batches are dropped, because the shard awaits a refill.
@@ -210,8 +214,7 @@ type Log interface {
 // Tick acknowledges the batches in log. freeBytes is what remains of the backlog's budget.
 func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 	now := r.env.Now()
-	isSilent := r.version < version.V2 && now-max(r.lastBatch, r.lastRestart) >= timing.StreamRestartTimeout
-	if isSilent || len(r.early) > 0 && now-r.gapSince >= timing.StreamGapTimeout {
+	if len(r.early) > 0 && now-r.gapSince >= timing.StreamGapTimeout {
 		r.restart()
 	}
 	if hasNewToken := r.token.updateAnnounced(log); now < r.nextAck && !hasNewToken {
@@ -220,10 +223,13 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 	if r.isUnproven {
 		freeBytes = 0
 	}
+	if end := log.ResolvedTimestamp(); end != r.lastCommitsEnd {
+		r.lastCommits, r.lastCommitsEnd = log.DescribeLastCommits(), end
+	}
 	ack := &wire.StreamAck{
 		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(log.ResolvedTimestamp()), History: log.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp),
 		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID, RefillTimestamp: uint64(r.refillTimestamp), FencingToken: r.token.announced,
-		ReceivedDigest: r.receivedDigest,
+		ReceivedDigest: r.receivedDigest, LastCommits: r.lastCommits,
 	}
 	ack.History.EndDigest = r.historyEndDigest
 	if staged := r.refillHistory; staged != nil {

@@ -27,6 +27,8 @@ type fakeSource struct {
 	timePerTimestamp     time.Duration
 }
 
+func (*fakeSource) DescribeLastCommits() *wire.LastCommits { return nil }
+
 func (s *fakeSource) ResolvedTimestamp() kv.Timestamp      { return s.resolved }
 func (s *fakeSource) CheckpointTimestamp() kv.Timestamp    { return s.checkpoint }
 func (*fakeSource) IsStale() bool                          { return false }
@@ -76,14 +78,17 @@ type stream struct {
 
 func newStream(seed uint64) *stream {
 	s := &stream{env: actortest.NewEnv(seed), source: &fakeSource{}}
-	s.replaceSender()
 	s.receiver = NewReceiver(s.env, &fakeLeadership{1}, 0, testTimeline, 0, nil)
+	s.replaceSender()
 	return s
 }
 
 func (s *stream) replaceSender() {
 	s.sender = NewSender(s.env, 0, testTimeline, s.source, &wire.Scratch{})
+	s.copyToken()
 }
+
+func (s *stream) copyToken() { s.sender.SetTokens(Tokens{Current: s.receiver.token.current}) }
 
 func newAck(received, windowBytes uint64) *wire.StreamAck {
 	return &wire.StreamAck{Timeline: testTimeline, Received: received, WindowBytes: windowBytes, StreamId: 1}
@@ -129,19 +134,18 @@ func (s *stream) injectFaults(random *rand.Rand) {
 		s.replaceSender()
 	case 1:
 		s.receiver = NewReceiver(s.env, &fakeLeadership{1}, 0, testTimeline, s.receiver.GetAccepted(), nil)
+		s.copyToken()
 	}
 }
 
 func TestStreamHasNoGapDespiteFaults(t *testing.T) {
-	const faultyTickCount, healedTickCount = 300, int(2 * timing.StreamRestartTimeout / timing.TickInterval)
-	for index := range uint64(40) {
-		seed, deployment := index/2, version.V1+version.Deployment(index%2)
+	const faultyTickCount, healedTickCount = 300, int(4 * time.Second / timing.TickInterval)
+	for seed := range uint64(40) {
 		s, random := newStream(seed), rand.New(rand.NewPCG(seed, 1))
 		var logged []kv.Commit
 		for tick := range faultyTickCount + healedTickCount {
 			s.env.Clock += timing.TickInterval
 			s.sender.Tick()
-			s.receiver.SetVersion(deployment)
 			s.receiver.Tick(&fakeSource{resolved: s.receiver.GetAccepted()}, maxWindowBytes, []kv.NodeID{primaryNode})
 			if tick < faultyTickCount {
 				s.source.resolveNext(random.IntN(3), 10)
@@ -169,7 +173,7 @@ func TestStreamHasNoGapDespiteFaults(t *testing.T) {
 func TestOnlyALastingGapRestartsTheStream(t *testing.T) {
 	s := newStream(1)
 	deliverBatch := func(after uint64) []*wire.ChangeBatch {
-		return s.receiver.Accept(primaryNode, &wire.ChangeBatch{Timeline: testTimeline, After: after, UpTo: after + 1})
+		return s.receiver.Accept(primaryNode, &wire.ChangeBatch{Timeline: testTimeline, After: after, UpTo: after + 1, FencingToken: s.receiver.token.current})
 	}
 	getStreamIDAfter := func(duration time.Duration) uint64 {
 		s.env.Clock += duration
@@ -187,7 +191,7 @@ func TestOnlyALastingGapRestartsTheStream(t *testing.T) {
 	}
 }
 
-// The link delivers a batch with commits every 2*timing.StreamRestartTimeout, and may lose the first.
+// The link delivers a batch with commits every 4 seconds, and may lose the first.
 func TestSlowLinkRepeatsBatchesOnlyAfterLoss(t *testing.T) {
 	const batchCount = 5
 	for lostCount := range 2 {
@@ -206,7 +210,7 @@ func TestSlowLinkRepeatsBatchesOnlyAfterLoss(t *testing.T) {
 			}
 			s.sender.Tick()
 			for queue = append(queue, actortest.Take[*wire.ChangeBatch](s.env)...); len(queue) > 0; queue = queue[1:] {
-				if s.env.Clock < time.Duration(carriedCount+1)*2*timing.StreamRestartTimeout {
+				if s.env.Clock < time.Duration(carriedCount+1)*4*time.Second {
 					break
 				}
 				if carriedCount += min(len(queue[0].Message.Commits), 1); carriedCount > lostCount {
@@ -285,7 +289,7 @@ func TestBothEndsIgnoreOtherTimeline(t *testing.T) {
 	ack.Timeline++
 	s.sender.ReceiveAck(standbyNode, ack)
 	s.requireBatchEnds(t)
-	if s.receiver.Accept(primaryNode, &wire.ChangeBatch{Timeline: testTimeline + 1, UpTo: 1}) != nil {
+	if s.receiver.Accept(primaryNode, &wire.ChangeBatch{Timeline: testTimeline + 1, UpTo: 1, FencingToken: s.receiver.token.current}) != nil {
 		t.Error("the receiver accepted a batch of another timeline")
 	}
 }

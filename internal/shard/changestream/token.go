@@ -28,7 +28,7 @@ type BarrierLog interface {
 
 // Tokens are the fencing tokens in a leader's batches.
 type Tokens struct {
-	// Current is zero for a receiver of the first release, and Next unless it is to replace Current.
+	// Next is zero unless it is to replace Current.
 	Current, Next uint64
 }
 
@@ -67,7 +67,7 @@ func (h *TokenHolder) GetAnsweredChallenge() uint64 {
 
 // ReceiveToken takes the token of an acknowledgment whose history the leader has accepted.
 func (h *TokenHolder) ReceiveToken(token uint64) {
-	if h.next.value != 0 && (token == h.next.value || token == 0) && h.log.HasApplied(h.next.barrierIndex) {
+	if h.next.value != 0 && token == h.next.value && h.log.HasApplied(h.next.barrierIndex) {
 		h.addKnown(h.next)
 		h.next = guardedToken{}
 	}
@@ -115,9 +115,9 @@ func (t *tokenRegister) maybeSwap(batch *wire.ChangeBatch, accepted kv.Timestamp
 	}
 }
 
-// isHeldBy reports whether batch has the token, or is from the first release.
+// isHeldBy reports whether batch has the token.
 func (t *tokenRegister) isHeldBy(batch *wire.ChangeBatch) bool {
-	return batch.FencingToken == t.current || batch.NextFencingToken == t.current || batch.FencingToken == 0
+	return batch.FencingToken == t.current || batch.NextFencingToken == t.current
 }
 
 // updateAnnounced reports whether announced has changed.

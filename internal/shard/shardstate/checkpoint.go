@@ -8,7 +8,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
@@ -229,7 +228,7 @@ func (s *State) BeginCheckpoint(timestamp kv.Timestamp, retention Retention) (ch
 	// A mark from the replay after a restart can be below the checkpoint that it started from.
 	checkpoint = s.beginStoreCheckpoint(max(timestamp, s.store.CheckpointTimestamp()), metadata, retention)
 	s.wallTimes = slices.Delete(s.wallTimes, 0, max(s.findWallTimeIndex(timestamp)-1, 0))
-	s.persisted.outcomeChunks.add(checkpoint, marks, s.scratch.Version >= version.V2)
+	s.persisted.outcomeChunks.add(checkpoint, marks)
 	return checkpoint, newest.state.Position.Index
 }
 

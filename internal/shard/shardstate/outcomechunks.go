@@ -62,7 +62,7 @@ func (chunks *outcomeChunks) removeExpired(metadata []storage.Meta, gcThreshold 
 }
 
 // add makes checkpoint store the journals of marks.
-func (chunks *outcomeChunks) add(checkpoint *storage.Checkpoint, marks []*mark, isPacked bool) {
+func (chunks *outcomeChunks) add(checkpoint *storage.Checkpoint, marks []*mark) {
 	var journals [][]byte
 	for _, m := range marks {
 		if len(m.outcomes) > 0 {
@@ -73,12 +73,9 @@ func (chunks *outcomeChunks) add(checkpoint *storage.Checkpoint, marks []*mark, 
 		return
 	}
 	newest := marks[len(marks)-1]
-	key, encode := fmt.Sprintf("%s%016x", outcomesKeyPrefix, newest.state.Position.Index), slices.Concat[[]byte]
-	if isPacked {
-		key, encode = key+packedKeySuffix, packOutcomes
-	}
+	key := fmt.Sprintf("%s%016x%s", outcomesKeyPrefix, newest.state.Position.Index, packedKeySuffix)
 	*chunks = append(*chunks, outcomeChunk{key, newest.highestExpiry})
-	checkpoint.AddMeta(func() storage.Meta { return storage.Meta{Key: key, Value: encode(journals...)} })
+	checkpoint.AddMeta(func() storage.Meta { return storage.Meta{Key: key, Value: packOutcomes(journals...)} })
 }
 
 // packOutcomes encodes the epoch of each ID relative to the previous one. The counter of the commit

@@ -10,6 +10,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 )
@@ -77,7 +78,7 @@ func (s *testSite) requireAttached(remote remoteSite, expectedCut uint64) {
 
 // newPrimaryWithStandby returns a primary whose standby has confirmed the cut 10.
 func newPrimaryWithStandby(t *testing.T) (*testSite, remoteSite) {
-	s := newSite(t, config.Primary, 3)
+	s := newSiteAtVersion(t, config.Primary, 3, version.V3)
 	standby := s.newRemoteStandby("remote", 100, "old", 11)
 	s.sendHeartbeats(standby, 10)
 	s.requireAttached(standby, 10)

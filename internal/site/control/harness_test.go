@@ -10,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal/memlog"
@@ -54,6 +55,11 @@ type delivery struct {
 
 // newSite starts nodeCount nodes with role. The other site is the single node 100.
 func newSite(t *testing.T, role config.Role, nodeCount int) *testSite {
+	return newSiteAtVersion(t, role, nodeCount, 0)
+}
+
+// newSiteAtVersion gives deploymentVersion to the state and the binaries. Zero selects an upgrade that is not finalized.
+func newSiteAtVersion(t *testing.T, role config.Role, nodeCount int, deploymentVersion version.Deployment) *testSite {
 	deployment := &config.Config{
 		DeploymentID: "test", ShardCount: testShardCount, Nodes: []config.Node{{ID: 100, Site: "remote"}},
 		Sites: []config.Site{{Name: "local", Role: role, ReplicaCount: 3}, {Name: "remote", ReplicaCount: 1}},
@@ -64,6 +70,7 @@ func newSite(t *testing.T, role config.Role, nodeCount int) *testSite {
 		s.nodes = append(s.nodes, &testNode{id: id + 1, log: memlog.New()})
 	}
 	s.initial = NewInitialState(deployment, "local")
+	s.initial.DeploymentVersion = uint32(deploymentVersion)
 	// The harness has no standby that would end a new primary's wait.
 	s.initial.LimitState = wire.LimitState_LIMIT_ENFORCED
 	for _, n := range s.nodes {
@@ -80,7 +87,10 @@ func (s *testSite) restart(n *testNode) {
 	n.log.Crash()
 	n.env, n.inbox, n.received, n.isPaused = actortest.NewEnv(s.seed), nil, nil, false
 	var err error
-	if n.agent, err = NewAgent(n.env, n.log, Config{Self: n.id, InitialState: s.initial, ConfiguredNodes: s.configuredNodes, LagLimit: 10 * time.Second}); err != nil {
+	if n.agent, err = NewAgent(n.env, n.log, Config{
+		Self: n.id, InitialState: s.initial, ConfiguredNodes: s.configuredNodes, LagLimit: 10 * time.Second,
+		BinaryVersion: version.Deployment(s.initial.DeploymentVersion),
+	}); err != nil {
 		s.t.Fatal(err)
 	}
 }

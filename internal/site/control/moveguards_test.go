@@ -6,12 +6,13 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 )
 
 func TestRestoredShardMovesOnlyOnceChecked(t *testing.T) {
-	s := newSite(t, config.Primary, 4)
+	s := newSiteAtVersion(t, config.Primary, 4, version.Latest)
 	shard := slices.IndexFunc(s.initial.Shards, func(group *wire.Placement) bool { return slices.Contains(group.Nodes, 4) })
 	reportVoters := func() { s.reportVoters(func(shard int) []uint32 { return s.initial.Shards[shard].Nodes }) }
 	hasMoved := func() bool { return !slices.Contains(s.getLeader().agent.state.Shards[shard].Nodes, 4) }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 )
@@ -20,7 +21,7 @@ func (s *testSite) sendProcedureRequest(request *pb.ProcedureRequest) (result *p
 }
 
 func TestRepeatedRequestDoesNotUndoLaterProcedure(t *testing.T) {
-	s := newSite(t, config.Primary, 3)
+	s := newSiteAtVersion(t, config.Primary, 3, version.Latest)
 	s.advance(time.Second)
 	suspension := &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true, RequestId: 1}
 	require.Equal(t, pb.Procedure_SUCCEEDED, s.sendProcedureRequest(suspension).State)

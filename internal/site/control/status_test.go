@@ -8,12 +8,13 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 )
 
 func TestStatusAndPromotionAgreeOnTheCut(t *testing.T) {
-	s := newSite(t, config.Standby, 3)
+	s := newSiteAtVersion(t, config.Standby, 3, version.V3)
 	s.advance(time.Second)
 	for _, timestamp := range []uint64{0, 100} {
 		var result *pb.Procedure
@@ -64,7 +65,7 @@ func TestCanceledProcedureDoesNotStartWhenMajorityReturns(t *testing.T) {
 	for _, isCanceled := range []bool{false, true} {
 		// Without a delay, the survivor is still Raft's leader.
 		for _, delay := range []time.Duration{0, 2 * time.Second} {
-			s := newSite(t, config.Primary, 3)
+			s := newSiteAtVersion(t, config.Primary, 3, version.Latest)
 			survivor := s.getLeader()
 			s.drops = func(_, _ kv.NodeID) bool { return true }
 			for _, n := range s.nodes {

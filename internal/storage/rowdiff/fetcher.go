@@ -9,7 +9,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
@@ -36,8 +35,6 @@ type Transfer struct {
 	// Import is aborted by the Fetcher if the transfer fails.
 	Import *storage.Import
 	Pacer  *Pacer
-	// Version is the deployment's.
-	Version version.Deployment
 	// MayWait, if not nil, reports whether a silent source is still the best one. The transfer then outlasts an outage.
 	MayWait func() bool
 	// OnResponse is called for each accepted response.
@@ -165,11 +162,8 @@ func (f *Fetcher) sendRequest() {
 	}
 	f.transmissionCount++
 	request := f.newRequest(f.sequence)
-	if f.fillRequest(request); f.transfer.Version >= version.V2 {
-		request.Transmission, f.nextProbe = f.transmissionCount, now+timing.DiffRetransmitTimeout
-	} else {
-		f.nextProbe = now + timing.DiffRetransmitTimeout<<(f.transmissionCount-1)
-	}
+	f.fillRequest(request)
+	request.Transmission, f.nextProbe = f.transmissionCount, now+timing.DiffRetransmitTimeout
 	f.env.Send(f.transfer.Source, request)
 }
 
@@ -206,10 +200,8 @@ func (f *Fetcher) Tick() {
 	case isAwaitingResponse && f.isStalled(now):
 		f.finish(ErrStalled)
 	case now < f.nextProbe:
-	case f.transfer.Version >= version.V2:
+	default:
 		f.sendProbe()
-	case isAwaitingResponse:
-		f.sendRequest()
 	}
 }
 

@@ -49,7 +49,7 @@ func startLink(t *testing.T, bytesPerSecond, rowCount, valueBytes int) *testLink
 		l.sources = append(l.sources, NewSource(l.env, l.env.Go, &wire.Scratch{Version: version.Latest}))
 		l.fetchers = append(l.fetchers, StartFetcher(l.env, l.env.Go, Transfer{
 			Source: sourceNode, Request: &wire.DiffRequest{Shard: shard}, Import: openStore(t, 0, 0).NewImport(0),
-			Pacer: l.pacers[shard%2].GetCrossSite(), Version: version.Latest, MayWait: func() bool { return true },
+			Pacer: l.pacers[shard%2].GetCrossSite(), MayWait: func() bool { return true },
 			OnResponse: func(*wire.DiffResponse) {}, OnDone: func(err error) { l.results = append(l.results, err) },
 		}))
 	}

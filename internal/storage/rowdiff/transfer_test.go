@@ -77,7 +77,7 @@ func startTransferOfValues(t *testing.T, valueBytes int) *testTransfer {
 	x.source, x.importer = NewSource(x.env, x.env.Go, &wire.Scratch{Version: version.Latest}), x.targetStore.NewImport(0)
 	x.importer.ResponseBytes = 1000
 	x.fetcher = StartFetcher(x.env, x.env.Go, Transfer{
-		Source: sourceNode, Request: &wire.DiffRequest{}, Import: x.importer, Pacer: new(Pacers).GetCrossSite(), Version: version.Latest,
+		Source: sourceNode, Request: &wire.DiffRequest{}, Import: x.importer, Pacer: new(Pacers).GetCrossSite(),
 		OnResponse: func(*wire.DiffResponse) { x.responseCount++ },
 		OnDone:     func(err error) { x.results = append(x.results, err) },
 	})
@@ -136,16 +136,14 @@ func (x *testTransfer) requireResult(t *testing.T, duration time.Duration, expec
 func TestTransferSurvivesLostAndDuplicateMessages(t *testing.T) {
 	// The larger values need fragments.
 	for _, valueBytes := range []int{100, 2500} {
-		testLostAndDuplicateMessages(t, version.V1, valueBytes)
-		testLostAndDuplicateMessages(t, version.Latest, valueBytes)
+		testLostAndDuplicateMessages(t, valueBytes)
 	}
 }
 
-func testLostAndDuplicateMessages(t *testing.T, deployment version.Deployment, valueBytes int) {
+func testLostAndDuplicateMessages(t *testing.T, valueBytes int) {
 	for _, copyCounts := range [][]int{{1}, {2}, {0, 1, 1}, {1, 0, 2, 2, 1}} {
-		t.Run(fmt.Sprint(deployment, copyCounts, valueBytes), func(t *testing.T) {
+		t.Run(fmt.Sprint(copyCounts, valueBytes), func(t *testing.T) {
 			x, messageCount := startTransferOfValues(t, valueBytes), 0
-			x.fetcher.transfer.Version = deployment
 			x.countCopies = func() int {
 				messageCount++
 				return copyCounts[messageCount%len(copyCounts)]
