@@ -1,6 +1,6 @@
 # A link failure after a switchover's handover offer leaves no site that accepts writes
 
-**Found by** an independent tester (a model), on failover. The bug is open, and has no safe fix in the sites.
+**Found by** an independent tester (a model), on failover. Two sites have no safe fix. [A witness](../arbiter.md) accepts either the standby's claim or the primary's withdrawal.
 
 **Symptom.** The old primary stayed fenced, and the standby stayed a standby. `switchover` kept printing nothing after "waiting for the other site to take over", and `status` advised only for a lost standby.
 
@@ -14,4 +14,4 @@ and the new primary would refuse writes at its lag limit 8 s later. An operator 
 **What changed.** `switchover` and `status` name the commands. The offer follows the standby's confirmation of the last commit, so promoting the standby loses nothing.
 The promotion changes nothing if that site has taken over already, and `standby suspend` then lets it write without the link.
 
-**Tests.** The scenario `handover-link-failure` is the expected failure, and `handover-names-remedy` follows the advice.
+**Tests.** `TestWitnessDecidesHandoverWithoutLink` and the scenario `handover-link-failure`. Without a witness, `handover-names-remedy` follows the advice.

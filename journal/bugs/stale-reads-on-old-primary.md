@@ -29,12 +29,11 @@ New reads stop one lag limit into an outage of the whole standby or the link, un
 or of a standby node's start, delays writes by the rest. P4 across a promotion assumes monotonic clocks that keep running, at rates within 1%. `allow_stale_reads` restores the former behavior.
 Each standby node gets ten more messages a second.
 
-## What remains, and why
+## Under a lifted limit
 
 A primary whose limit is lifted, by an operator or by `auto_suspend_delay`, must serve while its standby is dead. Take run A, in which the standby stops at time t, and run B, in which the link is cut at t and the standby is promoted.
 The primary receives the same messages in both, so it answers in B whatever it answers in A, reads and writes alike. The standby cannot wait that out, because the answers never end.
-Only a third site could tell A from B. With `auto_suspend_delay` the lease still holds until the limit is lifted, and a primary that hears of the promotion fences itself.
-`TestIsolatedPrimaryWithLiftedLimitServesNoStaleRead` and the scenario `auto-suspension-leaves-two-primaries` are expected failures.
+Only a third voter can tell A from B, so from version 4 [the witness](../arbiter.md) grants leases under a lifted limit, and without one such a promotion is refused (`TestIsolatedPrimaryWithLiftedLimitServesNoStaleRead`).
 
 The lease binds only the attached standby. A site that `standby attach` has replaced, and that an operator promotes anyway, is a third site to the primary.
 

@@ -32,5 +32,7 @@ A standby with such a gap during the primary's silence reports an open end, and 
 
 **Found on the way.** Each notice changes the primary's state. A rolled-back control majority whose nodes had learned such a state could change nothing, not even suspend (`TestLostHistory`). It now adopts a state that differs only in that.
 
-**Tests.** `sim/losswindow_test.go`, in which `TestLossWindowCoversCommitsAfterOverride` is the expected failure. The scenarios `suspension-outside-loss-window`, `suspend-without-standby-answer` and `suspend-on-replaced-primary`.
+**From version 4,** [the arbiter record](../arbiter.md) replaces the announcement. The override is ignored while a witness answers. Without one it states that the other site is stopped, which run B contradicts.
+
+**Tests.** `sim/losswindow_test.go`. The scenarios `suspension-outside-loss-window`, `suspend-without-standby-answer` and `suspend-on-replaced-primary`.
 The acceptance test and the simulator check the window as it was reported.

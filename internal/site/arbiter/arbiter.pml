@@ -103,7 +103,7 @@ inline adopt(newer) {
 	if
 	:: newer > own ->
 		if
-		:: IS_CLAIMING(self) && PRIMARY(newer) == self ->
+		:: IS_CLAIMING(self) && PRIMARY(newer) == self && TERM(newer) >= TERM(proposal[self]) ->
 			claim_term[self] = TERM(newer);
 			automatic_term = (role[self] == AUTOMATIC_CLAIM -> TERM(newer) : automatic_term);
 			is_handover_accepted = is_handover_accepted || role[self] == HANDOVER_CLAIM;

@@ -13,6 +13,51 @@ type mutant struct {
 
 var mutants = []mutant{
 	{
+		name: "A1 a site lifts its limit on its own vote", test: "TestAutoSuspensionNeedsVoteOfWitness",
+		original:    `case t.isAuthorized(recordLiftedLimit):`,
+		replacement: `case t.getProposal() != nil:`,
+	},
+	{
+		name: "A1 a site takes over without a second vote", test: "TestPromotionThroughWitnessWritesWithinFourSeconds",
+		original:    `&& !t.getRecord().HasEnrolledWitness() && isLimitEnforced`,
+		replacement: `&& isLimitEnforced`,
+	},
+	{
+		name: "A1 a standby replaces a primary that needs no lease", test: "TestPromotionWithoutWitnessNeedsOverrideUnlessPrimaryNeedsLease",
+		original:    `&& isLimitEnforced &&`,
+		replacement: `&& (isLimitEnforced || t.Cut > 0) &&`,
+	},
+	{
+		name: "A1 a standby takes a withdrawn handover", test: "TestStandbyTakesNoWithdrawnHandover",
+		original:    `&& fence.Id != t.getRecord().GetCancelledHandover() && !t.isRemoteSummaryOutdated()`,
+		replacement: ``,
+	},
+	{
+		name: "A2 a restarted witness trusts its disk", test: "TestRestartedWitnessEnablesNoSecondPrimary",
+		original:    `a.record.GetWitnessSession() == a.session`,
+		replacement: `a.record.HasEnrolledWitness()`,
+	},
+	{
+		name: "A3 a lifted limit needs no lease", test: "TestIsolatedPrimaryWithLiftedLimitServesNoStaleRead",
+		original:    `g.site.RequiresReadLease() || g.site.GetArbiterRecord() != nil`,
+		replacement: `g.site.RequiresReadLease()`,
+	},
+	{
+		name: "A3 a promotion ignores the witness's grants", test: "TestPromotionWaitsForLeaseOfWitness",
+		original:    `min(t.LeaseGrantAge, time.Duration(witness.ReplacedGrantAgeMs)*time.Millisecond)`,
+		replacement: `time.Hour`,
+	},
+	{
+		name: "A3 a gateway keeps a long lease after an enrollment", test: "TestGatewayThatMissedEnrollmentKeepsNoLongLease",
+		original:    `|| leader.HasShortLease && !f.site.HasShortLease()`,
+		replacement: ``,
+	},
+	{
+		name: "A4 a waived lease survives a restart of the site", test: "TestRestartedPrimaryWithLiftedLimitAwaitsArbiter",
+		original:    `slices.Contains(site.ContinuousProcessIds, node.ProcessId)`,
+		replacement: `node != nil`,
+	},
+	{
 		name: "P4 a promoted site writes before the read lease has expired", test: "TestCutOffPrimaryServesNoStaleRead",
 		original:    `t.beginLeaseWait(leaseWait)`,
 		replacement: `t.beginLeaseWait(leaseWait / 2)`,

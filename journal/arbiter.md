@@ -1,0 +1,61 @@
+# One arbiter record
+
+## The problem
+
+Three known issues had one cause: a site acted alone on what it knew. An override or `auto_suspend_delay` lifted the lag limit
+while the other site was promoted, and a primary with a lifted limit needed no lease, so no promotion could wait it out.
+Announcements made the loss window honest afterwards, but prevented nothing.
+
+Two sites cannot fix that. A site receives the same messages whether the other one is dead, or cut off and serving. It takes a third
+voter, or an operator's statement.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A compare-and-swap register in the third location only | Its loss would block every suspension and promotion, and an old copy of it permits two primaries. |
+| Raft or Paxos among the three | Ballots and a second round trip serve many proposers. Here there are two, and each is itself a replicated voter. |
+| The highest term wins, without a comparison | A refused promotion would still depose the primary later, and nothing decides a handover. |
+| **One vote per site and generation, and the first other acceptance decides** | Chosen. The sites' summaries already carry replicated state, so only the witness needs new messages. |
+
+For the witness's disk:
+
+| Option | Result |
+|---|---|
+| An instance ID on the disk | It detects an empty disk and not an old one. `BROKEN_WITNESS_TRUSTS_DISK` shows two primaries. |
+| A started witness abstains until both sites have contacted it | A vote of its previous process can still be in flight. |
+| **The record names the witness's process** | Chosen. A restart, a replacement and an addition are one step, and the disk only speeds up refusals. |
+
+**The price:** a witness that restarts while a site is down needs the override. No protocol avoids that. In run A the standby is dead and the witness
+reboots. In run B the primary is cut off, the standby and the witness decide a promotion, and the witness returns with its earlier disk.
+The primary and the witness have the same disks and messages in both, so they must wait in A too.
+
+For a lifted limit without a witness, the gateways could have stayed exempt from the lease. Instead the control leader grants it to itself, which
+leaves one check in the gateways. It does so only while a process from before the last decision or grant runs. The leadership's continuity was the first guess,
+but two elections in a row would then have stopped a healthy site.
+
+Grants are not numbered to detect a primary that resumes from memory. Reordered requests would fence healthy ones, and the lease bounds that case.
+
+## What the model found
+
+`internal/site/arbiter/arbiter.pml` also has automatic failover, which no code has yet. Each of these designs looked right, and spin refuted it.
+
+| Wrong guess | Counterexample | Rule |
+|---|---|---|
+| A lease request needs only the record. | The standby accepts the witness's removal and is promoted alone. That witness still grants. | The request has the proposal, and the witness grants only if it has accepted it. |
+| The override may drop a witness that answers and is not enrolled. | The standby had voted for its enrollment before it stopped. | The override then only enrolls it. |
+| The override may enroll it and decide in one step. | The witness accepts the standby's claim for the same generation. | The witness votes on the change itself. |
+| The standby can always yield, because nobody has acted on its claim. | It yields to the witness's removal. The primary learns the claim from that witness and builds on it. | Only the other site votes on a change of the witness, and that proposal yields. |
+| An unlifted record suffices for automatic failover. | The primary used the override while the standby was down. | The standby must have run since their last contact, and abandons its claim at a restart. |
+
+The simulator found one more: feeds took a lease as proof that no other primary exists, which a self-granted one is not.
+
+The model has no clocks, treats a site as one process, and reverts no site's disks. The simulator and the checks of started nodes cover those.
+
+## Cost
+
+Nothing is added to a commit. A suspension takes one round trip, as before. With a witness a switchover takes one more, and a promotion waits at most 3.025 s for the lease.
+A 2 s lease would leave little room for a control election and a slow epoch fetch, and 3 s too little for a first write within 4 s.
+
+Notices stay, because they tell a standby whether it may decide alone. So does the command's relay of a vote, without which a standby of two machines
+would need the override for each reboot. Announcements remain only for deployment version 3.
