@@ -175,6 +175,8 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	t := &transition{Observation: observation, state: state}
 	t.recordRemote()
 	t.advanceVersion()
+	t.advanceContinuation()
+	t.advanceOtherSiteDetached()
 	t.advanceArbitration()
 	t.advanceSuspension()
 	t.recordDrainedFence()
@@ -227,6 +229,9 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 	if t.isRunning(request.Kind) && (len(request.Nodes) == 0 || !t.getRole().IsPrimary()) {
 		return nil, state.SiteProcedure, nil
 	}
+	if err := t.requireNoSecondWriter(request.Kind); err != nil {
+		return nil, nil, err
+	}
 	if err := t.requireAttachment(request.Kind); err != nil {
 		return nil, nil, err
 	}
@@ -255,6 +260,8 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 		start = t.addWitness
 	case pb.ProcedureKind_REMOVE_WITNESS:
 		start = t.removeWitness
+	case pb.ProcedureKind_RECORD_OTHER_SITE_DETACHED:
+		start = t.recordOtherSiteDetached
 	case pb.ProcedureKind_DISCARD_COMMIT_ARCHIVE:
 		start = t.discardCommitArchive
 	default:

@@ -31,7 +31,6 @@ func (t *transition) advanceVersion() {
 		target = max(target, version.Oldest)
 	}
 	t.raiseVersion(min(target, t.Nodes.LowestVersion))
-	t.advanceContinuation()
 }
 
 // finalizeUpgrade works in every role, because a site that has lost the other one may need the new version to continue.
