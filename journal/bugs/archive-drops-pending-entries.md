@@ -11,7 +11,8 @@ since its last checkpoint. An export whose archive had no gap read no rows. An e
 
 **Cost.** Such an export reads the lists of changed keys, and takes at least one more page. Entries whose batches are still at their source are merged twice.
 
-**What remains.** If an entry was merged, applied and purged above the fork, the base has no row of it, and the archive omits the apply. Archiving merges or applies would let reconciliation fill the archive,
-which [was rejected](lifted-limit-exports-rows.md). Exporting the rows that applies wrote would duplicate every entry that is pending again, because a shard cannot see whether another has purged the entry. Neither was tried again.
+**Second fix.** An entry that was merged, applied and purged above the fork had no row, and the archive omitted all three commits. It now keeps merges and purges, as an export from the log does.
+Merges alone would have revived the values of a dismissed and purged entry. The cost is the one that [had ruled this out](lifted-limit-exports-rows.md): a rejoin adds the
+old primary's lost commits to the new one's archive, beyond its limit, until the standby has caught up.
 
-**Tests.** `shard`: `TestForkBelowCheckpointExportsMergedEntries`, and the expected failure `TestArchiveExportsAppliedAndPurgedEntry`. Scenario `archive-drops-pending-entries`.
+**Tests.** `shard`: `TestForkBelowCheckpointExportsMergedEntries` and `TestArchiveExportsAppliedAndPurgedEntry`. Scenarios `archive-drops-pending-entries` and `full-archive-blocks-rejoin`.

@@ -10,4 +10,11 @@
 
 **Cost.** At most ten more records per second in a stalled log, and only beside votes.
 
-**Tests.** `shard`: `TestCommitAtTheEndOfAStallHasItsOwnTime`.
+**Late times.** A tester later saw a time that was 2.9 s late after a recovery. Comparing each entry's time with its acknowledgment in the simulator repeated that, by 5.2 s, in
+`TestRecoveryKeepsTransactionsWhole`. A standby saved its unapplied change batches with their own time, which is that of the first close record after the outage. A fork now adds samples
+that date each commit as the primary does. Packing those batches anew was rejected, because replicas of two releases must form the same batches.
+
+**What remains.** The same comparison showed times that were early by 0.2 to 0.6 s, for commits during a sequencer's failover: the leader has no newer epoch to close.
+Closing its own last vote would date them, but would advance the resolved timestamp without the sequencer, for an advisory value. That was not tried, and the manual states the error.
+
+**Tests.** `sim`: `checkEntryTime`, in every run. `shardstate`: `TestLostBatchOfStandbyDatesCommitBeforeOutage`. `shard`: `TestCommitAtTheEndOfAStallHasItsOwnTime`.

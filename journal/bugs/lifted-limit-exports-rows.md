@@ -15,7 +15,7 @@ A node's archive may take half of its spare space. The control leader then makes
 - *The change history alone.* It is a replay of the shared log. A rebuilt or moved replica has no log, one shard's entries pin the segments of all, and it took 978 bytes per commit where the archive takes 310. It serves as the fallback.
 - *Rows under a system key.* Replicas checkpoint at different timestamps, so their digests would differ, refills would ship the archive, and compactions would rewrite it.
 - *Ordinary metadata.* A base loads all of it at startup and for each row diff.
-- *Archiving the reconciliation log's own commits.* Merging one site's archive would fill the other's. A merged batch stays at its source until the standby has confirmed the merge, so only dismissals are kept.
+- *Archiving the reconciliation log's own commits.* Merging one site's archive would fill the other's. A merged batch stays at its source until the standby has confirmed the merge, so only dismissals were kept. That lost [purged entries](archive-drops-pending-entries.md), and merges are archived now.
 - *Starting the archive at the standby's first copy.* All shards of a copy start at about the same time, so it would be as large, and a replaced standby can still be promoted.
 
 **Cost.** Deployment version 3, and disk space while the standby is behind: [310 bytes per `freight` commit and replica](../../docs/operate/sizing.md#the-commit-archive).

@@ -128,6 +128,7 @@ func (s *simulation) checkExportedMutations(t *transaction, entry *pb.LostTransa
 			s.fail("P8 export", "the request {%v} of transaction %v contradicts conditional in its entry {%v}", t.request, t.id, entry)
 		}
 	}
+	s.checkEntryTime(t, entry)
 	if entry.ReadsOnlyWrittenKeys && readsUnwrittenKey(t.request) {
 		s.fail("P8 export", "the request {%v} of transaction %v contradicts reads_only_written_keys in its entry {%v}", t.request, t.id, entry)
 	}

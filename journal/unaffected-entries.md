@@ -1,0 +1,50 @@
+# Applying only unaffected entries
+
+## Problem
+
+A failover lost `if-value account/1 500; add account/1 -500`, its client repeated it, and `reconcile apply --all` left the balance
+at -500. The command asked only whether an entry would undo a client's write, and an `Add` never does.
+
+The question is now whether the entry's keys are exactly as its transaction saw them. Asking it showed four more ways to fail:
+
+| Case | Detection |
+|---|---|
+| A repeat writes another invoice key, and shares only a counter or a deleted order | Any changed key skips the entry, whatever the mutation |
+| The condition was on a key that the transaction does not write | The commit records whether it had such a read |
+| A debit has read a lost credit, which the operator dismisses, or which is not merged yet | The pass remembers the keys of entries that were dismissed after the later one's fork |
+| A second failover loses the repeat too, so no client's write is left | Likewise for applied entries of another timeline |
+
+A repeat that shares no key with the original is a different transaction to the store. Nothing can detect it.
+
+## Recording reads
+
+| Option | Verdict |
+|---|---|
+| Skip every conditional entry | Safe, but skips every read-modify-write. Entries from before version 4 get this |
+| Store the read keys and ranges in each commit | Exact, but every commit would carry them through the log and across the link. Not built |
+| One more value of the existing byte: all reads were on written keys | Chosen. No byte is added. Two reads among three writes take 170 ns instead of 9 ns at the leader, without an allocation, on a loaded machine |
+
+## Remembering settled entries
+
+A dismissal could write a receipt per key, as an apply does. But earlier releases' dismissals have none, and neither has one that
+a rejoin merges. The version of the entry's mark exists in every case, so the pass uses that. A purged entry counts as writing every key.
+
+`--all --overwrite` still overwrites with entries that have no `Add`, condition or read. Writing those twice changes nothing,
+and entries from a backup, whose keys all count as changed, need it.
+
+## A million IDs
+
+Each request of 10,000 IDs scanned the whole log at least twice. A longer list now takes the one pass of `--all`.
+While entries can still be merged, requests still scan the pages before theirs.
+
+One run each: 1,000,000 entries of two keys, IDs in random order, two nodes and the command on four cores, at a load average near 50.
+
+| Command | Time | The command's peak memory |
+|---|---|---|
+| `apply --all --dry-run`, naming 500,000 entries | 50 s | 223 MiB |
+| `apply --dry-run --ids-from`, transaction IDs | 83 s | 206 MiB |
+| `apply --dry-run --ids-from`, the export | 70 s | 160 MiB |
+| `apply --ids-from`, entry IDs | 227 s | 179 MiB |
+| `show` of one transaction | 0.9 s | 48 MiB |
+
+The lookup scans the log. An index by transaction ID would add a row to every merge, backup and purge, to save that second.
