@@ -1428,8 +1428,10 @@ type ReformGroupsRequest struct {
 	RequestId uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// As in ProcedureRequest. A primary needs it if no arbiter can revoke the lease of the silent nodes.
 	AllowUnreportedLoss bool `protobuf:"varint,5,opt,name=allow_unreported_loss,json=allowUnreportedLoss,proto3" json:"allow_unreported_loss,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A standby re-forms only its control group. The REMOVE_NODES request that follows re-forms each shard once it has the cut.
+	PrecedesRemoval bool `protobuf:"varint,10,opt,name=precedes_removal,json=precedesRemoval,proto3" json:"precedes_removal,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReformGroupsRequest) Reset() {
@@ -1486,6 +1488,13 @@ func (x *ReformGroupsRequest) GetRequestId() uint64 {
 func (x *ReformGroupsRequest) GetAllowUnreportedLoss() bool {
 	if x != nil {
 		return x.AllowUnreportedLoss
+	}
+	return false
+}
+
+func (x *ReformGroupsRequest) GetPrecedesRemoval() bool {
+	if x != nil {
+		return x.PrecedesRemoval
 	}
 	return false
 }
@@ -1950,14 +1959,16 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x04R\x0ebytesPerSecond\x12'\n" +
 	"\x0fremaining_bytes\x18\x05 \x01(\x04R\x0eremainingBytes\x12!\n" +
-	"\fremaining_ms\x18\x06 \x01(\x04R\vremainingMs\"\xa6\x01\n" +
+	"\fremaining_ms\x18\x06 \x01(\x04R\vremainingMs\"\xd1\x01\n" +
 	"\x13ReformGroupsRequest\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x01 \x03(\rR\tlostNodes\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\x122\n" +
-	"\x15allow_unreported_loss\x18\x05 \x01(\bR\x13allowUnreportedLossJ\x04\b\x03\x10\x04\"\xd0\x01\n" +
+	"\x15allow_unreported_loss\x18\x05 \x01(\bR\x13allowUnreportedLoss\x12)\n" +
+	"\x10precedes_removal\x18\n" +
+	" \x01(\bR\x0fprecedesRemovalJ\x04\b\x03\x10\x04\"\xd0\x01\n" +
 	"\x14ReformGroupsResponse\x12'\n" +
 	"\x0fminority_shards\x18\x01 \x03(\rR\x0eminorityShards\x12)\n" +
 	"\x10destroyed_shards\x18\x02 \x03(\rR\x0fdestroyedShards\x12#\n" +

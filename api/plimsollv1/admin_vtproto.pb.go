@@ -406,6 +406,7 @@ func (m *ReformGroupsRequest) CloneVT() *ReformGroupsRequest {
 	r.DryRun = m.DryRun
 	r.RequestId = m.RequestId
 	r.AllowUnreportedLoss = m.AllowUnreportedLoss
+	r.PrecedesRemoval = m.PrecedesRemoval
 	if rhs := m.LostNodes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1927,6 +1928,16 @@ func (m *ReformGroupsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PrecedesRemoval {
+		i--
+		if m.PrecedesRemoval {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.AllowUnreportedLoss {
 		i--
 		if m.AllowUnreportedLoss {
@@ -2809,6 +2820,9 @@ func (m *ReformGroupsRequest) SizeVT() (n int) {
 		n += 9
 	}
 	if m.AllowUnreportedLoss {
+		n += 2
+	}
+	if m.PrecedesRemoval {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6669,6 +6683,26 @@ func (m *ReformGroupsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowUnreportedLoss = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrecedesRemoval", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrecedesRemoval = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11231,6 +11265,26 @@ func (m *ReformGroupsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowUnreportedLoss = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrecedesRemoval", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrecedesRemoval = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

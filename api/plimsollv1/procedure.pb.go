@@ -334,7 +334,7 @@ type ProcedureRequest struct {
 	// Run the checks and describe the effect, but change nothing.
 	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// PROMOTE requires it. For SWITCHOVER it accepts a standby with fewer replicas.
-	// For REMOVE_NODES it gives up the lost commits that dead nodes have not exported.
+	// For REMOVE_NODES it gives up the commits of which dead nodes may hold the last copy.
 	Force bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	// For ATTACH_STANDBY and ADD_NODES. REMOVE_NODES uses only the IDs, and so does
 	// REJOIN, for the nodes whose disks are lost, and SUSPEND_STANDBY, for those that will restart.
@@ -346,6 +346,8 @@ type ProcedureRequest struct {
 	ProcedureId uint64 `protobuf:"varint,7,opt,name=procedure_id,json=procedureId,proto3" json:"procedure_id,omitempty"`
 	// For REMOVE_NODES: those of nodes that have answered the caller. Their disks are not given up, even if their peers cannot reach them.
 	RunningNodes []uint32 `protobuf:"varint,8,rep,packed,name=running_nodes,json=runningNodes,proto3" json:"running_nodes,omitempty"`
+	// For REMOVE_NODES on a standby: the primary reports that all lost commits are in the reconciliation log.
+	HasExportedLostCommits bool `protobuf:"varint,12,opt,name=has_exported_lost_commits,json=hasExportedLostCommits,proto3" json:"has_exported_lost_commits,omitempty"`
 	// For PROMOTE: accept writes at once, even with fewer replicas than the old primary. It also ends the wait of an earlier promotion.
 	AllowFewerReplicas bool `protobuf:"varint,20,opt,name=allow_fewer_replicas,json=allowFewerReplicas,proto3" json:"allow_fewer_replicas,omitempty"`
 	// For SUSPEND_STANDBY and PROMOTE: the other site and the witness are stopped unless they answer, and that site has neither
@@ -445,6 +447,13 @@ func (x *ProcedureRequest) GetRunningNodes() []uint32 {
 		return x.RunningNodes
 	}
 	return nil
+}
+
+func (x *ProcedureRequest) GetHasExportedLostCommits() bool {
+	if x != nil {
+		return x.HasExportedLostCommits
+	}
+	return false
 }
 
 func (x *ProcedureRequest) GetAllowFewerReplicas() bool {
@@ -748,7 +757,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x125\n" +
 	"\x17cross_site_peer_address\x18\x04 \x01(\tR\x14crossSitePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12%\n" +
-	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xc7\x04\n" +
+	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\x82\x05\n" +
 	"\x10ProcedureRequest\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -758,7 +767,8 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\v2\x1c.plimsoll.v1.NodeDescriptionR\x05nodes\x12#\n" +
 	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\x12!\n" +
 	"\fprocedure_id\x18\a \x01(\x04R\vprocedureId\x12#\n" +
-	"\rrunning_nodes\x18\b \x03(\rR\frunningNodes\x120\n" +
+	"\rrunning_nodes\x18\b \x03(\rR\frunningNodes\x129\n" +
+	"\x19has_exported_lost_commits\x18\f \x01(\bR\x16hasExportedLostCommits\x120\n" +
 	"\x14allow_fewer_replicas\x18\x14 \x01(\bR\x12allowFewerReplicas\x122\n" +
 	"\x15allow_unreported_loss\x18F \x01(\bR\x13allowUnreportedLoss\x128\n" +
 	"\x18recorded_announcement_id\x18G \x01(\x06R\x16recordedAnnouncementId\x12<\n" +

@@ -54,6 +54,7 @@ func (m *ProcedureRequest) CloneVT() *ProcedureRequest {
 	r.Force = m.Force
 	r.ReplicaCount = m.ReplicaCount
 	r.ProcedureId = m.ProcedureId
+	r.HasExportedLostCommits = m.HasExportedLostCommits
 	r.AllowFewerReplicas = m.AllowFewerReplicas
 	r.AllowUnreportedLoss = m.AllowUnreportedLoss
 	r.RecordedAnnouncementId = m.RecordedAnnouncementId
@@ -296,6 +297,16 @@ func (m *ProcedureRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.HasExportedLostCommits {
+		i--
+		if m.HasExportedLostCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.RunningNodes) > 0 {
 		var pksize2 int
@@ -672,6 +683,9 @@ func (m *ProcedureRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HasExportedLostCommits {
+		n += 2
 	}
 	if m.AllowFewerReplicas {
 		n += 3
@@ -1255,6 +1269,26 @@ func (m *ProcedureRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RunningNodes", wireType)
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExportedLostCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExportedLostCommits = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AllowFewerReplicas", wireType)
@@ -2426,6 +2460,26 @@ func (m *ProcedureRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RunningNodes", wireType)
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasExportedLostCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasExportedLostCommits = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AllowFewerReplicas", wireType)

@@ -12,6 +12,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -41,6 +42,8 @@ type importer struct {
 	// catchUp is set while a diff is fetched.
 	catchUp *catchUp
 	repair  repairState
+	// replacement is set while the replica needs the rows at the cut in order to re-form its group.
+	replacement *changestream.Receiver
 }
 
 // catchUp is a row diff into the replica's base. No checkpoint runs meanwhile.
@@ -91,7 +94,9 @@ func (i *importer) maybeStartCatchUp(role leadership, fetchCount int) {
 	if i.catchUp != nil || i.env.Now() < i.repair.nextAttempt || fetchCount >= maxFetchCount {
 		return
 	}
-	if source, found := i.findPeerSource(role.leader != nil); found {
+	if i.replacement != nil {
+		i.maybeStartReplacementRefill()
+	} else if source, found := i.findPeerSource(role.leader != nil); found {
 		if i.store.CheckpointTimestamp() == 0 && fetchCount >= maxFullCopyCount {
 			return
 		}

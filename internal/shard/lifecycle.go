@@ -263,7 +263,11 @@ func (s *replicaSet) recoverLostQuorums() {
 	for _, r := range s.running {
 		// The reopened replica resumes a retained refill.
 		hasDiff := r.imports.catchUp != nil && !r.imports.catchUp.hasRetainedRefill()
-		if hasDiff && !r.imports.catchUp.isInstallingRefill() || !r.raft.ShouldRecoverQuorum(isStandby) {
+		isReplacing := r.imports.isReplacingRemovedNode()
+		mayRecover := !hasDiff || r.imports.catchUp.isInstallingRefill()
+		hasLostQuorum := (mayRecover || r.imports.replacement != nil) && r.raft.ShouldRecoverQuorum(isStandby)
+		r.imports.setAwaitsReplacementRefill(hasLostQuorum && isReplacing && !r.imports.hasSiteCut())
+		if !mayRecover || !hasLostQuorum || r.imports.replacement != nil {
 			continue
 		}
 		if hasDiff {
@@ -273,7 +277,9 @@ func (s *replicaSet) recoverLostQuorums() {
 		}
 		var entry shardstate.EntryBuilder
 		if isStandby {
-			if mode := r.state.Mode(); !s.host.IsRecoveryOrdered() || !mode.Role.IsStandby() || mode.Timeline != s.site.Mode.Timeline {
+			mode := r.state.Mode()
+			keepsRows := isReplacing || s.host.IsRecoveryOrdered() && mode.Role.IsStandby() && mode.Timeline == s.site.Mode.Timeline
+			if !keepsRows {
 				// The base stays stale, and so serves nothing, should the site have been promoted meanwhile.
 				entry.AddRefill(0)
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
@@ -16,8 +17,10 @@ import (
 // its followers copy the result from it, so the rows cross the link once.
 type refill struct {
 	// leader has fetched the diff, or has proposed its record. It is nil after a restart.
-	leader   *standbyLeader
-	timeline uint64
+	leader *standbyLeader
+	// replacement has fetched the diff in place of a leader, or is nil.
+	replacement *changestream.Receiver
+	timeline    uint64
 	// timestamp is that of the site's round of refills, or zero if there is no cut to preserve.
 	timestamp kv.Timestamp
 	// rowsTimestamp is that of the fetched rows, or zero until it is known. It is later if the primary has no pin at timestamp.
@@ -124,7 +127,11 @@ func (i *importer) startRefill(l *standbyLeader) {
 		return
 	}
 	c.refill.timestamp = max(c.refill.timestamp, l.lostRowsBarrier)
-	i.startCatchUp(c, l.receiver.GetSource(), func(err error) {
+	i.fetchRefill(c, l.receiver.GetSource())
+}
+
+func (i *importer) fetchRefill(c *catchUp, source kv.NodeID) {
+	i.startCatchUp(c, source, func(err error) {
 		if err != nil {
 			i.cancelCatchUp(err)
 			return
@@ -135,6 +142,9 @@ func (i *importer) startRefill(l *standbyLeader) {
 
 // isSource reports whether the refill is still needed, and the change stream still comes from node.
 func (refill *refill) isSource(node kv.NodeID) bool {
+	if refill.replacement != nil {
+		return refill.replacement.GetSource() == node
+	}
 	l := refill.leader
 	return l.isCurrent() && l.needsRefill() && l.mode.Timeline == refill.timeline && l.receiver.GetSource() == node
 }
@@ -157,6 +167,12 @@ func (l *standbyLeader) describeRefill(report *wire.ShardReport, c *catchUp) {
 // tickRefill takes the replica's current leader, or nil.
 func (i *importer) tickRefill(c *catchUp, current *standbyLeader) {
 	switch l, rows := c.refill.leader, c.refill.lostRows; {
+	case c.refill.replacement != nil && !c.refill.isRetained:
+		if c.refill.replacement != i.replacement {
+			c.fetcher.MaybeCancel(errRefillObsolete)
+		}
+	case c.refill.isRetained && i.replacement != nil:
+		// No record commits before the group is re-formed.
 	case c.refill.isRetained:
 		i.tickRetainedRefill(c, current)
 	case rows != nil:

@@ -146,6 +146,11 @@ func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 	case *wire.StreamAck:
 		r.receiveStreamAck(from, request)
 		return true
+	case *wire.ChangeBatch:
+		if r.imports.replacement != nil {
+			r.imports.replacement.Accept(from, request)
+			return true
+		}
 	case *wire.DivergedExport:
 		if r.spoolDivergedExport(from, request) {
 			return true

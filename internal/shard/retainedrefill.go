@@ -19,7 +19,7 @@ var errRefillObsolete = errors.New("the shard no longer needs the staged rows")
 // stageRefill is called once the fetch is complete. A stale shard has no cut to preserve.
 func (i *importer) stageRefill(c *catchUp) {
 	c.refill.rowsTimestamp, c.refill.outcomes = c.target.Timestamp(), shardstate.DecodeRefillOutcomes(c.target.Meta())
-	if i.state.IsStale() {
+	if i.state.IsStale() && c.refill.replacement == nil {
 		c.refill.phase = refillStaged
 		return
 	}

@@ -211,7 +211,9 @@ func (w *Worker) Tick() {
 	w.host.Tick()
 	for _, r := range w.replicas.running {
 		r.forwardStrayDecisions()
-		if r.leader != nil {
+		if r.imports.replacement != nil {
+			r.imports.tickReplacement()
+		} else if r.leader != nil {
 			r.tickAsLeader()
 		}
 	}

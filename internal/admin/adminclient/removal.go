@@ -107,7 +107,7 @@ func RecoverQuorums(ctx context.Context, config client.Config, order *plimsollv1
 // PrepareRemoval precedes a REMOVE_NODES request to site. If that names dead nodes without which the standby cannot follow,
 // it lifts the lag limit until they are gone, waits for those that are only restarting, and recovers the standby's
 // control group without the others. report gets each step. It changes nothing if site would refuse the request.
-// It sets request.RunningNodes, and may set request.Force.
+// It sets request.RunningNodes, and may set request.HasExportedLostCommits.
 func PrepareRemoval(ctx context.Context, config client.Config, site string, request *plimsollv1.ProcedureRequest, report func(step string)) error {
 	// A node that is not asked would count as silent.
 	config = AddMissingNodes(ctx, config)
@@ -135,9 +135,7 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 	if index < 0 {
 		return fmt.Errorf("nodes %v may hold the only copy of some shards, and no primary that could refill them has replied", silentNodes)
 	}
-	// checkUnexportedCommits can set request.Force, which must not waive checkRefillSource.
-	isForced := request.Force
-	if !isForced && !canRefillStandby(replies[index].Status) {
+	if !request.Force && !canRefillStandby(replies[index].Status) {
 		if err := checkRefillSource(ctx, config, replies[index].Status, silentNodes); err != nil {
 			return err
 		}
@@ -165,13 +163,14 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 			return nil
 		}
 	}
-	if !isForced {
+	if !request.Force {
 		// The primary can have failed during the wait.
 		if err := checkRefillSource(ctx, config, replies[index].Status, silentNodes); err != nil {
 			return err
 		}
 	}
-	return RecoverQuorums(ctx, config, &plimsollv1.ReformGroupsRequest{LostNodes: silentNodes}, func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
+	return RecoverQuorums(ctx, config, &plimsollv1.ReformGroupsRequest{LostNodes: silentNodes, PrecedesRemoval: !request.Force},
+		func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
 }
 
 // checkRefillSource returns an error unless the site of primary can refill the standby's shards on silentNodes, and is still on the same timeline.
@@ -210,7 +209,7 @@ func checkRemovalRequest(replies []Reply, site string, request *plimsollv1.Proce
 }
 
 // checkUnexportedCommits returns the refusal that request would get from the standby of primary for giving up lost commits.
-// It sets request.Force if primary knows that there are none, because a new control leader of the standby would not.
+// It sets request.HasExportedLostCommits if primary knows that there are none, because a new control leader of the standby would not.
 func checkUnexportedCommits(ctx context.Context, config client.Config, primary *plimsollv1.SiteStatus, request *plimsollv1.ProcedureRequest) error {
 	if request.Force || acceptIfAllExported(primary, request) {
 		return nil
@@ -236,13 +235,13 @@ func newUnexportedCommitsError(site string) error {
 		"start them and repeat the command, or pass --force to give those commits up", site)
 }
 
-// acceptIfAllExported reports whether primary knows of no unexported commit, and sets request.Force if it would know of any.
+// acceptIfAllExported reports whether primary knows of no unexported commit, and tells request so if it would know of any.
 func acceptIfAllExported(primary *plimsollv1.SiteStatus, request *plimsollv1.ProcedureRequest) bool {
 	if primary.LostBatchCount > 0 || primary.UnreportedShardCount > 0 {
 		return false
 	}
 	// A primary that has not heard of the rejoin counts none either. A visible cut shows that it has, because each timeline starts without one.
-	request.Force = primary.Available && primary.GetStandby().GetVisibleCut() != 0
+	request.HasExportedLostCommits = primary.Available && primary.GetStandby().GetVisibleCut() != 0
 	return true
 }
 

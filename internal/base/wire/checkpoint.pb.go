@@ -203,9 +203,7 @@ type StagedRefill struct {
 	History   *History         `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
 	WallTimes *RefillWallTimes `protobuf:"bytes,3,opt,name=wall_times,json=wallTimes,proto3" json:"wall_times,omitempty"`
 	// A shardstate.RefillOutcomes.
-	Outcomes []byte `protobuf:"bytes,4,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
-	// The replica has fetched the rows in order to re-form its group without a removed node. It needs deployment version 4.
-	IsReplacement bool `protobuf:"varint,5,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
+	Outcomes      []byte `protobuf:"bytes,4,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,13 +266,6 @@ func (x *StagedRefill) GetOutcomes() []byte {
 	return nil
 }
 
-func (x *StagedRefill) GetIsReplacement() bool {
-	if x != nil {
-		return x.IsReplacement
-	}
-	return false
-}
-
 var File_internal_base_wire_checkpoint_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_checkpoint_proto_rawDesc = "" +
@@ -297,14 +288,13 @@ const file_internal_base_wire_checkpoint_proto_rawDesc = "" +
 	"\fincarnations\x18d \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x124\n" +
 	"\tlog_index\x18x \x01(\v2\x17.plimsoll.wire.LogIndexR\blogIndex\x12'\n" +
 	"\x0funchecked_epoch\x18e \x01(\x04R\x0euncheckedEpoch\x12C\n" +
-	"\x0ecommit_digests\x18n \x01(\v2\x1c.plimsoll.wire.CommitDigestsR\rcommitDigests\"\xde\x01\n" +
+	"\x0ecommit_digests\x18n \x01(\v2\x1c.plimsoll.wire.CommitDigestsR\rcommitDigests\"\xb7\x01\n" +
 	"\fStagedRefill\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x120\n" +
 	"\ahistory\x18\x02 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12=\n" +
 	"\n" +
 	"wall_times\x18\x03 \x01(\v2\x1e.plimsoll.wire.RefillWallTimesR\twallTimes\x12\x1a\n" +
-	"\boutcomes\x18\x04 \x01(\fR\boutcomes\x12%\n" +
-	"\x0eis_replacement\x18\x05 \x01(\bR\risReplacementB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
+	"\boutcomes\x18\x04 \x01(\fR\boutcomesB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_checkpoint_proto_rawDescOnce sync.Once

@@ -74,7 +74,6 @@ func (m *StagedRefill) CloneVT() *StagedRefill {
 	r.Timeline = m.Timeline
 	r.History = m.History.CloneVT()
 	r.WallTimes = m.WallTimes.CloneVT()
-	r.IsReplacement = m.IsReplacement
 	if rhs := m.Outcomes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -273,16 +272,6 @@ func (m *StagedRefill) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsReplacement {
-		i--
-		if m.IsReplacement {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
-	}
 	if len(m.Outcomes) > 0 {
 		i -= len(m.Outcomes)
 		copy(dAtA[i:], m.Outcomes)
@@ -407,9 +396,6 @@ func (m *StagedRefill) SizeVT() (n int) {
 	l = len(m.Outcomes)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.IsReplacement {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1011,26 +997,6 @@ func (m *StagedRefill) UnmarshalVT(dAtA []byte) error {
 				m.Outcomes = []byte{}
 			}
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsReplacement", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsReplacement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1645,26 +1611,6 @@ func (m *StagedRefill) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Outcomes = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsReplacement", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsReplacement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,7 +21,7 @@ const (
 // the target of a running change, so that an operator can get past a node that failed meanwhile.
 func startMembershipChange(state *wire.SiteState, request *pb.ProcedureRequest, deadNodes []uint32) (*wire.SiteState, *pb.Procedure, error) {
 	next := state.CloneSuccessor()
-	target := &wire.MembershipTarget{Leaving: next.MembershipTarget.GetLeaving(), Lost: next.MembershipTarget.GetLost()}
+	target := continueRemoval(next.MembershipTarget)
 	var err error
 	switch request.Kind {
 	case pb.ProcedureKind_ADD_NODES:
@@ -288,6 +288,9 @@ func (m *shardMonitor) describeMembershipStep() string {
 		if m.state.Mode.Role.IsStandby() && len(m.shards.Leaderless) > 0 && !m.hasAnswered(kv.NodeID(node)) {
 			waiting = fmt.Sprintf("; waiting for node %d, which does not answer: start it, or repeat `plimsoll node remove %[1]d` while it is stopped to give up its disk", node)
 		}
+	}
+	if target := m.state.MembershipTarget; waiting == "" && target.RequiresStagedRefills && len(target.Lost) > 0 && len(m.shards.Leaderless) > 0 {
+		waiting = fmt.Sprintf("; %d shards need their rows from the primary before the disks of nodes %v are given up", len(m.shards.Leaderless), target.Lost)
 	}
 	if node := m.findLastSnapshotHolder(); node != 0 && doneCount == len(moves) {
 		waiting = m.describeSnapshotWait(node)

@@ -7,6 +7,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
@@ -36,7 +37,12 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 	} else if !request.DryRun {
 		a.env.Logger().Warn("an operator has declared nodes lost", "nodes", request.LostNodes)
 		a.lifecycle.orderExpiry = a.env.Now() + timing.QuorumRecoveryOrderLifetime
-		a.env.Send(a.config.Self, &wire.QuorumRecoveryOrder{LostNodes: request.LostNodes, IsNew: a.recordRecoveryRequest(request.RequestId)})
+		order := &wire.QuorumRecoveryOrder{LostNodes: request.LostNodes, IsNew: a.recordRecoveryRequest(request.RequestId)}
+		if request.PrecedesRemoval && isStandby(a.state) && a.state.Allows(version.V4) {
+			a.host.Receive(a.config.Self, order)
+		} else {
+			a.env.Send(a.config.Self, order)
+		}
 		if a.lifecycle.group == nil && len(placement.Subtract(a.state.Control.Nodes, request.LostNodes)) == 0 {
 			a.lifecycle.createGroup()
 		}

@@ -7,6 +7,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
@@ -27,6 +28,7 @@ func (l *leader) startCheckedMembershipChange(request *pb.ProcedureRequest, mayW
 	if !isStandby(l.state) {
 		return next, procedure, nil
 	}
+	target.RequiresStagedRefills = !request.Force && l.state.Allows(version.V4)
 	// The failure detector's verdict alone takes 400 ms, which a restart or a pause exceeds.
 	restarting := slices.DeleteFunc(slices.Clone(named), func(node uint32) bool { return l.detector.getDowntime(kv.NodeID(node)) >= timing.NodeRestartTimeout })
 	if len(restarting) > 0 && !request.DryRun && hasGroupWithoutMajority(l.state, target.Lost) {
@@ -35,7 +37,7 @@ func (l *leader) startCheckedMembershipChange(request *pb.ProcedureRequest, mayW
 		}
 		target.Lost, named = placement.Subtract(target.Lost, restarting), placement.Subtract(named, restarting)
 	}
-	if shards := l.listShardsWithUnexportedCommits(target.Lost); len(named) > 0 && len(shards) > 0 && !request.Force {
+	if shards := l.listShardsWithUnexportedCommits(target.Lost); len(named) > 0 && len(shards) > 0 && !request.Force && !request.HasExportedLostCommits {
 		err := fmt.Errorf("nodes %v are down, and shards %v on them may hold lost commits that are not in the reconciliation log yet: "+
 			"start the nodes and repeat the command, or pass --force to give those commits up", target.Lost, shards)
 		if mayWait && !hasGroupWithoutMajority(l.state, target.Lost) {
@@ -45,6 +47,11 @@ func (l *leader) startCheckedMembershipChange(request *pb.ProcedureRequest, mayW
 		return nil, nil, err
 	}
 	return next, procedure, nil
+}
+
+// continueRemoval returns a target without placements that removes the same nodes as running, which may be nil.
+func continueRemoval(running *wire.MembershipTarget) *wire.MembershipTarget {
+	return &wire.MembershipTarget{Leaving: running.GetLeaving(), Lost: running.GetLost(), RequiresStagedRefills: running.GetRequiresStagedRefills()}
 }
 
 func hasGroupWithoutMajority(state *wire.SiteState, lostNodes []uint32) bool {

@@ -105,7 +105,7 @@ func (r *rereplicator) redirectProcedure(state *wire.SiteState, replicaCounts ma
 		return nil
 	}
 	next, previous := state.CloneSuccessor(), state.MembershipProcedure
-	target := &wire.MembershipTarget{Leaving: next.MembershipTarget.Leaving, Lost: next.MembershipTarget.Lost}
+	target := continueRemoval(next.MembershipTarget)
 	remaining := slices.DeleteFunc(slices.Clone(usable), func(node kv.NodeID) bool { return slices.Contains(target.Leaving, uint32(node)) })
 	switch {
 	case len(remaining) >= int(state.ReplicaCount):

@@ -2,7 +2,6 @@
 # `node remove` of a stopped standby node with an intact disk succeeds without --force. The primary loses its majority at once,
 # before the refill has ended. The removed node then starts, and `node recover` continues from an outdated survivor.
 # CONTROL=1 waits 7 s after the removal.
-# expected-failure: ^FAIL: only \d+ of the 60 acknowledged rows
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 count_rows() { { run_cli reconcile export; run_cli scan --limit 1000; } 2>/dev/null | grep -o 'row/[0-9]*' | sort -u | wc -l; }
