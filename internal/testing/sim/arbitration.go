@@ -70,6 +70,10 @@ func (s *simulation) checkArbitration(state *wire.SiteState) {
 	// Without a witness a site can be the only arbiter.
 	mayLackVote := !record.HasEnrolledWitness() || s.monitor.arbitration.hasOverride
 	previous := s.monitor.siteStates[state.Site]
+	if previous.GetArbiterRecord().IsLeaseWaived() && arbiter.IsHolder(previous) {
+		// The only arbiter may enroll a witness between the vote for a lift and the lift itself.
+		s.observeVote("the only arbiter", record)
+	}
 	isNewAct := state.Version > previous.GetVersion() && previous.GetArbiterRecord().HasEnrolledWitness() &&
 		(previous.Mode.Timeline != state.Mode.Timeline || isLifted && previous.IsLimitEnforced())
 	if isNewAct && !mayLackVote && !s.hasSecondVote(state.Site, record) {

@@ -150,6 +150,12 @@ func (s *simulation) readFinalState(p *process) (final finalState) {
 			s.waitUntil(p, "progress of leaders", func() error { return s.checkLeadersReturned(site.Name) })
 		}
 	}
+	if s.witness != nil {
+		s.waitUntil(p, "progress of the witness", func() error {
+			s.waitForRoles(p)
+			return s.checkWitnessVotes()
+		})
+	}
 	// A request that is still in flight would commit after the final state was read.
 	s.waitUntil(p, "progress of resolution", func() error { return s.resolveUnknownOutcomes(c) })
 	s.waitUntil(p, "progress of the export", func() error { return s.checkExportFinished(p) })

@@ -101,6 +101,7 @@ func (s *simulation) drawFaultKinds(candidates []faultKind) (kinds []faultKind) 
 	for share := drawElement(s, 0.2, 0.4, 0.8); len(kinds) < 2; {
 		kinds = slices.DeleteFunc(slices.Clone(candidates), func(faultKind) bool { return !s.drawChance(share) })
 	}
+	kinds = append(kinds, s.drawWitnessKinds(witnessFaultKinds)...)
 	// Checkpoints and the GC threshold need more time than a run has.
 	if s.drawChance(0.6) {
 		kinds = append(kinds, slices.Repeat([]faultKind{{"time skip", (*simulation).skipTime}}, len(kinds)/3+1)...)
@@ -110,7 +111,7 @@ func (s *simulation) drawFaultKinds(candidates []faultKind) (kinds []faultKind) 
 
 // injectFaults is the usual first phase.
 func (s *simulation) injectFaults(p *process) {
-	kinds := s.drawFaultKinds(faultKinds)
+	kinds := append(s.drawFaultKinds(faultKinds), s.drawWitnessKinds(witnessProcedureKinds)...)
 	if s.scenario.deployment.LagLimit.Duration == timing.DefaultLagLimit && s.drawChance(0.3) {
 		// The first faults and the returning clients meet idle sites.
 		s.faults.clientsPausedUntil = idleStartTime + s.drawDuration(0, 2*time.Second)

@@ -54,8 +54,8 @@ func runSeeds(t *testing.T, options Options, script func(*simulation, *process),
 	if *tracedSeed != 0 {
 		output := bufio.NewWriter(os.Stdout)
 		defer output.Flush()
-		options.Seed, options.Log, options.LogsMessages = *tracedSeed, output, *messages
-		if violation := runScript(options, script).Violation; violation != nil {
+		options.Log, options.LogsMessages = output, *messages
+		if violation := runScript(selectSeed(options, *tracedSeed), script).Violation; violation != nil {
 			t.Fatal(violation)
 		}
 		return
@@ -75,9 +75,7 @@ func runSeeds(t *testing.T, options Options, script func(*simulation, *process),
 			if mustStop {
 				return nil
 			}
-			seedOptions := options
-			seedOptions.Seed = seed
-			result := runScript(seedOptions, script)
+			result := runScript(selectSeed(options, seed), script)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for name, value := range result.Counts {
@@ -105,11 +103,18 @@ func runSeeds(t *testing.T, options Options, script func(*simulation, *process),
 	}
 }
 
+// selectSeed gives every second seed of a sweep a witness, unless it starts with an earlier release.
+func selectSeed(options Options, seed uint64) Options {
+	options.Seed = seed
+	options.hasWitness = options.hasWitness || seed%2 == 0 && options.initialBinaryVersion == 0
+	return options
+}
+
 func TestSeedReproducesRun(t *testing.T) {
 	for seed := range uint64(9) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runSeed := func() Result { return Run(Options{Seed: seed}) }
+			runSeed := func() Result { return Run(selectSeed(Options{}, seed)) }
 			if seed == 8 {
 				runSeed = func() Result {
 					return runScript(Options{Seed: seed, hasLargePrimary: true}, (*simulation).injectFaultsUnderOverload)

@@ -19,6 +19,8 @@ type witnessMachine struct {
 	*machine
 	// stored is the durable state, or nil on an empty disk.
 	stored []byte
+	// pastStates has the data of every write.
+	pastStates [][]byte
 }
 
 func newWitnessConfig() *config.Witness { return &config.Witness{PeerAddress: "witness.invalid:1"} }
@@ -34,7 +36,7 @@ func (m *machine) isWitness() bool { return m.settings.ID == kv.WitnessNode }
 
 // Write implements witness.Disk. A crash before the job loses the write, and one after it only the completion.
 func (w *witnessMachine) Write(data []byte) error {
-	w.stored = data
+	w.stored, w.pastStates = data, append(w.pastStates, data)
 	return nil
 }
 

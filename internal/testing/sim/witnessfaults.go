@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/admin/health"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// witnessFaultKinds end by themselves, and destroy no data of a site.
+var witnessFaultKinds = []faultKind{
+	{"witness crash", (*simulation).crashWitness},
+	{"witness pause", (*simulation).pauseWitness},
+	{"slow witness disk", (*simulation).slowWitnessDisk},
+	{"witness disk loss", (*simulation).loseWitnessDisk},
+	{"unreliable witness link", (*simulation).degradeWitnessLinks},
+	{"partition of locations", (*simulation).partitionLocations},
+	{"partition of locations", (*simulation).partitionLocations},
+}
+
+// witnessProcedureKinds are an operator's commands.
+var witnessProcedureKinds = []faultKind{
+	{"witness change", (*simulation).changeWitness},
+	{"contested decision", (*simulation).contestDecision},
+}
+
+// drawWitnessKinds returns about half of candidates, and none if the run has no witness.
+func (s *simulation) drawWitnessKinds(candidates []faultKind) []faultKind {
+	return slices.DeleteFunc(slices.Clone(candidates), func(faultKind) bool { return s.witness == nil || s.drawChance(0.5) })
+}
+
+func (s *simulation) crashWitness() bool {
+	s.witness.crash(s.drawChance(0.5))
+	s.scheduleUndo(s.witness.start)
+	return true
+}
+
+func (s *simulation) pauseWitness() bool {
+	s.scheduleUndo(s.witness.pause())
+	return true
+}
+
+func (s *simulation) slowWitnessDisk() bool {
+	latency := drawElement(s, 50*time.Millisecond, 300*time.Millisecond, 4*time.Second)
+	s.witness.extraDiskLatency += latency
+	s.scheduleUndo(func() { s.witness.extraDiskLatency -= latency })
+	return true
+}
+
+// loseWitnessDisk restarts the witness on an empty disk or on any state that it has ever stored.
+func (s *simulation) loseWitnessDisk() bool {
+	s.witness.replaceDisk(drawElement(s, nil, drawElement(s, append(s.witness.pastStates, nil)...)))
+	s.scheduleUndo(s.witness.start)
+	return true
+}
+
+func (s *simulation) degradeWitnessLinks() bool {
+	rule := s.drawUnreliableRule(0, 0.1, 0.3, 0.7)
+	rule.matches = func(from, to *machine, _ wire.Message) bool { return from.isWitness() || to.isWitness() }
+	return s.addNetworkFault(rule)
+}
+
+// changeWitness adds the witness, also if the deployment has it already, or removes it. A removed one keeps running.
+func (s *simulation) changeWitness() bool {
+	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_ADD_WITNESS, Witness: newWitnessConfig().GetAddress()}
+	if s.drawChance(0.3) {
+		request = &pb.ProcedureRequest{Kind: pb.ProcedureKind_REMOVE_WITNESS}
+	}
+	site, isFound := s.findSite(wire.Role_ROLE_PRIMARY)
+	return isFound && s.startProcedure(site, request)
+}
+
+// partitionLocations cuts any subset of the six directions between the sites and the witness.
+func (s *simulation) partitionLocations() bool {
+	var cutRoutes [][2]string
+	for _, link := range [][2]string{{east, west}, {east, witnessLocation}, {west, witnessLocation}} {
+		reverse := [2]string{link[1], link[0]}
+		choices := [][][2]string{nil, nil, {link, reverse}, {link, reverse}, {link}, {reverse}}
+		cutRoutes = append(cutRoutes, drawElement(s, choices...)...)
+	}
+	s.logger.Info("partitioning the locations", "cut_routes", cutRoutes)
+	return len(cutRoutes) > 0 && s.addNetworkFault(&networkRule{lossChance: 1, matches: func(from, to *machine, _ wire.Message) bool {
+		return slices.Contains(cutRoutes, [2]string{from.settings.Site, to.settings.Site})
+	}})
+}
+
+// contestDecision cuts the link, and lets both sites ask the witness at nearly the same time: one to continue alone, and one to be promoted.
+func (s *simulation) contestDecision() bool {
+	s.scheduleUndoAfter(s.drawDuration(time.Second, 6*time.Second), s.cutLocations(east, west))
+	s.scheduleFault(func(s *simulation) bool {
+		return s.startSiteProcedure(pb.ProcedureKind_SUSPEND_STANDBY, wire.Role_ROLE_PRIMARY)
+	})
+	s.scheduleFault(func(s *simulation) bool {
+		return s.startSiteProcedure(pb.ProcedureKind_PROMOTE, wire.Role_ROLE_STANDBY)
+	})
+	return true
+}
+
+// checkWitnessVotes returns an error unless all members agree on the witness, and any witness votes.
+func (s *simulation) checkWitnessVotes() error {
+	members := slices.Concat(s.listMembers(east), s.listMembers(west))
+	hasWitness := members[0].instance.node.Agent.GetStatus().Witness != nil
+	for _, m := range members {
+		if status := m.instance.node.Agent.GetStatus().Witness; health.IsWitnessVoting(status) != hasWitness || (status != nil) != hasWitness {
+			return fmt.Errorf("node %d reports the witness {%v}; node %d has one: %t", m.settings.ID, status, members[0].settings.ID, hasWitness)
+		}
+	}
+	return nil
+}
