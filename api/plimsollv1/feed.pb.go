@@ -46,8 +46,8 @@ type WatchRequest struct {
 	Unconfirmed bool `protobuf:"varint,11,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// Permits WatchResponse.compressed.
 	AcceptsCompression bool `protobuf:"varint,12,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
-	// Permits Transaction.next_fingerprint. Otherwise, requests that share a timestamp and an id
-	// arrive as one transaction, because a token without a fingerprint cannot resume between them.
+	// Permits Transaction.next_fingerprint. Otherwise, the feed ends with INVALID_ARGUMENT before requests that
+	// share a timestamp and an id, because a token without a fingerprint cannot resume between them.
 	AcceptsFingerprints bool `protobuf:"varint,13,opt,name=accepts_fingerprints,json=acceptsFingerprints,proto3" json:"accepts_fingerprints,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/grpc"
@@ -104,7 +105,9 @@ func (c *watchCall) run() error {
 			if next.failure != nil {
 				return convertError(next.failure)
 			}
-			if isDone, err := merger.Merge(next.window, send); isDone || err != nil {
+			if isDone, err := merger.Merge(next.window, send); errors.Is(err, feed.ErrNeedsFingerprints) {
+				return convertError(&pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: err.Error()})
+			} else if isDone || err != nil {
 				return err
 			}
 			c.frontend.loop.Post(requestWindow)

@@ -140,7 +140,6 @@ func (s *server) start(options Options) (err error) {
 		return err
 	}
 	s.addCleanup(s.directory.close)
-	s.auditor = newAuditor(s.self.ID, s.logger, s.directory.joinPath(auditDirectoryName))
 	if s.directory.isNew && !s.self.JoinsLater {
 		s.logger.Warn("the data directory is empty, so the node waits to refill from its peers; "+
 			"if the deployment has never run, stop the node, empty the directory again and run `plimsoll init --node`", "path", s.directory.path)
@@ -154,6 +153,7 @@ func (s *server) start(options Options) (err error) {
 		s.runtime.Abort(err)
 		return err
 	}
+	s.auditor = newAuditor(s.self.ID, s.logger, s.directory.joinPath(auditDirectoryName))
 	s.transport.Serve(s.peerListener)
 	s.workerMemory = heap.Start(s.runtime.Context(), min(int64(s.budgets.Memory), machine.GetMemoryBytes()), s.shardStats.GetUsedBytes)
 	if err := s.openStorage(options); err != nil {

@@ -38,7 +38,7 @@ func (r *replica) applyUpToCut() (hasMore bool) {
 	if r.shared.budgets.isDeltaFull() && (r.checkpoints.isRunning || r.state.Applied() > kv.Timestamp(r.getProgress().GetWatermark())) {
 		return false
 	}
-	if err := r.state.ApplyUpTo(cut, applySliceBytes); err != nil {
+	if err := r.state.ApplyCheckedUpTo(cut, applySliceBytes, r.assertOwnsMutations); err != nil {
 		r.jobs.fail(err)
 	}
 	r.shared.reporter.isDue = true

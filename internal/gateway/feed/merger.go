@@ -2,12 +2,18 @@ package feed
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
+
+// ErrNeedsFingerprints ends a feed before two requests that its consumer cannot distinguish. A token
+// that the consumer built after the first would skip the second.
+var ErrNeedsFingerprints = errors.New("the next two transactions share an ID and a timestamp: " +
+	"resume from the last token with a Go client of release cf0baf1d or later, or set accepts_fingerprints")
 
 // Merger turns the Windows of one Feed into responses. It belongs to the consumer's goroutine.
 type Merger struct {
@@ -28,9 +34,8 @@ type encodedCommits struct {
 
 // part is one shard's mutations of a transaction.
 type part struct {
-	timestamp kv.Timestamp
-	id        kv.TxnID
-	// fingerprint is zero if requests that share timestamp and id form one transaction.
+	timestamp   kv.Timestamp
+	id          kv.TxnID
 	fingerprint kv.Fingerprint
 	shard       uint32
 	mutations   kv.Mutations
@@ -56,7 +61,7 @@ func (m *Merger) Merge(window *Window, send func(*pb.WatchResponse) error) (isDo
 	defer m.wallTimes.discard(window.End.Timestamp)
 	end, isDone := m.findEnd(window)
 	defer func() { clear(m.parts) }()
-	if err := m.decodeParts(end.Timestamp, m.request.AcceptsFingerprints || window.Start.NextFingerprint != 0); err != nil {
+	if err := m.decodeParts(end.Timestamp); err != nil {
 		return false, err
 	}
 	start := window.Start
@@ -102,7 +107,7 @@ func (m *Merger) findEnd(window *Window) (end kv.FeedPosition, isDone bool) {
 }
 
 // decodeParts moves the unread commits up to end into parts, in commit order.
-func (m *Merger) decodeParts(end kv.Timestamp, keepsFingerprints bool) error {
+func (m *Merger) decodeParts(end kv.Timestamp) error {
 	m.parts = m.parts[:0]
 	for index := range m.unread {
 		for commits := &m.unread[index]; len(commits.data) > 0; {
@@ -112,9 +117,6 @@ func (m *Merger) decodeParts(end kv.Timestamp, keepsFingerprints bool) error {
 			}
 			if commit.Timestamp > end {
 				break
-			}
-			if !keepsFingerprints {
-				commit.Fingerprint = 0
 			}
 			m.parts, commits.data = append(m.parts, part{commit.Timestamp, commit.ID, commit.Fingerprint, commits.shard, commit.Mutations}), rest
 		}
@@ -140,6 +142,13 @@ func (m *Merger) addTransactions(start, end kv.FeedPosition, send func(*pb.Watch
 		}
 		if len(parts) == 0 {
 			continue
+		}
+		isIDReused := parts[0].fingerprint != parts[len(parts)-1].fingerprint
+		if isIDReused && !m.request.AcceptsFingerprints {
+			if len(m.builder.finish()) == 0 {
+				return ErrNeedsFingerprints
+			}
+			return cmp.Or(m.flush(previous, send), ErrNeedsFingerprints)
 		}
 		if !m.builder.hasRoom(parts) {
 			if err := m.flush(previous, send); err != nil {

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +10,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // newWindow has two transactions on both of two shards at each of the timestamps 10, 20 and 30.
@@ -100,16 +100,27 @@ func newReusedIDWindow(id kv.TxnID) *Window {
 	return window
 }
 
-func TestConsumerWithoutFingerprintsGetsSeparateRequests(t *testing.T) {
-	transactionCount := 0
-	_, failure := NewMerger(&pb.WatchRequest{}).Merge(newReusedIDWindow(kv.TxnID{Low: 1}), func(response *pb.WatchResponse) error {
-		transactionCount += len(response.Transactions)
-		return nil
-	})
-	if transactionCount != 3 {
-		failure = fmt.Errorf("the transaction count is %d, expected 3", transactionCount)
+func TestConsumerWithoutFingerprintsStopsBeforeRequestsWithOneID(t *testing.T) {
+	window := newReusedIDWindow(kv.TxnID{Low: 2})
+	earlier := kv.Commit{Timestamp: 10, ID: kv.TxnID{Low: 1}, Mutations: kv.Mutations{}.Append(kv.Mutation{Kind: kv.Put, Key: []byte("k")})}
+	window.Replies = append(window.Replies, &wire.Changes{Shard: 4, Commits: kv.AppendCommit(nil, earlier)})
+	// Each consumer resumes from the token of the previous one.
+	for _, test := range []struct {
+		acceptsFingerprints bool
+		expectedCount       int
+		expectedError       error
+	}{{false, 1, ErrNeedsFingerprints}, {false, 0, ErrNeedsFingerprints}, {true, 3, nil}} {
+		transactionCount, position := 0, window.Start
+		merger := NewMerger(&pb.WatchRequest{AcceptsFingerprints: test.acceptsFingerprints})
+		_, err := merger.Merge(window, func(response *pb.WatchResponse) (err error) {
+			transactionCount += len(response.Transactions)
+			position, err = kv.DecodeResumeToken(response.ResumeToken)
+			return err
+		})
+		if window.Start = position; transactionCount != test.expectedCount || !errors.Is(err, test.expectedError) {
+			t.Errorf("got %d transactions and error %v, expected %+v", transactionCount, err, test)
+		}
 	}
-	knownissue.RequireFailure(t, "count is 1,", failure)
 }
 
 func TestRequestsWithOneIDAndTimestampAreSeparateAndResumable(t *testing.T) {

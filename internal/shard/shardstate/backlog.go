@@ -52,6 +52,11 @@ func (s *State) applyChangeBatch(batch *wire.ChangeBatch) {
 // It stops early once it has applied about byteLimit bytes of batches, so that
 // a large backlog does not block the caller's loop.
 func (s *State) ApplyUpTo(cut kv.Timestamp, byteLimit int) error {
+	return s.ApplyCheckedUpTo(cut, byteLimit, func(kv.Mutations) {})
+}
+
+// ApplyCheckedUpTo is ApplyUpTo, and first passes the mutations of each commit to check.
+func (s *State) ApplyCheckedUpTo(cut kv.Timestamp, byteLimit int, check func(kv.Mutations)) error {
 	b := &s.backlog
 	for len(b.batches) > 0 && s.applied < cut && byteLimit > 0 {
 		batch := b.batches[0]
@@ -65,6 +70,9 @@ func (s *State) ApplyUpTo(cut kv.Timestamp, byteLimit int) error {
 		}
 		var due []kv.Commit
 		due, b.head = splitCommits(b.head, cut)
+		for index := range due {
+			check(due[index].Mutations)
+		}
 		s.storeCommits(due)
 		if cut < kv.Timestamp(batch.UpTo) {
 			s.applied = cut

@@ -13,6 +13,21 @@ type mutant struct {
 
 var mutants = []mutant{
 	{
+		name: "P10 a site runs at a stored version below 3", test: "TestStoredVersion2RunsAtOldestVersion",
+		original:    `max(version.Deployment(field), version.Oldest)`,
+		replacement: `max(version.Deployment(field), version.V1)`,
+	},
+	{
+		name: "P10 an override works before the finalization", test: "TestUnsafeStepsWaitForFinalizationInAnyRole",
+		original:    `if !t.awaitsFinalization() {`,
+		replacement: `if true {`,
+	},
+	{
+		name: "P11 a consumer without fingerprints passes two requests with one ID", test: "TestConsumerWithoutFingerprintsStopsBeforeRequestsWithOneID",
+		original:    `if isIDReused && !m.request.AcceptsFingerprints {`,
+		replacement: `if isIDReused && false {`,
+	},
+	{
 		name: "A1 a site lifts its limit on its own vote", test: "TestAutoSuspensionNeedsVoteOfWitness",
 		original:    `case t.isAuthorized(recordLiftedLimit):`,
 		replacement: `case t.getProposal() != nil:`,

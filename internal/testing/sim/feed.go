@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -149,11 +150,19 @@ func (c *feedConsumer) receiveStream(i *instance, request *pb.WatchRequest) {
 			wasLimitLifted = wasLimitLifted || line.wasLimitLifted
 		}
 		firstIndex := len(c.deliveries)
-		if _, err := merger.Merge(next.window, func(response *pb.WatchResponse) error { return c.recordResponse(request, response) }); err != nil {
+		_, err := merger.Merge(next.window, func(response *pb.WatchResponse) error { return c.recordResponse(request, response) })
+		isRefused := c.ignoresFingerprints && errors.Is(err, feed.ErrNeedsFingerprints)
+		if err != nil && !isRefused {
 			s.fail("F1 feed", "node %d: %v", i.machine.settings.ID, err)
 		}
 		for _, d := range c.deliveries[firstIndex:] {
 			d.wasLimitLifted, d.origin = wasLimitLifted || i.liftedStateCount > liftedStateCount, describeOrigin(next.state)
+		}
+		if isRefused {
+			// The consumer resumes with a newer client.
+			c.ignoresFingerprints = false
+			s.counts["feed refused without fingerprints"]++
+			return
 		}
 	}
 }

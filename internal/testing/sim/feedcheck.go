@@ -161,24 +161,18 @@ func (c *feedConsumer) checkDelivery(d *delivery, commits []*transaction) {
 	}
 	c.sim.counts[checkedFeedCountName] += len(actual)
 	sortReusedIDs(actual)
-	expected := c.describeCommits(commits, c.ignoresFingerprints)
+	expected := c.describeCommits(commits)
 	if !slices.Equal(actual, expected) {
 		c.sim.fail("F1 feed", "from %+v to %+v, a feed delivered %.400q, expected %.400q", d.previous.position, d.position, actual, expected)
 	}
 }
 
-// describeCommits returns what the feed must deliver. With ignoresFingerprints, it mergesReusedIDs that have one timestamp.
-func (c *feedConsumer) describeCommits(commits []*transaction, mergesReusedIDs bool) (descriptions []string) {
-	var mutations []*pb.Mutation
-	for index, t := range commits {
-		mutations = append(mutations, t.request.Mutations...)
-		if next := commits[min(index+1, len(commits)-1)]; mergesReusedIDs && next != t && next.id == t.id && next.commitTimestamp == t.commitTimestamp {
-			continue
-		}
-		if description := describeMutations(mutations, c.prefix); description != "" {
+// describeCommits returns what the feed must deliver.
+func (c *feedConsumer) describeCommits(commits []*transaction) (descriptions []string) {
+	for _, t := range commits {
+		if description := describeMutations(t.request.Mutations, c.prefix); description != "" {
 			descriptions = append(descriptions, fmt.Sprintf("%v %v %s", t.commitTimestamp, t.id, description))
 		}
-		mutations = nil
 	}
 	sortReusedIDs(descriptions)
 	return descriptions

@@ -36,16 +36,18 @@ func (s *simulation) changeLagLimit() bool {
 // The operator replaces the binaries and finalizes the upgrade amid the other faults.
 func (s *simulation) injectFaultsDuringUpgrade(p *process) {
 	for _, m := range s.machines {
-		s.schedule(s.drawDuration(time.Second, s.scenario.faultTime/2), func() {
-			m.startSettings.binaryVersion = version.Latest
-			if m.instance != nil {
-				m.crash(true)
-				m.start()
-			}
-		})
+		s.schedule(s.drawDuration(time.Second, s.scenario.faultTime/2), m.installLatestBinary)
 	}
 	s.scheduleFinalization()
 	s.injectFaults(p)
+}
+
+func (m *machine) installLatestBinary() {
+	m.startSettings.binaryVersion = version.Latest
+	if m.instance != nil {
+		m.crash(true)
+		m.start()
+	}
 }
 
 func (s *simulation) scheduleFinalization() {
