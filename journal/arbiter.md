@@ -45,7 +45,8 @@ Grants are not numbered to detect a primary that resumes from memory. Reordered 
 | A lease request needs only the record. | The standby accepts the witness's removal and is promoted alone. That witness still grants. | The request has the proposal, and the witness grants only if it has accepted it. |
 | The override may drop a witness that answers and is not enrolled. | The standby had voted for its enrollment before it stopped. | The override then only enrolls it. |
 | The override may enroll it and decide in one step. | The witness accepts the standby's claim for the same generation. | The witness votes on the change itself. |
-| The standby can always yield, because nobody has acted on its claim. | It yields to the witness's removal. The primary learns the claim from that witness and builds on it. | Only the other site votes on a change of the witness, and that proposal yields. |
+| When two proposals meet, the standby can yield, to a record that outranks both. | That third record also outranks what the primary and the witness decide next. | The lower proposal yields, unchanged, so a claim prevails. |
+| The witness can vote on its own removal. | One site learns of the removal and decides alone. The other one has yielded, and decides with the witness. | Only the other site votes on a change of the witness. |
 | An unlifted record suffices for automatic failover. | The primary used the override while the standby was down. | The standby must have run since their last contact, and abandons its claim at a restart. |
 
 The simulator found one more: feeds took a lease as proof that no other primary exists, which a self-granted one is not.

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Checks the model of the arbiter protocol exhaustively, and requires a violation in each of its broken variants.
-# It needs spin and gcc. A higher MAX_GENERATION allows more decisions in a run: 4 takes 3 GB of memory, and 6 over 30 GB.
+# It needs spin and gcc. MAX_GENERATION is the number of successive decisions in a run.
 #
 # usage: scripts/check-model.sh [MAX_GENERATION]
 set -euo pipefail
 model="$(cd "$(dirname "$0")/.." && pwd)/internal/site/arbiter/arbiter.pml"
-max_generation=${1:-4}
+max_generation=${1:-2}
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"

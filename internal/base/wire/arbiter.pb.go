@@ -27,7 +27,7 @@ type ArbiterRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with every claim. Records are ordered by term, and then by generation.
 	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	// Even for a proposal, and odd if a site has given up its own proposal for this record.
+	// Rises with every change.
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Random. The site that has drawn it holds the record.
 	ClaimId     uint64 `protobuf:"fixed64,3,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`

@@ -56,3 +56,9 @@ func (a *Acceptor) adoptRecord(record *wire.ArbiterRecord, now time.Duration) {
 	}
 	a.record = record.CloneVT()
 }
+
+// changesWitness reports whether the proposal in vote changes who votes. Only the other site may accept that. Otherwise
+// the standby could learn of a removal and decide alone, while the primary has yielded and goes on with this witness.
+func changesWitness(vote *wire.ArbiterVote) bool {
+	return vote.Proposal.WitnessSession != vote.Record.WitnessSession
+}

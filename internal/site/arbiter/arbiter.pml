@@ -10,7 +10,7 @@
  */
 
 #ifndef MAX_GENERATION
-#define MAX_GENERATION 6
+#define MAX_GENERATION 2
 #endif
 /* The witness's first session, or 0 for a deployment that starts without one. */
 #ifndef FIRST_SESSION
@@ -28,7 +28,7 @@
 #define IS_LIFTED(r) (((r) >> 2) & 1)
 #define IS_WAIVED(r) (((r) >> 1) & 1)
 #define IS_CANCELLED(r) ((r) & 1)
-#define NEXT_GENERATION(r) ((GENERATION(r) / 2 + 1) * 2)
+#define NEXT_GENERATION(r) (GENERATION(r) + 1)
 #define FIRST_RECORD RECORD(1, 0, 0, FIRST_SESSION, 0, 0, 0)
 
 mtype = { STANDBY, MANUAL_CLAIM, AUTOMATIC_CLAIM, HANDOVER_CLAIM, LEASE_WAIT, WRITABLE, HANDOVER_OFFERED };
@@ -77,7 +77,7 @@ bool has_offered, is_handover_accepted, has_overridden_since_contact[2];
 #else
 #define LAST_VOTE (proposal[self] != 0 -> proposal[self] : own)
 #endif
-#ifdef BROKEN_WITNESS_CHANGE_IS_ORDINARY
+#ifdef BROKEN_WITNESS_VOTES_ON_ITS_REMOVAL
 #define CHANGES_WITNESS(successor, r) false
 #else
 #define CHANGES_WITNESS(successor, r) (SESSION(successor) != SESSION(r))
@@ -92,7 +92,7 @@ bool has_offered, is_handover_accepted, has_overridden_since_contact[2];
 #else
 #define IS_WITNESS_ANSWERING (is_witness_running && SESSION(own) + SESSION(proposal[self]) != 0)
 #endif
-#define SKIPPED_GENERATIONS (proposal[self] != 0 -> RECORD(0, 2, 0, 0, 0, 0, 0) : 0)
+#define SKIPPED_GENERATIONS (proposal[self] != 0 -> RECORD(0, 1, 0, 0, 0, 0, 0) : 0)
 /* What --allow-unreported-loss states. A witness that is not enrolled may answer. */
 #define IS_OVERRIDE_TRUE (!is_running[other] && !has_overridden_since_contact[other] && \
 	!(is_witness_running && (IS_ENROLLED || SESSION(own) == witness_session)) && \
@@ -103,7 +103,7 @@ inline adopt(newer) {
 	if
 	:: newer > own ->
 		if
-		:: IS_CLAIMING(self) && PRIMARY(newer) == self && TERM(newer) >= TERM(proposal[self]) ->
+		:: IS_CLAIMING(self) && (is_alone || newer == proposal[self]) ->
 			claim_term[self] = TERM(newer);
 			automatic_term = (role[self] == AUTOMATIC_CLAIM -> TERM(newer) : automatic_term);
 			is_handover_accepted = is_handover_accepted || role[self] == HANDOVER_CLAIM;
@@ -111,17 +111,12 @@ inline adopt(newer) {
 			is_exempt[self] = IS_WAIVED(newer) && is_alone;
 			lease[self] = NO_LEASE;
 			lease[other] = (lease[other] == NO_LEASE -> NO_LEASE : AWAITED_LEASE);
-			role[self] = (role[self] == HANDOVER_CLAIM -> WRITABLE : LEASE_WAIT);
-			proposal[self] = (GENERATION(newer) >= GENERATION(proposal[self]) -> 0 : proposal[self])
-		:: else ->
-			proposal[self] = (TERM(newer) != TERM(own) || GENERATION(newer) >= GENERATION(proposal[self]) -> 0 : proposal[self]);
-			if
-			:: PRIMARY(newer) != self && proposal[self] == 0 -> role[self] = (IS_PRIMARY(self) -> role[self] : STANDBY); is_exempt[self] = false
-			:: else
-			fi
+			role[self] = (role[self] == HANDOVER_CLAIM -> WRITABLE : LEASE_WAIT)
+		:: else -> role[self] = (IS_CLAIMING(self) || role[self] == HANDOVER_OFFERED && PRIMARY(newer) != self -> STANDBY : role[self])
 		fi;
+		proposal[self] = 0;
 		own = newer;
-		is_exempt[self] = is_exempt[self] && IS_WAIVED(own);
+		is_exempt[self] = is_exempt[self] && IS_WAIVED(own) && PRIMARY(own) == self;
 		is_lifted[self] = is_lifted[self] && (IS_LIFTED(own) || PRIMARY(own) != self);
 		/* Forgetting a reply that has no effect any longer saves states. */
 		sent_witness_record = (sent_witness_record <= record[0] && sent_witness_record <= record[1] -> 0 : sent_witness_record)
@@ -162,19 +157,11 @@ end:
 	:: d_step { is_running[self] ->
 		adopt(sent_record[other]);
 		if
-		:: sent_proposal[other] != 0 && sent_record[other] == own ->
-			if
-			:: proposal[self] == 0 || CHANGES_WITNESS(proposal[self], own) -> scratch = sent_proposal[other]
 #ifdef BROKEN_BOTH_YIELD
-			:: proposal[self] != 0 ->
+		:: sent_proposal[other] != 0 && sent_record[other] == own -> adopt(sent_proposal[other])
 #else
-			:: proposal[self] != 0 && PRIMARY(own) != self && !CHANGES_WITNESS(sent_proposal[other], own) ->
+		:: sent_proposal[other] > proposal[self] && sent_record[other] == own -> adopt(sent_proposal[other])
 #endif
-				scratch = (sent_proposal[other] & 2047) + RECORD(TERM(proposal[self]), 1, 0, 0, 0, 0, 0)
-			:: else
-			fi;
-			adopt(scratch);
-			scratch = 0
 		:: else
 		fi }
 	/* The other site returns a notice, in a summary that has its record and proposal. */

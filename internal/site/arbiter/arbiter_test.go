@@ -56,17 +56,17 @@ func TestRestartedWitnessAbstains(t *testing.T) {
 	require.Zero(t, Compare(east.Record, reply.Record))
 }
 
-func TestStandbyYieldsAboveItsOwnProposal(t *testing.T) {
+func TestPrimaryYieldsToClaim(t *testing.T) {
 	east, west := newRacingSites()
-	claim := west.Proposal
-	require.Nil(t, FindDecision(east, GetVote(west), false))
-	Adopt(west, FindDecision(west, GetVote(east), true))
-	Adopt(east, FindDecision(east, GetVote(west), false))
+	claim, acceptor := west.Proposal, NewAcceptor(session, nil)
+	requestLease(acceptor, east, 0)
+	require.Nil(t, FindDecision(west, GetVote(east)))
+	Adopt(east, FindDecision(east, GetVote(west)))
+	Adopt(west, FindDecision(west, GetVote(east)))
 	for _, site := range []*wire.Arbitration{east, west} {
 		require.Nil(t, site.Proposal)
-		require.True(t, site.Record.IsLimitLifted)
-		require.EqualValues(t, eastClaim, site.Record.ClaimId)
-		require.Positive(t, Compare(site.Record, claim))
+		require.Zero(t, Compare(claim, site.Record))
+		require.Zero(t, Compare(claim, requestLease(acceptor, site, 0).Record))
 	}
 }
 
@@ -86,6 +86,6 @@ func TestRemovalOfWitnessNeedsOtherSiteAndYieldsToClaim(t *testing.T) {
 	reply := requestLease(NewAcceptor(session, nil), east, 0)
 	require.Nil(t, reply.LeaseEpoch)
 	require.Zero(t, Compare(east.Record, reply.Record))
-	require.Nil(t, FindDecision(west, GetVote(east), true))
-	require.Zero(t, Compare(west.Proposal, FindDecision(east, GetVote(west), false)))
+	require.Nil(t, FindDecision(west, GetVote(east)))
+	require.Zero(t, Compare(west.Proposal, FindDecision(east, GetVote(west))))
 }

@@ -28,9 +28,6 @@ func Compare(left, right *wire.ArbiterRecord) int {
 	)
 }
 
-// getNextGeneration leaves the odd generation after each proposal to FindDecision.
-func getNextGeneration(record *wire.ArbiterRecord) uint64 { return (record.GetGeneration()/2 + 1) * 2 }
-
 // Change edits a copy of a record.
 type Change func(*wire.ArbiterRecord)
 
@@ -44,12 +41,6 @@ func (change Change) IsApplied(record *wire.ArbiterRecord) bool {
 // GetLastVote returns the latest record for which the sender of vote has voted. vote may be nil.
 func GetLastVote(vote *wire.ArbiterVote) *wire.ArbiterRecord {
 	return cmp.Or(vote.GetProposal(), vote.GetRecord())
-}
-
-// changesWitness reports whether the proposal in vote changes who votes. Only the other site may accept that. Otherwise,
-// after a standby has yielded, one site could go on with the witness from the outranked record, and the other one without it.
-func changesWitness(vote *wire.ArbiterVote) bool {
-	return vote.Proposal.WitnessSession != vote.Record.GetWitnessSession()
 }
 
 // isVoteCurrent reports whether the sender of vote holds record or a later one. Its proposal counts,

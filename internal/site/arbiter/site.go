@@ -25,40 +25,32 @@ func GetVote(site *wire.Arbitration) *wire.ArbiterVote {
 // proposal, which another arbiter may have accepted. site may be nil.
 func NewSuccessor(site *wire.Arbitration, change Change) *wire.ArbiterRecord {
 	successor := cmp.Or(site.GetRecord().CloneVT(), &wire.ArbiterRecord{})
-	successor.Generation = getNextGeneration(GetLastVote(GetVote(site)))
+	successor.Generation = GetLastVote(GetVote(site)).GetGeneration() + 1
 	change(successor)
 	return successor
 }
 
 // FindDecision returns the record that site must adopt after the other site's vote, or nil. Either may be nil.
-// isStandby means that the record names the other site as the primary.
-func FindDecision(site *wire.Arbitration, vote *wire.ArbiterVote, isStandby bool) *wire.ArbiterRecord {
+//
+// Of two proposals the lower one yields, or they would wait for each other while the witness is down. The
+// witness may have accepted it, but its proposer has not acted on it, and the higher one replaces it there.
+func FindDecision(site *wire.Arbitration, vote *wire.ArbiterVote) *wire.ArbiterRecord {
 	switch order := Compare(vote.GetRecord(), site.GetRecord()); {
 	case order > 0:
 		return vote.Record
-	case order < 0 || vote.GetProposal() == nil:
-		return nil
-	case site.GetProposal() == nil || changesWitness(GetVote(site)):
+	case order == 0 && Compare(vote.GetProposal(), site.GetProposal()) > 0:
 		return vote.Proposal
-	case !isStandby || changesWitness(vote):
+	default:
 		return nil
 	}
-	// The standby yields, or two proposals would wait for each other while the witness is down. The
-	// witness may have accepted the standby's, on which nobody has acted, so the result outranks both.
-	decision := vote.Proposal.CloneVT()
-	decision.Term, decision.Generation = max(decision.Term, site.Proposal.Term), decision.Generation+1
-	return decision
 }
 
 // Adopt makes record, which is decided and later than that of site, the site's own.
 func Adopt(site *wire.Arbitration, record *wire.ArbiterRecord) {
-	if record.Term != site.Record.GetTerm() || record.Generation >= site.Proposal.GetGeneration() {
-		site.Proposal = nil
-	}
 	if record.ClaimId == site.ClaimId && site.Record.GetClaimId() != site.ClaimId {
 		site.ReplacedRecord = site.Record
 	}
-	site.Record = record.CloneVT()
+	site.Record, site.Proposal = record.CloneVT(), nil
 }
 
 // IsPrimaryAlone reports whether the site is the only arbiter, and grants its own leases. liveNodes may include the other site's.

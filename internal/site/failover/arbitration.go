@@ -45,8 +45,7 @@ func (t *transition) advanceArbitration() {
 	if record := t.Arbiters.Witness.GetRecord(); arbiter.Compare(record, t.getRecord()) > 0 {
 		t.adoptRecord(record)
 	}
-	isStandby := t.getRecord().GetPrimarySite() != t.state.Site
-	if record := arbiter.FindDecision(t.state.Arbitration, t.Remote.GetVote(), isStandby); record != nil {
+	if record := arbiter.FindDecision(t.state.Arbitration, t.Remote.GetVote()); record != nil {
 		t.adoptRecord(record)
 	}
 	t.advanceContinuity()
