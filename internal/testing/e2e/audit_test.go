@@ -20,7 +20,7 @@ func TestAuditLogNamesCallersAndSurvivesRestart(t *testing.T) {
 	c.run("standby", "suspend", "--token-file", operatorToken)
 	c.expectFailure("", "site", "set-replicas", "5", "--site", localcluster.East)
 	c.run("local", "kill", "1")
-	c.run("promote", "--force", "--token-file", operatorToken)
+	c.run("promote", "--force", "--allow-unreported-loss", "--token-file", operatorToken)
 	c.run("local", "restart", "1")
 
 	type record struct{ Caller, Role, Address, Command, Arguments, Result string }

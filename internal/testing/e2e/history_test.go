@@ -96,6 +96,8 @@ func TestReinitializedPrimaryWithCommitsIsFencedAndRejoins(t *testing.T) {
 	s.run("put", "new", "1")
 	// An election takes the epochs past those of the standby's cut.
 	require.NoError(t, s.cluster.Restart(t.Context(), s.east...))
+	s.expectFailure("", "get", "new", "--timeout", "3s")
+	s.run("standby", "suspend", "--allow-unreported-loss")
 	s.waitForOutput("1", "get", "new")
 	s.run("local", "link", "--heal")
 	require.NoError(t, s.cluster.StartNodes(t.Context(), s.west...))

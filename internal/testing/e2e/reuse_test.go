@@ -158,7 +158,7 @@ func TestReusedTransactionIDNeverSplitsARequest(t *testing.T) {
 
 func TestReusedTransactionIDAcrossForcedFailover(t *testing.T) {
 	t.Parallel()
-	cluster := localclustertest.Start(t, localcluster.Options{ShardCount: 4})
+	cluster := localclustertest.Start(t, localcluster.Options{ShardCount: 4, HasWitness: true})
 	c, east, west := commandLine{t: t, directory: cluster.Directory()}, connectToNode(t, cluster, 1), connectToNode(t, cluster, cluster.NodeIDsOf("west")[0])
 	c.run("standby", "suspend")
 	c.run("local", "link", "--cut")
