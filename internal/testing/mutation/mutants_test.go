@@ -13,6 +13,31 @@ type mutant struct {
 
 var mutants = []mutant{
 	{
+		name: "P8 apply --all repeats a client's Add", test: "TestRepeatedEntryNeedsItsID",
+		original:    `requiresUnaffected(request) && reviewErr == nil`,
+		replacement: `false`,
+	},
+	{
+		name: "P8 apply --all trusts reads of other keys", test: "TestEntryWithUnknownReadsNeedsItsID",
+		original:    `case !entry.ReadsOnlyWrittenKeys:`,
+		replacement: `case false:`,
+	},
+	{
+		name: "P8 apply --all ignores a dismissed predecessor", test: "TestConditionalEntryFollowsOnlyAppliedEntries",
+		original:    `isDismissed && !mayBeConditional(entry) ||`,
+		replacement: `isDismissed ||`,
+	},
+	{
+		name: "P8 apply --all applies a lost transaction and its lost repeat", test: "TestLostRepeatOfLostTransactionNeedsItsID",
+		original:    `!isDismissed && isSameTimeline`,
+		replacement: `!isDismissed && (isSameTimeline || true)`,
+	},
+	{
+		name: "S5 the archive omits merged entries", test: "TestArchiveExportsAppliedAndPurgedEntry",
+		original:    `&& !isApplyMark {`,
+		replacement: `&& !isApplyMark && len(mutation.Payload) == 1 {`,
+	},
+	{
 		name: "P10 a site runs at a stored version below 3", test: "TestStoredVersion2RunsAtOldestVersion",
 		original:    `max(version.Deployment(field), version.Oldest)`,
 		replacement: `max(version.Deployment(field), version.V1)`,
