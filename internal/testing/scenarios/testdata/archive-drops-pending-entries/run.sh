@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A failover loses `put order/1 first`, which becomes a pending entry in both sites. West then archives that period, and east is
-# restored from a copy of the time before the commit, and promoted. West must export the entry, although its archive omits merges.
+# restored from a copy of the time before the commit, and promoted. West must export the entry.
 # CONTROL=1 writes too little for a checkpoint, so west exports from memory.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 has_entry() { run_cli reconcile export 2>/dev/null | grep -c '"order/1"'; }

@@ -23,7 +23,7 @@ if ! is_control_run; then
 fi
 
 run_step run_cli local kill east
-wait_until run_cli promote --force --allow-fewer-replicas
+wait_until run_cli promote --force --allow-unreported-loss --allow-fewer-replicas
 run_step run_cli local link --heal
 run_step run_cli local restart east
 wait_until run_cli rejoin --site east
