@@ -47,7 +47,7 @@ func (s *localShard) findHistoryEndDigest() (digest uint64, isFinal bool) {
 // Otherwise the standby's cut could combine shards of two histories (H3).
 func (s *localShard) isShippingHeld() bool {
 	return s.isSiteUnchecked() || s.getProgress().IsProcessUnchecked || s.site.Fence.GetCause() == wire.Fence_LOST_HISTORY ||
-		s.state.IsRecovered() || s.state.GetUncheckedEpoch() != 0
+		s.state.IsRecovered() || s.state.GetUncheckedEpoch() != 0 || s.awaitsCheckOfStandbyCut()
 }
 
 func (s *localShard) isSiteUnchecked() bool {

@@ -11,7 +11,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // Each test of an open bug first runs its check without the trigger.
@@ -63,7 +62,7 @@ func TestVoterThatDivergedUnderEqualTermIsRebuilt(t *testing.T) {
 // newResumedCluster lets a primary continue from a memory snapshot that lacks a commit of its standby, which is left isolated.
 // runIsolated precedes the primary's own commit.
 func newResumedCluster(t *testing.T, runIsolated func(*testCluster)) (resumed *testCluster, standbyCut uint64) {
-	original, resumed := newCluster(t, 1), newCluster(t, 1)
+	original, resumed := newClusterAtVersion4(t), newClusterAtVersion4(t)
 	original.advance(time.Second)
 	original.commit(newPut("order", "accepted"))
 	original.advance(time.Second)
@@ -100,13 +99,12 @@ func TestPrimaryResumedFromMemorySnapshotDetectsLostHistory(t *testing.T) {
 	require.NoError(t, checkResumedPrimary(t, 3*time.Second, false))
 }
 
-// The primary has no digest below its checkpoint, and only the resumed leader knows how far it has shipped.
 func TestResumedPrimaryWithLiftedLimitDetectsLostHistory(t *testing.T) {
 	t.Parallel()
 	const isolationTime = 2*timing.LiftedRetention + time.Minute
 	require.NoError(t, checkResumedPrimary(t, isolationTime, false, 1))
 	require.NoError(t, checkResumedPrimary(t, isolationTime, true))
-	knownissue.RequireFailure(t, `the verdict is HISTORY_PROVEN$`, checkResumedPrimary(t, isolationTime, true, 1))
+	require.NoError(t, checkResumedPrimary(t, isolationTime, true, 1))
 }
 
 func TestResumedPrimaryExportsItsCommitBelowTheFork(t *testing.T) {
@@ -130,7 +128,7 @@ func TestResumedPrimaryExportsItsCommitBelowTheFork(t *testing.T) {
 // The standby's acknowledgments are lost, and the primary still streams.
 func TestStandbyRefusesBatchOfResumedPrimary(t *testing.T) {
 	t.Parallel()
-	original, resumed := newCluster(t, 1), newCluster(t, 1)
+	original, resumed := newClusterAtVersion4(t), newClusterAtVersion4(t)
 	original.advance(time.Second)
 	resumed.advance(time.Second)
 	original.commit(newPut("order", "accepted"))

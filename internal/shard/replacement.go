@@ -66,6 +66,7 @@ func (i *importer) setAwaitsReplacementRefill(isAwaited bool) {
 func (i *importer) tickReplacement() {
 	i.replacement.SetVersion(i.scratch.Version)
 	i.replacement.SetHistoryEndDigest(i.describeHistoryEnd().EndDigest)
+	i.replacement.SetSiteCut(kv.Timestamp(i.site.progress.Cut))
 	i.replacement.Tick(i.state, 0, i.site.remoteNodes)
 }
 

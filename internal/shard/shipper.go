@@ -75,6 +75,7 @@ func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 	case wire.HistoryCheck_HISTORY_PROVEN:
 		s.fencingTokens.ReceiveToken(ack.FencingToken)
 		s.recordAcceptedAck(ack, primary.History)
+		s.maybeChallengeStandbyCut(ack)
 		s.sender.ReceiveAck(subscriber, ack)
 	case wire.HistoryCheck_HISTORY_LOST:
 		s.divergedTimeline = ack.Timeline

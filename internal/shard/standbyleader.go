@@ -74,6 +74,7 @@ func (l *standbyLeader) tick(c *catchUp) {
 		freeBytes = 0
 	}
 	l.receiver.SetRefillTimestamp(l.getRefillTimestamp())
+	l.receiver.SetSiteCut(kv.Timestamp(l.getProgress().GetCut()))
 	l.receiver.SetRefillHistory(c.getRefillHistory())
 	l.receiver.SetVersion(l.scratch.Version)
 	l.receiver.SetSendsFullHistory(l.site.Remote.GetFence().GetDiffersFromStandby())

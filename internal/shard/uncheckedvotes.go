@@ -18,8 +18,10 @@ type voteCheck struct {
 	isLeaderChecked bool
 	// heldEpoch is as in shardstate.State.GetUncheckedEpoch, including the records that are not applied yet.
 	heldEpoch kv.Epoch
-	// challengeRequest is not zero exactly if heldEpoch is not. Each marked decision replaces it.
+	// challengeRequest is not zero until it is answered. Each marked decision and each rise of challengedCut replaces it.
 	challengeRequest uint64
+	// challengedCut is the highest wire.StreamAck.MissingCut that the site had not confirmed.
+	challengedCut uint64
 }
 
 func (s *localShard) startVoteCheck() {

@@ -248,6 +248,8 @@ type StreamAck struct {
 	ReceivedDigest uint64 `protobuf:"fixed64,13,opt,name=received_digest,json=receivedDigest,proto3" json:"received_digest,omitempty"`
 	// If not zero, the primary's replicas pin this timestamp for a row diff.
 	RefillTimestamp uint64 `protobuf:"varint,20,opt,name=refill_timestamp,json=refillTimestamp,proto3" json:"refill_timestamp,omitempty"`
+	// The site's cut if that is above received, or zero. It needs deployment version 4.
+	MissingCut uint64 `protobuf:"varint,21,opt,name=missing_cut,json=missingCut,proto3" json:"missing_cut,omitempty"`
 	// With its newest incarnation only. The first release does not send it.
 	History *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
 	// The token that batches must have. The first release does not send it.
@@ -342,6 +344,13 @@ func (x *StreamAck) GetReceivedDigest() uint64 {
 func (x *StreamAck) GetRefillTimestamp() uint64 {
 	if x != nil {
 		return x.RefillTimestamp
+	}
+	return 0
+}
+
+func (x *StreamAck) GetMissingCut() uint64 {
+	if x != nil {
+		return x.MissingCut
 	}
 	return 0
 }
@@ -864,7 +873,7 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\fup_to_digest\x18\r \x01(\x06R\n" +
 	"upToDigest\x12-\n" +
 	"\x12omitted_timestamps\x18x \x03(\x04R\x11omittedTimestamps\x120\n" +
-	"\x14omitted_digest_terms\x18y \x03(\x06R\x12omittedDigestTerms\"\xde\x03\n" +
+	"\x14omitted_digest_terms\x18y \x03(\x06R\x12omittedDigestTerms\"\xff\x03\n" +
 	"\tStreamAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x1a\n" +
@@ -875,7 +884,9 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"subscriber\x18\x06 \x01(\rR\n" +
 	"subscriber\x12'\n" +
 	"\x0freceived_digest\x18\r \x01(\x06R\x0ereceivedDigest\x12)\n" +
-	"\x10refill_timestamp\x18\x14 \x01(\x04R\x0frefillTimestamp\x120\n" +
+	"\x10refill_timestamp\x18\x14 \x01(\x04R\x0frefillTimestamp\x12\x1f\n" +
+	"\vmissing_cut\x18\x15 \x01(\x04R\n" +
+	"missingCut\x120\n" +
 	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12#\n" +
 	"\rfencing_token\x18e \x01(\x06R\ffencingToken\x129\n" +
 	"\ffull_history\x18f \x01(\v2\x16.plimsoll.wire.HistoryR\vfullHistory\x12=\n" +

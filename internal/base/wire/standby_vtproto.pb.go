@@ -89,6 +89,7 @@ func (m *StreamAck) CloneVT() *StreamAck {
 	r.Subscriber = m.Subscriber
 	r.ReceivedDigest = m.ReceivedDigest
 	r.RefillTimestamp = m.RefillTimestamp
+	r.MissingCut = m.MissingCut
 	r.History = m.History.CloneVT()
 	r.FencingToken = m.FencingToken
 	r.FullHistory = m.FullHistory.CloneVT()
@@ -538,6 +539,13 @@ func (m *StreamAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.MissingCut != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingCut))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.RefillTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefillTimestamp))
@@ -1111,6 +1119,9 @@ func (m *StreamAck) SizeVT() (n int) {
 	}
 	if m.RefillTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefillTimestamp))
+	}
+	if m.MissingCut != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissingCut))
 	}
 	if m.History != nil {
 		l = m.History.SizeVT()
@@ -2060,6 +2071,25 @@ func (m *StreamAck) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RefillTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingCut", wireType)
+			}
+			m.MissingCut = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingCut |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3899,6 +3929,25 @@ func (m *StreamAck) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RefillTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingCut", wireType)
+			}
+			m.MissingCut = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingCut |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -42,6 +42,7 @@ type Receiver struct {
 	// gapSince is when the wait for the next batch began, if early is not empty.
 	gapSince time.Duration
 
+	siteCut         kv.Timestamp
 	refillTimestamp kv.Timestamp
 	refillHistory   *wire.History
 	version         version.Deployment
@@ -182,6 +183,9 @@ func (r *Receiver) GetAccepted() kv.Timestamp { return r.accepted }
 // SetRefillTimestamp sets the timestamp that acknowledgments ask the primary to pin, or zero.
 func (r *Receiver) SetRefillTimestamp(timestamp kv.Timestamp) { r.refillTimestamp = timestamp }
 
+// SetSiteCut sets the cut that acknowledgments name while the log is below it.
+func (r *Receiver) SetSiteCut(cut kv.Timestamp) { r.siteCut = cut }
+
 // SetRefillHistory sets the history of the rows that the shard is about to install, or nil. Acknowledgments
 // then name it in place of the log's, which is a prefix of it, because the primary may have lost it since.
 func (r *Receiver) SetRefillHistory(history *wire.History) { r.refillHistory = history }
@@ -230,6 +234,9 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(log.ResolvedTimestamp()), History: log.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp),
 		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID, RefillTimestamp: uint64(r.refillTimestamp), FencingToken: r.token.announced,
 		ReceivedDigest: r.receivedDigest, LastCommits: r.lastCommits,
+	}
+	if r.version >= version.V4 && r.siteCut > log.ResolvedTimestamp() {
+		ack.MissingCut = uint64(r.siteCut)
 	}
 	ack.History.EndDigest = r.historyEndDigest
 	if staged := r.refillHistory; staged != nil {

@@ -21,6 +21,7 @@ type network struct {
 	// arrivalTimes has the time of the latest message, by sender, receiver and lane. See getNetworkIndex.
 	arrivalTimes [][][wire.BulkLane + 1]time.Duration
 	digest       uint64
+	proofs       proofMonitor
 }
 
 // networkRule disturbs the messages that it matches.
@@ -78,6 +79,7 @@ func (s *simulation) sendMessage(from *machine, toID kv.NodeID, message wire.Mes
 	if !message.Kind().IsAllowed(from.settings.ID, toID) {
 		s.fail("node failure", "node %d sent a %T to node %d, which the transport refuses", from.settings.ID, message, toID)
 	}
+	s.observeProofs(from, message)
 	s.observeMessage(from, to, message)
 	s.observeClientTimelines(from, message)
 	if to == from {
