@@ -622,12 +622,12 @@ var mutants = []mutant{
 	},
 	{
 		name: "H12 a leader ignores another digest", test: "TestPrimaryResumedFromMemorySnapshotDetectsLostHistory",
-		original:    `if ack.ReceivedDigest == 0 ||`,
+		original:    `if standbyDigest == 0 ||`,
 		replacement: `if true ||`,
 	},
 	{
 		name: "H12 a standby accepts a batch after another digest", test: "TestStandbyRefusesBatchOfResumedPrimary",
-		original:    `if r.hasOtherDigest(batch) {`,
+		original:    `if !r.checkDigest(batch) {`,
 		replacement: `if false {`,
 	},
 	{

@@ -240,3 +240,21 @@ func TestRefillWithoutDigestComparesAllRows(t *testing.T) {
 		})
 	})
 }
+
+func TestRefillsWithoutDigestVectorLeaveTheOldCut(t *testing.T) {
+	runOnDeployments(t, 2, siteShape{2, 1}, func(s *simulation, p *process) {
+		s.forceRefill(p)
+		defer s.dropMessages(func(_, _ *machine, message wire.Message) bool {
+			_, isVector := message.(*wire.DigestVector)
+			return isVector
+		})()
+		s.waitForMessage(p, "a refill", func(message wire.Message) bool {
+			response, _ := message.(*wire.DiffResponse)
+			return response.GetWallTimes() != nil
+		})
+		p.sleep(4 * time.Second)
+		defer s.dropMessages(isBetweenSites)()
+		p.sleep(2 * time.Second)
+		s.promoteWithoutLink(p)
+	})
+}
