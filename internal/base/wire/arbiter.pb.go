@@ -167,8 +167,10 @@ type Arbitration struct {
 	ReplacedRecord *ArbiterRecord `protobuf:"bytes,4,opt,name=replaced_record,json=replacedRecord,proto3" json:"replaced_record,omitempty"`
 	// While one of these NodeSettings.process_id runs, the site has not stopped since its last proposal, decision or lease grant.
 	ContinuousProcessIds []uint64 `protobuf:"fixed64,5,rep,packed,name=continuous_process_ids,json=continuousProcessIds,proto3" json:"continuous_process_ids,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The processes that ran when the running procedure got the override.
+	OverrideProcessIds []uint64 `protobuf:"fixed64,6,rep,packed,name=override_process_ids,json=overrideProcessIds,proto3" json:"override_process_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Arbitration) Reset() {
@@ -232,6 +234,13 @@ func (x *Arbitration) GetReplacedRecord() *ArbiterRecord {
 func (x *Arbitration) GetContinuousProcessIds() []uint64 {
 	if x != nil {
 		return x.ContinuousProcessIds
+	}
+	return nil
+}
+
+func (x *Arbitration) GetOverrideProcessIds() []uint64 {
+	if x != nil {
+		return x.OverrideProcessIds
 	}
 	return nil
 }
@@ -476,13 +485,14 @@ const file_internal_base_wire_arbiter_proto_rawDesc = "" +
 	"\x12cancelled_handover\x18\t \x01(\x04R\x11cancelledHandover\x125\n" +
 	"\awitness\x18\n" +
 	" \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitness\x12'\n" +
-	"\x0fwitness_session\x18\v \x01(\x06R\x0ewitnessSession\"\x95\x02\n" +
+	"\x0fwitness_session\x18\v \x01(\x06R\x0ewitnessSession\"\xc7\x02\n" +
 	"\vArbitration\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\x128\n" +
 	"\bproposal\x18\x02 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\bproposal\x12\x19\n" +
 	"\bclaim_id\x18\x03 \x01(\x06R\aclaimId\x12E\n" +
 	"\x0freplaced_record\x18\x04 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x0ereplacedRecord\x124\n" +
-	"\x16continuous_process_ids\x18\x05 \x03(\x06R\x14continuousProcessIds\"\x98\x01\n" +
+	"\x16continuous_process_ids\x18\x05 \x03(\x06R\x14continuousProcessIds\x120\n" +
+	"\x14override_process_ids\x18\x06 \x03(\x06R\x12overrideProcessIds\"\x98\x01\n" +
 	"\vArbiterVote\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\x128\n" +
 	"\bproposal\x18\x02 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\bproposal\x12\x19\n" +

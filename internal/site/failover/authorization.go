@@ -3,6 +3,7 @@ package failover
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
@@ -167,7 +168,7 @@ func (t *transition) newTakeoverError() error {
 // authorizeTakeover reports whether the running procedure may start a timeline now, and otherwise asks the arbiters.
 // A claim cannot be withdrawn and stops the other site, so it is the last step, and is made only if some arbiter answers.
 func (t *transition) authorizeTakeover(liftsLimit bool) bool {
-	mayOverride := t.state.SiteProcedure.AllowsUnreportedLoss && (t.areArbitersSilent() || t.ProcedureTime >= timing.ProcedureReadinessTimeout)
+	mayOverride := t.state.SiteProcedure.AllowsUnreportedLoss && (t.areArbitersSilent() || t.isRemoteVoteOverdue())
 	if !t.usesArbiterRecord() {
 		isRemoteFenced := t.hasHandoverOffer() || t.state.Remote.GetFence() != nil && t.requireLink() == nil
 		return t.getRole().IsPrimary() || t.isOnlyArbiter() || isRemoteFenced || mayOverride
@@ -189,6 +190,11 @@ func (t *transition) authorizeTakeover(liftsLimit bool) bool {
 		return false
 	}
 	return true
+}
+
+// isRemoteVoteOverdue reports whether the override covers a site that is heard and does not vote. It never covers a working primary.
+func (t *transition) isRemoteVoteOverdue() bool {
+	return t.ProcedureTime >= timing.ProcedureReadinessTimeout && t.Remote.GetRole() != wire.Role_ROLE_PRIMARY
 }
 
 func (t *transition) areArbitersSilent() bool {
@@ -214,10 +220,31 @@ func (t *transition) authorizePromotion() bool {
 func (t *transition) addOverride(request *pb.ProcedureRequest) {
 	if request.AllowUnreportedLoss && !request.DryRun && !t.state.SiteProcedure.AllowsUnreportedLoss {
 		t.edit().SiteProcedure.AllowsUnreportedLoss = true
+		t.advanceOverride()
+	}
+}
+
+// advanceOverride ends a promotion's override when the whole site has stopped. The operator may
+// truthfully have let the other site continue alone since, and a reboot would then make this one a second primary.
+func (t *transition) advanceOverride() {
+	processIDs := t.state.Arbitration.GetOverrideProcessIds()
+	hasOverride := t.isRunning(pb.ProcedureKind_PROMOTE) && t.state.SiteProcedure.AllowsUnreportedLoss && t.usesArbiterRecord()
+	isFromOverride := func(node *wire.NodeSettings) bool { return slices.Contains(processIDs, node.ProcessId) }
+	switch {
+	case hasOverride && len(processIDs) == 0 && len(t.Nodes.Live) > 0:
+		t.editArbitration().OverrideProcessIds = t.listLocalProcessIDs()
+	case len(processIDs) == 0:
+	case !hasOverride:
+		t.editArbitration().OverrideProcessIds = nil
+	case !slices.ContainsFunc(t.Nodes.Live, isFromOverride):
+		t.editArbitration().OverrideProcessIds, t.edit().SiteProcedure.AllowsUnreportedLoss = nil, false
 	}
 }
 
 func (t *transition) describeArbiterWait() string {
+	if t.ProcedureTime >= timing.ProcedureReadinessTimeout && !t.isRemoteVoteOverdue() {
+		return "the other site is a running primary, and has not voted: repair the link to it, or stop its nodes"
+	}
 	if !t.areArbitersSilent() {
 		return "waiting for the vote of a second arbiter"
 	}

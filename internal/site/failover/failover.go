@@ -178,6 +178,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	t.advanceContinuation()
 	t.advanceOtherSiteDetached()
 	t.advanceArbitration()
+	t.advanceOverride()
 	t.advanceSuspension()
 	t.recordDrainedFence()
 	t.recordRedundancy()
@@ -276,6 +277,7 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 		return nil, nil, err
 	}
 	t.maybeCreateRecord()
+	t.advanceOverride()
 	procedure.Kind, procedure.RequestId = request.Kind, request.RequestId
 	return t.getResult(), procedure, nil
 }

@@ -350,3 +350,38 @@ func TestAutoSuspensionNeedsVoteOfWitness(t *testing.T) {
 		s.requireNoService(p, east)
 	})
 }
+
+// Both overrides are true when they are given. The first one's promotion is still running when its site stops.
+func TestOverrideEndsWithRestartOfSite(t *testing.T) {
+	runArbiterScript(t, false, func(s *simulation, p *process) {
+		s.requireDecision(p, east, newSuspension())
+		restartEast := s.stopWholeSite(east)
+		s.dropMessages(isVoteOrGrant)
+		s.startProcedure(west, addOverride(newPromotion()))
+		s.waitForCondition(p, "the promotion", func() bool { return s.monitor.siteStates[west].Mode.Role == wire.Role_ROLE_FENCED_STANDBY })
+		restartWest := s.stopWholeSite(west)
+		restartEast()
+		s.requireDecision(p, east, addOverride(newSuspension()))
+		restartWest()
+		p.sleep(3 * timing.ProcedureReadinessTimeout)
+		if state := s.monitor.siteStates[west]; !state.Mode.Role.IsStandby() {
+			s.fail("arbiter's consent", "the restarted site has the role %v", state.Mode.Role)
+		}
+	})
+}
+
+func TestOverrideReplacesNoPrimaryThatIsHeard(t *testing.T) {
+	runArbiterScript(t, false, func(s *simulation, p *process) {
+		s.requireDecision(p, east, newSuspension())
+		s.dropMessages(func(from, to *machine, _ wire.Message) bool {
+			return from.settings.Site == west && to.settings.Site == east
+		})
+		s.startProcedure(west, addOverride(newPromotion()))
+		p.sleep(3 * timing.ProcedureReadinessTimeout)
+		if role := s.monitor.siteStates[west].Mode.Role; role != wire.Role_ROLE_FENCED_STANDBY {
+			s.fail("arbiter's consent", "the standby has the role %v beside a primary that it hears", role)
+		}
+		s.stopWholeSite(east)
+		s.waitForCondition(p, "the takeover", func() bool { return s.monitor.siteStates[west].Mode.Role == wire.Role_ROLE_PRIMARY })
+	})
+}
