@@ -98,11 +98,10 @@ type server struct {
 func Run(ctx context.Context, deployment *config.Config, id kv.NodeID, options Options) error {
 	for {
 		err := runNode(ctx, deployment, id, options)
-		if !errors.Is(err, observer.ErrReverted) {
+		if options.Restored = errors.Is(err, observer.ErrReverted); !options.Restored && !errors.Is(err, observer.ErrRestartNeeded) {
 			return err
 		}
-		slog.Error("starting again as with --restored", "node", id, "error", err)
-		options.Restored = true
+		slog.Warn("the node distrusts its disk, and starts again", "node", id, "cause", err)
 	}
 }
 

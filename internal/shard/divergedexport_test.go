@@ -10,7 +10,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // rollBackMajority runs loseHistory while the standby is cut off. It then crashes node 1, and restarts nodes 2 and 3 with their earlier disks.
@@ -120,18 +119,6 @@ func TestDivergedReplicaExportsItsLostBatches(t *testing.T) {
 			require.Equal(t, []string{"order uncertain=true"}, c.describeLostCommits())
 		})
 	}
-}
-
-// The rolled-back majority has every entry that node 1 knows to be committed, so Raft overwrites the next one.
-func TestOnlyUnappliedCommitSurvivesRolledBackMajority(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1)
-	c.rollBackMajority(func() { c.commit(newPut("only", "1")) })
-	var err error
-	if exported := c.describeLostCommits(); len(exported) != 1 {
-		err = fmt.Errorf("%d commits were exported, expected 1", len(exported))
-	}
-	knownissue.RequireFailure(t, `^0 commits were exported, expected 1$`, err)
 }
 
 // With OutcomeUnknown, the collector would take the prepare for possibly live, and no other shard's decision could complete its entry.

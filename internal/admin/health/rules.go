@@ -1,6 +1,9 @@
 package health
 
-import pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+import (
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
 
 // siteRule judges one site. check returns the rest of a sentence that starts
 // with "site NAME", or an empty predicate if the rule finds nothing.
@@ -15,6 +18,7 @@ var membershipRule = siteRule{Kind{"non_member_node", Problem}, checkMembership}
 // siteRules lists causes before their effects.
 var siteRules = []siteRule{
 	membershipRule,
+	{Kind{"waiting_nodes", Problem}, wire.DescribeStartWait},
 	{Kind{"diverged_history", Problem}, checkHistory},
 	{Kind{"fenced", Problem}, checkFence},
 	{Kind{"expired_certificate", Problem}, checkExpiredCertificates},

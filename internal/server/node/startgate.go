@@ -7,14 +7,15 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/observer"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
 // createStartGate must precede the other constructors, which may write to the log.
 func (n *Node) createStartGate(self kv.NodeID, host Host) (err error) {
 	n.StartGate, err = observer.NewGate(host.GetEnv(actor.Agent), host.Log, observer.Config{
-		Self:           self,
-		GetStoredState: func() *wire.SiteState { return n.Agent.GetState() },
-		AdoptState:     func(state *wire.SiteState) { n.Agent.Receive(self, &wire.SiteUpdate{State: state}) },
+		Self:               self,
+		GetStoredState:     func() *wire.SiteState { return n.Agent.GetState() },
+		MarkMissedRecovery: func(newer *wire.SiteState) []wal.Metadata { return n.Agent.MarkMissedRecovery(newer) },
 	})
 	if err != nil {
 		return fmt.Errorf("restore the start gate: %w", err)

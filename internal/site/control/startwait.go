@@ -5,6 +5,10 @@ import (
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
 // Until Config.StartGate opens, the agent gets no events. This file has what it does for operators meanwhile.
@@ -12,7 +16,37 @@ import (
 func (a *Agent) isHeld() bool { return a.config.StartGate != nil && !a.config.StartGate.IsOpen() }
 
 // ExpireCalls takes the position of Tick while Config.StartGate is closed.
-func (a *Agent) ExpireCalls() { a.calls.retryCalls(0) }
+// It refuses calls once the other nodes of a cold start have had time to come up.
+func (a *Agent) ExpireCalls() {
+	if len(a.calls.pending) > 0 && a.env.Now() >= timing.ProcedureCallTimeout {
+		request := a.calls.pending[0].request
+		if predicate, nextStep := wire.DescribeStartWait(a.GetStatus()); predicate != "" {
+			a.calls.completeCall(&wire.ProcedureReply{RequestId: request.RequestId, Procedure: &pb.Procedure{
+				Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED, NeedsOverride: true,
+				Message: fmt.Sprintf("site %q %s: %s", a.state.Site, predicate, nextStep),
+			}})
+			return
+		}
+	}
+	a.calls.retryCalls(0)
+}
+
+// minRecoveryVersionGap is less than a re-formed control group adds to the state version, and more than a site ever uses.
+const minRecoveryVersionGap = 1 << 32
+
+// MarkMissedRecovery returns nil unless newer shows that `node recover` has continued the primary while this node was down.
+// Otherwise it returns newer with the marks that make the node's replicas wait for all of their voters. Two lost nodes
+// would else get a survivor's approval for their intact disks, lose contact with it, and elect leaders of the old groups.
+func (a *Agent) MarkMissedRecovery(newer *wire.SiteState) []wal.Metadata {
+	missed := newer.Timelines[min(len(a.state.Timelines), len(newer.Timelines)):]
+	hasRecovered := newer.Version-a.state.Version >= minRecoveryVersionGap ||
+		newer.Fence.GetIsRecovery() && !a.state.Fence.GetIsRecovery() ||
+		slices.ContainsFunc(missed, func(timeline *wire.Timeline) bool { return !timeline.Lossless })
+	if !hasRecovered || isStandby(a.state) || isStandby(newer) {
+		return nil
+	}
+	return append(multiraft.MarkRestored(a.log).Metadata, encodeSnapshot(knownStateKey, &wire.ControlSnapshot{State: newer}))
+}
 
 // overridingRequest is an operator's request that may have --allow-unreported-loss.
 type overridingRequest interface {

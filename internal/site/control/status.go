@@ -69,6 +69,7 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 		standby.PinningShard, standby.PinningNode = 0, 0
 		standby.PinningCause = fmt.Sprintf("node %d knows no leader of the control group of site %q", a.config.Self, state.Site)
 	}
+	a.addStartWaits(status)
 	return status
 }
 

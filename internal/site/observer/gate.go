@@ -30,16 +30,16 @@ import (
 // The host must mark the disk as restored, and start the node again.
 var ErrReverted = errors.New("the node has been reverted to an earlier state")
 
-// isEnabled keeps nodes from using their observers until the status and the commands support the wait.
-const isEnabled = false
+// ErrRestartNeeded stops a node that has marked its replicas as suspect after they were opened. The host must start it again.
+var ErrRestartNeeded = errors.New("the site has been recovered without this node")
 
 // Config holds a Gate's settings. Its functions run on the Gate's loop.
 type Config struct {
 	Self kv.NodeID
 	// GetStoredState returns the site's state as the disk has it.
 	GetStoredState func() *wire.SiteState
-	// AdoptState receives the newest state that an observer has sent, when the Gate opens.
-	AdoptState func(*wire.SiteState)
+	// MarkMissedRecovery takes a newer state from an observer. If it returns any metadata, the Gate syncs that and stops the node.
+	MarkMissedRecovery func(*wire.SiteState) []wal.Metadata
 }
 
 // Gate is a node's part in the protocol, both as the observed and as an observer. It
@@ -68,8 +68,9 @@ type Gate struct {
 
 	table loggedTable
 	// overriddenAt is zero unless an operator has used the override on this node.
-	overriddenAt time.Duration
-	peerWaits    map[kv.NodeID]peerWait
+	overriddenAt  time.Duration
+	wasOverridden bool
+	peerWaits     map[kv.NodeID]peerWait
 }
 
 var _ actor.Actor = (*Gate)(nil)
@@ -84,13 +85,13 @@ func NewGate(env actor.Env, log wal.Log, config Config) (*Gate, error) {
 		env: env, log: log, config: config, nonce: env.Random(), record: record, registrations: newTally(),
 		table: loggedTable{Table: NewTable(stamps), env: env, log: log}, peerWaits: map[kv.NodeID]peerWait{},
 	}
-	if record.StartCount == 0 {
+	if record.IsRestored {
 		g.isOpen.Store(true)
 		return g, nil
 	}
 	g.wait = &startWait{answers: newTally()}
 	// A reverted node writes while it waits, and restarts. Its log position may then have passed the remembered one.
-	if record.UnvouchedPosition == 0 {
+	if record.UnvouchedPosition == 0 && !g.IsUnstamped() {
 		record.UnvouchedPosition = log.GetStats().Position
 		g.saveRecord(func() {})
 	}
@@ -114,7 +115,11 @@ func (g *Gate) Receive(from kv.NodeID, message wire.Message) {
 			g.receiveReply(from, message)
 		}
 	case *wire.Heartbeat, *wire.SiteUpdate, *wire.CrossSiteHeartbeat:
-		g.recordContact(from)
+		if g.wait != nil && g.IsUnstamped() {
+			g.receiveWhileUnstamped(from, message)
+		} else {
+			g.recordContact(from)
+		}
 	}
 }
 
@@ -136,17 +141,19 @@ func (g *Gate) Flush() {
 }
 
 func (g *Gate) setState(state *wire.SiteState) {
-	if state.Version <= g.state.GetVersion() {
+	if state.Version < g.state.GetVersion() {
 		return
 	}
-	if g.state = state; !state.Allows(version.V4) || !isEnabled {
+	if g.state = state; !state.Allows(version.V4) || g.wait != nil && g.IsUnstamped() {
 		return
 	}
 	previous := g.record.Observers
 	g.observers = selectObservers(g.config.Self, state, previous)
 	g.record.Observers = encodeNodes(g.observers.listNodes())
-	if g.record.StartCount == 0 {
-		g.raiseStartCount(0)
+	if g.IsUnstamped() {
+		// An unreachable observer may remember the disk that this one has replaced, and would report a revert at the next
+		// start. The clock makes that unlikely. Safety does not depend on it.
+		g.raiseStartCount(uint64(max(g.env.WallTime().UnixMilli(), 0)))
 	} else if !slices.Equal(previous, g.record.Observers) {
 		g.saveRecord(func() {})
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
 // maxContactCount bounds the queries that other nodes' messages cause in one timing.ObserverRequestInterval.
@@ -18,14 +19,21 @@ type startWait struct {
 	startedAt time.Duration
 	answers   tally
 	// contacts have been queried since the last regular queries, because they sent a message.
-	contacts                []kv.NodeID
-	isOverridden, hasWarned bool
+	contacts                                              []kv.NodeID
+	isOverridden, hasWarned, hasRunningPeer, isRestarting bool
 }
 
 func (g *Gate) ensureStarted() {
-	if g.wait != nil && g.state == nil {
-		g.wait.startedAt = g.env.Now()
-		g.publishState(g.config.GetStoredState())
+	if g.wait == nil || g.state != nil {
+		return
+	}
+	g.wait.startedAt = g.env.Now()
+	if state := g.config.GetStoredState(); state.Version > 1 || !g.IsUnstamped() {
+		g.publishState(state)
+	} else {
+		// The disk is empty, or has just been initialized.
+		g.wait = nil
+		g.isOpen.Store(true)
 	}
 }
 
@@ -38,7 +46,7 @@ func (g *Gate) publishState(state *wire.SiteState) {
 func (g *Gate) hasTimedOut() bool { return g.env.Now()-g.wait.startedAt >= timing.ObserverReplyTimeout }
 
 // isVouchedFor is false until the answers to the queries suffice. The registration follows.
-func (g *Gate) isVouchedFor() bool { return g.record.UnvouchedPosition == 0 }
+func (g *Gate) isVouchedFor() bool { return g.record.UnvouchedPosition == 0 && !g.IsUnstamped() }
 
 // sendQueries includes the observers that have answered, because they may have opened their own gates since.
 func (g *Gate) sendQueries() {
@@ -74,9 +82,11 @@ func (g *Gate) receiveQueryReply(from kv.NodeID, reply *wire.ObserverReply) {
 	}
 	if reply.State.GetSite() == g.state.Site && reply.State.Version > g.state.Version {
 		g.publishState(reply.State)
+		g.maybeMarkMissedRecovery()
 	}
 	w, isExternal := g.wait, from == kv.WitnessNode || reply.Site != "" && reply.Site != g.state.Site
 	w.isOverridden, w.answers.hasExternalAnswer = w.isOverridden || reply.IsOverridden, w.answers.hasExternalAnswer || isExternal
+	w.hasRunningPeer = w.hasRunningPeer || reply.IsRunning
 	switch {
 	case reply.Stamp == nil:
 		w.answers.recordVote(from, abstention)
@@ -87,21 +97,35 @@ func (g *Gate) receiveQueryReply(from kv.NodeID, reply *wire.ObserverReply) {
 	}
 }
 
+func (g *Gate) maybeMarkMissedRecovery() {
+	if marks := g.config.MarkMissedRecovery(g.state); len(marks) > 0 {
+		g.wait.isRestarting = true
+		g.log.Append(wal.Batch{Metadata: marks}, func() { g.env.Post(func() { g.env.Fail(ErrRestartNeeded) }) })
+	}
+}
+
 func (g *Gate) advanceWait() {
 	// An override gives up the silent observers, but not the answers that are on their way.
 	isOverridden := g.wait.isOverridden && g.hasTimedOut()
 	switch {
+	case g.wait.isRestarting:
+	case g.IsUnstamped():
+		if g.mayOpenUnstamped() {
+			g.open()
+		}
 	case !g.isVouchedFor():
 		if isOverridden || g.wait.answers.hasQuorum(g.observers, g.hasTimedOut()) {
 			g.raiseStartCount(0)
 		}
 	case g.stamp != nil && (isOverridden || g.registrations.hasQuorum(g.listRegistrars(), true)):
-		g.env.Logger().Info("the wait for the observers has ended", "duration", g.env.Now()-g.wait.startedAt, "is_overridden", isOverridden)
-		g.wait = nil
-		g.isOpen.Store(true)
-		// Nodes that `node recover` has given up get the survivors' approval, and may then lose contact before a heartbeat.
-		g.config.AdoptState(g.state)
+		g.open()
 	}
+}
+
+func (g *Gate) open() {
+	g.env.Logger().Info("the wait for the observers has ended", "duration", g.env.Now()-g.wait.startedAt, "is_overridden", g.wait.isOverridden)
+	g.wait, g.wasOverridden = nil, g.wasOverridden || g.wait.isOverridden
+	g.isOpen.Store(true)
 }
 
 // listRegistrars returns the observers that count in the registration. An
@@ -134,7 +158,11 @@ func (g *Gate) GiveUpNodes(nodes []uint32) {
 		return
 	}
 	for _, node := range nodes {
+		g.wasOverridden = true
 		g.wait.answers.recordVote(kv.NodeID(node), abstention)
 		g.registrations.recordVote(kv.NodeID(node), abstention)
 	}
 }
+
+// WasOverridden reports whether an operator has shortened the wait of this process.
+func (g *Gate) WasOverridden() bool { return g.wasOverridden }

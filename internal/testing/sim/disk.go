@@ -22,6 +22,8 @@ type disk struct {
 	*memlog.Log
 	machine *machine
 	engine  *membase.Engine
+	// lineage is nil before the first sync, and in a copy.
+	lineage *diskLineage
 
 	isSyncing     bool
 	syncStartTime time.Duration
@@ -76,6 +78,7 @@ func (d *disk) startSync() {
 			return
 		}
 		d.SyncFirst(count)
+		d.machine.sim.checkCommittedEntries(d.machine)
 		if !d.machine.retainsLog && d.machine.sim.drawChance(compactionChance) {
 			d.Compact()
 		}
@@ -105,7 +108,7 @@ func (d *disk) appendDurably(batch wal.Batch) {
 func (d *disk) crash() *disk {
 	d.isDetached = true
 	d.SyncFirst(d.machine.sim.random.IntN(d.PendingCount() + 1))
-	return d.clone()
+	return d.passLineage(d.clone())
 }
 
 // clone returns a copy of the durable state.

@@ -7,6 +7,8 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
+	"github.com/jinhai-freight/plimsoll/internal/site/observer"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal/memlog"
 )
 
@@ -20,11 +22,13 @@ const (
 	crashDetectionTime = 700 * time.Millisecond
 )
 
-// The ways to lose a disk. A restored copy is marked as such, and a rolled-back one is not.
+// The ways to lose a disk. A restored copy is marked as such, and only its observers can notice a reverted one.
+// A rolled-back one gets past them too, as after a false override or a revert to the last stamp that they have.
 const (
 	diskWiped      = "wiped"
 	diskLogLost    = "log lost"
 	diskRestored   = "restored"
+	diskReverted   = "reverted"
 	diskRolledBack = "rolled back"
 )
 
@@ -36,7 +40,7 @@ type diskLoss struct {
 	backup *disk
 }
 
-func (l diskLoss) usesBackup() bool { return l.kind == diskRestored || l.kind == diskRolledBack }
+func (l diskLoss) usesBackup() bool { return l.kind != diskWiped && l.kind != diskLogLost }
 
 // replaceDisk leaves the node down.
 func (l diskLoss) replaceDisk() {
@@ -53,6 +57,9 @@ func (l diskLoss) replaceDisk() {
 	case diskRestored:
 		l.backup.appendDurably(control.MarkRestored(l.backup))
 		m.disk = l.backup
+	case diskRolledBack:
+		l.backup.appendDurably(wal.Batch{Metadata: observer.MarkRestored()})
+		m.disk, s.committed.exemptSites[m.settings.Site] = l.backup, true
 	default:
 		m.disk = l.backup
 	}
@@ -62,7 +69,7 @@ func (l diskLoss) replaceDisk() {
 // later. A loss that could be that of a majority is deferred until the site is repaired.
 func (s *simulation) loseDisk() bool {
 	m := s.drawMachine(s.drawSite())
-	loss := diskLoss{m, drawElement(s, diskWiped, diskLogLost, diskRestored, diskRolledBack), m.disk.clone()}
+	loss := diskLoss{m, drawElement(s, diskWiped, diskLogLost, diskRestored, diskReverted, diskRolledBack), m.disk.clone()}
 	site, _ := s.scenario.deployment.FindSite(m.settings.Site)
 	if site.ReplicaCount < safeReplicaCount || s.faults.mayLackRedundancy[site.Name] {
 		return s.deferDiskLoss(loss)
@@ -80,7 +87,7 @@ func (s *simulation) loseDisk() bool {
 	switch loss.kind {
 	case diskRestored:
 		s.scheduleUndo(restart)
-	case diskRolledBack:
+	case diskReverted, diskRolledBack:
 		s.faults.rollbacks = append(s.faults.rollbacks, restart)
 	default:
 		loss.replaceDisk()

@@ -103,7 +103,10 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 	if prepare, isPrepare := message.(*wire.Prepare); isPrepare {
 		s.observePrepare(to, prepare)
 	}
+	s.observeStart(from, to, message)
 	switch message := message.(type) {
+	case *wire.QuorumRecoveryOrder, *wire.QuorumRecoveryTerm:
+		s.committed.exemptSites[to.settings.Site] = true
 	case *wire.Changes:
 		s.observeChanges(from, to, message)
 	case *wire.SiteState:

@@ -2,32 +2,102 @@ package sim
 
 import (
 	"errors"
+	"slices"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 	"github.com/jinhai-freight/plimsoll/internal/site/observer"
 )
 
 // startObservation is what the simulator has seen of the start of one process.
 type startObservation struct {
-	isReverted bool
+	// restartCause is nil unless the process stops in order to start again.
+	restartCause error
+	// queriedState is the node's state at its last query to an observer, or nil if it has sent none.
+	queriedState *wire.SiteState
+	// localAnswers are the nodes of its site that have answered one.
+	localAnswers                             []*machine
+	hasExternalAnswer, isActive, isUnstamped bool
 }
 
-// recordFailure lets a node stop without ending the run, if it reports a revert and its disk has been replaced.
+// observeStart checks that a node which asks its observers neither votes nor answers before most of them have replied.
+func (s *simulation) observeStart(from, to *machine, message wire.Message) {
+	if from == to || from.instance == nil {
+		return
+	}
+	switch start := &from.instance.start; message := message.(type) {
+	case *wire.ObserverRequest:
+		if message.Step == wire.ObserverRequest_QUERY {
+			start.isUnstamped = start.isUnstamped || from.instance.node.StartGate.IsUnstamped()
+			if start.queriedState = s.monitor.nodeStates[from.settings.ID]; start.isActive {
+				s.fail("unvouched node", "node %d still queries its observers after it has become active", from.settings.ID)
+			}
+		}
+	case *wire.ObserverReply:
+		if to.instance != nil && message.Step == wire.ObserverRequest_QUERY {
+			to.instance.start.recordAnswer(from, from.settings.Site != to.settings.Site)
+		}
+	case *wire.Heartbeat:
+		// A waiting node announces that it stops.
+	default:
+		if start.isActive {
+			return
+		}
+		start.isActive = true
+		if start.queriedState != nil && !start.isUnstamped && !from.instance.node.StartGate.WasOverridden() &&
+			!start.hasMajority(start.queriedState) && !start.hasMajority(s.monitor.nodeStates[from.settings.ID]) {
+			s.fail("unvouched node", "node %d has sent a %T after %d answers from its site", from.settings.ID, message, len(start.localAnswers))
+		}
+	}
+}
+
+func (start *startObservation) recordAnswer(from *machine, isExternal bool) {
+	if isExternal {
+		start.hasExternalAnswer = true
+	} else if !slices.Contains(start.localAnswers, from) {
+		start.localAnswers = append(start.localAnswers, from)
+	}
+}
+
+// hasMajority reports whether most of the observers in state have answered. With an external vote, half suffice.
+func (start *startObservation) hasMajority(state *wire.SiteState) bool {
+	const maxLocalCount = 6
+	answerCount, observerCount := len(start.localAnswers), min(len(state.ListLocalNodes())-1, maxLocalCount)
+	if start.hasExternalAnswer {
+		answerCount++
+	}
+	return 2*answerCount > observerCount || observerCount == 0 && len(state.ListRemoteNodes()) == 0
+}
+
+// overrideStartWaits is the effect of --allow-unreported-loss on the waiting nodes of site, without its other effects.
+func (s *simulation) overrideStartWaits(site string) {
+	for _, m := range s.listMachines(site) {
+		if i := m.instance; i != nil && !i.node.StartGate.IsOpen() {
+			i.loops[actor.Agent].Post(i.node.StartGate.Override)
+		}
+	}
+}
+
+// recordFailure lets a node stop without ending the run, if it asks for a restart. A revert must be a real one.
 func (i *instance) recordFailure(err error) {
-	if i.start.isReverted = errors.Is(err, observer.ErrReverted) && i.machine.hasLostDisk; i.start.isReverted {
-		i.machine.logger.Info("restarting as restored", "error", err)
+	if errors.Is(err, observer.ErrReverted) && i.machine.hasLostDisk || errors.Is(err, observer.ErrRestartNeeded) {
+		i.start.restartCause = err
+		i.machine.logger.Info("restarting", "cause", err)
 	}
 }
 
 // maybeRestartAsRestored must be deferred by a batch. It does what the server does after observer.ErrReverted.
 func (i *instance) maybeRestartAsRestored() {
-	if !i.start.isReverted {
+	if i.start.restartCause == nil {
 		return
 	}
 	_ = recover() // The cause is the panic of loop.Fail.
 	m := i.machine
-	m.sim.counts["noticed revert"]++
 	m.crash(true)
-	m.disk.appendDurably(control.MarkRestored(m.disk))
+	if errors.Is(i.start.restartCause, observer.ErrReverted) {
+		m.sim.counts["noticed revert"]++
+		m.disk.appendDurably(control.MarkRestored(m.disk))
+	}
 	m.start()
 }

@@ -64,6 +64,10 @@ func (s *simulation) resolveDuringMinorityFault(p *process) {
 		machines[2].crash(s.drawChance(0.5))
 		p.sleep(s.drawDuration(0, 3*time.Second))
 		machines[2].start()
+		if !s.hasStandby() && len(machines) == safeReplicaCount {
+			// One of the node's two observers is silent, and may be alone in knowing of a revert.
+			s.overrideStartWaits(east)
+		}
 	}
 	allowDecisions()
 	// The second period has the transactions that began during the fault.

@@ -76,11 +76,12 @@ type simulation struct {
 	// machines is indexed by node ID minus one.
 	machines []*machine
 	// witness is nil unless the deployment has or may get one.
-	witness *witnessMachine
-	network network
-	faults  faultState
-	monitor monitor
-	history history
+	witness   *witnessMachine
+	network   network
+	faults    faultState
+	monitor   monitor
+	committed committedLogs
+	history   history
 }
 
 // Run executes one seed. Runs share nothing, so they may execute in parallel.
@@ -88,7 +89,7 @@ func Run(options Options) Result { return runScript(options, (*simulation).injec
 
 func newSimulation(options Options) *simulation {
 	s := &simulation{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), counts: map[string]int{}, faults: newFaultState()}
-	s.logger = s.newLogger()
+	s.logger, s.committed = s.newLogger(), newCommittedLogs()
 	return s
 }
 

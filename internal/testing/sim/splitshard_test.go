@@ -6,17 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
-
-// The lost history moves shard 0 off two of its nodes, so their rollback leaves it with two majorities.
-func TestShardThatMovedInALostHistoryKeepsBothMajorities(t *testing.T) {
-	options := Options{hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{}}}
-	runSeeds(t, options, (*simulation).splitShard, 4)
-}
 
 // moveShardOffMajority crashes two nodes of shard 0 in turn, and waits for the moves. It returns them with their earlier disks and replica IDs.
 func (s *simulation) moveShardOffMajority(p *process) (majority []*machine, backups []*disk, replicaIDs []uint64) {
@@ -34,32 +29,6 @@ func (s *simulation) moveShardOffMajority(p *process) (majority []*machine, back
 		})
 	}
 	return majority, backups, replicaIDs
-}
-
-func (s *simulation) splitShard(p *process) {
-	majority, backups, replicaIDs := s.moveShardOffMajority(p)
-	// Without a control group, the rolled-back replicas log a second history but commit no transaction.
-	reconnect := s.dropMessages(func(from, to *machine, message wire.Message) bool {
-		raft, _ := message.(*wire.Raft)
-		isRolledBack := slices.Contains(majority, from)
-		return isRolledBack != slices.Contains(majority, to) || isRolledBack && kv.ShardID(raft.GetShard()) == kv.ControlGroup
-	})
-	loss := &historyLoss{survivor: east, isSplit: true}
-	s.recordHistoryLoss(loss)
-	startFromBackups(majority, diskRolledBack, backups)
-	p.sleep(3 * time.Second)
-	loss.cut = s.monitor.timelineOrder[0].completed
-	reconnect()
-	s.waitForEast(p, "the fence", func(state *wire.SiteState) bool { return slices.Contains(state.Fence.GetSplitShards(), 0) })
-	p.sleep(5 * time.Second)
-	for index, m := range majority {
-		if group, _ := m.disk.GetGroup(0); group.ReplicaID != replicaIDs[index] {
-			s.fail("lost history", "node %d has deleted its replica of shard 0", m.settings.ID)
-		}
-	}
-
-	// The operator gives up the rolled-back majority, with what it has committed between the reconnection and the fence.
-	s.giveUpMajority(p, majority)
 }
 
 // giveUpMajority wipes majority, and runs `node recover` and `promote`.
@@ -107,8 +76,7 @@ func checkReadOfSplitShard() error {
 			}
 			return isRolledBack != slices.Contains(majority, to)
 		})
-		s.recordHistoryLoss(&historyLoss{survivor: east, isSplit: true})
-		startFromBackups(majority, diskRolledBack, backups)
+		startFromBackups(majority, diskReverted, backups)
 		p.sleep(3 * time.Second)
 		isReconnecting = true
 		p.sleep(2 * time.Second)
@@ -121,8 +89,8 @@ func checkReadOfSplitShard() error {
 	})
 }
 
-// A gateway follows the leader with the higher term, which the rolled-back majority has elected.
+// A gateway would follow a leader of the reverted majority, which would have the higher term.
 func TestSplitShardServesNoStaleRead(t *testing.T) {
 	t.Parallel()
-	knownissue.RequireFailure(t, `^P4 stale read at .*: node \d+ has not returned an acknowledged row$`, checkReadOfSplitShard())
+	require.NoError(t, checkReadOfSplitShard())
 }

@@ -104,7 +104,7 @@ func (s *simulation) drawRestore(backups standbyBackups, m *machine) (loss diskL
 	m.logger.Info("selecting a backup", "backup_index", index)
 	kind := diskRestored
 	if s.drawChance(0.3) {
-		kind = diskRolledBack
+		kind = drawElement(s, diskReverted, diskRolledBack)
 	}
 	return diskLoss{m, kind, backups[m][index].clone()}, true
 }

@@ -1,0 +1,45 @@
+package wire
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// DescribeStartWait says which nodes of site wait for which observers, as the rest of a
+// sentence that starts with "site NAME", and how to end that. Both are empty if no node waits.
+func DescribeStartWait(site *pb.SiteStatus) (predicate, nextStep string) {
+	var waiting, awaited []uint32
+	for _, node := range site.GetWaitingNodes() {
+		waiting, awaited = append(waiting, node.Id), append(awaited, node.AwaitedObservers...)
+	}
+	if len(waiting) == 0 {
+		return "", ""
+	}
+	command := "standby suspend"
+	if site.Role != pb.SiteRole_PRIMARY {
+		command = "promote --force --site " + site.Site
+	}
+	return fmt.Sprintf("does not use %s until more observers vouch that no disk was reverted, and waits for %s", formatNodes(waiting), formatNodes(awaited)),
+		fmt.Sprintf("start or reconnect those observers. If they are stopped, and no disk was reverted, run `plimsoll %s --allow-unreported-loss`", command)
+}
+
+// formatNodes sorts ids, which may repeat and include the witness.
+func formatNodes(ids []uint32) string {
+	var numbers, parts []string
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+		if kv.NodeID(id) != kv.WitnessNode {
+			numbers = append(numbers, fmt.Sprint(id))
+		}
+	}
+	if len(numbers) > 0 {
+		parts = append(parts, "node "+strings.Join(numbers, ","))
+	}
+	if slices.Contains(ids, uint32(kv.WitnessNode)) {
+		parts = append(parts, "the witness")
+	}
+	return strings.Join(parts, " and ")
+}
