@@ -38,7 +38,7 @@ run_step run_cli local link --cut
 run_step rm -r "$cluster/data/node-1"
 run_step mv "$directory/copy" "$cluster/data/node-1"
 run_step run_cli local restart 1
-wait_until run_cli promote --force --site east
+wait_until run_cli promote --force --site east --allow-unreported-loss
 run_step run_cli local link --heal
 cli_timeout_seconds=120 wait_until run_cli rejoin --site west
 poll_until 8 has_entry || has_value order/1 first ||
