@@ -1426,6 +1426,7 @@ type CommitRequest struct {
 	// assigns one, and a lost reply cannot be resolved. A different request with
 	// the same ID is another transaction, and fails if the two share a shard.
 	// An ID whose 80 bits start with the ASCII bytes "reconc" is reserved and refused.
+	// An ID from Begin identifies its timeline. Any other needs read_point.timeline.
 	TransactionId []byte `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// The read point of read_keys and read_ranges. A one-shot transaction leaves
 	// the timestamp zero.
@@ -2063,7 +2064,7 @@ type Error struct {
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// The key that caused the error, if there is one.
 	Key []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	// With OUTCOME_UNKNOWN: no later Resolve can determine the outcome.
+	// With OUTCOME_UNKNOWN: no later Resolve can determine the outcome. With INVALID_ARGUMENT: the ID has no timeline.
 	Permanent bool `protobuf:"varint,4,opt,name=permanent,proto3" json:"permanent,omitempty"`
 	// With THROTTLED and key: for GetRequest.lock_priority, so that a retry keeps its position.
 	LockPriority uint64 `protobuf:"varint,5,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`

@@ -56,7 +56,6 @@ lost. The lag limit stays lifted until the standby has taken its first copy.`,
 		p.command.Flags().StringVar(&procedure.site, "site", "", "`name` of the primary site (default: found by its role)")
 		if p.kind == pb.ProcedureKind_SUSPEND_STANDBY {
 			procedure.addUnreportedLossFlag(suspend)
-			addPartialTransactionsFlag(suspend, &procedure.request.AllowPartialTransactions)
 		}
 	}
 	return newParentCommand("standby", "Suspend, resume or attach the standby site", suspend, resume, attach, newDiscardArchiveCommand(a))

@@ -131,5 +131,5 @@ func newSiteCommand(a *app) *cobra.Command {
 		return findPrimarySite(ctx, p, nil)
 	})
 	setReplicas.Flags().StringVar(&p.site, "site", "", "`name` of the site (default: the primary)")
-	return newParentCommand("site", "Change a site's settings", setReplicas)
+	return newParentCommand("site", "Change a site's settings, or detach it", setReplicas, newDetachCommand(a))
 }

@@ -58,6 +58,9 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus, availability str
 	}
 	fmt.Fprintf(w, "Site %s: %s, %s (as seen by node %d)\n", site.GetSite(), adminclient.FormatRole(site.GetRole()), availability, site.GetNodeId())
 	writeField("Timeline", "%016x", site.GetTimeline())
+	if reason := site.GetReadOnlyReason(); reason != "" {
+		writeField("Writes", "%s", reason)
+	}
 	writeField("Shards", "%d, replica count %d", len(site.GetShards()), site.GetReplicaCount())
 	writeField("Version", "%d", max(site.GetDeploymentVersion(), 1))
 	standby := site.GetStandby()

@@ -17,6 +17,9 @@ and omits the shared commits. No export is missing: a run had an entry for each 
 **What remains.** If neither the log nor an archive has the commits, rows are exported, and a kept deletion or an overwritten row still gets an incomplete entry. Dropping the deletion of every key that the primary lacks
 would hide lost deletions. The expected failure is `TestKeptDeletionIsNotExportedWithoutLogOrArchive`.
 
+**Since then,** [`site detach`](../detach.md) has replaced the flag, and both scenarios use it. The rest needs a restored primary that has run `standby discard-archive`.
+No export can be right there: a row that a shared commit wrote, and one that a lost commit wrote at the same timestamp, leave the same tables once the kept history has overwritten or deleted it.
+
 **Cost.** One read per exported row of a diverged base.
 
 **Tests.** `live-commit-exported-as-row`, `live-deletion-exported-as-row` and `TestDivergedRowGetsNoEntryOnlyIfThePrimaryHasItsVersionAndValue`.

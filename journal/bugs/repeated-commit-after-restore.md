@@ -1,7 +1,7 @@
 # A commit that is sent again after a restore is both live and exported
 
 **Found by** the simulator, once a model had extended its checks to runs with lost history. It has not been reproduced on processes.
-It is fixed for disks that are known to be restored, and **open** after an unnoticed rollback or a new `init`.
+The fix below covered only disks that are known to be restored. [Random timelines](../continuations.md) have replaced it.
 
 **How it shows.** The primary loses a commit that the standby has, `standby suspend` lifts its limit, and the client sends the request again. After the repair, the transaction is live
 and also has a reconciliation entry, or has two entries: about 7 of 100 seeds. An operator could apply it a second time.
@@ -19,4 +19,4 @@ A repeated commit or a `Resolve` that finds no commit reports a permanently unkn
 - Not tried: expiring IDs at every suspension of a restarted primary. It cannot tell a rollback from a restart, so ordinary restarts would get unknown outcomes, and copies with a lifted limit need no suspension.
 - Not tried: comparing each exported commit with the kept history. Shards forget outcomes after about 30 s, so that needs a search of their logs.
 
-**Tests.** `TestRestoredPrimaryCommitsNoEarlierID`, and the restored sites of `TestLostHistory`, in which 600 seeds pass. `TestRepeatedCommitAfterRollbackTakesEffectOnce` is an expected failure.
+**Tests.** `TestRestoredPrimaryCommitsNoEarlierID`, and the restored sites of `TestLostHistory`, in which 600 seeds pass. `TestRepeatedCommitAfterRollbackTakesEffectOnce` covers the unnoticed rollback.

@@ -14,6 +14,6 @@ Copies of all shards that differ in age are [a bug of their own](restored-site-s
 
 **Cost.** Copying the current disks of only some shards' majorities needs the flag too, unless a standby checks them. Without a standby, restored nodes may wait for a leader of every shard. Below deployment version 3 nothing changes.
 
-**Tests.** `restored-shard-splits-without-standby` and `TestOnlyTheFlagWaivesTheRestoreOfSomeShards`.
+**Tests.** `restored-shard-splits-without-standby` and `TestNothingWaivesTheRestoreOfSomeShards`. [`site detach`](../detach.md) has since replaced the flag.
 
 One control run of the scenario, at a load average near 350, served no scan within 60 s of the waiver. Fifteen further runs passed, and the cause is unknown.

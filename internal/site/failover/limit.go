@@ -71,7 +71,7 @@ func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure
 	if err := t.requirePrimary(); err != nil {
 		return nil, err
 	}
-	if err := t.requireWholeRestore(); err != nil && !request.AllowPartialTransactions {
+	if err := t.requireWholeRestore(); err != nil {
 		return nil, err
 	}
 	limit := t.state.LimitState

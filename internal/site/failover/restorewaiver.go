@@ -113,7 +113,7 @@ const (
 
 func newWaiverError(cause, alternative string) error {
 	return fmt.Errorf("%s. To keep transactions whole, %s. "+
-		"Otherwise run `plimsoll standby suspend --allow-partial-transactions`: if those disks are older than a cross-shard transaction, it then stays on its other shards",
+		"Otherwise stop the nodes of this site and run `plimsoll site detach`",
 		cause, alternative)
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-func TestOnlyTheFlagWaivesTheRestoreOfSomeShards(t *testing.T) {
+func TestNothingWaivesTheRestoreOfSomeShards(t *testing.T) {
 	state := &wire.SiteState{
 		Version: 1, Site: "east", Mode: &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1}, Timelines: []*wire.Timeline{{Id: 1}},
 		Shards: []*wire.Placement{{Nodes: []uint32{1}}, {Nodes: []uint32{2}}}, ReplicaCount: 1, DeploymentVersion: uint32(version.V4),
@@ -33,13 +33,8 @@ func TestOnlyTheFlagWaivesTheRestoreOfSomeShards(t *testing.T) {
 	require.False(t, isWaivedWithoutOperator(Shards{PendingCount: 1}))
 	require.False(t, isWaivedWithoutOperator(Shards{RestoredCount: 1}))
 
-	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}
-	_, _, err := Start(state, request, observation)
-	require.ErrorContains(t, err, "--allow-partial-transactions")
-	request.AllowPartialTransactions = true
-	next, _, err := Start(state, request, observation)
-	require.NoError(t, err)
-	require.Equal(t, []uint64{7}, next.WaivedProcessIds)
+	_, _, err := Start(state, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true}, observation)
+	require.ErrorContains(t, err, "site detach")
 }
 
 func TestWhollyRestoredSiteIsWaivedOnlyIfItsShardsMatch(t *testing.T) {

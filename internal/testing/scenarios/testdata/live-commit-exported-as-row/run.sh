@@ -1,14 +1,13 @@
 #!/usr/bin/env bash
 # Node 1 stops with a commit of shard 0 that is above its resolved timestamp. After both sites have checkpointed,
-# the other two replicas lose their disks, and `node recover --allow-partial-transactions` continues from node 1.
+# the other two replicas lose their disks, and `site detach` continues from node 1.
 # CONTROL=1 resolves the timestamp before node 1 stops.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
+source "$(dirname "$0")/../lib/detach.sh" || exit 2
 # With five shards, key is in shard 0, which is on the nodes 1, 2 and 3.
 cli_timeout_seconds=90 key=kept/4
 
 commit_statements() { run_cli txn <"$directory/statements"; }
-is_recovery_refused() { run_cli node recover --lost 2,3 --dry-run 2>&1 | grep 'cannot go back'; }
-has_all_entries() { (($(get_pending_count) >= lost_count)); }
 
 run_step run_cli local up --memory 512MiB --shards 5 --primary-nodes 5 --standby-nodes 1
 statement="put $key accepted"
@@ -33,22 +32,18 @@ fi
 sleep 3
 wait_until commit_statements
 # Both sites merge the commits into their tables.
-lost_count=1
-for _ in {1..65}; do commit_statements >/dev/null 2>&1 && ((lost_count++)); sleep 1; done
+for _ in {1..65}; do commit_statements >/dev/null 2>&1; sleep 1; done
 
 run_step run_cli local wipe 2 3
-run_step run_cli local restart 1
-wait_until is_recovery_refused
-run_step run_cli node recover --lost 2,3 --force --allow-partial-transactions
-run_step run_cli local restart 2 3
-poll_until 60 run_cli verify || report_setup_error "verify fails after node recover"
+detach_site east --lost 2,3 --allow-unreported-loss
+poll_until 60 count_detached_rows "$key" || report_failure "the detached site serves no export"
 if "${deletes_key:-false}"; then
-	run_step run_cli scan "$key"
-	! grep --quiet initial "$directory/step.log" || report_setup_error "the deletion is lost"
+	[ "$(get_last_line)" = 0 ] || report_failure "the deletion is lost"
 else
-	wait_until has_value "$key" accepted
+	grep --quiet accepted "$directory/rows" || report_failure "the commit of $key is lost"
 fi
-poll_until 60 has_all_entries || report_failure "$lost_count commits have lost their part in shard 0, and $(get_pending_count) have an entry"
-run_step run_cli reconcile export
+require_read_only "no common cut"
+check_step "the standby does not serve the commits that shard 0 has lost" has_value order/1 accepted --standby
+run_step run_detached_cli reconcile export
 entry=$(grep --fixed-strings "\"$key\"" "$directory/step.log") && report_failure "the commit of $key is live, and has the entry $entry"
 report_success "the commit of $key is live, and has no entry"

@@ -3,6 +3,7 @@
 # The site has no standby. With WITH_STANDBY=1 it has one that is down, and the operator runs `standby suspend`.
 # CONTROL=1 takes the copies after the commit.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
+source "$(dirname "$0")/../lib/detach.sh" || exit 2
 cli_timeout_seconds=90
 
 copy_disks() {
@@ -15,7 +16,7 @@ copy_disks() {
 count_rows() { run_cli scan order/ --timeout 5s >"$directory/rows" && awk '/accepted/ { count++ } END { print count + 0 }' "$directory/rows"; }
 has_all_rows() { [ "$(count_rows)" = 64 ]; }
 are_replicas_synchronized() { run_cli status --output json | jq --exit-status '.sites[] | select(.site == "east") | all(.shards[]; .synchronized | length == 3)'; }
-is_waiver_refused() { run_cli standby suspend --allow-unreported-loss --dry-run 2>&1 | grep -e --allow-partial-transactions; }
+is_waiver_refused() { run_cli standby suspend --allow-unreported-loss --dry-run 2>&1 | grep 'site detach'; }
 
 standby_flag=--no-standby
 [ "${WITH_STANDBY:-0}" = 0 ] || standby_flag=--standby-nodes=1
@@ -41,9 +42,9 @@ for node in ${replaced_nodes:-}; do
 	# The status may still list the replicas of the previous disk.
 	sleep 5
 done
-! poll_until 10 count_rows || report_failure "the site serves $(get_last_line) of the 64 rows without a flag"
+! poll_until 10 count_rows || report_failure "the site serves $(get_last_line) of the 64 rows"
 is_status_failing || report_failure "status --check passes"
-check_step "standby suspend fails with the flag" run_cli standby suspend --allow-unreported-loss --allow-partial-transactions
-poll_until 60 count_rows || report_failure "the site serves no scan after the waiver"
-! is_control_run || poll_until 20 has_all_rows || report_failure "a current copy has lost rows"
-report_success "the site serves only after --allow-partial-transactions"
+! run_cli standby suspend --allow-unreported-loss >/dev/null 2>&1 || report_failure "the override keeps partial transactions"
+check_detached_transaction order/ 64
+! is_control_run || ((live_count == 64)) || report_failure "a current copy has lost rows"
+report_success "the site serves only after site detach"

@@ -2,6 +2,7 @@
 # The disks of a site without a standby are copied one after the other, with a cross-shard commit in between. All copies are restored.
 # CONTROL=1 takes all copies after the commit.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
+source "$(dirname "$0")/../lib/detach.sh" || exit 2
 cli_timeout_seconds=90
 
 copy_disks() {
@@ -12,7 +13,7 @@ copy_disks() {
 	poll_until 60 is_primary_replicated || report_setup_error "some replicas are behind after the restart"
 }
 count_rows() { run_cli scan order/ --timeout 5s >"$directory/rows" && awk '/accepted/ { count++ } END { print count + 0 }' "$directory/rows"; }
-is_waiver_refused() { run_cli standby suspend --dry-run 2>&1 | grep 'different ages.*--allow-partial-transactions'; }
+is_waiver_refused() { run_cli standby suspend --dry-run 2>&1 | grep 'different ages.*site detach'; }
 is_served_or_refused() { count_rows || is_waiver_refused; }
 
 standby_flag=--no-standby
@@ -44,8 +45,6 @@ if is_control_run; then
 fi
 ! poll_until 20 count_rows || report_failure "$(get_last_line) of the 64 rows of one transaction exist"
 is_status_failing || report_failure "status --check passes"
-check_step "standby suspend fails with the flag" run_cli standby suspend --allow-partial-transactions
-poll_until 60 count_rows || report_failure "the site serves no scan after the waiver"
 # The copy of the control group predates the epoch of the commit.
-[ "$(get_last_line)" != 0 ] || report_failure "the first scan misses the rows that the newer copies have"
-report_success "the site serves only after --allow-partial-transactions"
+check_detached_transaction order/ 64
+report_success "the site serves only after site detach"

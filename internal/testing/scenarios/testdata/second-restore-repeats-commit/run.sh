@@ -2,7 +2,6 @@
 # The primary is restored twice from one copy, each time with `standby suspend`. Between the restores it commits an Add, which the standby gets.
 # After the second restore, the client sends that request again, and resolves another one of that period.
 # CONTROL=1 replaces the first restore with a restart.
-# expected-failure: the repeated Add committed again
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 call_key_value() { send_http_request 1 "/v1/KeyValue/$1" --data "$2"; }
