@@ -51,7 +51,7 @@ func TestGenerateFixtureWithCommitArchive(t *testing.T) {
 		o.requireNoError(o.cluster.WaitUntilSynchronized(t.Context(), oldPrimary...))
 	}
 	o.requireNoError(o.cluster.Kill(oldPrimary...))
-	o.requireNoError(o.runCommand(nil, "promote", "--force", "--allow-fewer-replicas", "--site", localcluster.West))
+	o.requireNoError(o.runCommand(nil, "promote", "--force", "--allow-unreported-loss", "--allow-fewer-replicas", "--site", localcluster.West))
 	o.writeFixture(path, t.TempDir(), fixtureContents{DeploymentID: database.DeploymentID()})
 }
 

@@ -13,7 +13,7 @@ import (
 // observeStandbySilence holds a fault that has just silenced the standby until past the lag limit.
 // Reads must continue at first, and only those of an open snapshot afterwards. With a witness, all must continue.
 func (r *run) observeStandbySilence() {
-	if r.options.cluster.HasWitness {
+	if r.hasWitness {
 		r.observeStandbyOutage()
 		return
 	}

@@ -62,7 +62,7 @@ func (r *run) rejoinWithDestroyedShards() {
 	r.commitOnOtherNode(status, lost)
 	r.requireNoError(r.cluster.Kill(oldNodes...))
 	r.recoveredTimelines = append(r.recoveredTimelines, r.timeline)
-	r.promoteStandby(false)
+	r.promoteWithoutLeaseProof()
 	r.history.Forks[len(r.history.Forks)-1].IsLimitLifted = true
 	r.startNodes(oldNodes...)
 	r.requireNoError(r.runCommand(nil, "rejoin", "--site", r.standby, "--lost", fmt.Sprint(lost)))

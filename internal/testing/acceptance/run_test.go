@@ -46,6 +46,7 @@ type run struct {
 	primary, standby string
 	timeline         history.TimelineID
 	removedNodes     []kv.NodeID
+	hasWitness       bool
 	stopWorkload     func()
 	feeds            *feedConsumers
 	backup           continuousBackup
@@ -69,6 +70,7 @@ func startRun(t *testing.T, options runOptions) *run {
 		primary:  localcluster.East,
 		standby:  localcluster.West,
 	}
+	r.hasWitness = options.cluster.HasWitness
 	t.Cleanup(r.saveArtifacts)
 	// The ballast never changes, so a catch-up that copies a shard exceeds the limit of P9.
 	for tag := range tagCount {

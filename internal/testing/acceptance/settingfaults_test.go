@@ -26,9 +26,8 @@ func (r *run) restartPrimaryWithLagLimit(limit time.Duration) {
 }
 
 // failOverAfterAutoSuspension loses commits from beyond the lag limit, which the reported window must contain (P7).
-func (r *run) failOverAfterAutoSuspension() { r.runWithWitness(r.suspendAutomaticallyAndFailOver) }
-
-func (r *run) suspendAutomaticallyAndFailOver() {
+func (r *run) failOverAfterAutoSuspension() {
+	defer r.setWitness(true)()
 	r.logStep("restarting both sites with auto_suspend_delay")
 	changed, nodes := *r.cluster.Config(), slices.Concat(r.listNodes(r.standby), r.listNodes(r.primary))
 	changed.AutoSuspendDelay.Duration = time.Second

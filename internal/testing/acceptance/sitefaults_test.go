@@ -89,7 +89,7 @@ func (r *run) failOverDuringRefill() {
 	r.hold()
 	r.requireNoError(r.cluster.Kill(oldNodes...))
 	time.Sleep(time.Second) // Long enough for the standby's elections.
-	r.promoteStandby(false)
+	r.promoteWithoutLeaseProof()
 	r.history.Forks[len(r.history.Forks)-1].IsLimitLifted = true
 	r.startNodes(oldNodes...)
 	r.setReplicaCount(r.primary, 3)
@@ -152,9 +152,19 @@ func (r *run) changePrimary(crashes bool, arguments ...string) {
 	r.requireNoError(err)
 }
 
-func (r *run) promoteStandby(crashes bool) {
-	r.changePrimary(crashes, "promote", "--force", "--site", r.standby)
+// formatPromotion returns the command that promotes the standby. lacksLeaseProof means that the limit is lifted or the
+// standby has been down since the last contact, so that it cannot decide alone.
+func (r *run) formatPromotion(lacksLeaseProof bool) []string {
+	arguments := []string{"promote", "--force", "--site", r.standby}
+	if lacksLeaseProof && !r.hasWitness {
+		return append(arguments, "--allow-unreported-loss")
+	}
+	return arguments
 }
+
+func (r *run) promoteStandby(crashes bool) { r.changePrimary(crashes, r.formatPromotion(crashes)...) }
+
+func (r *run) promoteWithoutLeaseProof() { r.changePrimary(false, r.formatPromotion(true)...) }
 
 func (r *run) setReplicaCount(site string, count int) {
 	r.feeds.hasDiscardedLogs = r.feeds.hasDiscardedLogs || count < 3
@@ -274,6 +284,7 @@ func (r *run) failOverTwice() {
 
 // promoteBothSites creates sibling timelines, and then discards a random one.
 func (r *run) promoteBothSites() {
+	defer r.setWitness(false)()
 	r.setReplicaCount(r.standby, 3)
 	parent := r.timeline
 	r.stopOneStream()
@@ -316,7 +327,7 @@ func (r *run) promoteDamagedStandby() {
 	forgettingFaults[r.random.IntN(len(forgettingFaults))](r, node)
 	r.startNodes(node)
 	r.hold()
-	err = r.tryChangingPrimary(r.getTime(), "promote", "--force", "--site", r.standby)
+	err = r.tryChangingPrimary(r.getTime(), r.formatPromotion(true)...)
 	if status.ReplicaCount >= 3 || !lostShardRefusal.MatchString(fmt.Sprint(err)) {
 		r.requireNoError(err)
 	}

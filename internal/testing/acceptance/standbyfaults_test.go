@@ -13,6 +13,7 @@ import (
 // outlastCloseRecords stops the change streams until the primary has paused its close records,
 // reads a new snapshot and cuts the link until past the read lease. The standby then returns, is suspended or is promoted.
 func (r *run) outlastCloseRecords() {
+	defer r.setWitness(false)()
 	r.logStep("stopping the streams until the watermark stalls")
 	stopped := faults.Set{StreamBytesPerSecond: map[kv.ShardID]int{}}
 	for shard := range kv.ShardID(r.database.ShardCount()) {
@@ -110,7 +111,7 @@ func (r *run) loseDiskAfterPromotion() {
 	r.recoverStandbyQuorums(1)
 	oldNodes := r.listNodes(r.primary)
 	r.requireNoError(r.cluster.Kill(oldNodes...))
-	r.promoteStandby(false)
+	r.promoteWithoutLeaseProof()
 	promoted, err := r.fetchSiteStatus(r.primary)
 	r.requireNoError(err)
 	for index, shard := range promoted.Shards {

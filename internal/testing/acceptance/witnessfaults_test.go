@@ -25,37 +25,42 @@ func TestPromisesWithWitness(t *testing.T) {
 	}
 }
 
-// runWithWitness calls action. A deployment without a witness gets one for that time.
-func (r *run) runWithWitness(action func()) {
-	if r.options.cluster.HasWitness {
-		action()
-		return
+// setWitness adds or removes the witness, if necessary, and returns the function that undoes that.
+func (r *run) setWitness(isPresent bool) (undo func()) {
+	if r.hasWitness == isPresent {
+		return func() {}
 	}
-	r.logStep("adding a witness")
+	r.logStep("changing the witness (present: %t)", isPresent)
 	if r.cluster.Config().Witness == nil {
 		r.requireNoError(r.cluster.AddWitness(r.t.Context()))
 	}
-	r.repeatCommand(nil, "witness", "add")
-	r.waitUntilHealthy()
-	action()
-	r.repeatCommand(nil, "witness", "remove")
+	if r.hasWitness = isPresent; isPresent {
+		r.repeatCommand(nil, "witness", "add")
+	} else {
+		r.repeatCommand(nil, "witness", "remove")
+	}
+	r.waitForRecovery()
+	return func() {
+		if !r.t.Failed() {
+			r.setWitness(!isPresent)
+		}
+	}
 }
 
 // loseWitness keeps the witness down past the lag limit, and starts it with its own, an empty or an old disk.
 func (r *run) loseWitness() {
-	r.runWithWitness(func() {
-		r.requireNoError(r.cluster.SaveDisk(kv.WitnessNode))
-		r.hold()
-		r.requireNoError(r.cluster.Kill(kv.WitnessNode))
-		time.Sleep(r.history.LagLimit)
-		r.observeMinorityFault("killing the witness")
-		r.waitForCommits()
-		switch r.random.IntN(3) {
-		case 0:
-			r.requireNoError(r.cluster.Wipe(kv.WitnessNode))
-		case 1:
-			r.requireNoError(r.cluster.RestoreDisk(kv.WitnessNode))
-		}
-		r.startNodes(kv.WitnessNode)
-	})
+	defer r.setWitness(true)()
+	r.requireNoError(r.cluster.SaveDisk(kv.WitnessNode))
+	r.hold()
+	r.requireNoError(r.cluster.Kill(kv.WitnessNode))
+	time.Sleep(r.history.LagLimit)
+	r.observeMinorityFault("killing the witness")
+	r.waitForCommits()
+	switch r.random.IntN(3) {
+	case 0:
+		r.requireNoError(r.cluster.Wipe(kv.WitnessNode))
+	case 1:
+		r.requireNoError(r.cluster.RestoreDisk(kv.WitnessNode))
+	}
+	r.startNodes(kv.WitnessNode)
 }

@@ -13,7 +13,7 @@ for delay_seconds in 0 0.35; do
 	sleep 2
 	"$binary" --dir "$cluster" switchover --site east >"$directory/switchover.log" 2>&1 &
 	background_pid=$!
-	wait_until has_offered_handover
+	poll_until 20 has_offered_handover || report_setup_error "no offer was seen: $(tail -n 1 "$directory/switchover.log")"
 	sleep "$delay_seconds"
 	is_control_run || run_step run_cli local link --cut
 	poll_until 30 run_cli put --timeout 2s order/2 accepted || report_failure "no site accepts writes 30 s after the handover offer: $(get_last_line)"
