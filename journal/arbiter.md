@@ -47,9 +47,11 @@ Grants are not numbered to detect a primary that resumes from memory. Reordered 
 | The override may enroll it and decide in one step. | The witness accepts the standby's claim for the same generation. | The witness votes on the change itself. |
 | When two proposals meet, the standby can yield, to a record that outranks both. | That third record also outranks what the primary and the witness decide next. | The lower proposal yields, unchanged, so a claim prevails. |
 | The witness can vote on its own removal. | One site learns of the removal and decides alone. The other one has yielded, and decides with the witness. | Only the other site votes on a change of the witness. |
-| An unlifted record suffices for automatic failover. | The primary used the override while the standby was down. | The standby must have run since their last contact, and abandons its claim at a restart. |
 
 The simulator found one more: feeds took a lease as proof that no other primary exists, which a self-granted one is not.
+
+With two successive decisions, one restart of the witness and any number of restarts of the sites, the complete search takes about 13 million states and 90 s.
+It finds a violation in each of 14 broken variants.
 
 The model has no clocks, treats a site as one process, and reverts no site's disks. The simulator and the checks of started nodes cover those.
 

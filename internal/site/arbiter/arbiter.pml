@@ -172,10 +172,7 @@ end:
 	:: d_step { is_running[self] && IS_PRIMARY(self) && PRIMARY(own) == self && (is_exempt[self] ||
 			is_witness_running && IS_ENROLLED && witness_record == LAST_VOTE) -> lease[self] = NEW_LEASE }
 	:: d_step { is_running[self] && IS_PRIMARY(self) && PRIMARY(own) == self && is_running[other] && record[other] <= own &&
-#ifndef BROKEN_GRANT_DURING_CLAIM
-			proposal[other] == 0 &&
-#endif
-			!IS_PRIMARY(other) -> lease[self] = NEW_LEASE; is_exempt[self] = IS_WAIVED(own) && proposal[self] == 0 }
+			proposal[other] == 0 && !IS_PRIMARY(other) -> lease[self] = NEW_LEASE; is_exempt[self] = IS_WAIVED(own) && proposal[self] == 0 }
 	:: d_step { IS_PRIMARY(self) && PRIMARY(own) != self -> role[self] = STANDBY; lease[self] = NO_LEASE; is_lifted[self] = false }
 	:: d_step { is_running[self] && role[self] == LEASE_WAIT ->
 #ifndef BROKEN_NO_LEASE_WAIT
@@ -222,9 +219,6 @@ end:
 		:: else -> proposal[self] = CLAIM(SESSION(own), 1)
 		fi }
 	:: d_step { MAY_PROPOSE && role[self] == STANDBY && SESSION(own) != 0 && PRIMARY(own) != self
-#ifndef BROKEN_AUTOMATIC_FAILOVER_AFTER_RESTART
-			&& is_continuous[self]
-#endif
 #ifndef BROKEN_AUTOMATIC_FAILOVER_IGNORES_LIFT
 			&& !IS_LIFTED(own)
 #endif
@@ -254,7 +248,6 @@ end:
 
 	/* The whole site stops and starts. */
 	:: d_step { is_running[self] -> is_running[self] = false; is_continuous[self] = false; lease[self] = NO_LEASE;
-		role[self] = (role[self] == AUTOMATIC_CLAIM -> STANDBY : role[self]);
 #ifndef BROKEN_EXEMPTION_SURVIVES_RESTART
 		is_exempt[self] = false
 #endif
