@@ -73,6 +73,16 @@ var mutants = []mutant{
 		replacement: ``,
 	},
 	{
+		name: "A1 an override survives a restart of its site", test: "TestOverrideEndsWithRestartOfSite",
+		original:    `case !slices.ContainsFunc(t.Nodes.Live, isFromOverride):`,
+		replacement: `case !slices.ContainsFunc(t.Nodes.Live, isFromOverride) && t.Cut == 1:`,
+	},
+	{
+		name: "A1 an override replaces a primary that is heard", test: "TestOverrideReplacesNoPrimaryThatIsHeard",
+		original:    `timing.ProcedureReadinessTimeout && t.Remote.GetRole() != wire.Role_ROLE_PRIMARY`,
+		replacement: `timing.ProcedureReadinessTimeout`,
+	},
+	{
 		name: "A2 a restarted witness trusts its disk", test: "TestRestartedWitnessEnablesNoSecondPrimary",
 		original:    `a.record.GetWitnessSession() == a.session`,
 		replacement: `a.record.HasEnrolledWitness()`,
