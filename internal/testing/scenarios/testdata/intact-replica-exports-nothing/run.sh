@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The disks of nodes 2 and 3 are reverted in place, and they commit while node 1 is down. Node 1 then returns with the only copy of a commit.
+# The disks of nodes 2 and 3 are reverted in place, and an operator lets them commit while node 1 is down. Node 1 then returns with the only copy of a commit.
 # CONTROL=1 does not revert the disks.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/disk_snapshots.sh" || exit 2
@@ -15,6 +15,7 @@ wait_until run_cli verify
 run_step run_cli local kill east
 is_control_run || revert_disks 2 3
 run_step run_cli local restart 2 3
+override_start_wait
 run_step run_cli put order/2 accepted --timeout 25s
 
 run_step run_cli local restart 1

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Node 3 is down, so nodes 1 and 2 have synced every acknowledged commit. Both crash under load. Node 2's disk is reverted in place,
-# nodes 2 and 3 go on, and node 1 returns intact. CONTROL=1 stops the load 2 s before the crash.
+# an operator lets nodes 2 and 3 go on, and node 1 returns intact. CONTROL=1 stops the load 2 s before the crash.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory"/../lib/disk_snapshots.sh || exit 2
 
@@ -8,6 +8,7 @@ run_step run_cli local up --memory 512MiB --shards 8 --no-standby
 run_step run_cli local kill 2 3
 save_disks 2
 run_step run_cli local restart 2
+override_start_wait
 run_step run_cli put first accepted --timeout 25s
 sleep 2
 run_step write_node_list
@@ -19,6 +20,7 @@ run_cli local kill east >/dev/null 2>&1
 [ "$(wc -l <"$directory/acknowledged")" -gt 10 ] || report_setup_error "too few commits were acknowledged"
 revert_disks 2
 run_step run_cli local restart 2 3
+override_start_wait
 run_step run_cli put later accepted --timeout 25s
 run_step run_cli local restart 1
 poll_until 60 run_cli verify || report_setup_error "the replicas have not converged"
