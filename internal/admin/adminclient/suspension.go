@@ -30,8 +30,11 @@ func runWithAnnouncement(ctx context.Context, config client.Config, site string,
 		}
 	}
 	request = request.CloneVT()
+	hasWaitingNodes := slices.ContainsFunc(replies, func(reply Reply) bool {
+		return reply.Status.GetSite() == site && len(reply.Status.GetWaitingNodes()) > 0
+	})
 	// A promotion can find only after its start that nobody answers.
-	request.AllowUnreportedLoss = mayOverride && !isSuspension
+	request.AllowUnreportedLoss = mayOverride && (!isSuspension || hasWaitingNodes)
 	procedure, err := run(request)
 	for attempt := 1; procedure.GetAnnouncementId() != 0 && attempt <= maxAnnouncementAttempts; attempt++ {
 		if attempt > 1 || replies == nil {
@@ -52,7 +55,8 @@ func runWithAnnouncement(ctx context.Context, config client.Config, site string,
 	}
 	if (procedure.GetNeedsOverride() || procedure.GetAnnouncementId() != 0) && mayOverride {
 		request.AllowUnreportedLoss = true
-		if procedure, err = run(request); err == nil {
+		own, _ := selectBestReply(replies, SiteSelector{Name: site}.matches)
+		if procedure, err = run(request); err == nil && (own.Status == nil || own.Status.OtherSite != "") {
 			procedure.Message += "; the other site has not been told, so it must not be promoted before the sites have met again"
 		}
 	}

@@ -70,6 +70,7 @@ func (a *Agent) addStartWaits(status *pb.SiteStatus) {
 	status.Available, status.FenceReason = false, fmt.Sprintf("node %d waits for its observers to vouch for its disk", a.config.Self)
 	// The failure detector does not run yet.
 	for _, node := range status.Nodes {
+		node.BinaryVersion = max(node.BinaryVersion, status.DeploymentVersion)
 		node.Alive = node.Id == status.NodeId || !slices.ContainsFunc(status.WaitingNodes, func(waiting *pb.WaitingNode) bool {
 			return slices.Contains(waiting.AwaitedObservers, node.Id)
 		})

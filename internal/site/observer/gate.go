@@ -115,6 +115,7 @@ func (g *Gate) Receive(from kv.NodeID, message wire.Message) {
 			g.receiveReply(from, message)
 		}
 	case *wire.Heartbeat, *wire.SiteUpdate, *wire.CrossSiteHeartbeat:
+		delete(g.peerWaits, from)
 		if g.wait != nil && g.IsUnstamped() {
 			g.receiveWhileUnstamped(from, message)
 		} else {

@@ -22,7 +22,7 @@ run_step run_cli local kill 1 2
 revert_disks 1 2
 sleep 1.2
 run_step run_cli local restart 1 2
-override_start_wait
+override_start_wait 2
 wait_until send_http_request 1 /v1/keys/order/1 --fail --request PUT --data kept
 run_step "$directory/probe" -endpoint "$(get_address 3 client_address)" -token "$token"
 cat "$directory/step.log"

@@ -35,6 +35,7 @@ set_faults 1 '{"drop_to":[2,3],"drop_from":[2,3]}'
 # Three elections give node 3 a higher term than the rolled-back majority reaches.
 for _ in 1 2 3; do
 	run_step run_cli local restart 2
+	override_start_wait 2
 	wait_until put_value 3 before-rollback
 	run_step run_cli local kill 2
 	sleep 2
@@ -43,6 +44,7 @@ set_faults 3 '{"drop_to":[1,2],"drop_from":[1,2]}'
 revert_disks 2
 set_faults 1 '{}'
 run_step run_cli local restart 2
+override_start_wait 2
 wait_until put_value 1 after-rollback
 sleep 1
 run_step run_cli local kill 2

@@ -15,7 +15,7 @@ wait_until run_cli verify
 run_step run_cli local kill east
 is_control_run || revert_disks 2 3
 run_step run_cli local restart 2 3
-override_start_wait
+override_start_wait 2
 run_step run_cli put order/2 accepted --timeout 25s
 
 run_step run_cli local restart 1

@@ -26,7 +26,7 @@ wait_until is_primary_replicated
 run_step run_cli local kill 2 3 west
 save_disks 2
 run_step run_cli local restart 2
-override_start_wait
+override_start_wait 2
 run_step run_cli put order/1 refunded --timeout 25s
 run_step run_cli local kill 1 2
 is_control_run || revert_disks 2

@@ -8,7 +8,7 @@ run_step run_cli local up --memory 512MiB --shards 8 --no-standby
 run_step run_cli local kill 2 3
 save_disks 2
 run_step run_cli local restart 2
-override_start_wait
+override_start_wait 2
 run_step run_cli put first accepted --timeout 25s
 sleep 2
 run_step write_node_list
@@ -20,7 +20,7 @@ run_cli local kill east >/dev/null 2>&1
 [ "$(wc -l <"$directory/acknowledged")" -gt 10 ] || report_setup_error "too few commits were acknowledged"
 revert_disks 2
 run_step run_cli local restart 2 3
-override_start_wait
+override_start_wait 2
 run_step run_cli put later accepted --timeout 25s
 run_step run_cli local restart 1
 poll_until 60 run_cli verify || report_setup_error "the replicas have not converged"
