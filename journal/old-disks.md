@@ -21,6 +21,7 @@ library assumes that this never happens: it panics on the first heartbeat whose 
 
 An ordinary start accepts answers from a majority; a disk that is known to be a copy (inode and birth time of
 the log files, `--restored`, or a leader that remembers more than the log holds) needs all of them.
+[Observers](observers.md) later took up the first option, only to decide which disks are suspect.
 
 ## Details that were not obvious
 

@@ -29,7 +29,7 @@ had a transaction that was both live and exported. Now only a shard that has see
 - Tables hold one version of a row. Once they have a commit above the cut, no whole state exists in the site. With the lag limit in force the standby then has a later cut.
   Preventing that without a standby would make checkpoints wait for every voter, so one dead node would fill the memory.
 - Two lost nodes that start with their old disks, and reach neither a survivor nor the standby, serve the old state. They get exactly the inputs of a restart after the death of the
-  third node, in which P3 requires them to serve, so no protocol can tell the two apart (`TestLostNodesWithoutAnyWitnessServeNoStaleRead`). Any contact ends it: the new timeline fences them.
+  third node, in which P3 requires them to serve, so no protocol can tell the two apart (`TestLostNodesWithoutAnyWitnessServeNoStaleRead`). They now wait for their [observers](../observers.md) in both cases.
 
 **Cost.** The healthy shards' commits above the cut move to the reconciliation log: up to the lag limit of them, or all since the loss while it is lifted. Every `node recover` of a shard now starts a timeline.
 A standby whose tables are above the cut is refilled. The record needs deployment version 3, so below it both commands refuse without the flag. A site without a standby used to keep its lost batches for good, and now discards them once merged.

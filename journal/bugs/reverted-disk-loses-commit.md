@@ -1,6 +1,6 @@
 # A disk that is reverted in place, while every node that remembers its newer state is down, loses acknowledged commits
 
-**Found by** a model that audited the manual's caveats. The bug is open, because no protocol can fix it.
+**Found by** a model that audited the manual's caveats. **Fixed** by [observers](../observers.md), which give up P3 in the run below unless another location answers. That entry has what remains.
 
 **How it shows.** A and B acknowledge a commit x while C is down. A stops, B's disk is reverted to before x, and B starts beside C. A read returns the value from before x.
 
@@ -19,4 +19,4 @@ Each way out gives up a promise or needs a witness:
 **What limits the damage.** A copied directory is detected, and `--restored` declares a revert. Any node or standby that remembers the newer state exposes it.
 When A returns, [it exports x](diverged-replica-exports-nothing.md) before it is rebuilt, provided that it had learned that x was committed. Otherwise x looks like any entry of a deposed leader.
 
-**Test.** `reverted-disk-loses-commit`, as an expected failure.
+**Test.** `reverted-disk-loses-commit` and `TestRevertedDiskLosesNoCommit`.

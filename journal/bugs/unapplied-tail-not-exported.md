@@ -10,7 +10,7 @@ It also left out the replica's unmerged lost batches.
 **Fix.** A stopped replica decodes the rest of its log without applying it (`shardstate.LogTail`). A vote without a decision there is exported as uncertain, because its entry may have reached no other replica.
 The lost batches of its own forks are uncertain too, because the kept history may not have that fork.
 
-**What remains.** If the rolled-back majority has every entry that the replica knows to be committed, nothing shows a divergence, and Raft overwrites the rest of the log (`TestOnlyUnappliedCommitSurvivesRolledBackMajority`).
+**What remains.** If the rolled-back majority has every entry that the replica knows to be committed, nothing shows a divergence, and Raft overwrites the rest of the log. [Observers](../observers.md) now keep that majority from running, so the commit stays live (`TestOnlyUnappliedCommitSurvivesRolledBackMajority`).
 The running replicas of two majorities hand over only applied entries.
 
 **Failed attempt at the first.** The commit "Export the log tail that a restarted majority replaces" spools the votes that an append, a row diff or a removal would replace, if terms were skipped in between. It needs no rebuild, and the test passes with it.

@@ -1,0 +1,70 @@
+# Observers: noticing a reverted disk before it votes
+
+## Problem
+
+A disk that is reverted in place looks like an ordinary restart. The rules for [suspect disks](old-disks.md) handled every such case once the disk was marked, but nothing marked it.
+Six known losses had that cause: [a lost commit](bugs/reverted-disk-loses-commit.md), [an overwritten log tail](bugs/unapplied-tail-not-exported.md), [both symptoms of a split shard](bugs/split-shard-answers.md),
+[given-up nodes that serve again](bugs/recover-splits-transaction.md), and a rollback that is faster than the history lease.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Treat every start as suspect | Safe, but one dead node blocks every restart. |
+| Keep the stamps in the control group | A cold start needs that group's votes before it can read them. |
+| Every node observes every other | 10,000 reports per interval at 100 nodes. |
+| Derive the observers from the membership, such as the next six on a ring | A disk from before a membership change asks its former observers, whose stamps are as old as its own. |
+| **A stored list of up to six, and one external vote** | Chosen. An observer stays one until it is removed from the site. |
+
+## Design
+
+A disk's **stamp** is its start count and its durable log position. A node reports it every 100 ms while it changes, and observers sync it every second. A commit waits for none of this.
+
+1. A starting node first logs the position that it found, so its writes while it waits cannot hide a revert from a second start.
+2. It asks its observers. If one remembers a later stamp, it starts again as `--restored`.
+3. Otherwise it needs more approvals than silent observers, or no silent observer. The external vote breaks a tie, and an observer without a stamp counts for neither side.
+   One approval must come from a running node or from another location, because a whole site can be reverted to one snapshot. With such an approval, answers from the whole site suffice too, which matters at two nodes.
+4. It syncs the next start count, has such a majority sync that, and runs.
+
+The external vote is cast by the witness or by any of three nodes of the other site. Until step 4 ends, the node's other actors get no messages, so no rule in them had to change.
+A running node whose stamp falls below one that it has registered has resumed from a memory snapshot, and also starts again as restored.
+
+## What remains, and why
+
+**Claim.** No protocol keeps all three of these, if a disk can be reverted while another node is dead:
+
+- (a) A commit is acknowledged once two of three replicas have it, without waiting for the third, the other site or the witness.
+- (b) With one node dead and the other site reachable, restarted nodes serve.
+- (c) No read misses an acknowledged commit.
+
+**Proof.** A, B and C hold a shard. From time t, all messages from A and B to anyone else are lost.
+In run 1, a commit x that arrives after t is acknowledged at t', as (a) requires. Then A dies for good, and B crashes and gets its disk of time t. In run 2, A dies and B crashes at t.
+In both runs the network heals, and B starts, at the same time after t'. Every live process then has the same disk and has received the same messages in both runs, so they act alike.
+Run 2 has one dead node and no revert, so by (b) they serve. They therefore serve in run 1, without x, against (c).
+
+A lease from the observers does not help: choose t' within it. The proof assumes that no counter of B's machine outlives the revert, and that x's client is not asked.
+
+**So a revert goes unnoticed** only if every observer that answers has no later stamp. It loses a commit only if the commit's other copy is absent too, which makes two faulty replicas of three. The cases are:
+
+- The snapshot is from the run that ended last, and younger than the last report to reach those observers: 100 ms, 1.1 s if they crashed too, and longer if they were down or cut off.
+  A revert past a start is noticed, unless those that synced the start and those that answer are disjoint. That takes a lost observer disk, an override, a two-node site, or an external vote that two different machines cast.
+- All of them were reverted with it, as with snapshots of both sites, or there are none, as in a one-node deployment.
+- An operator has used `--allow-unreported-loss` or `node recover` in place of the observers that knew.
+- The snapshot predates deployment version 4, and no observer makes contact within 1 s. That node must assume a rolling upgrade, in which its peers understand no query and there is no override.
+
+H2, H9 and H11 stay as the detectors for these, and `--restored` declares a revert.
+
+**Without (b)'s condition, the default is to wait.** Let B restart before x in run 1. If the other site is silent or absent, only A knows of that start, and B must choose between (c) and the 5 s of P3. It waits, and `status` names A
+(`TestUnvouchedNodesWaitForOverride`, `reverted-disk-loses-commit`). The same holds for any cold start without the external vote in which a node is silent.
+
+## Wrong guesses
+
+- **"A given-up node is safe once it has the survivors' state."** An approval carries the site's newer state, which the node first adopted. With 40 ms of contact, two given-up nodes then served their old rows on the new timeline:
+  their disks were intact, so the approval was right. A state that shows a missed recovery now makes the node's replicas suspect.
+- **"A new disk can count its starts from 1, and catch up on contact."** An observer that was unreachable meanwhile then reported a revert at the next ordinary start, which failed 2 of 8 seeds of a lost-history sweep. A new disk now begins at the time in milliseconds.
+- **Holding a node moves its timers.** The wait of a damaged sole voter for another leader began in the constructor, and would have expired during the hold.
+
+## Tests
+
+Every simulator run checks that no node votes or answers before a majority has replied, that no intact disk is reported as reverted, and that no two quorums of a group commit different entries while a disk with the first one survives.
+The last check ends for a site at a quorum recovery, and at a rollback that the simulator hides from the observers in order to test the detectors.
