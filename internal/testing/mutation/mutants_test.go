@@ -526,6 +526,31 @@ var mutants = []mutant{
 		replacement: `(isWhole || true)`,
 	},
 	{
+		name: "C10 a suspension after a restart keeps the timeline", test: "TestRepeatedCommitAfterRollbackTakesEffectOnce",
+		original:    `&& enablesWrites && mayBeRolledBack {`,
+		replacement: `&& enablesWrites && mayBeRolledBack && false {`,
+	},
+	{
+		name: "C10 restored disks keep the timeline", test: "TestRestoredPrimaryCommitsNoEarlierID",
+		original:    `if t.waiveRestoreChecks(); isDiscontinuity {`,
+		replacement: `if t.waiveRestoreChecks(); false {`,
+	},
+	{
+		name: "P2 a detached site ignores differing cross-shard commits", test: "TestDetachedSites",
+		original:    `if wholeUpTo < cut {`,
+		replacement: `if false {`,
+	},
+	{
+		name: "P2 a detached site ignores tables past its cut", test: "TestDetachedSites",
+		original:    `if source.Floor > cut {`,
+		replacement: `if false {`,
+	},
+	{
+		name: "P8 a detached site drops the commits above its cut", test: "TestDetachedSites",
+		original:    `s.saveCommits(s.store.Rollback(end), cause)`,
+		replacement: `s.saveCommits(s.store.Rollback(end)[:0], cause)`,
+	},
+	{
 		name: "H7 a survivor trusts its own close record", test: "TestRecoveryDistrustsUncommittedCloseOfDeposedLeader",
 		original:    `&& last.LeaderNode != record.BlockingVoter`,
 		replacement: ``,
