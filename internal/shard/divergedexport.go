@@ -302,6 +302,19 @@ func (s *replicaSet) tickDivergedExports() {
 		r.exports.diverged.tick()
 	}
 	s.tickSpool()
+	s.maybeEndComparison()
+}
+
+// maybeEndComparison waits until the group of each replica has shown that it has the replica's entries (H11).
+func (s *replicaSet) maybeEndComparison() {
+	isUncompared := func(r *replica) bool {
+		_, renewedAt := r.raft.GetHistoryLease()
+		return renewedAt == 0
+	}
+	if s.spool.uncomparedCount != nil && !slices.ContainsFunc(s.running, isUncompared) {
+		s.spool.uncomparedCount.Add(-1)
+		s.spool.uncomparedCount = nil
+	}
 }
 
 func (s *replicaSet) receiveExportResult(from kv.NodeID, result *wire.DivergedExportResult) {

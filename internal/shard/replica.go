@@ -136,6 +136,7 @@ func (r *replica) followSiteState() {
 
 // receive handles a request, and returns false if only a leader could.
 func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
+	r.assertOwnsRequest(message)
 	switch request := message.(type) {
 	case *wire.DiffRequest:
 		r.exports.serveDiff(from, request)

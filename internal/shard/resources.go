@@ -42,6 +42,7 @@ func newResources(env actor.Env, log wal.Log, config Config, isDead func(kv.Node
 	shared.pins = pinStore{env: env, log: log, site: &shared.site, worker: config.Actor}
 	shared.responder = responder{env: env, self: config.Node, pins: &shared.pins.pinTable, deliverLocally: config.DeliverReadResult}
 	shared.digests = digestQueue{env: env, responder: &shared.responder}
-	shared.spool = lostSpool{env: env, pageCount: &config.Stats.SpooledPageCount}
+	shared.spool = lostSpool{env: env, pageCount: &config.Stats.SpooledPageCount, uncomparedCount: &config.Stats.UncomparedWorkerCount}
+	shared.spool.uncomparedCount.Add(1)
 	return shared
 }

@@ -18,7 +18,7 @@ func (c *testCluster) reportLoads(duration time.Duration, percents ...uint32) {
 			n.worker.Receive(n.id, &wire.Load{Percent: percents[index], IsBusiestWorker: true, MayShed: true})
 		}
 		// Shard 0 is the hottest.
-		c.commit(newPut("key", "value"))
+		c.commit(newPut(findKeyOfShard("key", 0, 3), "value"))
 		c.advance(interval)
 	}
 }

@@ -24,6 +24,8 @@ type lostSpool struct {
 	queues []*spoolQueue
 	// pageCount is Stats.SpooledPageCount. It rises before a page is acknowledged, so that no later heartbeat omits the page.
 	pageCount *atomic.Int64
+	// uncomparedCount is Stats.UncomparedWorkerCount, or nil once it omits this worker.
+	uncomparedCount *atomic.Int64
 }
 
 // spoolQueue has one shard's pages, and sends them in order. It runs one job at a time.

@@ -23,6 +23,8 @@ type Stats struct {
 	// SpooledPageCount counts the pages in the workers' spools, including those that are being written or deleted.
 	// A stopped diverged replica counts as one page until its export ends, so that a removal of the node waits for it too.
 	SpooledPageCount atomic.Int64
+	// UncomparedWorkerCount workers have started with a replica that may yet prove to have diverged.
+	UncomparedWorkerCount atomic.Int64
 	// LogReaderBytes is the memory of the replays for change feeds.
 	LogReaderBytes atomic.Int64
 	History        HistoryStarts

@@ -20,8 +20,9 @@ func TestReturningNodeIndexesAndTakesOneLeadershipAtATime(t *testing.T) {
 	c.crash(returning)
 	c.advance(time.Second)
 	for index := range shardCount * rowCount {
-		prepare := c.newPrepare(newPut(fmt.Sprint(index), strings.Repeat("x", rowBytes)))
-		prepare.Shard = uint32(index % shardCount)
+		shard := uint32(index % shardCount)
+		prepare := c.newPrepare(newPut(findKeyOfShard(fmt.Sprint(index), shard, shardCount), strings.Repeat("x", rowBytes)))
+		prepare.Shard = shard
 		c.requireVote(c.requestVote(prepare), committed, noFailure)
 	}
 

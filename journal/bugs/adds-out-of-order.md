@@ -6,5 +6,5 @@
   Merged `Add`s stay an `Add`, with bounds that keep concurrent ones from making an intermediate result overflow. If their sum does not fit into 64 bits, the leader writes the result as a `Put` under an exclusive lock.
 - **Cost:** steps repeat the keys in the prepare. An `Add` that is then overwritten reads its row. An entry of the reconciliation log can show those bounds.
   Until deployment version 3, the gateway refuses as before what only steps can evaluate, because an older leader ignores them.
-- **Tests:** `TestOneShotMatchesSequentialEvaluation` in `client`, and `TestCombinedOperandBoundsOnlyIntermediateExtremes` and `TestAddsThatNeedStepsAreRefusedBeforeVersion3` in `internal/gateway`.
+- **Tests:** `TestOneShotMatchesSequentialEvaluation` in `client`, and `TestCombinedOperandBoundsOnlyIntermediateExtremes` in `internal/gateway`.
   `TestCoalescedMutationsMatchSequentialApplication` had checked nothing, because nearly all of its requests were malformed and skipped. It now generates valid ones.

@@ -11,4 +11,4 @@ would have hidden a client's write between the forks.
 
 **Cost.** One more row is read per key, because the old receipts still count. Before deployment version 3 they are also written, for a rollback.
 
-**Tests.** `reconcile`: `TestOnlyWritesOfClientsConflictAcrossForks`, `TestReceiptsOfDeploymentVersion2AreReadAndWrittenUntilVersion3`.
+**Tests.** `reconcile`: `TestOnlyWritesOfClientsConflictAcrossForks`, `TestReceiptsOfDeploymentVersion2AreRead`.

@@ -8,6 +8,6 @@
 
 **Fix.** It groups by the fingerprint too, and never ends a response between such transactions. A token between them also has the next fingerprint.
 
-**Cost.** Resume token format 2, at deployment version 3 and only for such a position. A released client cannot express it, so it [still gets one transaction](grpc-token-recipe-skips-transaction.md).
+**Cost.** Resume token format 2, at deployment version 3 and only for such a position. A released client cannot express it, so it [gets an error](grpc-token-recipe-skips-transaction.md).
 
 **Tests.** `feed`: `TestRequestsWithOneIDAndTimestampAreSeparateAndResumable`. Scenario `feed-merges-reused-id`.

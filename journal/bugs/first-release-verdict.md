@@ -1,6 +1,6 @@
 # While release 4d6bfe6 takes part, a started node ships on a history check from before its start
 
-**Found by** a model that read the rule for challenges. The bug is open. It ends with the upgrade from that release.
+**Found by** a model that read the rule for challenges. It is closed: that release [can no longer take part](../minimum-version.md).
 
 **How it shows.** A leader of that release, or one whose standby runs it, reports `HISTORY_ASSUMED`. The control leader counts that as an answer to every challenge, so a rollback during the upgrade can go unnoticed.
 
@@ -10,4 +10,4 @@ every step of a rolling upgrade is such a restart, and writes would stop at the 
 
 A standby that is ahead of the restarted shard is still detected by its timestamp. From deployment version 2, every verdict needs a proof. `verify` finds a divergence afterwards.
 
-**Test.** `TestStartedNodeDistrustsOutdatedVerdictOfFirstRelease`, as an expected failure.
+**Test.** `TestStartedNodeDistrustsOutdatedVerdict` and `TestReleaseBelowOldestVersionRefusesRollingUpgrade`.

@@ -11,7 +11,6 @@ After `node recover`, only 49 of 60 acknowledged rows were live or had an entry.
 For API callers, the standby's control leader applies the same rule to the primary's cross-site heartbeat, which now counts leaderless and restored shards.
 
 **Cost.** The removal is refused after 5 s even if the primary's leaderless shards are not those of the dead node. A refusal at the second check comes after the suspension.
-Below deployment version 3 the heartbeat has no such count, so only the command notices those shards.
 A primary that fails after the removal was accepted still loses the commits of the removed disk.
 
 **Tests.** `removal-before-recover`, also with `DESTROYED=1`, `TestRemovalKeepsLastCopyUnlessPrimaryCanRefill` and `TestPrimaryReportsLeaderlessShardsToStandby`.

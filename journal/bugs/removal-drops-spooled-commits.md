@@ -8,8 +8,11 @@
 
 **Fix.** Heartbeats carry the node's page count, and a leaving node stays a member until it is zero. Giving up a dead node that last reported pages needs `--force`.
 
-**What remains.** A page is lost with its disk, so the runbook keeps the given-up directories. A control leader that has not heard from a dead node since its own start does not know that node's count.
+**What remains.** A page is lost with its disk, so the runbook keeps the given-up directories.
+
+**After a restart** a control leader took a missing heartbeat for zero pages, and a node did not know yet that its replica had diverged. So the site's state now lists the holders, and all nodes of a split site.
+A node leaves the list, or the site, only once it reports no page and has compared each replica with its group.
 
 **Cost.** One heartbeat field. Such a removal cannot end while the site is split.
 
-**Tests.** `TestRemovalWaitsForSpooledCommits`, `TestRemovalOfDeadSpoolHolderNeedsForce`.
+**Tests.** `TestRemovalWaitsForSpooledCommits`, `TestRemovalOfDeadSpoolHolderNeedsForce`, `TestRestartedSiteRemembersDeadSpoolHolder`, `TestRemovalWaitsUntilStartedNodeHasComparedItsReplicas`.

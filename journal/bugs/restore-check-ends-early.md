@@ -16,4 +16,4 @@ A marked node also records that it has seen a restored majority. While it says s
 
 **Tests.** `disk-replacement-ends-restore-check`, `TestReplacedDisksInheritTheMarkOfRestoredMajority` and `TestRestartWithoutOneRestoredNodeDoesNotCheckRestoredMajority`.
 
-**Open.** Below deployment version 3, restored shards are not compared, and replacing disks ends the check. `TestReplacedDisksKeepRestoreCheckBelowVersion3` shows the latter as an expected failure.
+Deployment versions 1 and 2 lacked this check, and [no longer run](../minimum-version.md).

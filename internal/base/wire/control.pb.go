@@ -382,9 +382,11 @@ type Heartbeat struct {
 	ExpiringCertificates    []*plimsollv1.ExpiringCertificate `protobuf:"bytes,110,rep,name=expiring_certificates,json=expiringCertificates,proto3" json:"expiring_certificates,omitempty"`
 	InvalidCredentialsFiles []string                          `protobuf:"bytes,210,rep,name=invalid_credentials_files,json=invalidCredentialsFiles,proto3" json:"invalid_credentials_files,omitempty"`
 	// The sender's data for the receiver has recently stayed unacknowledged. Earlier releases do not send it.
-	HasDataStall  bool `protobuf:"varint,310,opt,name=has_data_stall,json=hasDataStall,proto3" json:"has_data_stall,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasDataStall bool `protobuf:"varint,310,opt,name=has_data_stall,json=hasDataStall,proto3" json:"has_data_stall,omitempty"`
+	// A replica has not been compared with its group since the sender started, so spooled_page_count may omit it.
+	HasUncomparedReplicas bool `protobuf:"varint,430,opt,name=has_uncompared_replicas,json=hasUncomparedReplicas,proto3" json:"has_uncompared_replicas,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -665,6 +667,13 @@ func (x *Heartbeat) GetInvalidCredentialsFiles() []string {
 func (x *Heartbeat) GetHasDataStall() bool {
 	if x != nil {
 		return x.HasDataStall
+	}
+	return false
+}
+
+func (x *Heartbeat) GetHasUncomparedReplicas() bool {
+	if x != nil {
+		return x.HasUncomparedReplicas
 	}
 	return false
 }
@@ -2059,7 +2068,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\x12)\n" +
 	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xfa\f\n" +
+	"\x16ControlSnapshotRequest\"\xb3\r\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -2100,7 +2109,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x19has_unchecked_replacement\x18\xcc\x02 \x01(\bR\x17hasUncheckedReplacement\x12U\n" +
 	"\x15expiring_certificates\x18n \x03(\v2 .plimsoll.v1.ExpiringCertificateR\x14expiringCertificates\x12;\n" +
 	"\x19invalid_credentials_files\x18\xd2\x01 \x03(\tR\x17invalidCredentialsFiles\x12%\n" +
-	"\x0ehas_data_stall\x18\xb6\x02 \x01(\bR\fhasDataStallJ\x04\b\x14\x10\x15\"\xb2\x02\n" +
+	"\x0ehas_data_stall\x18\xb6\x02 \x01(\bR\fhasDataStall\x127\n" +
+	"\x17has_uncompared_replicas\x18\xae\x03 \x01(\bR\x15hasUncomparedReplicasJ\x04\b\x14\x10\x15\"\xb2\x02\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +

@@ -120,6 +120,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.HasRestoredMajority = m.HasRestoredMajority
 	r.HasUncheckedReplacement = m.HasUncheckedReplacement
 	r.HasDataStall = m.HasDataStall
+	r.HasUncomparedReplicas = m.HasUncomparedReplicas
 	if rhs := m.Dead; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -882,6 +883,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1c
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.HasUncomparedReplicas {
+		i--
+		if m.HasUncomparedReplicas {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.SpooledPageCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpooledPageCount))
@@ -2736,6 +2749,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.SpooledPageCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpooledPageCount))
+	}
+	if m.HasUncomparedReplicas {
+		n += 3
 	}
 	if len(m.ReachableStandbyNodes) > 0 {
 		l = 0
@@ -4628,6 +4644,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncomparedReplicas", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncomparedReplicas = bool(v != 0)
 		case 460:
 			if wireType == 0 {
 				var v uint32
@@ -9168,6 +9204,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncomparedReplicas", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncomparedReplicas = bool(v != 0)
 		case 460:
 			if wireType == 0 {
 				var v uint32

@@ -874,7 +874,9 @@ type SiteState struct {
 	// On a primary that runs without its silent standby: a timestamp above that site's cut. Otherwise zero.
 	StandbyCutBound uint64 `protobuf:"varint,263,opt,name=standby_cut_bound,json=standbyCutBound,proto3" json:"standby_cut_bound,omitempty"`
 	// From deployment version 4, in a deployment with two sites.
-	Arbitration   *Arbitration `protobuf:"bytes,301,opt,name=arbitration,proto3" json:"arbitration,omitempty"`
+	Arbitration *Arbitration `protobuf:"bytes,301,opt,name=arbitration,proto3" json:"arbitration,omitempty"`
+	// The nodes that may have the last copy of another majority's commits, in ascending order (H9).
+	ExportHolders []uint32 `protobuf:"varint,430,rep,packed,name=export_holders,json=exportHolders,proto3" json:"export_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1227,6 +1229,13 @@ func (x *SiteState) GetStandbyCutBound() uint64 {
 func (x *SiteState) GetArbitration() *Arbitration {
 	if x != nil {
 		return x.Arbitration
+	}
+	return nil
+}
+
+func (x *SiteState) GetExportHolders() []uint32 {
+	if x != nil {
+		return x.ExportHolders
 	}
 	return nil
 }
@@ -1853,6 +1862,7 @@ type SiteSummary struct {
 	Suspension       *Suspension   `protobuf:"bytes,170,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	RecoveryHold     *RecoveryHold `protobuf:"bytes,260,opt,name=recovery_hold,json=recoveryHold,proto3" json:"recovery_hold,omitempty"`
 	Vote             *ArbiterVote  `protobuf:"bytes,301,opt,name=vote,proto3" json:"vote,omitempty"`
+	ExportHolders    []uint32      `protobuf:"varint,430,rep,packed,name=export_holders,json=exportHolders,proto3" json:"export_holders,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2058,6 +2068,13 @@ func (x *SiteSummary) GetRecoveryHold() *RecoveryHold {
 func (x *SiteSummary) GetVote() *ArbiterVote {
 	if x != nil {
 		return x.Vote
+	}
+	return nil
+}
+
+func (x *SiteSummary) GetExportHolders() []uint32 {
+	if x != nil {
+		return x.ExportHolders
 	}
 	return nil
 }
@@ -3463,7 +3480,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\x9c\x12\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xc4\x12\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -3519,7 +3536,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x1bhas_recovered_control_group\x18\x85\x02 \x01(\bR\x18hasRecoveredControlGroup\x12\"\n" +
 	"\frequired_cut\x18\x86\x02 \x01(\x04R\vrequiredCut\x12+\n" +
 	"\x11standby_cut_bound\x18\x87\x02 \x01(\x04R\x0fstandbyCutBound\x12=\n" +
-	"\varbitration\x18\xad\x02 \x01(\v2\x1a.plimsoll.wire.ArbitrationR\varbitration\"C\n" +
+	"\varbitration\x18\xad\x02 \x01(\v2\x1a.plimsoll.wire.ArbitrationR\varbitration\x12&\n" +
+	"\x0eexport_holders\x18\xae\x03 \x03(\rR\rexportHolders\"C\n" +
 	"\fRecoveryHold\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12!\n" +
 	"\fis_unchecked\x18\x02 \x01(\bR\visUnchecked\"\xbb\x02\n" +
@@ -3583,7 +3601,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
 	"\aSIBLING\x10\x05\x12\x10\n" +
-	"\fLOST_HISTORY\x10\x06\"\xa2\t\n" +
+	"\fLOST_HISTORY\x10\x06\"\xca\t\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
@@ -3616,7 +3634,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"suspension\x18\xaa\x01 \x01(\v2\x19.plimsoll.wire.SuspensionR\n" +
 	"suspension\x12A\n" +
 	"\rrecovery_hold\x18\x84\x02 \x01(\v2\x1b.plimsoll.wire.RecoveryHoldR\frecoveryHold\x12/\n" +
-	"\x04vote\x18\xad\x02 \x01(\v2\x1a.plimsoll.wire.ArbiterVoteR\x04vote\"\x98\x02\n" +
+	"\x04vote\x18\xad\x02 \x01(\v2\x1a.plimsoll.wire.ArbiterVoteR\x04vote\x12&\n" +
+	"\x0eexport_holders\x18\xae\x03 \x03(\rR\rexportHolders\"\x98\x02\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +

@@ -173,7 +173,9 @@ func (n *Node) getCounters() control.Counters {
 		CommitCount:   stats.OneShardCommitCount.Load() + stats.CrossShardCommitCount.Load(),
 		ElectionCount: n.ShardStats.ElectionCount.Load(), CatchUpBytes: n.ShardStats.CatchUpBytes.Load(),
 		Admission: n.admission.getStatus(), HistoryStartUnixMs: n.ShardStats.History.GetStart() / int64(time.Millisecond),
-		SpooledPageCount: uint64(n.ShardStats.SpooledPageCount.Load()),
+		// A worker counts a diverged replica before it ends its comparison, so these are read in the opposite order.
+		HasUncomparedReplicas: n.ShardStats.UncomparedWorkerCount.Load() > 0,
+		SpooledPageCount:      uint64(n.ShardStats.SpooledPageCount.Load()),
 	}
 }
 

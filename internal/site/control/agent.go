@@ -64,6 +64,7 @@ type Counters struct {
 	HistoryStartUnixMs                       int64
 	Admission                                *pb.AdmissionStatus
 	SpooledPageCount                         uint64
+	HasUncomparedReplicas                    bool
 }
 
 // Agent is a node's control actor. All methods must run on its loop.

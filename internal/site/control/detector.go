@@ -318,6 +318,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 		RoundTripNs: int64(d.network.roundTrip), SlowNetwork: d.network.isSlow(d.clock), CheckedProcessId: a.getCheckedProcessID(p), IsProcessUnchecked: !a.isProcessChecked,
 		HasDataStall: d.hasDataStall(p), HasUncheckedRestore: d.restore.isMarked, HeldSnapshots: a.listHeldSnapshots(), InvalidCredentialsFiles: a.invalidCredentialsFiles,
 		HasRestoredMajority: d.restore.hasRestoredMajority, HasUncheckedReplacement: d.restore.isReplacement,
+		HasUncomparedReplicas: counters.HasUncomparedReplicas,
 	})
 }
 

@@ -103,6 +103,7 @@ func (l *leader) tick() {
 		l.superviseRefills()
 		l.lagCause, l.fullArchiveNode = l.describeLagCause(), l.findFullArchiveNode()
 	}
+	l.maybeUpdateExportHolders()
 	if !l.isProposingState {
 		l.advanceMembership()
 	}
@@ -222,6 +223,7 @@ func (l *leader) proposeState(next *wire.SiteState) {
 	if next.Mode.Timeline == l.state.Mode.Timeline && !slices.Equal(next.WaivedProcessIds, l.state.WaivedProcessIds) {
 		l.skipRestoredEpochs()
 	}
+	next.ExportHolders = l.listExportHolders(next)
 	recordReplacedProcedures(l.state, next)
 	failover.StampSummary(l.state, next)
 	l.isProposingState = l.group.propose(&wire.ControlRecord{State: next, MinStateVersion: getMinStateVersion(l.state, next)})

@@ -100,7 +100,8 @@ func (m *shardMonitor) countShardsAwaitingLostBatches() (shardCount uint64) {
 			shardCount++
 		}
 	}
-	return shardCount
+	// Each holder has pages for at least one shard.
+	return max(shardCount, uint64(len(m.state.ListExportHolders())))
 }
 
 func (s *mergeSupervisor) getFinishedTombstones() wire.Timeline_TombstoneState {

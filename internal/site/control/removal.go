@@ -22,7 +22,7 @@ func (l *leader) startCheckedMembershipChange(request *pb.ProcedureRequest, mayW
 	target := next.MembershipTarget
 	named := placement.Subtract(target.Lost, l.state.MembershipTarget.GetLost())
 	if node := l.findSpoolHolder(named, nil); node != 0 && !request.Force {
-		return nil, nil, fmt.Errorf("node %d is down, and has spooled commits of another majority that are not in the reconciliation log yet: "+
+		return nil, nil, fmt.Errorf("node %d is down, and may hold commits of another majority that are not in the reconciliation log yet: "+
 			"start the node and repeat the command, or pass --force to give those commits up", node)
 	}
 	if !isStandby(l.state) {

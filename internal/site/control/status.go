@@ -128,7 +128,7 @@ func (n *nodeView) listNodeStatuses(own Counters) []*pb.NodeStatus {
 		if p := n.detector.findPeer(node); p != nil {
 			settings, build, uptime = p.getSettings(), p.last.GetBuild(), p.last.GetUptimeMs()
 			certificates, invalidFiles = nil, nil
-			counters = Counters{p.last.GetCommitCount(), p.last.GetElectionCount(), p.last.GetCatchUpBytes(), p.last.GetHistoryStartUnixMs(), nil, p.last.GetSpooledPageCount()}
+			counters = Counters{p.last.GetCommitCount(), p.last.GetElectionCount(), p.last.GetCatchUpBytes(), p.last.GetHistoryStartUnixMs(), nil, 0, false}
 			if !n.detector.isDead(node) {
 				counters.Admission, certificates = p.last.GetAdmission(), p.last.GetExpiringCertificates()
 				invalidFiles = p.last.GetInvalidCredentialsFiles()

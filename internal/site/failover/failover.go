@@ -294,6 +294,7 @@ func Summarize(state *wire.SiteState) *wire.SiteSummary {
 		AttachmentCount:           state.Attachment.GetCount(),
 	}
 	summary.Vote = arbiter.GetVote(state.Arbitration)
+	summary.ExportHolders = state.ExportHolders
 	summarizeRedundancy(state, summary)
 	if count := state.Attachment.GetRemoteCount(); count > 0 {
 		summary.KnownAttachmentCount, summary.KnownInstanceId = count, state.Attachment.InstanceId

@@ -43,6 +43,9 @@ func (t *transition) finalizeUpgrade(request *pb.ProcedureRequest) (*pb.Procedur
 	case len(nodes.Silent) > 0 && !request.Force:
 		return nil, TransientError{fmt.Errorf("nodes %v are silent, so their versions are unknown: start or remove them, "+
 			"or pass --force, after which they can return only with the new binary", nodes.Silent)}
+	case len(t.state.ListExportHolders()) > 0 && !request.Force:
+		return nil, TransientError{fmt.Errorf("nodes %v may hold commits that are not in the reconciliation log yet: "+
+			"wait for their export, or pass --force", t.state.ListExportHolders())}
 	default:
 		t.raiseVersion(nodes.HighestVersion)
 		return newSuccess("the deployment version rises to %d, after which no earlier binary can open the data directories", nodes.HighestVersion), nil

@@ -238,6 +238,7 @@ func TestReleaseStandbyFencesReinitializedPrimary(t *testing.T) {
 	current.run("local", "restart", "east")
 	current.run("standby", "suspend", "--allow-unreported-loss")
 	current.run("local", "restart", "east")
+	current.run("standby", "suspend", "--allow-unreported-loss")
 	current.run("put", "new", "1")
 	current.run("local", "restart", "west")
 	current.waitForOutput("the primary has lost commits", "status")
