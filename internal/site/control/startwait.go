@@ -16,19 +16,26 @@ import (
 func (a *Agent) isHeld() bool { return a.config.StartGate != nil && !a.config.StartGate.IsOpen() }
 
 // ExpireCalls takes the position of Tick while Config.StartGate is closed.
-// It refuses calls once the other nodes of a cold start have had time to come up.
 func (a *Agent) ExpireCalls() {
-	if len(a.calls.pending) > 0 && a.env.Now() >= timing.ProcedureCallTimeout {
-		request := a.calls.pending[0].request
+	a.maybeRefuseForStartWait()
+	a.calls.retryCalls(0)
+}
+
+// maybeRefuseForStartWait names the cause to calls that find no control leader while nodes wait for their observers.
+// It allows the other nodes of a cold start, or an election, the time of one call.
+func (a *Agent) maybeRefuseForStartWait() {
+	for _, call := range slices.Clone(a.calls.pending) {
+		request, hasWaited := call.request, a.env.Now() >= call.deadline || a.isHeld() && a.env.Now() >= timing.ProcedureCallTimeout
+		if !hasWaited || usesOverride(request) || request.ProcedureId != 0 || a.getControlLeader() != 0 {
+			continue
+		}
 		if predicate, nextStep := wire.DescribeStartWait(a.GetStatus()); predicate != "" {
 			a.calls.completeCall(&wire.ProcedureReply{RequestId: request.RequestId, Procedure: &pb.Procedure{
 				Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED, NeedsOverride: true,
 				Message: fmt.Sprintf("site %q %s: %s", a.state.Site, predicate, nextStep),
 			}})
-			return
 		}
 	}
-	a.calls.retryCalls(0)
 }
 
 // minRecoveryVersionGap is less than a re-formed control group adds to the state version, and more than a site ever uses.
@@ -54,8 +61,12 @@ type overridingRequest interface {
 	GetDryRun() bool
 }
 
+func usesOverride(request overridingRequest) bool {
+	return request.GetAllowUnreportedLoss() && !request.GetDryRun()
+}
+
 func (a *Agent) maybeOverrideStartWait(request overridingRequest) {
-	if a.config.StartGate != nil && request.GetAllowUnreportedLoss() && !request.GetDryRun() {
+	if a.config.StartGate != nil && usesOverride(request) {
 		a.config.StartGate.Override()
 	}
 }
