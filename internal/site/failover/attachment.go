@@ -42,8 +42,8 @@ func IsAttached(state *wire.SiteState, heartbeat *wire.CrossSiteHeartbeat) bool 
 		return hasMemberAddress
 	default:
 		// A site that has lost all disks has a new instance ID. Only the name identifies one that has
-		// never sent an ID. An earlier release forwards the heartbeats that it accepts without a sender.
-		return isMember || heartbeat.Sender == nil || attachment.GetInstanceId() == 0 && len(attachment.GetReplacedNodes()) == 0
+		// never sent an ID.
+		return isMember || attachment.GetInstanceId() == 0 && len(attachment.GetReplacedNodes()) == 0
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
@@ -48,11 +49,14 @@ func (s *simulation) checkExpiry(server *machine, failure *pb.Error) {
 	}
 }
 
-// reportsPrimaryOutage reports whether server is in the other site than the first primary and has named unavailableNodes,
-// and every node of that primary has been down during the feed's wait for a source.
+// reportsPrimaryOutage reports whether server is in the other site than the first primary, and every node of that
+// primary is among unavailableNodes and was still down when the feed last asked it.
 func (s *simulation) reportsPrimaryOutage(server *machine, unavailableNodes string) bool {
-	return server.settings.Site != east && unavailableNodes != "" && !slices.ContainsFunc(s.listMachines(east), func(m *machine) bool {
-		return m.instance != nil && s.getClock()-m.instance.startTime >= timing.FeedSourceTimeout
+	return server.settings.Site != east && !slices.ContainsFunc(s.listMachines(east), func(m *machine) bool {
+		isNamed := slices.Contains(strings.Fields(unavailableNodes), fmt.Sprint(m.settings.ID))
+		// The feed asks the silent nodes in turn.
+		searchTime := min(time.Duration(len(s.listMachines(east)))*timing.FeedFetchTimeout, timing.FeedSourceTimeout)
+		return !isNamed || m.instance != nil && s.getClock()-m.instance.startTime >= searchTime
 	})
 }
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"testing"
 	"time"
 
@@ -40,21 +39,16 @@ func (s *simulation) promoteWithOneCopy(p *process, allowCopies func()) {
 // forceRefill makes the primary checkpoint commits that the standby lacks. The refill starts when it returns.
 func (s *simulation) forceRefill(p *process) {
 	s.requireProcedure(p, s.machines[0], pb.ProcedureKind_SUSPEND_STANDBY)
-	var firstResolved, lastCheckpoint uint64
-	defer s.dropMessages(func(from, to *machine, message wire.Message) bool {
-		if reports, isReports := message.(*wire.ShardReports); isReports && from.settings.Site == east {
-			for _, report := range reports.Reports {
-				firstResolved, lastCheckpoint = cmp.Or(firstResolved, report.ResolvedTimestamp), max(lastCheckpoint, report.FloorTimestamp)
-			}
-		}
-		return isBetweenSites(from, to, message)
-	})()
-	// A worker may start only one checkpoint per skip, and only a leader's causes a refill.
-	for skipCount := 0; skipCount < 3 || lastCheckpoint <= firstResolved && skipCount < 3+s.scenario.deployment.ShardCount; skipCount++ {
+	defer s.dropMessages(isBetweenSites)()
+	// A worker may start only one checkpoint per skip.
+	for range 3 + s.scenario.deployment.ShardCount {
 		p.sleep(2 * time.Second)
 		s.skipped += 6 * time.Minute
 	}
 	p.sleep(2 * time.Second)
+	if !s.network.proofs.getTimeline(s.monitor.siteStates[east].Mode.Timeline).needsRefill() {
+		s.fail("setup", "no checkpoint of a primary's leader has passed its standby")
+	}
 }
 
 func TestPromotionAwaitsMajorityAfterRefill(t *testing.T) {

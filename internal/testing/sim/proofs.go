@@ -22,6 +22,8 @@ type timelineProofs struct {
 	vectors []*wire.DigestVector
 	// standbyPositions has the highest timestamp at which a standby shard has reported each digest.
 	standbyPositions map[shardDigest]uint64
+	// primaryReports and standbyReports have the last report of each shard.
+	primaryReports, standbyReports map[uint32]*wire.ShardReport
 	// checkedUpTo needs no further proof.
 	checkedUpTo uint64
 }
@@ -41,7 +43,9 @@ func (m *proofMonitor) getTimeline(id uint64) *timelineProofs {
 		m.timelines = map[uint64]*timelineProofs{}
 	}
 	if m.timelines[id] == nil {
-		m.timelines[id] = &timelineProofs{standbyPositions: map[shardDigest]uint64{}}
+		m.timelines[id] = &timelineProofs{
+			standbyPositions: map[shardDigest]uint64{}, primaryReports: map[uint32]*wire.ShardReport{}, standbyReports: map[uint32]*wire.ShardReport{},
+		}
 	}
 	return m.timelines[id]
 }
@@ -50,6 +54,25 @@ func (t *timelineProofs) addStandbyPosition(shard uint32, timestamp, digest uint
 	if key := (shardDigest{shard, digest}); digest != 0 {
 		t.standbyPositions[key] = max(t.standbyPositions[key], timestamp)
 	}
+}
+
+func (t *timelineProofs) addReport(report *wire.ShardReport, isStandby bool) {
+	if !isStandby {
+		t.primaryReports[report.Shard] = report
+		return
+	}
+	t.standbyReports[report.Shard] = report
+	t.addStandbyPosition(report.Shard, report.RefillTimestamp, report.RefillDigest)
+}
+
+// needsRefill reports whether the checkpoint of some shard's leader is above what its standby has received.
+func (t *timelineProofs) needsRefill() bool {
+	for shard, report := range t.primaryReports {
+		if report.FloorTimestamp > t.standbyReports[shard].GetResolvedTimestamp() {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *timelineProofs) isProven(timestamp uint64) bool {
@@ -84,7 +107,7 @@ func (s *simulation) observeProofs(from *machine, message wire.Message) {
 		}
 	case *wire.ShardReports:
 		for _, report := range message.Reports {
-			m.getTimeline(report.Timeline).addStandbyPosition(report.Shard, report.RefillTimestamp, report.RefillDigest)
+			m.getTimeline(report.Timeline).addReport(report, isStandby)
 		}
 	case *wire.SiteProgress:
 		if isStandby && message.Timeline == state.Mode.Timeline {

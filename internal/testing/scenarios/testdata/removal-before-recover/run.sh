@@ -44,5 +44,5 @@ else
 	run_step run_cli local restart 4 5
 	! is_control_run || remove_and_restart_node
 fi
-poll_until 60 has_all_rows || report_failure "node remove $outcome, and only $(count_rows) of the $commit_count acknowledged rows are live or have an entry"
+poll_until 15 has_all_rows || report_failure "node remove $outcome, and only $(count_rows) of the $commit_count acknowledged rows are live or have an entry"
 report_success "node remove $outcome, and all $commit_count rows are live or have an entry"
