@@ -75,8 +75,11 @@ func (d *detachCommand) run(ctx context.Context) (err error) {
 		return err
 	}
 	if decision != nil {
-		d.survivors = slices.Sorted(maps.Keys(decision.Plan.LogPositions))
-	} else if d.survivors, err = d.listSurvivors(); err != nil {
+		d.survivors, err = slices.Sorted(maps.Keys(decision.Plan.LogPositions)), d.checkRepeat(decision)
+	} else {
+		d.survivors, err = d.listSurvivors()
+	}
+	if err != nil {
 		return err
 	}
 	defer d.closeLocalNodes()
@@ -89,6 +92,18 @@ func (d *detachCommand) run(ctx context.Context) (err error) {
 		}
 	}
 	return d.convertLocalNodes(decision)
+}
+
+// checkRepeat refuses flags that suggest another outcome than that of decision.
+func (d *detachCommand) checkRepeat(decision *detachDecision) error {
+	if !d.isForced {
+		return fmt.Errorf("%s already has the plan for deployment %s: pass --force to convert this machine's nodes by it", d.workspace.directory, decision.DeploymentID)
+	}
+	if d.allowsUnreportedLoss && !decision.AllowsUnreportedLoss && decision.Plan.AuthorizationObstacle != "" {
+		return fmt.Errorf("the plan in %s is final, and is read-only: finish it without --allow-unreported-loss, "+
+			"and then detach that deployment with the flag, --config %s and a new output directory", d.workspace.directory, d.workspace.getConfigPath())
+	}
+	return nil
 }
 
 func (d *detachCommand) listSurvivors() (survivors []kv.NodeID, err error) {

@@ -93,7 +93,8 @@ func (p *Plan) convertReplica(disk Disk, shard kv.ShardID, mode *wire.Mode) (err
 	}
 	defer func() { err = errors.Join(err, r.store.Close()) }()
 	metadata, err := r.state.Detach(shardstate.Detachment{
-		Cut: p.Cut, Start: p.Start, Mode: mode, Position: multiraft.NewInitialPosition([]kv.NodeID{disk.Node}),
+		Cut: p.Cut, Start: p.Start, PreviousTimelines: p.PreviousTimelines,
+		Mode: mode, Position: multiraft.NewInitialPosition([]kv.NodeID{disk.Node}),
 	})
 	if err != nil {
 		return err

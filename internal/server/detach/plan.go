@@ -16,6 +16,8 @@ import (
 type Plan struct {
 	// Timeline is the random ID of the timeline on which the new deployment starts.
 	Timeline uint64 `json:"timeline,string"`
+	// PreviousTimelines is the site's history.
+	PreviousTimelines []*wire.Timeline `json:"previous_timelines"`
 	// LogPositions has each node's Report.LogPosition.
 	LogPositions map[kv.NodeID]uint64 `json:"log_positions"`
 	// Shards is indexed by shard.
@@ -73,7 +75,7 @@ func NewPlan(reports Reports, shardCount int, timeline uint64) *Plan {
 	state := reports.FindNewestState()
 	plan := &Plan{Timeline: max(timeline, 1), LogPositions: map[kv.NodeID]uint64{}, Shards: make([]ShardPlan, shardCount)}
 	if state != nil {
-		plan.ReplicaCount = max(state.ReplicaCount, failover.FindRequiredReplicaCount(state))
+		plan.PreviousTimelines, plan.ReplicaCount = state.Timelines, max(state.ReplicaCount, failover.FindRequiredReplicaCount(state))
 	}
 	candidates := make([][]*ReplicaReport, shardCount)
 	for _, report := range reports {

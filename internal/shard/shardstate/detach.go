@@ -14,9 +14,11 @@ type Detachment struct {
 	// Cut is the highest timestamp whose commits stay live. It must be at least GetRollbackFloor.
 	Cut kv.Timestamp
 	// Start is at least the timestamp of every vote, commit and checkpoint of all shards.
-	Start    kv.Timestamp
-	Mode     *wire.Mode
-	Position *wire.LogPosition
+	Start kv.Timestamp
+	// PreviousTimelines is the history that the site leaves. Mode and Position are those of the new group.
+	PreviousTimelines []*wire.Timeline
+	Mode              *wire.Mode
+	Position          *wire.LogPosition
 }
 
 // ApplyReceivedCommits moves the commits that have come from the other site into the store: a standby's backlog, or what `node recover` has fetched.
@@ -34,6 +36,7 @@ func (s *State) ApplyReceivedCommits() error {
 // the start timestamp. That has the later commits and the undecided prepares as lost batches, and no outcome.
 // It blocks, must follow ApplyReceivedCommits, and leaves the state unusable.
 func (s *State) Detach(d Detachment) ([]storage.Meta, error) {
+	s.raiseLostForks(d)
 	cause := loss{timeline: s.mode.Timeline, forkTimestamp: d.Cut}
 	s.savePrepares(s.CheckpointTimestamp(), d.Cut)
 	end := max(d.Cut, s.CheckpointTimestamp())
@@ -53,6 +56,20 @@ func (s *State) Detach(d Detachment) ([]storage.Meta, error) {
 		LastLostSequence: s.lastLostSequence, WallTime: wallTime, EarliestWallTime: wallTime,
 	}
 	return new(persistedMeta).updateLost([]storage.Meta{EncodeCheckpoint(state)}, s.lost), nil
+}
+
+// raiseLostForks keeps live commits out of the reconciliation log. A site that has rejoined below the other one's fork has
+// lost batches whose commits it has received again. The collector recognizes those by the timelines, which the new deployment lacks.
+func (s *State) raiseLostForks(d Detachment) {
+	s.lost = slices.Clone(s.lost)
+	for index, lost := range s.lost {
+		descendants, isAncestor := wire.ListDescendants(d.PreviousTimelines, lost.Batch.Timeline)
+		liveUpTo := uint64(min(wire.FindLowestFork(descendants), d.Cut, s.resolved))
+		if isAncestor && !lost.Diverged && !lost.OutcomeUnknown && liveUpTo > lost.ForkTimestamp {
+			s.lost[index] = lost.CloneVT()
+			s.lost[index].ForkTimestamp = liveUpTo
+		}
+	}
 }
 
 // maxBlockedVoterCount is the largest group in which any two voters block every majority.
