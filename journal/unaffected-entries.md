@@ -48,3 +48,12 @@ One run each: 1,000,000 entries of two keys, IDs in random order, two nodes and 
 | `show` of one transaction | 0.9 s | 48 MiB |
 
 The lookup scans the log. An index by transaction ID would add a row to every merge, backup and purge, to save that second.
+
+## Two reports of testers
+
+`apply --all` exited with 0 while a node that was down held spooled commits. The status did not count those, and the command only warned
+of the batches that it did count. The status now counts the replicated list of holders, and `--all` fails while the count is not zero
+(`TestRestartedSiteRemembersDeadSpoolHolder`, `TestApplyOfAllFailsWhileLostCommitsAreNotInTheLog`).
+
+Another report survives only as a note that 80 values were never traced. Its history, trigger and binary are in neither the journal nor the
+commit log, so it could be neither repeated nor refuted.
