@@ -20,11 +20,11 @@ until grep -q 'installing a row diff' "$cluster"/logs/*; do
 	[ "$SECONDS" -lt "$deadline" ] || report_setup_error "the standby has installed no refill"
 	sleep 0.002
 done
-! is_control_run || wait_until run_cli promote --dry-run
+! is_control_run || wait_until run_cli promote --dry-run --allow-unreported-loss
 kill -KILL $pids
 sleep 1
 run_step run_cli local restart west
-poll_until 30 run_cli promote --force || report_failure "the standby cannot be promoted: $(get_last_line)"
+poll_until 30 run_cli promote --force --allow-unreported-loss || report_failure "the standby cannot be promoted: $(get_last_line)"
 check_step "order/1 is lost" has_value order/1 accepted
 [ "$(run_cli export --prefix document/ 2>/dev/null | wc -l)" = 4000 ] || report_failure "the promoted site lacks rows"
 report_success "the standby was promoted with all 4000 rows"

@@ -17,7 +17,7 @@ if ! is_control_run; then
 fi
 
 run_step run_cli local kill east
-wait_until run_cli promote --force
+wait_until run_cli promote --force --allow-unreported-loss
 run_step run_cli local link --heal
 run_step run_cli local restart east
 wait_until run_cli rejoin --site east

@@ -17,7 +17,7 @@ run_step run_cli local link --cut
 run_step run_cli standby suspend
 run_cli reconcile dismiss --all || report_success "dismiss did not succeed without the standby"
 run_step run_cli local kill west
-wait_until run_cli promote --force
+wait_until run_cli promote --force --allow-unreported-loss
 ! is_control_run || rejoin_west
 run_cli reconcile apply --all
 is_control_run || rejoin_west

@@ -16,12 +16,13 @@ else
 	! run_cli standby suspend >"$directory/step.log" 2>&1 || report_failure "the suspension succeeded without the standby or the override"
 	grep -q -- --allow-unreported-loss "$directory/step.log" || report_failure "the refusal does not name the override: $(get_last_line)"
 	check_step "the override is refused" run_cli standby suspend --allow-unreported-loss
-	grep -q 'can be too short' "$directory/step.log" || report_failure "the override does not say what it gives up: $(get_last_line)"
+	grep -q 'must not be promoted' "$directory/step.log" || report_failure "the override does not say what it gives up: $(get_last_line)"
 	run_step run_cli local restart west
 fi
 run_step run_cli put order/1 accepted
 run_step run_cli local kill east
-wait_until run_cli promote --force --allow-fewer-replicas --output json
+! run_cli promote --force --allow-fewer-replicas >"$directory/step.log" 2>&1 || report_failure "the promotion succeeded without the override"
+wait_until run_cli promote --force --allow-unreported-loss --allow-fewer-replicas --output json
 bound=$(grep '^{' "$directory/step.log" | jq --raw-output .loss_window.bound)
 [ "$bound" = OPEN_ENDED ] || report_failure "the window has the bound $bound"
 report_success "the window is open-ended"
