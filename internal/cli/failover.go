@@ -124,7 +124,6 @@ primary. --allow-fewer-replicas starts writes at once, also during that wait.`,
 	command.Flags().StringVar(&p.site, "site", "", "`name` of the site to promote, which may be a fenced one (default: the standby)")
 	command.Flags().BoolVar(&p.request.Force, "force", false, "accept the loss of acknowledged commits")
 	p.addUnreportedLossFlag(command)
-	addPartialTransactionsFlag(command, &p.request.AllowPartialTransactions)
 	command.Flags().BoolVar(&p.request.AllowFewerReplicas, "allow-fewer-replicas", false, "accept writes at once, even with fewer replicas per shard than the old primary")
 	return command
 }

@@ -20,11 +20,10 @@ import (
 // recoverCommand recovers the groups of one site from their surviving replicas.
 type recoverCommand struct {
 	*app
-	lostNodes       []uint32
-	isForced, isDry bool
-	// allowsPartial is --allow-partial-transactions.
-	allowsPartial bool
-	clientConfig  client.Config
+	lostNodes            []uint32
+	isForced, isDry      bool
+	allowsUnreportedLoss bool
+	clientConfig         client.Config
 	// skippedShards are destroyed shards of a former primary, which only its rejoin can recover.
 	skippedShards []uint32
 }
@@ -38,10 +37,10 @@ func newRecoverCommand(a *app) *cobra.Command {
 		Long: `Restart groups that have lost their majority for good, although commits may be lost.
 
 Each such group continues from its most current surviving replica. On a primary,
-all shards then go back to the last cut that those replicas have whole, on a new
-timeline. The later commits go to the reconciliation log, as far as either site
-has them. The command refuses if a shard has merged such commits into its tables.
-The standby then has a later cut: run "plimsoll promote --force" instead.
+those replicas first fetch the commits that the standby has confirmed. All shards
+then go back to their last whole cut, on a new timeline, and the later commits go
+to the reconciliation log. If the survivors cannot reach the standby's cut, the
+command refuses, and names "plimsoll promote --force" or "plimsoll site detach".
 
 A lost node must never start with its old disk again. Wipe it, or remove it with
 "plimsoll node remove". Omit --lost if all nodes are running, some of them with
@@ -60,7 +59,8 @@ empty or rolled-back disks.`,
 	}
 	command.Flags().StringSliceVar(&lost, "lost", nil, "`IDs` of the nodes whose disks are gone")
 	command.Flags().BoolVar(&r.isForced, "force", false, "accept the loss of acknowledged commits")
-	addPartialTransactionsFlag(command, &r.allowsPartial)
+	command.Flags().BoolVar(&r.allowsUnreportedLoss, "allow-unreported-loss", false,
+		"state that whoever does not answer is stopped, and has neither been promoted nor continued alone since the last contact")
 	command.Flags().BoolVar(&r.isDry, "dry-run", false, "list the affected groups, but change nothing")
 	return command
 }
@@ -73,7 +73,7 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	plan, err := adminclient.SendQuorumRecoveryOrder(ctx, r.clientConfig, survivors[0].Endpoint, &pb.ReformGroupsRequest{LostNodes: r.lostNodes, DryRun: true})
+	plan, err := r.fetchPlan(ctx, survivors[0].Endpoint)
 	if err != nil {
 		return err
 	}
@@ -117,8 +117,7 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 	default:
 		r.reportProgress("%s", description)
 	}
-	order := &pb.ReformGroupsRequest{LostNodes: r.lostNodes}
-	if err := adminclient.RecoverQuorums(ctx, r.clientConfig, order, r.isRecovered); err != nil {
+	if err := adminclient.RecoverQuorums(ctx, r.clientConfig, r.newOrder(false), r.isRecovered); err != nil {
 		return err
 	}
 	if continuesAsPrimary {
@@ -135,6 +134,20 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 		}
 	}
 	return r.printLine(plan, "Done: %s.", outcome)
+}
+
+// fetchPlan repeats a refused dry run, because the node may be about to hear from the other site.
+func (r *recoverCommand) fetchPlan(ctx context.Context, endpoint string) (*pb.ReformGroupsResponse, error) {
+	for deadline := time.Now().Add(timing.ProcedureReadinessTimeout); ; time.Sleep(timing.NodeRecoveryPollInterval) {
+		plan, err := adminclient.SendQuorumRecoveryOrder(ctx, r.clientConfig, endpoint, r.newOrder(true))
+		if err == nil || ctx.Err() != nil || time.Now().After(deadline) {
+			return plan, err
+		}
+	}
+}
+
+func (r *recoverCommand) newOrder(isDry bool) *pb.ReformGroupsRequest {
+	return &pb.ReformGroupsRequest{LostNodes: r.lostNodes, DryRun: isDry, AllowUnreportedLoss: r.allowsUnreportedLoss}
 }
 
 // findLaterStandby returns the other site if it is the standby of a descendant of the timeline of site, and no node of site is on a descendant.

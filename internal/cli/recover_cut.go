@@ -26,23 +26,23 @@ func (r *recoverCommand) planCut(ctx context.Context, survivors []adminclient.Re
 	if len(r.lostNodes) > 0 && len(plan.MinorityShards) == 0 && !site.AwaitsRecoveryCut {
 		return "", nil
 	}
+	const consequence = ", and all shards go back to one cut and move their later commits to the reconciliation log"
+	if site.OtherSite != "" {
+		// The standby may have what the survivors lack.
+		return consequence, nil
+	}
 	var replicas []*pb.SurvivingReplica
 	for _, survivor := range survivors {
-		response, err := adminclient.SendQuorumRecoveryOrder(ctx, r.clientConfig, survivor.Endpoint, &pb.ReformGroupsRequest{LostNodes: r.lostNodes, DryRun: true})
+		response, err := adminclient.SendQuorumRecoveryOrder(ctx, r.clientConfig, survivor.Endpoint, r.newOrder(true))
 		if err != nil {
 			return "", err
 		}
 		replicas = append(replicas, response.Replicas...)
 	}
-	obstacle := describeCutObstacle(replicas)
-	switch {
-	case obstacle == "":
-		return ", and all shards go back to one cut and move their later commits to the reconciliation log", nil
-	case !r.allowsPartial:
-		return "", errors.New(failover.DescribeSplitRefusal(obstacle, site.OtherSite != ""))
-	default:
-		return ", and a cross-shard transaction among them stays on its other shards, because the shards cannot go back to one cut: " + obstacle, nil
+	if obstacle := describeCutObstacle(replicas); obstacle != "" {
+		return "", errors.New(failover.DescribeRecoveryRefusal(obstacle, false))
 	}
+	return consequence, nil
 }
 
 // describeCutObstacle returns "" unless the tables of one of replicas have commits that the best replica of another shard clearly predates.
@@ -81,7 +81,7 @@ func (r *recoverCommand) waitForRecoveryCut(ctx context.Context, before *pb.Site
 		switch {
 		case !site.Available || isPromoting || site.AwaitsRecoveryCut && site.Role == pb.SiteRole_PRIMARY:
 		case site.AwaitsRecoveryCut:
-			request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowPartialTransactions: r.allowsPartial}
+			request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowUnreportedLoss: r.allowsUnreportedLoss}
 			if _, err := adminclient.RunProcedure(ctx, r.clientConfig, site.Site, request, nil); err != nil {
 				return "", fmt.Errorf("the groups have leaders again, but site %q stays fenced: %w", site.Site, err)
 			}

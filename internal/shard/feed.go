@@ -27,7 +27,7 @@ func (w *Worker) serveChanges(from kv.NodeID, request *wire.FetchChanges) {
 		return
 	}
 	// A feed of the other site must not use the link while commits wait for it. It asks again.
-	if w.site.progress.LagCause != "" && slices.Contains(w.site.remoteNodes, from) {
+	if w.site.progress.LagCause != "" && slices.Contains(w.site.remoteNodes, from) && !request.Filter.GetIsForRecovery() {
 		w.env.Send(from, request.NewReply(wire.Changes_PENDING))
 		return
 	}

@@ -12,7 +12,8 @@ import (
 const maxRecoveryPageBytes = 1 << 20
 
 // recoveryFetcher reads the commits that a recovered shard lacks below the standby's cut from that
-// site's change history, one page at a time, and appends them to the log (H7).
+// site's change history, one page at a time, and appends them to the log (H7). Before a rejoin,
+// that decides the prepares of live transactions, which would otherwise be exported.
 type recoveryFetcher struct {
 	*leader
 	// feedID is zero before the first request.
@@ -26,8 +27,10 @@ type recoveryFetcher struct {
 
 // getMissingInterval returns the end of the shard's history and the standby's cut, or nil if there is nothing to fetch.
 func (f *recoveryFetcher) getMissingInterval() (start *wire.History, cut uint64) {
-	start, cut = f.state.GetFetchStart(), f.site.GetRemoteHold().GetCut()
-	if start == nil || start.End >= cut || !f.isInRole(wire.Role_ROLE_FENCED_PRIMARY) || f.mode.Timeline != f.site.Mode.Timeline {
+	if start = f.state.GetFetchStart(); start == nil {
+		return nil, 0
+	}
+	if _, cut = f.site.GetFetchTarget(); start.End >= cut || !f.isInRole(wire.Role_ROLE_FENCED_PRIMARY) || f.mode.Timeline != f.site.Mode.Timeline {
 		return nil, 0
 	}
 	return start, cut
@@ -45,8 +48,9 @@ func (f *recoveryFetcher) tick() {
 	if now < f.nextRequest || start.End < f.proposedUpTo || isFull {
 		return
 	}
+	timeline, _ := f.site.GetFetchTarget()
 	request := &wire.FetchChanges{
-		Shard: uint32(f.shard), FeedId: f.feedID, Timeline: f.mode.Timeline, After: start.End, UpTo: cut,
+		Shard: uint32(f.shard), FeedId: f.feedID, Timeline: timeline, After: start.End, UpTo: cut, IsUnconfirmed: true,
 		MaxBytes: maxRecoveryPageBytes, AcceptsLargeCommit: true, Filter: &wire.ChangeFilter{IsForRecovery: true},
 	}
 	for _, node := range f.site.remoteNodes {
@@ -95,5 +99,6 @@ func (f *recoveryFetcher) newFetchedBatch(reply *wire.RecoveryChanges) *wire.Cha
 func (f *recoveryFetcher) hasFailed() bool {
 	recovered, _ := f.state.GetRecoveredTimestamp()
 	isStalled := f.feedID != 0 && f.env.Now()-f.lastProgress >= timing.RecoveryFetchTimeout
-	return uint64(recovered) < f.site.GetRemoteHold().GetCut() && (isStalled || f.state.GetFetchStart() == nil)
+	_, cut := f.site.GetFetchTarget()
+	return uint64(recovered) < cut && (isStalled || f.state.GetFetchStart() == nil)
 }

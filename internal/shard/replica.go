@@ -218,7 +218,7 @@ func (r *replica) getCheckpointLimit() kv.Timestamp {
 	if _, awaitsRestoreCheck := r.state.FindRestorePoint(); awaitsRestoreCheck {
 		return 0
 	}
-	if r.site.GetFence().MayNeedRollback() || r.exports.diverged != nil {
+	if r.site.GetFence().GetHasRecoveredShards() || r.exports.diverged != nil {
 		return 0
 	}
 	if r.primary != nil {

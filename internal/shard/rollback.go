@@ -46,7 +46,7 @@ func (s *localShard) adjustForkToLoss(mode *wire.Mode) {
 // reportRollbackFloors tells the local agent how far the replicas can go back. While the site may
 // have to, their checkpoints stand still, and the agent of any node may be the one that decides.
 func (w *Worker) reportRollbackFloors() {
-	isAwaited := w.site.GetFence().MayNeedRollback()
+	isAwaited := w.site.GetFence().GetHasRecoveredShards()
 	if !w.site.GetMode().GetRole().IsPrimary() || w.env.Now() < w.nextRollbackFloors && !isAwaited {
 		return
 	}

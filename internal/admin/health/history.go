@@ -12,7 +12,7 @@ func checkHistory(site *pb.SiteStatus) (predicate, nextStep string) {
 	switch {
 	case site.GetPrimaryLostHistory():
 		return predicate + ": the primary has lost commits that the standby holds",
-			"keep the standby's history with `plimsoll promote --force` and `plimsoll rejoin`, or the primary's with `plimsoll promote --force --site NAME`"
+			"keep the standby's history with `plimsoll promote --force` and `plimsoll rejoin`, or stop the primary and keep its history with `plimsoll site detach`"
 	case len(site.GetDivergedShards()) == 0:
 		return "", ""
 	default:

@@ -43,7 +43,8 @@ func decodeLogIndex(encoded *wire.LogIndex) logIndex {
 func (s *State) UpdateLogIndex(firstIndex, appliedIndex uint64) {
 	index := &s.logIndex
 	index.trim(firstIndex)
-	if s.staleness != nil {
+	// A replay that began after a recovery record would ignore the fetched commits.
+	if s.staleness != nil || s.recovery != nil {
 		return
 	}
 	s.advanceSeekPoint()

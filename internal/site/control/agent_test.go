@@ -16,7 +16,7 @@ import (
 )
 
 func TestEpochsIncreaseAcrossFailures(t *testing.T) {
-	s := newSite(t, config.Primary, 4)
+	s := newSite(t, config.Primary, 4, removeOtherSite)
 	var last kv.Epoch
 	for _, step := range []struct {
 		name string

@@ -102,13 +102,15 @@ func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
 		applyState(machine, record.State)
 	}
 	if record.ModeVersion == machine.State.Mode.Version {
-		machine.Cut, machine.ProvenTimestamp = max(machine.Cut, record.Cut), max(machine.ProvenTimestamp, record.ProvenTimestamp)
+		machine.Cut = max(machine.Cut, uint64(limitToHold(machine.State, kv.Timestamp(record.Cut))))
+		machine.ProvenTimestamp = max(machine.ProvenTimestamp, record.ProvenTimestamp)
 	}
 	// A state that is still ahead was derived from one that this group has not committed. Its own must not outrank that.
 	if version := record.MinStateVersion; version > machine.State.Version && record.State.GetVersion() <= machine.State.Version {
 		// A shard ignores a Mode below its own, which may come from a state that this one replaces.
 		state := machine.State.CloneVT()
 		state.Version, state.SummaryVersion, state.Mode.Version = version, version, version
+		state.HasRecoveredControlGroup = state.HasRecoveredControlGroup || record.MarksRecovery
 		machine.State = state
 	}
 	machine.EpochCeiling = max(machine.EpochCeiling, record.EpochCeiling)

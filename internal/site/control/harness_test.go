@@ -54,12 +54,12 @@ type delivery struct {
 }
 
 // newSite starts nodeCount nodes with role. The other site is the single node 100.
-func newSite(t *testing.T, role config.Role, nodeCount int) *testSite {
-	return newSiteAtVersion(t, role, nodeCount, 0)
+func newSite(t *testing.T, role config.Role, nodeCount int, editState ...func(*wire.SiteState)) *testSite {
+	return newSiteAtVersion(t, role, nodeCount, 0, editState...)
 }
 
 // newSiteAtVersion gives deploymentVersion to the state and the binaries. Zero selects an upgrade that is not finalized.
-func newSiteAtVersion(t *testing.T, role config.Role, nodeCount int, deploymentVersion version.Deployment) *testSite {
+func newSiteAtVersion(t *testing.T, role config.Role, nodeCount int, deploymentVersion version.Deployment, editState ...func(*wire.SiteState)) *testSite {
 	deployment := &config.Config{
 		DeploymentID: "test", ShardCount: testShardCount, Nodes: []config.Node{{ID: 100, Site: "remote"}},
 		Sites: []config.Site{{Name: "local", Role: role, ReplicaCount: 3}, {Name: "remote", ReplicaCount: 1}},
@@ -73,6 +73,9 @@ func newSiteAtVersion(t *testing.T, role config.Role, nodeCount int, deploymentV
 	s.initial.DeploymentVersion = uint32(deploymentVersion)
 	// The harness has no standby that would end a new primary's wait.
 	s.initial.LimitState = wire.LimitState_LIMIT_ENFORCED
+	for _, edit := range editState {
+		edit(s.initial)
+	}
 	for _, n := range s.nodes {
 		n.log.Append(Bootstrap(n.id, s.initial), nil)
 		n.log.Sync()
@@ -228,3 +231,5 @@ func (s *testSite) requireCut(cut, visibleCut uint64) {
 		}
 	}
 }
+
+func removeOtherSite(state *wire.SiteState) { state.Members = state.ListMembers(true) }

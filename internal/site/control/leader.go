@@ -58,8 +58,6 @@ type leader struct {
 
 	rereplicator rereplicator
 	growthPlan   growthPlan
-	// abandonedCut follows the field of the node's lifecycle.
-	abandonedCut *wire.SiteProgress
 
 	refillMeter   refillMeter
 	streamMonitor streamMonitor
@@ -194,7 +192,9 @@ func (l *leader) observe() failover.Observation {
 	}
 	remote, remoteMembers := l.link.getCurrentSummary(l.state, now)
 	return failover.Observation{
-		Shards: l.monitor.shards, Redundancy: l.monitor.redundancy, GrowthObstacle: l.growthPlan.obstacle, IsCutAbandoned: l.isCutAbandoned(),
+		Shards: l.monitor.shards, Redundancy: l.monitor.redundancy, GrowthObstacle: l.growthPlan.obstacle,
+		PrimaryCut: kv.Timestamp(l.getPrimaryProgress().GetCut()), PrimaryWatermark: l.getPrimaryWatermark(),
+		RecoveryOrder: l.describeRecoveryOrder(), IsProposingCut: l.isProposingCut,
 		Rollback: l.monitor.assessRollback(), Cut: kv.Timestamp(l.progress.Cut),
 		RemoteCut: kv.Timestamp(l.link.getStandbyProgress(l.state.Mode.Timeline).GetCut()), DivergedShards: l.monitor.listDivergedShards(),
 		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.monitor.shards.StagedCount > 0,

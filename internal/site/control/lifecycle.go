@@ -28,8 +28,6 @@ type lifecycle struct {
 	nextRequest time.Duration
 	// orderExpiry is when an operator's order to recover the group ends.
 	orderExpiry time.Duration
-	// abandonedCut is the standby's progress at the end of the last such order, or nil.
-	abandonedCut *wire.SiteProgress
 	// restartGrant gives a site without any disk its first state version.
 	restartGrant multiraft.TermGrant
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -38,11 +39,15 @@ type nodeView struct {
 	// isProcessChecked and hasUncheckedMajority determine wire.SiteProgress.IsProcessUnchecked.
 	isProcessChecked, hasUncheckedMajority bool
 
-	detector   *detector
-	view       leaderView
-	link       link
-	outages    outageNotices
-	floors     floorTable
+	detector *detector
+	view     leaderView
+	link     link
+	outages  outageNotices
+	floors   floorTable
+	// recoveryOverrideExpiry is the end of the last order of `node recover` that had AllowUnreportedLoss.
+	recoveryOverrideExpiry time.Duration
+	// recheck has the watermark that a restored standby must reach, or is nil.
+	recheck    *wire.SiteProgress
 	leaseTimes leaseTimes
 }
 

@@ -139,7 +139,7 @@ func (s *testSite) reportVoters(getVoters func(shard int) []uint32) {
 }
 
 func TestRecoveryAfterRemovalCountsVoters(t *testing.T) {
-	s := newSite(t, config.Primary, 5)
+	s := newSite(t, config.Primary, 5, removeOtherSite)
 	lostNodes := []uint32{4, 5}
 	var expected []uint32
 	for shard, group := range s.initial.Shards {
@@ -153,7 +153,7 @@ func TestRecoveryAfterRemovalCountsVoters(t *testing.T) {
 	s.runProcedure(&pb.ProcedureRequest{Kind: pb.ProcedureKind_REMOVE_NODES, Nodes: []*pb.NodeDescription{{Id: 4}, {Id: 5}}})
 	s.advance(time.Second)
 	agent := s.getLeader().agent
-	plan, err := agent.ReformGroups(&pb.ReformGroupsRequest{LostNodes: lostNodes, DryRun: true})
+	plan, err := agent.ReformGroups(&pb.ReformGroupsRequest{LostNodes: lostNodes, DryRun: true, AllowUnreportedLoss: true})
 	if err != nil || len(expected) == 0 {
 		t.Fatalf("error %v, and shards %v on both lost nodes", err, expected)
 	}

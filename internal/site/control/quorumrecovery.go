@@ -31,21 +31,18 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 	if a.state.Mode.Role.IsPrimary() {
 		response.Replicas = a.listSurvivingReplicas()
 	}
-	if !request.DryRun && a.isHeld() {
-		// The command repeats its order.
+	// A node that is held, or has just started, has heard nobody. The command repeats its order.
+	isStarting := a.isHeld() || a.detector.clock < timing.ControlWarmUpTime
+	switch err := a.checkPrimaryRecovery(request, response); {
+	case err != nil && !isStarting:
+		return nil, err
+	case request.DryRun:
+	case a.isHeld():
 		a.config.StartGate.GiveUpNodes(request.LostNodes)
-	} else if !request.DryRun {
-		a.env.Logger().Warn("an operator has declared nodes lost", "nodes", request.LostNodes)
-		a.lifecycle.orderExpiry = a.env.Now() + timing.QuorumRecoveryOrderLifetime
-		order := &wire.QuorumRecoveryOrder{LostNodes: request.LostNodes, IsNew: a.recordRecoveryRequest(request.RequestId)}
-		if request.PrecedesRemoval && isStandby(a.state) && a.state.Allows(version.V4) {
-			a.host.Receive(a.config.Self, order)
-		} else {
-			a.env.Send(a.config.Self, order)
-		}
-		if a.lifecycle.group == nil && len(placement.Subtract(a.state.Control.Nodes, request.LostNodes)) == 0 {
-			a.lifecycle.createGroup()
-		}
+		a.maybeOverrideStartWait(request)
+	case err == nil:
+		a.maybeOverrideStartWait(request)
+		a.startRecoveryOrder(request)
 	}
 	return response, nil
 }
@@ -86,12 +83,6 @@ func (a *Agent) planRecovery(lostNodes []uint32) *pb.ReformGroupsResponse {
 // the state, so an empty replica will do. A standby needs no order: it has
 // issued no epochs, and its cut follows from its shards.
 func (a *Agent) maybeRecoverQuorum() {
-	if isStandby(a.state) && a.env.Now() < a.lifecycle.orderExpiry {
-		a.lifecycle.abandonedCut = a.progress
-	}
-	if a.leader != nil {
-		a.leader.abandonedCut = a.lifecycle.abandonedCut
-	}
 	isAllowed := isStandby(a.state) || a.env.Now() < a.lifecycle.orderExpiry
 	if a.lifecycle.group == nil || !a.lifecycle.group.replica.ShouldRecoverQuorum(isAllowed) {
 		return
@@ -99,6 +90,8 @@ func (a *Agent) maybeRecoverQuorum() {
 	a.env.Logger().Warn("re-forming the control group, which has lost its majority")
 	replica := a.lifecycle.group.replica
 	record := &wire.ControlRecord{FormatVersion: formatVersion, RecoversQuorum: true, State: a.state, ModeVersion: a.state.Mode.Version, MinStateVersion: replica.GetQuorumRecoveryTerm()}
+	// Without an order, a standby refills each shard that has lost its majority, so its shards prove its cut.
+	record.MarksRecovery = a.state.Allows(version.V4) && a.env.Now() < a.lifecycle.orderExpiry
 	if a.state.Mode.Role.IsPrimary() {
 		record.EpochCeiling = uint64(a.findHighestEpoch() + quorumRecoveryEpochGap)
 	} else {
@@ -106,11 +99,6 @@ func (a *Agent) maybeRecoverQuorum() {
 	}
 	a.lifecycle.closeGroup()
 	a.host.WaitForWrites(func() { a.host.RecoverQuorum(replica, wire.Marshal(record), a.lifecycle.reopenGroup) })
-}
-
-// isCutAbandoned reports whether a promotion may fork below the cut. The replicas that survive a quorum recovery can be behind it.
-func (l *leader) isCutAbandoned() bool {
-	return l.abandonedCut.GetTimeline() == l.progress.Timeline && l.abandonedCut.GetCut() >= l.progress.Cut
 }
 
 // isStandby includes a fenced standby, which has issued no epochs either.

@@ -92,7 +92,7 @@ func (l *leader) planRefills(progress *wire.SiteProgress) {
 	}
 	// A promotion would cancel the diffs that are not installed yet, and leave neither cut.
 	isPromoting := l.isProposingState || isRunning(l.state.SiteProcedure) && l.state.SiteProcedure.Kind == pb.ProcedureKind_PROMOTE
-	mayBegin := !isPromoting && len(l.monitor.shards.Leaderless) == 0 && timestamp <= l.monitor.getReplicatedProof()
+	mayBegin := !isPromoting && l.state.RecoveryHold == nil && len(l.monitor.shards.Leaderless) == 0 && timestamp <= l.monitor.getReplicatedProof()
 	progress.RefillsStaged = timestamp != 0 && l.monitor.table.canReach(timestamp) && (mayBegin || l.progress.RefillsStaged)
 }
 

@@ -161,7 +161,7 @@ func (a *Agent) maybeClearReplacementMark() {
 func (a *Agent) isCheckedByOtherSite() bool {
 	if isStandby(a.state) {
 		// At a fork, a former primary's shard claims every commit up to it. Only a batch above the fork confirms that.
-		return a.progress.Watermark > a.state.Mode.ForkTimestamp
+		return a.hasRegainedCut() && a.progress.Watermark > a.state.Mode.ForkTimestamp
 	}
 	return a.isCheckWaived([]uint64{a.settings.ProcessId}) || a.progress.Watermark != 0 && a.isCheckedByLeader()
 }

@@ -102,7 +102,7 @@ func TestRestoredMinorityServesWithoutStandby(t *testing.T) {
 	}
 }
 
-func TestRestoredStandbyIsUncheckedUntilItHasAppliedAboveItsFork(t *testing.T) {
+func TestRestoredStandbyIsUncheckedUntilItHasReachedPrimaryWatermark(t *testing.T) {
 	s := newSite(t, config.Standby, 3)
 	s.restartRestored(s.nodes...)
 	s.report(0, 0, nil)
@@ -110,6 +110,17 @@ func TestRestoredStandbyIsUncheckedUntilItHasAppliedAboveItsFork(t *testing.T) {
 		t.Fatalf("%d shards count as restored, expected %d", count, testShardCount)
 	}
 	s.report(10, 10, nil)
+	s.advance(time.Second)
+	s.requireRefusesClients(true)
+	for _, n := range s.nodes {
+		s.route(100, n.id, &wire.CrossSiteHeartbeat{
+			Site: "remote", Summary: &wire.SiteSummary{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timelines: s.initial.Timelines},
+			Progress: &wire.SiteProgress{Timeline: s.initial.Mode.Timeline, Watermark: 20},
+		})
+	}
+	s.advance(time.Second)
+	s.requireRefusesClients(true)
+	s.report(20, 20, nil)
 	s.advance(time.Second)
 	s.requireRefusesClients(false)
 }

@@ -50,21 +50,15 @@ func (n *nodeView) listSurvivingReplicas() (replicas []*pb.SurvivingReplica) {
 	return replicas
 }
 
-// assessRollback aggregates how far the shards of a fenced primary must go back, and how far they can.
+// assessRollback aggregates how far the shards of a fenced primary can go back.
 func (m *shardMonitor) assessRollback() failover.Rollback {
 	fence := m.state.Fence
-	rollback := failover.Rollback{CommonEnd: kv.MaxTimestamp}
-	if !fence.MayNeedRollback() {
+	var rollback failover.Rollback
+	if !fence.GetHasRecoveredShards() {
 		return rollback
 	}
 	for index := range m.table {
 		entry := &m.table[index]
-		if common := entry.GetCommonHistory(); common == nil || !entry.hasApplied(m.state.Mode) {
-			rollback.UncomparedCount++
-		} else {
-			rollback.CommonEnd = min(rollback.CommonEnd, kv.Timestamp(common.End))
-			rollback.LastKeptVote = max(rollback.LastKeptVote, kv.Timestamp(common.LastKeptVote))
-		}
 		// A replica that is down and cannot follow the fork is repaired from the others when it returns.
 		for _, node := range slices.Concat(entry.GetSynchronized(), []uint32{uint32(entry.leader)}) {
 			switch floor := m.floors[replicaKey{node, uint32(index)}]; {

@@ -105,6 +105,7 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.D
 		shards.Histories.AddVerdict(entry.Shard, entry.getHistoryVerdict())
 		if entry.RecoveredUpTo != nil {
 			shards.Recovered.AddShard(kv.Timestamp(*entry.RecoveredUpTo), entry.RecoveredWallTime)
+			shards.Recovered.HasFetchFailed = shards.Recovered.HasFetchFailed || entry.HasFetchFailed
 		}
 		shards.HasStaleBase = shards.HasStaleBase || entry.BaseStale
 		shards.InDoubtCount += int(entry.InDoubtCount)

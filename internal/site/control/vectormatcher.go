@@ -116,7 +116,7 @@ func (m *shardMonitor) getReplicatedProof() kv.Timestamp {
 func (m *shardMonitor) limitToProvenTimestamp() {
 	m.maybeResetStreamPositions()
 	m.matcher.matchVectors(m.table)
-	proven := m.getProvenTimestamp()
+	proven := limitToHold(m.state, m.getProvenTimestamp())
 	if m.shards.ResolvedTimestamp <= proven {
 		return
 	}

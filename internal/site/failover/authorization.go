@@ -207,11 +207,7 @@ func (t *transition) authorizePromotion() bool {
 		return true
 	}
 	if t.getProposal() == nil && t.areArbitersSilent() {
-		t.finishProcedure(pb.Procedure_FAILED, "%v", t.newTakeoverError())
-		t.edit().SiteProcedure.NeedsOverride = true
-		if t.getRole().IsStandby() {
-			t.setRole(wire.Role_ROLE_STANDBY)
-		}
+		t.failPromotion(t.newTakeoverError())
 	}
 	return false
 }

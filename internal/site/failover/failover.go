@@ -12,14 +12,13 @@
 //     has no transaction in doubt. A rejoin excepts the shards that an operator has
 //     declared destroyed, and the transactions that only they could resolve. After a loss
 //     of commits, the fork is below every transaction in doubt, and exports them.
-//   - A primary that has lost commits keeps only whole transactions, unless an operator has waived that.
-//   - A standby's fork timestamp is at or above every cut that it has confirmed, unless an operator has abandoned that cut.
+//   - Every fork keeps only whole transactions, and is at or above every cut that a standby has confirmed.
 //   - A primary that has offered a handover accepts writes on its timeline again
 //     only after the standby has replicated that it declines.
 //   - A new primary accepts no write before each group has had the redundancy that P1 requires, unless an operator waives that.
 //   - A promoted site accepts no write while the other site may serve under a read lease that it has granted.
 //   - A primary that learns of a descendant or sibling timeline fences itself. So does one whose
-//     standby has a part of its timeline that it lacks; it serves again only on a new timeline.
+//     standby has a part of its timeline that it lacks; it serves again only after a rejoin.
 //   - A handover is offered only while every shard has accepted its standby's history.
 //   - A site is the primary, and lifts its lag limit, only while the arbiter record that it knows says so.
 //   - A newly initialized primary serves nothing until its standby has reported
@@ -109,14 +108,17 @@ type Observation struct {
 	GrowthObstacle string
 	// Cut is the replicated cut on a standby, and the confirmed cut on a primary.
 	Cut kv.Timestamp
-	// IsCutAbandoned means that an operator has ordered a quorum recovery of this standby, and that Cut has not advanced since.
-	IsCutAbandoned bool
+	// On a standby, PrimaryCut is the confirmed cut that the primary reports. PrimaryWatermark is zero, or at or above every earlier cut.
+	PrimaryCut, PrimaryWatermark kv.Timestamp
+	RecoveryOrder                RecoveryOrder
 	// RemoteCut is the cut that a standby of this timeline reports, even if its history is another.
 	RemoteCut kv.Timestamp
 	// DivergedShards are the primary's HistoryChecks.DivergedShards, on either site.
 	DivergedShards []uint32
 	// IsInstallingRefills means that a standby is moving from one cut to the next.
 	IsInstallingRefills bool
+	// IsProposingCut means that a cut above Cut is being replicated.
+	IsProposingCut bool
 	// Remote and RemoteMembers are the latest from the other site, or nil if it is silent.
 	// RemoteMembers is also nil between the cross-site heartbeats that list them.
 	Remote        *wire.SiteSummary
@@ -183,11 +185,13 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	t.recordDrainedFence()
 	t.recordRedundancy()
 	t.advanceLeaseWait()
+	t.advanceConfirmedCut()
 	t.fenceForRecovery()
 	t.fenceForLostHistory()
 	if t.state.Remote != nil {
 		t.reactToRemote()
 	}
+	t.cancelReplacedRecovery()
 	if procedure := t.state.SiteProcedure; procedure.GetState() == pb.Procedure_RUNNING {
 		switch procedure.Kind {
 		case pb.ProcedureKind_SWITCHOVER:
@@ -295,6 +299,7 @@ func Summarize(state *wire.SiteState) *wire.SiteSummary {
 	}
 	summary.Vote = arbiter.GetVote(state.Arbitration)
 	summary.ExportHolders = state.ExportHolders
+	summary.RecoveryHold = state.RecoveryHold
 	summarizeRedundancy(state, summary)
 	if count := state.Attachment.GetRemoteCount(); count > 0 {
 		summary.KnownAttachmentCount, summary.KnownInstanceId = count, state.Attachment.InstanceId
@@ -349,7 +354,7 @@ func (t *transition) enterTimeline(role wire.Role, timelines []*wire.Timeline, f
 	t.endRedundancyWait()
 	state.Mode.Timeline, state.Mode.ForkTimestamp = timelines[len(timelines)-1].Id, uint64(forkTimestamp)
 	state.Mode.ExportsPrepares = len(state.DestroyedShards) > 0 || fence.GetHasRecoveredShards()
-	state.Mode.KeepsPartialTransactions = role.IsPrimary() && fence.GetKeepsPartialTransactions()
+	state.RecoveryHold, state.StandbyCutBound, state.RequiredCut = nil, 0, min(state.RequiredCut, uint64(forkTimestamp))
 	// LostNodes stays until the procedure ends, so that a removal can distinguish destroyed shards from unreported ones.
 	state.DestroyedShards = nil
 	state.SiteProcedure.Timeline, state.SiteProcedure.ForkTimestamp = state.Mode.Timeline, state.Mode.ForkTimestamp

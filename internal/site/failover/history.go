@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -60,23 +59,23 @@ func (t *transition) hasLostHistory() bool {
 
 // differsFromStandby is hasLostHistory for the standby, without the losses of `node recover`.
 func (t *transition) differsFromStandby() bool {
-	if t.HasLostAttachment {
+	// A hold that answers no recovery of these nodes shows that the others have given them up.
+	if t.HasLostAttachment || t.state.GetRemoteHold() != nil && !t.state.Fence.FollowsRecovery() {
 		return true
 	}
 	hasUnissuedEpoch := t.NextEpoch != 0 && t.RemoteCut.Epoch() >= t.NextEpoch
 	checks := &t.Shards.Histories
-	return checks.LostCount > checks.RecoveredCount+len(checks.SplitShards) || hasUnissuedEpoch || t.state.IsAwaitingStandby() && t.RemoteCut != 0
+	explainedCount := len(checks.SplitShards) + min(checks.RecoveredCount, t.Shards.Recovered.Count)
+	return checks.LostCount > explainedCount || hasUnissuedEpoch || t.state.IsAwaitingStandby() && t.RemoteCut != 0
 }
 
-// fenceForLostHistory stops a primary that has lost history. It serves again only on a new
-// timeline, which tells the standby to export what the primary lacks, and to roll back.
+// fenceForLostHistory stops a primary that has lost history. It can only rejoin the promoted standby, or be detached.
 func (t *transition) fenceForLostHistory() {
 	cause := t.state.Fence.GetCause()
 	if !t.getRole().IsPrimary() || cause == wire.Fence_SUPERSEDED || cause == wire.Fence_SIBLING || !t.hasLostHistory() {
 		return
 	}
 	checks := &t.Shards.Histories
-	isAccepted := t.state.Fence == nil && t.state.Remote.GetPromotionId() == 0 && checks.LostCount > 0 && checks.LostCount == checks.RecoveredCount
 	t.supersede(wire.Fence_LOST_HISTORY)
 	if !t.state.Fence.DiffersFromStandby && t.differsFromStandby() {
 		t.edit().Fence.DiffersFromStandby = true
@@ -87,19 +86,21 @@ func (t *transition) fenceForLostHistory() {
 			fence.SplitShards = append(fence.SplitShards, shard)
 		}
 	}
-	if isAccepted {
-		t.beginProcedure(pb.ProcedureKind_PROMOTE, "the site starts a timeline without the commits that `node recover` has given up")
-	}
+}
+
+// hasLostHistoryFence reports whether state is that of a primary which may lack confirmed commits that `node recover` does not fetch.
+func hasLostHistoryFence(state *wire.SiteState) bool {
+	return state.Fence.GetDiffersFromStandby() || len(state.Fence.GetSplitShards()) > 0
 }
 
 // HasPrimaryLostHistory reports, on either site, whether the primary is fenced because the standby
-// has commits or timelines that it has lost, so that an operator must promote one of them.
+// has commits or timelines that it has lost, so that an operator must promote the standby.
 func HasPrimaryLostHistory(state *wire.SiteState) bool {
 	fence, otherRole := state.Fence, state.Remote.GetRole()
 	if state.Mode.Role.IsStandby() {
 		fence, otherRole = state.Remote.GetFence(), state.Mode.Role
 	}
-	isOnlyRecovered := fence.GetIsRecovery() && !fence.DiffersFromStandby
+	isOnlyRecovered := fence.FollowsRecovery() && !fence.DiffersFromStandby
 	return fence.GetCause() == wire.Fence_LOST_HISTORY && len(fence.SplitShards) == 0 && !isOnlyRecovered ||
 		fence.GetCause() == wire.Fence_SUPERSEDED && otherRole.IsStandby()
 }

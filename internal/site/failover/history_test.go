@@ -44,12 +44,11 @@ func TestFenceForLostHistoryLastsUntilPromotionAndBoundsNoLoss(t *testing.T) {
 	}
 }
 
-func TestLossByRecoveryStartsTimelineThatStandbyFollows(t *testing.T) {
-	east, west := newSites(t)
+// A survivor whose recovery has ended cannot fetch what it turns out to lack.
+func TestLossByEndedRecoveryStartsNoTimeline(t *testing.T) {
+	east, _ := newSites(t)
 	east.historyCheck = wire.HistoryCheck_HISTORY_LOST_BY_RECOVERY
 	east.runBoth(2 * time.Second)
-	east.requireRole(wire.Role_ROLE_PRIMARY)
-	if len(east.state.Timelines) != 2 || west.state.Mode.Timeline != east.state.Mode.Timeline {
-		t.Fatalf("the timelines are %v and %v, expected the same two", east.state.Timelines, west.state.Timelines)
-	}
+	east.requireRole(wire.Role_ROLE_FENCED_PRIMARY)
+	east.requireRefusal(pb.ProcedureKind_PROMOTE, DetachAdvice)
 }

@@ -13,7 +13,7 @@ import (
 // MayGrantLease reports whether a promotion that follows state would wait for a lease that answers request.
 func MayGrantLease(state *wire.SiteState, request *wire.LeaseRequest) bool {
 	t := &transition{state: state}
-	if t.isRunning(pb.ProcedureKind_PROMOTE) || !arbiter.MayGrantLease(state, request.Vote) {
+	if t.isRunning(pb.ProcedureKind_PROMOTE) || state.RecoveryHold != nil || !arbiter.MayGrantLease(state, request.Vote) {
 		return false
 	}
 	if state.Fence != nil && state.GetArbiterRecord() != nil {
@@ -43,12 +43,17 @@ func (t *transition) computeLeaseWait() time.Duration {
 	if !mayHaveGranted || t.hasRemoteStoppedServing() || t.findRemoteFence() != nil {
 		return 0
 	}
+	return max(timing.ComputeMaxLeaseWait(t.findLeaseDuration(t.state.Remote.GetLagLimit(), replaced))-t.findLastGrantAge(replaced), 0)
+}
+
+// findLeaseDuration returns the longest lease of a primary with limit and record.
+func (t *transition) findLeaseDuration(limit *wire.LagLimit, record *wire.ArbiterRecord) time.Duration {
 	// The nodes' own values cover a state from an old disk.
-	duration := max(time.Duration(t.state.Remote.GetLagLimit().GetAnnouncedMs())*time.Millisecond, t.Nodes.LowestLagLimit)
-	if replaced.HasEnrolledWitness() {
-		duration = min(duration, timing.WitnessLeaseDuration)
+	duration := max(time.Duration(limit.GetAnnouncedMs())*time.Millisecond, t.Nodes.LowestLagLimit)
+	if record.HasEnrolledWitness() {
+		return min(duration, timing.WitnessLeaseDuration)
 	}
-	return max(timing.ComputeMaxLeaseWait(duration)-t.findLastGrantAge(replaced), 0)
+	return duration
 }
 
 // findLastGrantAge returns a lower bound on the time since any arbiter has granted a lease to the holder of replaced.
@@ -72,9 +77,9 @@ func (t *transition) findLastGrantAge(replaced *wire.ArbiterRecord) time.Duratio
 func (t *transition) hasRemoteStoppedServing() bool {
 	remote := t.state.Remote
 	fence := remote.GetFence()
-	// The earlier instance of a site that was initialized again, or the second majority of a split one, may be running.
+	// The earlier instance of a site that was initialized again, or the second majority of a split or recovered one, may be running.
 	if !fence.GetDrained() || remote.LimitState == wire.LimitState_LIMIT_AWAITING_STANDBY || len(fence.SplitShards) > 0 ||
-		t.isRemoteSummaryOutdated() {
+		fence.FollowsRecovery() || t.isRemoteSummaryOutdated() {
 		return false
 	}
 	return fence.Cause == wire.Fence_SUPERSEDED || fence.Cause == wire.Fence_LOST_HISTORY ||
@@ -98,7 +103,9 @@ func (t *transition) advanceLeaseWait() {
 		return
 	}
 	relation, _ := t.compareWithRemote()
-	if t.getRemainingLeaseWait() <= 0 || t.hasRemoteStoppedServing() || relation == same && t.state.Remote.Role.IsStandby() {
+	hasRemoteStopped := t.hasRemoteStoppedServing() || relation == same && t.state.Remote.Role.IsStandby()
+	// After a recovery, the holder of the lease is in this site.
+	if t.getRemainingLeaseWait() <= 0 || hasRemoteStopped && !t.isOnRecoveryTimeline() {
 		t.edit().LeaseWaitMs = 0
 	}
 }

@@ -34,6 +34,8 @@ func (t *transition) describeStep() string {
 		return fmt.Sprintf("waiting for %d shards to change their role, shard %d among them", t.Shards.PendingCount, t.Shards.FirstPending)
 	case t.isAwaitingArbiters():
 		return t.describeArbiterWait()
+	case t.isFetchingCommits():
+		return errFetchingCommits.Error()
 	case t.state.Fence != nil && t.Shards.InDoubtCount > 0:
 		return fmt.Sprintf("resolving %d transactions in doubt", t.Shards.InDoubtCount)
 	case t.isRunning(pb.ProcedureKind_REJOIN) && t.maySiblingRejoin():

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -60,56 +61,6 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 	return procedure, nil
 }
 
-func (t *transition) requirePromotable() error {
-	if err := t.requireShardLeaders(); err != nil {
-		return TransientError{err}
-	}
-	if len(t.state.DestroyedShards) > 0 {
-		return fmt.Errorf("site %q is rejoining without %d destroyed shards", t.state.Site, len(t.state.DestroyedShards))
-	}
-	if t.getRole().IsPrimary() {
-		if t.requireLink() == nil && t.state.Remote.Role == wire.Role_ROLE_PRIMARY {
-			return errors.New("the other site is a working primary: run `plimsoll rejoin`, then `plimsoll switchover`")
-		}
-		// After lost history, the operator chooses between two known histories.
-		if count := t.Shards.RestoredCount; count > 0 && count < len(t.state.Shards) && t.state.Fence.GetCause() != wire.Fence_LOST_HISTORY {
-			return t.newRestoredShardsError()
-		}
-		return nil
-	}
-	if t.Cut == 0 || !t.Shards.HasCut(t.Cut) && !t.IsInstallingRefills && t.state.Remote.GetLimitState() == wire.LimitState_LIMIT_FIRST_COPY {
-		return fmt.Errorf("site %q has no complete cut: it is still taking its first copy; %d of %d shards are fetching rows, and shard %d is at timestamp %v",
-			t.state.Site, t.Shards.FetchingCount, len(t.state.Shards), t.Shards.SlowestShard, t.Shards.ResolvedTimestamp)
-	}
-	if t.IsInstallingRefills {
-		return TransientError{fmt.Errorf("site %q is installing row diffs that give it a later cut, which does not need the primary: repeat the command", t.state.Site)}
-	}
-	return t.requireCompleteCut()
-}
-
-func (t *transition) requireCompleteCut() error {
-	// Each shard has a prefix of the primary's commits, so any timestamp that all have reached and can return to keeps transactions whole.
-	hasLowerCut := t.Shards.HasCut(t.Shards.ResolvedTimestamp)
-	if t.getRole().IsStandby() && !t.Shards.HasCut(t.Cut) && (!hasLowerCut || !t.IsCutAbandoned) {
-		remedy := ""
-		if hasLowerCut {
-			remedy = "; if that is lost, `plimsoll node recover --force` gives up the commits between them"
-		}
-		return fmt.Errorf("site %q has no complete cut: shard %d is at timestamp %v and must reach %v, which needs the primary%s",
-			t.state.Site, t.Shards.SlowestShard, t.Shards.ResolvedTimestamp, max(t.Cut, t.Shards.Floor), remedy)
-	}
-	// A former primary's shard claims every commit up to the fork, even if its disk has lost some. A later batch confirms the claim.
-	if t.getRole().IsStandby() && t.Shards.RestoredCount > 0 && uint64(t.Shards.ResolvedTimestamp) <= t.state.Mode.ForkTimestamp {
-		return t.newRestoredShardsError()
-	}
-	return nil
-}
-
-func (t *transition) newRestoredShardsError() error {
-	return fmt.Errorf("site %q has no complete cut: %d of its %d shards are on copied or restored disks and may lack commits that the others have, which needs the other site",
-		t.state.Site, t.Shards.RestoredCount, len(t.state.Shards))
-}
-
 func (t *transition) advancePromotion() {
 	switch t.getRole() {
 	case wire.Role_ROLE_STANDBY:
@@ -152,10 +103,18 @@ func (t *transition) failStalledPromotion() {
 	}
 }
 
-func (t *transition) completePromotion() {
-	if err := t.requireCompleteCut(); err != nil {
-		t.finishProcedure(pb.Procedure_FAILED, "%v", err)
+// failPromotion returns a standby to its role. A fenced primary stays fenced.
+func (t *transition) failPromotion(err error) {
+	t.finishProcedure(pb.Procedure_FAILED, "%v", err)
+	_, t.edit().SiteProcedure.NeedsOverride = errors.AsType[OverrideError](err)
+	if t.getRole().IsStandby() {
 		t.setRole(wire.Role_ROLE_STANDBY)
+	}
+}
+
+func (t *transition) completePromotion() {
+	if err := cmp.Or(t.requireCompleteCut(), t.requireRevocableLeases(t.state.SiteProcedure.AllowsUnreportedLoss)); err != nil {
+		t.failPromotion(err)
 		return
 	}
 	if t.state.SiteProcedure.Timeline != 0 {
@@ -172,7 +131,7 @@ func (t *transition) completePromotion() {
 	}
 	t.edit().SiteProcedure.LossWindow = t.computeLossWindow()
 	requiredCount := FindRequiredReplicaCount(t.state)
-	leaseWait := t.computeLeaseWait()
+	leaseWait := max(t.computeLeaseWait(), t.computeOwnLeaseWait())
 	isRecovery, awaitedRedundancy := isRecoveryFence(t.state), t.state.AwaitsRedundancy
 	t.startTimeline(false)
 	t.beginLeaseWait(leaseWait)
@@ -202,7 +161,10 @@ func (t *transition) findRemoteFence() *wire.Fence {
 
 // computeLossWindow returns what a fork at the shards' resolved timestamp loses.
 func (t *transition) computeLossWindow() *pb.LossWindow {
-	if t.state.Fence.GetCause() == wire.Fence_LOST_HISTORY || t.getRole().IsPrimary() && t.Shards.RestoredCount > 0 {
+	if isRecoveryFence(t.state) && !t.state.Fence.HasRecoveredShards {
+		return &pb.LossWindow{Bound: pb.LossWindow_EMPTY}
+	}
+	if t.state.Fence.GetCause() == wire.Fence_LOST_HISTORY || t.state.Fence.GetHasRecoveredShards() {
 		return &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED}
 	}
 	if t.getRole().IsPrimary() {
@@ -222,8 +184,6 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 		window.Bound, window.LastCommitTimestamp = pb.LossWindow_FENCE, fence.LastCommitTimestamp
 		window.EndUnixMs = time.Unix(0, fence.WallTime).UnixMilli() + 1
 	case t.getReplacedRecord().GetIsLimitLifted():
-	case t.Shards.ResolvedTimestamp < t.Cut:
-		// The primary has measured its lag from a cut that the site no longer has.
 	case relation == same && t.state.Remote.LimitState == wire.LimitState_LIMIT_ENFORCED && t.Shards.ResolvedWallTime != 0 && !t.mayRemoteSuspendAutomatically():
 		// The primary measures lag from the visible cut that it last heard of. That can be above Applied after a restart.
 		// If the site's disks have been rolled back, it can be above ResolvedTimestamp too, but it precedes this leader.

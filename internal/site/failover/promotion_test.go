@@ -31,7 +31,7 @@ func startPromotionWithRestoredShards(site *testSite, restoredCount int) (*pb.Pr
 	return procedure, err
 }
 
-func TestStandbyWithRestoredShardIsPromotedOnlyAboveItsFork(t *testing.T) {
+func TestStandbyWithRestoredShardIsNotPromoted(t *testing.T) {
 	_, west := newSites(t)
 	west.state.Mode.ForkTimestamp = uint64(west.resolved)
 	if _, err := startPromotionWithRestoredShards(west, 1); err == nil || !strings.Contains(err.Error(), "restored disks") {
@@ -41,12 +41,12 @@ func TestStandbyWithRestoredShardIsPromotedOnlyAboveItsFork(t *testing.T) {
 		t.Fatalf("without a restored shard: %v", err)
 	}
 	west.resolved++
-	if _, err := startPromotionWithRestoredShards(west, 1); err != nil {
-		t.Fatalf("above the fork: %v", err)
+	if _, err := startPromotionWithRestoredShards(west, 1); err == nil || !strings.Contains(err.Error(), DetachAdvice) {
+		t.Fatalf("above the fork the error is %v, expected a refusal", err)
 	}
 }
 
-func TestFencedPrimaryWithSomeRestoredShardsIsNotPromoted(t *testing.T) {
+func TestFencedPrimaryWithRestoredShardsIsNotPromoted(t *testing.T) {
 	east, _ := newSites(t)
 	east.state.Shards = []*wire.Placement{{}, {}}
 	east.state.Mode.Role, east.state.Fence = fencedPrimaryRole, &wire.Fence{Cause: wire.Fence_SUPERSEDED, WallTime: int64(time.Hour)}
@@ -54,7 +54,7 @@ func TestFencedPrimaryWithSomeRestoredShardsIsNotPromoted(t *testing.T) {
 	if _, err := startPromotionWithRestoredShards(east, 1); err == nil || !strings.Contains(err.Error(), "restored disks") {
 		t.Fatalf("the error is %v, expected a refusal", err)
 	}
-	if procedure, err := startPromotionWithRestoredShards(east, 2); err != nil || procedure.LossWindow.StartUnixMs != 0 {
-		t.Fatalf("got {%v} and error %v for a wholly restored site, expected a window without a start", procedure, err)
+	if _, err := startPromotionWithRestoredShards(east, 2); err == nil || !strings.Contains(err.Error(), DetachAdvice) {
+		t.Fatalf("the error for a wholly restored site is %v, expected a refusal", err)
 	}
 }

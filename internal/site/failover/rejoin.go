@@ -140,6 +140,7 @@ func (t *transition) advanceRejoin() {
 		if t.getRole() == wire.Role_ROLE_FENCED_STANDBY {
 			t.setRole(wire.Role_ROLE_STANDBY)
 		}
+	case t.isFetchingCommits():
 	case !t.maySiblingRejoin() && (t.isDrained() && !t.awaitsResolvedTimestamp() || t.mayRejoinUndrained()):
 		t.followRemote()
 	default:

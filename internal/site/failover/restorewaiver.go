@@ -117,19 +117,15 @@ func newWaiverError(cause, alternative string) error {
 		cause, alternative)
 }
 
-// findRestoredCut is findWholeCut for the commits that restored disks may lack. A new timeline waives their check.
+// findRestoredCut is findRecoveryFork for the commits that restored disks may lack. A new timeline waives their check.
 func (t *transition) findRestoredCut() (kv.Timestamp, error) {
 	switch comparison := t.Shards.Restore; {
 	case comparison.IsWhole() || !t.hasUnwaivedRestore():
 		return kv.MaxTimestamp, nil
 	case comparison.CompleteUpTo == nil:
 		return 0, TransientError{errors.New(restorePendingCause)}
-	case t.state.Fence.MayNeedRollback():
-		return kv.Timestamp(*comparison.CompleteUpTo), nil
-	case comparison.HasMismatch:
-		return 0, errors.New(restoreMismatchCause)
 	default:
-		return 0, TransientError{errors.New(restorePendingCause)}
+		return kv.Timestamp(*comparison.CompleteUpTo), nil
 	}
 }
 

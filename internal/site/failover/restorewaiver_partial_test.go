@@ -54,15 +54,15 @@ func TestWhollyRestoredSiteIsWaivedOnlyIfItsShardsMatch(t *testing.T) {
 		_, _, err := Start(state, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, observation)
 		require.Equal(t, comparison.IsWhole(), err == nil, "suspension with %+v: %v", comparison, err)
 		_, _, err = Start(fenced, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowUnreportedLoss: true}, observation)
-		require.Equal(t, comparison.IsWhole(), err == nil, "promotion with %+v: %v", comparison, err)
+		require.ErrorContains(t, err, DetachAdvice, "promotion with %+v", comparison)
 	}
 }
 
 func TestRecoveryOfRestoredSiteGoesBackToTheOldestCopy(t *testing.T) {
-	state := &wire.SiteState{Shards: []*wire.Placement{{}, {}}, Fence: &wire.Fence{Cause: wire.Fence_LOST_HISTORY, HasRecoveredShards: true}}
+	state := &wire.SiteState{Shards: []*wire.Placement{{}, {}}, LimitState: wire.LimitState_LIMIT_NO_STANDBY, Fence: &wire.Fence{Cause: wire.Fence_LOST_HISTORY, HasRecoveredShards: true}}
 	observation := Observation{Shards: Shards{ResolvedTimestamp: 9, RestoredCount: 2, Restore: RestoreComparison{CompleteUpTo: new(uint64(5)), HasMismatch: true}}}
 	observation.Nodes.RestoredProcessIDs = []uint64{7}
-	cut, err := (&transition{Observation: observation, state: state}).findWholeCut()
+	cut, err := (&transition{Observation: observation, state: state}).findRecoveryFork()
 	require.NoError(t, err)
 	require.EqualValues(t, 5, cut)
 }

@@ -7,68 +7,76 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-func TestPromotionAfterLostHistoryKeepsWholeTransactions(t *testing.T) {
-	const resolved = 100
+func TestRecoveryForksAtOrAboveConfirmedCut(t *testing.T) {
+	const complete = 50
 	for name, test := range map[string]struct {
-		rollback      Rollback
-		allowsPartial bool
-		// expectedFork is zero for a refusal.
-		expectedFork   kv.Timestamp
-		expectsPartial bool
+		hold           *wire.RecoveryHold
+		bound          uint64
+		rollback       Rollback
+		hasFetchFailed bool
+		// expectedError is empty for a fork at complete.
+		expectedError string
 	}{
-		"kept votes above the common end": {Rollback{CommonEnd: 50, LastKeptVote: 51, Floor: 50}, false, 50, false},
-		"the flag is not needed":          {Rollback{CommonEnd: 50, LastKeptVote: 51, Floor: 50}, true, 50, false},
-		"only new commits above it":       {Rollback{CommonEnd: 50, LastKeptVote: 50, Floor: 90}, false, resolved, false},
-		"tables above it":                 {Rollback{CommonEnd: 50, LastKeptVote: 51, Floor: 51}, false, 0, false},
-		"the same with the flag":          {Rollback{CommonEnd: 50, LastKeptVote: 51, Floor: 51}, true, resolved, true},
-		"a running checkpoint":            {Rollback{CommonEnd: 50, LastKeptVote: 51, IsFloorUnknown: true}, false, 0, false},
-		"a silent standby":                {Rollback{UncomparedCount: 1}, false, 0, false},
+		"at the cut":           {hold: &wire.RecoveryHold{Cut: complete}, rollback: Rollback{Floor: complete}},
+		"below it":             {hold: &wire.RecoveryHold{Cut: 51}, expectedError: "are fetching"},
+		"a failed fetch":       {hold: &wire.RecoveryHold{Cut: 51}, hasFetchFailed: true, expectedError: "cannot get those"},
+		"an unchecked standby": {hold: &wire.RecoveryHold{Cut: 1, IsUnchecked: true}, expectedError: "neither site knows"},
+		"a silent standby":     {expectedError: "has not reported its cut"},
+		"at its bound":         {bound: complete},
+		"below its bound":      {bound: 51, expectedError: "cannot get those"},
+		"tables above it":      {hold: &wire.RecoveryHold{}, rollback: Rollback{Floor: 51}, expectedError: "has merged later ones"},
+		"a running checkpoint": {hold: &wire.RecoveryHold{}, rollback: Rollback{IsFloorUnknown: true}, expectedError: "have not stopped"},
 	} {
 		t.Run(name, func(t *testing.T) {
+			timelines := []*wire.Timeline{{Id: 1}}
 			state := &wire.SiteState{
-				Version: 1, Site: "east", Mode: &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1}, Timelines: []*wire.Timeline{{Id: 1}},
-				Shards: []*wire.Placement{{}, {}}, ReplicaCount: 3,
+				Mode: &wire.Mode{Timeline: 1}, Timelines: timelines, StandbyCutBound: test.bound, Members: []*wire.Member{{Site: "west"}},
+				Remote: &wire.SiteSummary{Role: wire.Role_ROLE_STANDBY, Timelines: timelines, RecoveryHold: test.hold},
 			}
-			observation := Observation{
-				Shards: Shards{ResolvedTimestamp: resolved, LastCommit: 90}, Rollback: test.rollback,
-				LinkSilence: time.Hour, ProcedureTime: timing.ProcedureReadinessTimeout, Random: func() uint64 { return 2 },
-			}
-			observation.Shards.Histories.AddVerdict(0, wire.HistoryCheck_HISTORY_LOST)
-			state, observation.Shards.Histories = Advance(state, observation), HistoryChecks{}
-			request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowUnreportedLoss: true, AllowPartialTransactions: test.allowsPartial}
-			next, _, err := Start(state, request, observation)
-			if test.expectedFork == 0 {
-				require.ErrorContains(t, err, "run `plimsoll promote --force` on the standby")
+			recovered := Recovered{Count: 1, CompleteUpTo: complete, HasFetchFailed: test.hasFetchFailed}
+			observation := Observation{Shards: Shards{ResolvedTimestamp: 100, Recovered: recovered}, Rollback: test.rollback}
+			fork, err := (&transition{Observation: observation, state: state}).findRecoveryFork()
+			if test.expectedError != "" {
+				require.ErrorContains(t, err, test.expectedError)
 				return
 			}
 			require.NoError(t, err)
-			for ; next != nil; next = Advance(state, observation) {
-				state = next
-			}
-			require.Equal(t, pb.Procedure_SUCCEEDED, state.SiteProcedure.State)
-			require.Equal(t, test.expectedFork, kv.Timestamp(state.Mode.ForkTimestamp))
-			require.Equal(t, test.expectsPartial, state.Mode.KeepsPartialTransactions)
+			require.EqualValues(t, complete, fork)
 		})
 	}
 }
 
-func TestPrimaryRestoredToEarlierTimelineNeedsWholeCut(t *testing.T) {
+func TestStandbyRemembersCutThatItHasLost(t *testing.T) {
+	_, west := newSites(t)
+	west.state.DeploymentVersion = uint32(version.V4)
+	observation := west.observe()
+	observation.PrimaryCut = observation.Shards.ResolvedTimestamp + 1
+	state := Advance(west.state, observation)
+	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowUnreportedLoss: true}
+	observation.PrimaryCut = 0
+	_, _, err := Start(state, request, observation)
+	require.ErrorContains(t, err, DetachAdvice)
+	observation.Shards.ResolvedTimestamp++
+	_, _, err = Start(state, request, observation)
+	require.NoError(t, err)
+}
+
+func TestPrimaryRestoredToEarlierTimelineIsNotPromoted(t *testing.T) {
 	state := &wire.SiteState{
 		Version: 1, Site: "east", Mode: &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1}, Timelines: []*wire.Timeline{{Id: 1}},
 		Shards: []*wire.Placement{{}, {}}, ReplicaCount: 3,
 		Remote: &wire.SiteSummary{Version: 1, Role: wire.Role_ROLE_STANDBY, Timelines: []*wire.Timeline{{Id: 1}, {Id: 2, ForkTimestamp: 200}}},
 	}
 	observation := Observation{
-		Shards: Shards{ResolvedTimestamp: 100, LastCommit: 90}, Rollback: Rollback{CommonEnd: 50, LastKeptVote: 90, Floor: 90}, LinkSilence: time.Hour,
+		Shards: Shards{ResolvedTimestamp: 100, LastCommit: 90}, LinkSilence: time.Hour,
 	}
 	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowUnreportedLoss: true}
 	_, _, err := Start(Advance(state, observation), request, observation)
-	require.ErrorContains(t, err, "has merged later ones")
+	require.ErrorContains(t, err, DetachAdvice)
 }
 
 func TestStandbyOfEarlierTimelineDefersToOtherStandby(t *testing.T) {

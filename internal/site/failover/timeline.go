@@ -67,7 +67,7 @@ func (t *transition) compareWithRemote() (relation, kv.Timestamp) {
 func (t *transition) startTimeline(isLossless bool) {
 	fork := t.Shards.ResolvedTimestamp
 	timeline := &wire.Timeline{Id: max(t.Random(), 1), ForkTimestamp: uint64(fork), Lossless: isLossless, FollowsLostHistory: HasPrimaryLostHistory(t.state)}
-	timeline.StartWallTime = t.WallTime.UnixNano()
+	timeline.StartWallTime, timeline.IsRollback = t.WallTime.UnixNano(), t.state.Fence.FollowsRecovery()
 	t.waiveRestoreChecks()
 	if !isLossless {
 		timeline.Tombstones = wire.Timeline_RECORDING

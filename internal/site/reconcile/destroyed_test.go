@@ -81,6 +81,7 @@ func TestRejoinExportsPreparesThatOnlyDestroyedShardCouldResolve(t *testing.T) {
 	c.require(c.Wipe(2, 3))
 	waitForPromotion := c.startPromotion(localcluster.West)
 
+	c.runCommand("local", "link", "--heal")
 	c.runCommand("node", "recover", "--lost", "2,3", "--force")
 	c.require(c.StartNodes(t.Context(), 2, 3))
 	c.rejoin(localcluster.East, localcluster.West, "--lost", "2,3")

@@ -107,7 +107,7 @@ func TestReinitializedPrimaryWithCommitsIsFencedAndRejoins(t *testing.T) {
 	s.expectRepair([]string{"common"}, []string{"new"})
 }
 
-func TestPrimaryRestoredFromPausedCopyCanKeepItsHistory(t *testing.T) {
+func TestPrimaryRestoredFromPausedCopyIsNotPromoted(t *testing.T) {
 	s := startHistoryScenario(t)
 	require.NoError(t, s.cluster.Pause(s.east...))
 	s.saveDisks(s.east...)
@@ -119,8 +119,16 @@ func TestPrimaryRestoredFromPausedCopyCanKeepItsHistory(t *testing.T) {
 	s.expectFailure("is a copy or was restored", "get", "later", "--timeout", "3s")
 	s.run("local", "link", "--heal")
 	s.expectDivergence()
-	s.expectOutput("go to the reconciliation log", "promote", "--force", "--site", "east")
-	s.expectRepair([]string{"common"}, []string{"later"})
+	s.replacePrimary()
+	s.expectRepair([]string{"common", "later"}, nil)
+}
+
+// replacePrimary requires that east, which has lost history, refuses its promotion, and makes it the standby.
+func (s historyScenario) replacePrimary() {
+	s.t.Helper()
+	s.expectFailure("site detach", "promote", "--force", "--site", "east", "--allow-unreported-loss")
+	s.expectOutput("is the primary", "promote", "--force", "--site", "west")
+	s.expectOutput("has caught up", "rejoin", "--site", "east")
 }
 
 func TestPrimaryRestoredFromBeforeRestartRejoins(t *testing.T) {
@@ -139,7 +147,7 @@ func TestPrimaryRestoredFromBeforeRestartRejoins(t *testing.T) {
 	s.expectRepair([]string{"common", "later"}, nil)
 }
 
-func TestRecoveryFromMinorityExportsWhatOnlyTheStandbyHas(t *testing.T) {
+func TestRecoveryFromMinorityFetchesWhatOnlyTheStandbyHas(t *testing.T) {
 	s := startHistoryScenario(t)
 	require.NoError(t, s.cluster.Kill(1))
 	s.putInBothSites("later")
@@ -147,7 +155,7 @@ func TestRecoveryFromMinorityExportsWhatOnlyTheStandbyHas(t *testing.T) {
 	require.NoError(t, s.cluster.StartNodes(t.Context(), s.east...))
 	require.NoError(t, s.cluster.WaitUntilListening(t.Context(), s.east...))
 	s.run("node", "recover", "--lost", "2,3", "--force")
-	s.expectRepair([]string{"common"}, []string{"later"})
+	s.expectRepair([]string{"common", "later"}, nil)
 }
 
 func TestRestoredPrimaryRegainsReconciliationEntriesFromStandby(t *testing.T) {
@@ -170,7 +178,7 @@ func TestRestoredPrimaryRegainsReconciliationEntriesFromStandby(t *testing.T) {
 	}))
 	s.restoreDisks(s.east...)
 	s.expectDivergence()
-	s.expectOutput("is the primary", "promote", "--force", "--site", "east")
+	s.replacePrimary()
 	s.expectRepair([]string{"common", "shipped"}, []string{"unshipped"})
 }
 

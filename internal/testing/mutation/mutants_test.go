@@ -556,18 +556,53 @@ var mutants = []mutant{
 		replacement: ``,
 	},
 	{
-		name: "H7 the shards fork above a recovered one", test: "TestRecoveryExportsTransactionThatTheSurvivorLacks",
+		name: "H7 the shards fork above a recovered one", test: "TestRecoveryForksAtOrAboveConfirmedCut",
 		original:    `return min(s.ResolvedTimestamp, s.Recovered.CompleteUpTo)`,
 		replacement: `return s.ResolvedTimestamp`,
 	},
 	{
-		name: "H7 the kept history forks above the common one", test: "TestKeptHistoryOfPrimaryHasWholeTransactions",
-		original:    `cut = min(cut, rollback.CommonEnd)`,
+		name: "H7 a recovery forks below the standby's cut", test: "TestRecoveryFetchesTransactionThatTheSurvivorLacks",
+		original:    `return kv.Timestamp(hold.Cut), nil`,
+		replacement: `return 0, nil`,
+	},
+	{
+		name: "H7 a recovery drops the fetched commits", test: "TestRecoveryFetchesTransactionThatTheSurvivorLacks",
+		original:    `due, _ := splitCommits(commits, upTo)`,
+		replacement: `due, _ := splitCommits(commits, after)`,
+	},
+	{
+		name: "H7 a primary that has lost history is promoted", test: "TestPrimaryThatHasLostHistoryIsNotPromoted",
+		original:    `case hasLostHistoryFence(t.state):`,
+		replacement: `case false:`,
+	},
+	{
+		name: "H7 a restored standby needs no recheck", test: "TestRestoredStandbyIsPromotedOnlyAfterItsRecheck",
+		original:    `a.hasRegainedCut() &&`,
 		replacement: ``,
 	},
 	{
+		name: "H7 a standby ignores the primary's confirmed cut", test: "TestStandbyThatHasLostItsCutIsNotPromoted",
+		original:    `max(t.Cut, t.PrimaryCut,`,
+		replacement: `max(t.Cut,`,
+	},
+	{
+		name: "H7 a standby trusts the cut of its minority", test: "TestStandbyMinorityThatMissedTheCutIsNotPromoted",
+		original:    `case t.state.HasRecoveredControlGroup:`,
+		replacement: `case false:`,
+	},
+	{
+		name: "H7 a recovery does not wait for the lease of the given-up nodes", test: "TestRecoveryOfRunningMajorityLeavesOneHistory",
+		original:    `max(t.computeLeaseWait(), t.computeOwnLeaseWait())`,
+		replacement: `t.computeLeaseWait()`,
+	},
+	{
+		name: "H7 an order gives up running nodes", test: "TestOrderOmitsRunningVoters",
+		original:    `return !a.detector.isSilent(kv.NodeID(node))`,
+		replacement: `return false`,
+	},
+	{
 		name: "H7 the shards fork below their tables", test: "TestRecoveryRefusesToKeepPartialTransaction",
-		original:    `case rollback.Floor > cut:`,
+		original:    `case t.Rollback.Floor > fork:`,
 		replacement: `case false:`,
 	},
 	{
@@ -837,8 +872,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P8 rejoin --lost drops undecided prepares", test: "TestRejoinWithDestroyedShards",
-		original:    `s.saveCommits(commits, loss{timeline: s.mode.Timeline, forkTimestamp: forkTimestamp, isOutcomeUnknown: true})`,
-		replacement: `_ = commits`,
+		original:    `s.splitUncertainVotes(commits, true)`,
+		replacement: `s.splitUncertainVotes(nil, true)`,
 	},
 	{
 		name: "P10 a leadership never returns", test: "TestOverloadedSites",

@@ -85,7 +85,11 @@ type faultState struct {
 	// preparesByReplica is nil unless a script needs the recipients of the prepares.
 	preparesByReplica map[shardReplica][]kv.TxnID
 	// historyLoss is nil unless the primary has lost commits that the standby has.
-	historyLoss *historyLoss
+	// hasUndetectableStandbyRevert means that an operator has overridden the start of a reverted standby that nobody could check.
+	hasUndetectableStandbyRevert bool
+	// hasRefusedRecoveryFetch means that a standby replica no longer had the commits that a recovered shard asked for.
+	hasRefusedRecoveryFetch bool
+	historyLoss             *historyLoss
 	// oldPrimaryDisk is the standby machine that has a disk of the primary again, or nil. Its shards' histories differ from the primary's.
 	// The script clears it after the catch-up.
 	oldPrimaryDisk *machine

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -17,22 +16,16 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/gateway/feed"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // checkScriptAlone is checkScript without the workload's clients and the final phases, for a script that makes its own check.
 func checkScriptAlone(options Options, script func(*simulation, *process)) error {
-	endOfScript := &Violation{}
-	err := checkScript(options, func(s *simulation, p *process) {
+	return checkScript(options, func(s *simulation, p *process) {
 		s.faults.clientsPausedUntil = math.MaxInt64
 		p.sleep(3 * time.Second)
 		script(s, p)
 		panic(endOfScript)
 	})
-	if errors.Is(err, endOfScript) {
-		return nil
-	}
-	return err
 }
 
 // checkSeeds returns the first failure of check among the seeds 0 to 3, for a bug that does not show in every deployment.
@@ -92,14 +85,15 @@ func (s *simulation) listEntriesOfKeys(final finalState, keys ...[]byte) []*pb.L
 	})
 }
 
-// checkExportAfterStandbyRestore restores the standby's disk from a copy that lacks a transaction, and promotes the standby.
+// checkExportAfterStandbyRestore gives the standby a disk of diskKind that lacks a transaction, and tries to promote it.
 // Unless isConfirmed, it has never confirmed that transaction, so the primary cannot merge it into its tables.
-func checkExportAfterStandbyRestore(isConfirmed, retainsLog bool) error {
+func checkExportAfterStandbyRestore(diskKind string, isConfirmed, retainsLog bool) error {
 	return checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
 		for _, m := range s.listMachines(east) {
 			m.retainsLog = retainsLog
 		}
-		keys, restoreStandby := [][]byte{formatKey(paddingPrefix, 0), formatKey(paddingPrefix, 1)}, saveDisks(s.listMachines(west)...)
+		keys, standby := [][]byte{formatKey(paddingPrefix, 0), formatKey(paddingPrefix, 1)}, s.listMachines(west)
+		backups := s.copyDisks(p, standby, false)
 		isLinkCut := !isConfirmed
 		healLink := s.dropMessages(func(from, to *machine, message wire.Message) bool {
 			return isLinkCut && isBetweenSites(from, to, message)
@@ -111,12 +105,24 @@ func checkExportAfterStandbyRestore(isConfirmed, retainsLog bool) error {
 		}
 		isLinkCut = true
 		p.sleep(2 * time.Second)
-		restoreStandby()
-		p.sleep(3 * time.Second)
+		startFromBackups(standby, diskKind, backups)
+		if p.sleep(3 * time.Second); diskKind == diskRestored {
+			s.requireDetachAdvice(p, standby[0])
+			healLink()
+			p.sleep(10 * time.Second)
+			s.promoteWithoutLink(p)
+			s.requireLiveWithoutEntry(s.readConvergedState(p), keys)
+			return
+		}
+		s.faults.hasUndetectableStandbyRevert = true
 		s.promoteWithoutLink(p)
 		healLink()
 		entries := s.listEntriesOfKeys(s.readConvergedState(p), keys...)
-		if entryCount := len(entries); entryCount != 1 || !entries[0].Complete {
+		if isConfirmed && !retainsLog {
+			if len(entries) != len(keys) || slices.ContainsFunc(entries, (*pb.LostTransaction).GetComplete) {
+				s.fail("P8 export", "the entries are %v, expected an incomplete one for each of the rows %q", entries, keys)
+			}
+		} else if entryCount := len(entries); entryCount != 1 || !entries[0].Complete {
 			s.fail("P8 export", "the transaction has %d entries, of which %d are incomplete", entryCount, len(slices.DeleteFunc(entries, (*pb.LostTransaction).GetComplete)))
 		}
 	})
@@ -124,14 +130,20 @@ func checkExportAfterStandbyRestore(isConfirmed, retainsLog bool) error {
 
 func TestCommitLostWithStandbyDiskIsExportedWhole(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkExportAfterStandbyRestore(true, true))
+	require.NoError(t, checkExportAfterStandbyRestore(diskRolledBack, true, true))
 }
 
-// The primary's nodes delete their logs behind each checkpoint, so no copy of the transaction is left.
-func TestCommitLostWithStandbyDiskAndLogIsExportedWhole(t *testing.T) {
+// The primary's nodes delete their logs behind each checkpoint, so only their tables have the transaction.
+func TestRestoredStandbyIsPromotedOnlyAfterItsRecheck(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkExportAfterStandbyRestore(false, false))
-	knownissue.RequireFailure(t, `^P8 export at .*: the transaction has 2 entries, of which 2 are incomplete$`, checkExportAfterStandbyRestore(true, false))
+	require.NoError(t, checkExportAfterStandbyRestore(diskRestored, true, false))
+}
+
+// No export could be right for every history that leaves those tables. See journal/confirmed-cut.md.
+func TestUndetectableStandbyRevertExportsRows(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkExportAfterStandbyRestore(diskRolledBack, false, false))
+	require.NoError(t, checkExportAfterStandbyRestore(diskRolledBack, true, false))
 }
 
 // submitUnrecorded runs request on m's gateway, and leaves it out of the history's checks.
@@ -140,7 +152,7 @@ func (s *simulation) submitUnrecorded(m *machine, request *pb.Request, reply gat
 	m.instance.loops[actor.Gateway].Post(func() { g.Submit(g.NewCall(request, reply, gateway.CallOptions{})) })
 }
 
-// checkChoiceOfMajority rolls two nodes back to before their shard's move. The operator keeps the other majority, as the runbook
+// checkChoiceOfMajority rolls two nodes back to before their shard's move. The operator promotes the suspended standby, as the runbook
 // describes. The row that write commits must then be live or exported. write must call rollBack, which crashes the site and starts those two nodes.
 func checkChoiceOfMajority(seed uint64, write func(s *simulation, p *process, key []byte, rollBack func() *machine)) error {
 	return checkChoiceWithReturningDisks(seed, false, write)
@@ -148,6 +160,9 @@ func checkChoiceOfMajority(seed uint64, write func(s *simulation, p *process, ke
 
 // splitFirstShard gives shard 0 two majorities, waits for their exports, and returns the rolled-back one. write is as in checkChoiceOfMajority.
 func (s *simulation) splitFirstShard(p *process, write func(rollBack func() *machine)) []*machine {
+	defer s.dropMessages(isBetweenSites)()
+	suspension := &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true}
+	s.runRequest(p, s.machines[0], suspension)
 	majority, backups, _ := s.moveShardOffMajority(p)
 	write(func() *machine {
 		for _, m := range s.listMachines(east) {
@@ -156,6 +171,7 @@ func (s *simulation) splitFirstShard(p *process, write func(rollBack func() *mac
 		s.recordHistoryLoss(&historyLoss{survivor: east, isSplit: true})
 		startFromBackups(majority, diskRolledBack, backups)
 		p.sleep(3 * time.Second)
+		s.runRequest(p, majority[0], suspension)
 		return majority[0]
 	})
 	for _, m := range s.listMachines(east) {
@@ -168,7 +184,7 @@ func (s *simulation) splitFirstShard(p *process, write func(rollBack func() *mac
 
 // checkChoiceWithReturningDisks is checkChoiceOfMajority. With returnsDisks, the operator then starts the nodes with the given-up disks, one at a time.
 func checkChoiceWithReturningDisks(seed uint64, returnsDisks bool, write func(s *simulation, p *process, key []byte, rollBack func() *machine)) error {
-	options := Options{Seed: seed, hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{}}}
+	options := Options{Seed: seed, hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{1, 1}}}
 	return checkScriptAlone(options, func(s *simulation, p *process) {
 		key := s.findKeyOfFirstShard(paddingPrefix)
 		majority := s.splitFirstShard(p, func(rollBack func() *machine) { write(s, p, key, rollBack) })

@@ -119,6 +119,7 @@ func TestStandbyThatStartedDuringSilenceReportsOpenEnd(t *testing.T) {
 			s.cutLinkPastLagLimit(p)
 			s.requireSuccess(p, s.machines[0], &pb.ProcedureRequest{Kind: suspendKind, AllowUnreportedLoss: true})
 			if isRestored {
+				s.faults.hasUndetectableStandbyRevert = true
 				diskLoss{m, diskRolledBack, backup}.replaceDisk()
 			}
 			m.start()
@@ -164,6 +165,14 @@ func TestWindowOfRestoredStandbyIgnoresItsSlowClock(t *testing.T) {
 			_, isHeartbeat := message.(*wire.CrossSiteHeartbeat)
 			return isBetweenSites(from, to, message) && !isHeartbeat
 		})
+		// A restart makes the primary forget the confirmed cut, with which the standby would refuse its promotion.
+		s.faults.hasUndetectableStandbyRevert = true
+		primaryMachines := s.listMachines(east)
+		for _, m := range primaryMachines {
+			m.crash(true)
+		}
+		p.sleep(pollInterval)
+		startFromBackups(primaryMachines, diskRolledBack, s.copyDisks(p, primaryMachines, false))
 		diskLoss{m, diskRolledBack, backup}.replaceDisk()
 		s.shiftWallClocks(west, -time.Hour)
 		m.start()

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/server/node"
@@ -49,8 +48,6 @@ type historyLoss struct {
 	// survivor is the site whose history the operator keeps.
 	survivor string
 	isFenced bool
-	// allowsPartialTransactions means that the operator has passed that flag, after a refusal.
-	allowsPartialTransactions bool
 	// hasStoppedPrimary means that every node of the primary, except thirdNode, was down at the loss.
 	hasStoppedPrimary bool
 	// isSplit means that the first timeline may have two control groups.
@@ -88,7 +85,7 @@ var historyLossKinds = []historyLossKind{
 	{majorityKindName, (*simulation).rollBackMajority},
 	{majorityKindName + stoppedCopySuffix, (*simulation).rollBackMajority},
 	{reinitializationKindName, (*simulation).reinitializeSite},
-	{recoveryKindName, (*simulation).recoverFromMinority},
+	{recoveryKindName, (*simulation).leaveMinority},
 }
 
 func startFromBackups(machines []*machine, kind string, backups []*disk) {
@@ -147,33 +144,25 @@ func (s *simulation) reinitializeSite(_ *process, machines []*machine, _ []*disk
 	}
 }
 
-// recoverFromMinority runs `node recover` for one node that has been down since its backup.
-func (s *simulation) recoverFromMinority(p *process, machines []*machine, backups []*disk) {
-	lost, survivors := machines[:2], machines[2:]
-	startFromBackups(lost, diskWiped, backups)
-	startFromBackups(survivors, diskRolledBack, backups[len(lost):])
-	request := &pb.ReformGroupsRequest{LostNodes: []uint32{uint32(lost[0].settings.ID), uint32(lost[1].settings.ID)}}
-	for range 4 {
-		p.sleep(time.Second)
-		s.orderRecovery(survivors, request)
-	}
+// leaveMinority wipes two disks. The other nodes have been down since their backups.
+func (s *simulation) leaveMinority(_ *process, machines []*machine, backups []*disk) {
+	startFromBackups(machines[:2], diskWiped, backups)
+	startFromBackups(machines[2:], diskRolledBack, backups[2:])
 }
 
-// orderRecovery sends request to the running ones of machines.
-func (s *simulation) orderRecovery(machines []*machine, request *pb.ReformGroupsRequest) {
-	for _, m := range machines {
-		if i := m.instance; i != nil {
-			i.loops[actor.Agent].Post(func() {
-				if _, err := i.node.Agent.ReformGroups(request); err != nil {
-					s.fail("procedure", "node %d refuses to recover: %v", m.settings.ID, err)
-				}
-			})
-		}
+// recoverFromMinority runs `node recover` after leaveMinority, first without the link. It reports whether the primary continues.
+func (s *simulation) recoverFromMinority(p *process, machines []*machine, healLink func()) bool {
+	order := &pb.ReformGroupsRequest{LostNodes: []uint32{uint32(machines[0].settings.ID), uint32(machines[1].settings.ID)}}
+	for range 4 {
+		p.sleep(time.Second)
+		s.orderRecovery(machines[2:], order)
 	}
+	healLink()
+	return s.runRecovery(p, machines[2:], order).State == pb.Procedure_SUCCEEDED
 }
 
 // loseHistory is a first phase in which the primary loses commits that the standby has. An operator
-// then keeps the history of either site, amid other faults, and possibly before the sites have met.
+// then promotes the standby, amid other faults, and possibly before the sites have met.
 func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	shipped := s.recordChangeBatches()
 	p.sleep(2 * time.Second)
@@ -202,8 +191,16 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 		loss.commonEnd = cutAtCopy
 	}
 	resumeStream()
-	s.logger.Info("losing history", "kind", kind.name, "survivor", loss.survivor)
+	s.logger.Info("losing history", "kind", kind.name)
 	kind.inject(s, p, machines, backups)
+	if kind.name == recoveryKindName {
+		if loss.isStandbyPrefix = false; s.recoverFromMinority(p, machines, healLink) {
+			s.counts["timeline by recovery"]++
+			loss.survivor = east
+		}
+		s.repairHistory(p)
+		return
+	}
 	if groups := s.listGroupsWithLostMajority(wiped); len(groups) > 0 {
 		s.startProcess(func(p *process) { s.recoverLostMajorities(p, groups) })
 	}
@@ -215,7 +212,7 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 			s.returnThirdNode(p)
 		}
 	}
-	if loss.survivor == west && s.drawChance(0.4) {
+	if s.drawChance(0.2) {
 		s.promoteSurvivor(p)
 		healLink()
 	} else {
@@ -277,7 +274,7 @@ func (s *simulation) runWithCheckpoints(p *process) {
 
 // stopPrimary crashes the primary, and records what the standby has then. With sparesThirdNode, one node may keep its process.
 func (s *simulation) stopPrimary(p *process, sparesThirdNode bool) *historyLoss {
-	loss := &historyLoss{survivor: drawElement(s, east, west), hasStoppedPrimary: true}
+	loss := &historyLoss{survivor: west, hasStoppedPrimary: true}
 	for _, m := range s.listMachines(east) {
 		if sparesThirdNode && uint32(m.settings.ID) == s.monitor.siteStates[east].Shards[0].Nodes[0] {
 			loss.thirdNode, loss.endAbsence = m, sync.OnceFunc(s.startAbsence(m))
@@ -325,37 +322,28 @@ func (s *simulation) requireFence(p *process) {
 			s.fail("lost history", "the primary is not fenced %v after the link has returned: {%v}", maxDetectionTime, s.monitor.siteStates[east])
 		}
 	}
-	if s.monitor.siteStates[east].SiteProcedure.GetKind() == pb.ProcedureKind_PROMOTE {
-		s.counts["timeline by recovery"]++
+	// A recovery of lost majorities fences the site too, and continues it unless a shard finds other commits in the standby.
+	isRecovering := func() bool {
+		state := s.monitor.siteStates[east]
+		return state.Fence.GetIsRecovery() && state.SiteProcedure.GetState() == pb.Procedure_RUNNING
+	}
+	for deadline := s.now + recoveryTimeout; isRecovering() && s.now < deadline; {
+		p.sleep(pollInterval)
+	}
+	if len(s.monitor.siteStates[east].Timelines) > 1 {
 		loss.survivor = east
 	}
 }
 
-// promoteSurvivor promotes the site whose history the operator keeps. If the primary refuses because it
-// would keep partial transactions, the operator allows that or keeps the standby's history instead.
+// promoteSurvivor promotes the standby, unless `node recover` has continued the primary.
 func (s *simulation) promoteSurvivor(p *process) {
-	loss, request := s.faults.historyLoss, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true}
-	isRefused := false
-	hasNewTimeline := func(state *wire.SiteState) bool { return len(state.Timelines) > 1 }
-	s.repeatProcedure(p, loss.survivor, request, func(state *wire.SiteState) bool {
-		// repeatProcedure does not wait for the reply, so a dry run asks for the cause of a refusal.
-		if i := s.drawMachine(loss.survivor).instance; i != nil && loss.survivor == east {
-			dryRun := &pb.ProcedureRequest{Kind: request.Kind, DryRun: true, AllowUnreportedLoss: true}
-			i.loops[actor.Agent].Post(func() {
-				i.node.Agent.StartProcedure(dryRun, func(procedure *pb.Procedure, _ error) { isRefused = isRefused || s.checkSplitRefusal(procedure) })
-			})
+	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true}
+	if s.monitor.siteStates[east].Fence.GetDiffersFromStandby() && len(s.monitor.timelineOrder) == 1 {
+		if procedure := s.requestPromotion(p, s.drawMachine(east), true); procedure != nil && procedure.State != pb.Procedure_FAILED {
+			s.fail("lost history", "the primary has accepted its promotion: {%v}", procedure)
 		}
-		return hasNewTimeline(state) || isRefused
-	})
-	if hasNewTimeline(s.monitor.siteStates[loss.survivor]) {
-		return
 	}
-	if s.counts["refusal of partial transactions"]++; s.hasStandby() && s.drawChance(0.3) {
-		loss.survivor = west
-	} else {
-		loss.allowsPartialTransactions, request.AllowPartialTransactions = true, true
-	}
-	s.repeatProcedure(p, loss.survivor, request, hasNewTimeline)
+	s.repeatProcedure(p, s.faults.historyLoss.survivor, request, func(state *wire.SiteState) bool { return len(state.Timelines) > 1 })
 }
 
 // observeDivergence is called for a fence or a rollback because of different histories.

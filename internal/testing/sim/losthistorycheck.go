@@ -176,7 +176,7 @@ func (s *simulation) checkAmbiguousOutcome(t *transaction, final *timeline, live
 			s.fail("P8 export", "transaction %v committed at %v, and its marker %q is neither live nor exported", t.id, t.commitTimestamp, key)
 		}
 	}
-	if liveCount != 0 && liveCount != len(markers) && (!loss.allowsPartialTransactions || !isEarlier) {
+	if liveCount != 0 && liveCount != len(markers) {
 		s.fail("P2 atomicity", "%d of the %d markers of transaction %v are live", liveCount, len(markers), t.id)
 	}
 	// If the primary's history is kept, the fault has lost the earlier commits, and not the promotion.
@@ -226,17 +226,12 @@ func (s *simulation) checkRepeatedCall(c repeatedCall, final *timeline, live map
 	}
 	loss := s.faults.historyLoss
 	followsRepair := c.timeline == final && !loss.isAmbiguous(final)
-	// Any one participant can decide the answer, and an operator may have kept only some.
-	isFinal := followsRepair && (!loss.allowsPartialTransactions || len(t.request.ReadRanges) == 0 && len(s.listShards(t.request)) == 1)
 	// The third node can still answer for the original history, of which no replica need have anything above the cut.
 	isDurable := isCommitted && (c.machine != loss.thirdNode || followsRepair || timestamp <= loss.cut)
-	isKeptInPart := loss.allowsPartialTransactions && slices.ContainsFunc(listMarkers(t), func(key string) bool { return live[key] == timestamp })
 	for _, key := range listMarkers(t) {
 		version, isLive := live[key]
 		_, isExported := exported[key]
-		// Without a standby, nothing records the part of a shard that has lost its majority.
-		isWaived := isKeptInPart && !s.hasStandby() && s.isOnDestroyedShard([]byte(key))
-		if isFinal && (isCommitted && version != timestamp || isAborted && isLive) || isDurable && !isLive && !isExported && !isWaived {
+		if followsRepair && (isCommitted && version != timestamp || isAborted && isLive) || isDurable && !isLive && !isExported {
 			s.fail("P2 outcome", "node %d answered {%v} for transaction %v, whose marker %q has the version %v (exported: %t)",
 				c.machine.settings.ID, response, t.id, key, version, isExported)
 		}

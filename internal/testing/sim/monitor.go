@@ -110,6 +110,9 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 		s.committed.exemptSites[to.settings.Site] = true
 	case *wire.Changes:
 		s.observeChanges(from, to, message)
+	case *wire.RecoveryChanges:
+		s.faults.hasRefusedRecoveryFetch = s.faults.hasRefusedRecoveryFetch || message.Changes.Status == wire.Changes_EXPIRED
+		s.counts["fetched commit page"] += min(len(message.Changes.Commits), 1)
 	case *wire.SiteState:
 		s.observeSiteState(from, message)
 	case *wire.ArbiterReply:
@@ -120,6 +123,7 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 		state := s.monitor.nodeStates[from.settings.ID]
 		if t := s.monitor.timelines[message.Timeline]; t != nil && state.GetMode().GetRole().IsStandby() {
 			t.cut, t.visibleCut = max(t.cut, kv.Timestamp(message.Cut)), max(t.visibleCut, kv.Timestamp(message.VisibleCut))
+			s.checkConfirmedCut(t)
 		}
 	case *wire.HistoryMismatch:
 		if to != s.faults.oldPrimaryDisk {
@@ -179,6 +183,9 @@ func (s *simulation) addTimeline(state *wire.SiteState) {
 	monitor := &s.monitor
 	t := &timeline{lineage: state.Timelines, lossWindow: state.SiteProcedure.GetLossWindow()}
 	monitor.timelines[t.getID()], monitor.timelineOrder = t, append(monitor.timelineOrder, t)
+	for _, ancestor := range monitor.timelineOrder {
+		s.checkConfirmedCut(ancestor)
+	}
 	if t.lineage[len(t.lineage)-1].Lossless {
 		s.counts["timeline by switchover"]++
 	} else if len(t.lineage) > 1 {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,10 +10,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
 // Two nodes lose their disks under load. The whole history is replayed, and each later commit must be exported except for the lost parts.
@@ -20,7 +20,7 @@ func TestRecoveryKeepsTransactionsWhole(t *testing.T) {
 	for name, hasLargePrimary := range map[string]bool{"small": false, "large": true} {
 		t.Run(name, func(t *testing.T) {
 			options := Options{hasLargePrimary: hasLargePrimary, standbyShapes: []siteShape{{}, {1, 1}, {3, 3}}}
-			runSeeds(t, options, (*simulation).loseMajority, 16, "rollback to one cut", "lost commit")
+			runSeeds(t, options, (*simulation).loseMajority, 16, "rollback to one cut", "lost commit", "fetched commit page")
 		})
 	}
 }
@@ -50,32 +50,6 @@ func (s *simulation) startLostNodes(order *pb.ReformGroupsRequest) {
 	}
 }
 
-// runRecovery does what one `node recover` does, until the site has a new timeline or has refused. It returns the promotion.
-func (s *simulation) runRecovery(p *process, survivors []*machine, order *pb.ReformGroupsRequest) *pb.Procedure {
-	for deadline := s.now + recoveryTimeout; s.now < deadline; p.sleep(5 * pollInterval) {
-		if procedure := s.monitor.siteStates[east].SiteProcedure; procedure.GetKind() == pb.ProcedureKind_PROMOTE && procedure.State != pb.Procedure_RUNNING {
-			return procedure
-		}
-		// A deposed control leader that has survived may have logged a fence of its own. The command then leaves the choice to the operator.
-		if fence := s.monitor.siteStates[east].Fence; fence.GetHasRecoveredShards() && !fence.IsRecovery {
-			// A crash of the survivor loses the request, so the operator repeats it.
-			i, request := survivors[0].instance, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowFewerReplicas: true}
-			procedure := awaitResult(p, 2*timing.ProcedureReadinessTimeout, func(complete func(*pb.Procedure)) {
-				i.loops[actor.Agent].Post(func() {
-					i.node.Agent.StartProcedure(request, func(procedure *pb.Procedure, _ error) { complete(procedure) })
-				})
-			})
-			if s.checkSplitRefusal(procedure) {
-				return procedure
-			}
-		}
-		s.orderRecovery(survivors, order)
-	}
-	s.logStatuses()
-	s.fail("progress of recovery", "the state is {%v}", s.monitor.siteStates[east])
-	return nil
-}
-
 // recordLeaders adds the primary's nodes that act as leaders to leadersByShard, until stop is called.
 func (s *simulation) recordLeaders() (leadersByShard map[uint32][]*machine, stop func()) {
 	leadersByShard = map[uint32][]*machine{}
@@ -88,9 +62,16 @@ func (s *simulation) recordLeaders() (leadersByShard map[uint32][]*machine, stop
 	})
 }
 
+func (s *simulation) retainLogs(site string, retainsLog bool) {
+	for _, m := range s.listMachines(site) {
+		m.retainsLog = retainsLog
+	}
+}
+
 func (s *simulation) loseMajority(p *process) {
 	s.faults.preparesByReplica = map[shardReplica][]kv.TxnID{}
 	leadersByShard, stopRecording := s.recordLeaders()
+	s.retainLogs(west, s.drawChance(0.7))
 	p.sleep(s.drawDuration(2*time.Second, 4*time.Second))
 	leader, followers := s.splitReplicasOfFirstShard()
 	replicas := append([]*machine{leader}, followers...)
@@ -140,22 +121,17 @@ func (s *simulation) loseMajority(p *process) {
 	s.startLostNodes(order)
 	if procedure.State == pb.Procedure_SUCCEEDED {
 		s.counts["rollback to one cut"]++
-		// A standby that is above the fork may have merged the later commits into its tables.
-		p.sleep(time.Second)
-		first := s.monitor.timelineOrder[0]
-		first.wasUnprotected = first.wasUnprotected || uint64(first.cut) > procedure.ForkTimestamp
 		return
 	}
-	if !s.checkSplitRefusal(procedure) {
+	if !s.checkRecoveryRefusal(procedure) {
 		s.fail("procedure", "the recovery ended as {%v}", procedure)
 	}
 	s.counts["refused recovery"]++
-	if s.hasStandby() {
-		s.faults.historyLoss.survivor = west
-	} else {
-		s.faults.historyLoss = nil
-		s.recordHistoryLoss(&historyLoss{survivor: east})
+	if !s.hasStandby() {
+		// Only `site detach`, which works on stopped nodes, continues from here.
+		panic(endOfScript)
 	}
+	s.faults.historyLoss.survivor = west
 	s.promoteSurvivor(p)
 }
 
@@ -196,63 +172,182 @@ func (final finalState) countRows(keys [][]byte) int {
 	return len(slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return !final.hasRow(key) }))
 }
 
-// requireWholeExport requires that no row of keys is live, and that one complete entry has all of them.
-func (s *simulation) requireWholeExport(final finalState, keys [][]byte) {
-	if count := final.countRows(keys); count != 0 {
+func (s *simulation) requireLiveWithoutEntry(final finalState, keys [][]byte) {
+	if count := final.countRows(keys); count != len(keys) {
 		s.fail("P2 atomicity", "%d of the rows %q exist", count, keys)
 	}
-	if entries := s.listEntriesOfKeys(final, keys...); len(entries) != 1 || !entries[0].Complete {
-		s.fail("P8 export", "the rows %q have the entries %v, expected a complete one", keys, entries)
+	if entries := s.listEntriesOfKeys(final, keys...); len(entries) > 0 {
+		s.fail("P8 export", "the live rows %q have the entries %v", keys, entries)
 	}
 }
 
-func TestRecoveryExportsTransactionThatTheSurvivorLacks(t *testing.T) {
+func TestRecoveryFetchesTransactionThatTheSurvivorLacks(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkScriptAlone(findOptionsWithDistantKeys(siteShape{1, 1}), func(s *simulation, p *process) {
+	for _, checkpoints := range []bool{false, true} {
+		require.NoError(t, checkScriptAlone(findOptionsWithDistantKeys(siteShape{1, 1}), func(s *simulation, p *process) {
+			s.retainLogs(west, true)
+			keys, order, survivors := s.commitWithoutReplica(p, checkpoints)
+			s.requireRecovery(p, survivors, order)
+			s.startLostNodes(order)
+			s.requireLiveWithoutEntry(s.readConvergedState(p), keys)
+		}), "checkpoints: %t", checkpoints)
+	}
+}
+
+// The standby has a shard without a leader, so it cannot be promoted.
+func TestRecoveryFetchesFromUnpromotableStandby(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkScriptAlone(findOptionsWithDistantKeys(siteShape{3, 3}), func(s *simulation, p *process) {
+		s.retainLogs(west, true)
 		keys, order, survivors := s.commitWithoutReplica(p, false)
-		s.runRecovery(p, survivors, order)
+		intactShard := uint32(kv.ShardOfKey(keys[1], s.scenario.deployment.ShardCount))
+		healShard := s.dropMessages(func(from, _ *machine, message wire.Message) bool {
+			raft, isRaft := message.(*wire.Raft)
+			return isRaft && raft.Shard == intactShard && from.settings.Site == west
+		})
+		leader := s.machines[s.listMachines(west)[0].getStatus().Shards[intactShard].Leader-1]
+		leader.crash(true)
+		leader.start()
+		p.sleep(3 * time.Second)
+		if procedure := s.requestPromotion(p, leader, true); procedure.GetState() != pb.Procedure_FAILED {
+			s.fail("setup", "the promotion of the standby is {%v}, expected a refusal", procedure)
+		}
+		s.startProcess(func(p *process) {
+			s.waitForEast(p, "the fork", func(state *wire.SiteState) bool { return len(state.Timelines) > 1 })
+			healShard()
+		})
+		s.requireRecovery(p, survivors, order)
 		s.startLostNodes(order)
-		s.requireWholeExport(s.readConvergedState(p), keys)
+		s.requireLiveWithoutEntry(s.readConvergedState(p), keys)
 	}))
 }
 
+func (s *simulation) requireRecovery(p *process, survivors []*machine, order *pb.ReformGroupsRequest) {
+	if procedure := s.runRecovery(p, survivors, order); procedure.State != pb.Procedure_SUCCEEDED {
+		s.fail("procedure", "the recovery ended as {%v}", procedure)
+	}
+}
+
+// The other shards have merged the transaction into their tables, and no log of the standby has it any more.
 func TestRecoveryRefusesToKeepPartialTransaction(t *testing.T) {
 	t.Parallel()
-	for name, standby := range map[string]siteShape{"the standby is promoted": {1, 1}, "the operator allows it": {}} {
+	for name, standby := range map[string]siteShape{"the standby is promoted": {1, 1}, "without a standby": {}} {
 		t.Run(name, func(t *testing.T) {
 			require.NoError(t, checkScriptAlone(findOptionsWithDistantKeys(standby), func(s *simulation, p *process) {
 				keys, order, survivors := s.commitWithoutReplica(p, true)
-				if procedure := s.runRecovery(p, survivors, order); !s.checkSplitRefusal(procedure) || s.tryPut(p, survivors[0], keys[1]) {
+				if procedure := s.runRecovery(p, survivors, order); !s.checkRecoveryRefusal(procedure) || s.tryPut(p, survivors[0], keys[1]) {
 					s.fail("P2 atomicity", "the site has continued after the procedure {%v}", procedure)
 				}
-				s.startLostNodes(order)
-				site, expectedCount := west, 2
-				if !s.hasStandby() {
-					site, expectedCount = east, 1
-				}
-				s.repeatProcedure(p, site, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowPartialTransactions: site == east},
-					func(state *wire.SiteState) bool { return len(state.Timelines) > 1 })
-				if count := s.readConvergedState(p).countRows(keys); count != expectedCount {
-					s.fail("P2 atomicity", "%d of the rows %q exist, expected %d", count, keys, expectedCount)
+				if s.startLostNodes(order); s.hasStandby() {
+					s.faults.historyLoss.survivor = west
+					s.promoteSurvivor(p)
+					s.requireLiveWithoutEntry(s.readConvergedState(p), keys)
 				}
 			}))
 		})
 	}
 }
 
-// The standby may yet be promoted, and report a window that the lag limit bounds.
-func TestRecoveryKeepsLagLimitInForce(t *testing.T) {
+// The standby may have any cut, and may yet be promoted there.
+func TestRecoveryWaitsForSilentStandbyDespiteOverride(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
 		healLink := s.dropMessages(isBetweenSites)
 		order, survivors := s.wipeMachines(s.machines[:2])
 		s.recordHistoryLoss(&historyLoss{survivor: east})
-		key := s.findKeyOfFirstShard(paddingPrefix)
-		if procedure := s.runRecovery(p, survivors, order); procedure.State != pb.Procedure_SUCCEEDED || s.tryPut(p, survivors[0], key) {
-			s.fail("P6 lag", "the recovery ended as {%v}, expected success and then no commit without the standby", procedure)
-		}
+		order.AllowUnreportedLoss = true
+		p.sleep(2 * time.Second)
+		s.requireOrderRefusal(p, survivors, order, failover.DetachAdvice)
 		healLink()
-		s.requirePut(p, survivors[0], key)
+		s.requireRecovery(p, survivors, order)
+		s.requirePut(p, survivors[0], s.findKeyOfFirstShard(paddingPrefix))
+		if state := s.monitor.siteStates[east]; !state.IsLimitEnforced() {
+			s.fail("P6 lag", "the recovery has lifted the lag limit: {%v}", state)
+		}
+	}))
+}
+
+// requireOrderRefusal repeats order for 3 s. Each of survivors must refuse it with expectedText, and re-form nothing.
+func (s *simulation) requireOrderRefusal(p *process, survivors []*machine, order *pb.ReformGroupsRequest, expectedText string) {
+	for range 3 {
+		refusalCount := 0
+		s.sendRecoveryOrder(survivors, order, func(_ *machine, err error) {
+			if strings.Contains(err.Error(), expectedText) {
+				refusalCount++
+			}
+		})
+		if p.sleep(time.Second); refusalCount != len(survivors) || s.monitor.siteStates[east].Fence != nil {
+			s.fail("procedure", "%d of %d nodes have refused {%v} with %q", refusalCount, len(survivors), order, expectedText)
+		}
+	}
+}
+
+func TestPrimaryThatRunsAloneIsRecoveredWithOverride(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
+		keys := [][]byte{s.findKeyOfFirstShard(paddingPrefix)}
+		s.listMachines(west)[0].crash(true)
+		p.sleep(2 * time.Second)
+		s.runRequest(p, s.machines[0], &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true})
+		s.requirePut(p, s.machines[0], keys...)
+		p.sleep(time.Second)
+		order, survivors := s.wipeMachines(s.machines[:2])
+		s.recordHistoryLoss(&historyLoss{survivor: east})
+		p.sleep(time.Second)
+		s.requireOrderRefusal(p, survivors, order, "--allow-unreported-loss")
+		s.requireRecovery(p, survivors, order)
+		s.startLostNodes(order)
+		s.listMachines(west)[0].start()
+		s.requireLiveWithoutEntry(s.readConvergedState(p), keys)
+	}))
+}
+
+// The nodes that the order gives up are only cut off from the survivors, and serve as a majority.
+func TestRecoveryOfRunningMajorityLeavesOneHistory(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		standby        siteShape
+		reachesStandby bool
+	}{"no arbiter": {}, "beside the standby": {siteShape{1, 1}, true}, "with only their lease": {siteShape{1, 1}, false}} {
+		require.NoError(t, checkScriptAlone(Options{standbyShapes: []siteShape{test.standby}}, func(s *simulation, p *process) {
+			leader, followers := s.splitReplicasOfFirstShard()
+			lost, key := []*machine{leader, followers[0]}, s.findKeyOfFirstShard(paddingPrefix)
+			survivors := slices.DeleteFunc(s.listMembers(east), func(m *machine) bool { return slices.Contains(lost, m) })
+			s.dropMessages(func(from, to *machine, message wire.Message) bool {
+				_, isHeartbeat := message.(*wire.CrossSiteHeartbeat)
+				return slices.Contains(lost, from) != slices.Contains(lost, to) && (!isBetweenSites(from, to, message) || isHeartbeat && !test.reachesStandby)
+			})
+			s.recordHistoryLoss(&historyLoss{survivor: east, isSplit: true})
+			p.sleep(time.Second)
+			order := &pb.ReformGroupsRequest{LostNodes: []uint32{uint32(lost[0].settings.ID), uint32(lost[1].settings.ID)}}
+			if !s.hasStandby() {
+				s.requireOrderRefusal(p, survivors, order, "--allow-unreported-loss")
+				return
+			}
+			s.startProcess(func(p *process) { s.requireRecovery(p, survivors, order) })
+			if !s.tryPut(p, survivors[0], key) {
+				s.requirePut(p, survivors[0], key)
+			}
+			if s.readsAsAbsent(p, lost[0], key, 5*time.Second) || order.AllowUnreportedLoss {
+				s.fail("P4 stale read", "a given-up node reports the acknowledged row %q as absent, or the order {%v} needed the override", key, order)
+			}
+		}), name)
+	}
+}
+
+// A partition right after an order that names running voters must not let the minority use it.
+func TestOrderOmitsRunningVoters(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkScriptAlone(Options{standbyShapes: []siteShape{{}}}, func(s *simulation, p *process) {
+		leader, followers := s.splitReplicasOfFirstShard()
+		s.orderRecovery([]*machine{leader}, &pb.ReformGroupsRequest{
+			LostNodes: []uint32{uint32(followers[0].settings.ID), uint32(followers[1].settings.ID)}, AllowUnreportedLoss: true,
+		})
+		p.sleep(10 * time.Millisecond)
+		s.isolateMachine(leader)
+		// The monitor fails the run at the fence of a recovery.
+		p.sleep(15 * time.Second)
+		s.requirePut(p, followers[0], s.findKeyOfFirstShard(paddingPrefix))
 	}))
 }
 
@@ -269,8 +364,8 @@ func (s *simulation) readsAsAbsent(p *process, m *machine, key []byte, duration 
 	return false
 }
 
-// The replicas of one shard are rolled back past a cross-shard commit, and the operator keeps the primary's history.
-func TestKeptHistoryOfPrimaryHasWholeTransactions(t *testing.T) {
+// The replicas of one shard are rolled back past a cross-shard commit, and the operator tries to keep the primary's history.
+func TestPrimaryThatHasLostHistoryIsNotPromoted(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkScriptAlone(findOptionsWithDistantKeys(siteShape{1, 1}), func(s *simulation, p *process) {
 		flags, shards := s.findDistantKeys()
@@ -293,8 +388,12 @@ func TestKeptHistoryOfPrimaryHasWholeTransactions(t *testing.T) {
 			m.start()
 		}
 		s.requireFence(p)
-		s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true}, func(state *wire.SiteState) bool { return len(state.Timelines) > 1 })
-		s.requireWholeExport(s.readConvergedState(p), keys)
+		if procedure := s.requestPromotion(p, replicas[0], true); !strings.Contains(procedure.GetMessage(), failover.DetachAdvice) {
+			s.fail("procedure", "the promotion of the primary is {%v}, expected a refusal", procedure)
+		}
+		s.faults.historyLoss.survivor = west
+		s.promoteSurvivor(p)
+		s.requireLiveWithoutEntry(s.readConvergedState(p), keys)
 	}))
 }
 

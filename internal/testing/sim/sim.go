@@ -93,6 +93,9 @@ func newSimulation(options Options) *simulation {
 	return s
 }
 
+// endOfScript is the panic that ends a run without its convergence and its final checks.
+var endOfScript = &Violation{}
+
 // runScript executes a run whose first phase is injectFaults.
 func runScript(options Options, injectFaults func(*simulation, *process)) (result Result) {
 	s := newSimulation(options)
@@ -100,7 +103,9 @@ func runScript(options Options, injectFaults func(*simulation, *process)) (resul
 		switch cause := recover().(type) {
 		case nil:
 		case *Violation:
-			result.Violation = cause
+			if cause != endOfScript {
+				result.Violation = cause
+			}
 		default:
 			result.Violation = s.convertPanic(cause)
 		}

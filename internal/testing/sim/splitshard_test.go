@@ -31,15 +31,15 @@ func (s *simulation) moveShardOffMajority(p *process) (majority []*machine, back
 	return majority, backups, replicaIDs
 }
 
-// giveUpMajority wipes majority, and runs `node recover` and `promote`.
+// giveUpMajority wipes majority, promotes the standby, and rejoins it.
 func (s *simulation) giveUpMajority(p *process, majority []*machine) {
 	startFromBackups(majority, diskWiped, make([]*disk, len(majority)))
 	s.recordHistoryLoss(s.faults.historyLoss)
 	p.sleep(3 * time.Second)
-	s.orderRecovery(s.listMembers(east), &pb.ReformGroupsRequest{})
+	s.faults.historyLoss.survivor = west
 	s.promoteSurvivor(p)
-	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowPartialTransactions: s.faults.historyLoss.allowsPartialTransactions}
-	s.repeatProcedure(p, east, request, func(state *wire.SiteState) bool { return state.Fence == nil })
+	s.orderRecovery(s.listMembers(east), &pb.ReformGroupsRequest{})
+	s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REJOIN}, func(state *wire.SiteState) bool { return state.Fence == nil })
 }
 
 func (s *simulation) waitForEast(p *process, event string, hasHappened func(*wire.SiteState) bool) {

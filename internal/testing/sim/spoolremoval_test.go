@@ -19,7 +19,7 @@ func checkRemovalOfSpoolHolders(seed uint64) (removedCount int, err error) {
 		return len(pages)
 	}
 	var holders []*machine
-	options := Options{Seed: seed, hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{}}}
+	options := Options{Seed: seed, hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{1, 1}}}
 	err = checkScriptAlone(options, func(s *simulation, p *process) {
 		key := s.findKeyOfFirstShard(paddingPrefix)
 		majority := s.splitFirstShard(p, func(rollBack func() *machine) { s.requirePut(p, rollBack(), key) })
@@ -71,7 +71,7 @@ func TestRemovalWaitsForSpooledCommits(t *testing.T) {
 
 // checkExportToLeaderlessMajority prevents an election in the kept majority, whose incarnations thus remain a prefix of the rolled-back one's.
 func checkExportToLeaderlessMajority(seed uint64) error {
-	options := Options{Seed: seed, hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{}}}
+	options := Options{Seed: seed, hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{1, 1}}}
 	return checkScriptAlone(options, func(s *simulation, p *process) {
 		key := s.findKeyOfFirstShard(paddingPrefix)
 		var resumeDelivery func()

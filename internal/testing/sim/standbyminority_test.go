@@ -9,6 +9,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
@@ -41,15 +42,39 @@ func (s *simulation) loseStandbyMajority(p *process, minLag, delay time.Duration
 	return survivor, healLink
 }
 
-func TestStandbyMinorityBehindTheCutIsPromotedAfterRecovery(t *testing.T) {
+func TestStandbyMinorityBehindTheCutIsNotPromoted(t *testing.T) {
 	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
 		survivor, healLink := s.loseStandbyMajority(p, 0, 0)
 		defer healLink()
-		cut := survivor.getStatus().Standby.Cut
-		procedure := s.runProcedure(p, survivor, pb.ProcedureKind_PROMOTE)
-		if procedure.GetState() != pb.Procedure_SUCCEEDED || procedure.ForkTimestamp >= cut || procedure.LossWindow.Bound != pb.LossWindow_OPEN_ENDED {
-			s.fail("promotion", "got {%v}, expected a fork below the cut %d with an open window", procedure, cut)
+		s.requireDetachAdvice(p, survivor)
+	})
+}
+
+// requireDetachAdvice requires that m refuses the promotion of its standby site, even with the override.
+func (s *simulation) requireDetachAdvice(p *process, m *machine) {
+	procedure := s.requestPromotion(p, m, true)
+	if message := procedure.GetMessage(); !strings.Contains(message, "has no complete cut") || !strings.Contains(message, failover.DetachAdvice) {
+		s.fail("promotion", "got {%v}, expected a refusal that names `site detach`", procedure)
+	}
+}
+
+// The survivor has been down, so neither its control replica nor its shards know the cut.
+func TestStandbyMinorityThatMissedTheCutIsNotPromoted(t *testing.T) {
+	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
+		machines := s.listMachines(west)
+		reconnect := s.isolateMachine(machines[0])
+		p.sleep(2 * time.Second)
+		defer s.dropMessages(isBetweenSites)()
+		s.faults.hasLostStandbyData = true
+		s.wipeDisks(machines[1:]...)
+		p.sleep(time.Second)
+		reconnect()
+		p.sleep(time.Second)
+		for range 4 {
+			s.orderRecovery(machines, &pb.ReformGroupsRequest{})
+			p.sleep(time.Second)
 		}
+		s.requireDetachAdvice(p, machines[0])
 	})
 }
 

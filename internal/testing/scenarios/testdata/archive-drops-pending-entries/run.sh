@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # A failover loses `put order/1 first`, which becomes a pending entry in both sites. West then archives that period, and east is
-# restored from a copy of the time before the commit, and promoted. West must export the entry.
+# reverted in place to the time before the commit, and promoted with the override. West must export the entry.
 # CONTROL=1 writes too little for a checkpoint, so west exports from memory.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
+source "$script_directory/../lib/disk_snapshots.sh" || exit 2
 has_entry() { run_cli reconcile export 2>/dev/null | grep -c '"order/1"'; }
 has_table() { compgen -G "$cluster/data/node-2/base/*/*.table"; }
 write_padding() {
@@ -19,7 +20,7 @@ wait_until run_cli switchover
 wait_until run_cli put marker value
 wait_until has_value marker value --standby
 run_step run_cli local pause 1
-run_step cp -a "$cluster/data/node-1" "$directory/copy"
+save_disks 1
 run_step run_cli local resume 1
 wait_until run_cli switchover
 wait_until run_cli status --check
@@ -35,8 +36,7 @@ wait_until run_cli standby suspend --allow-unreported-loss
 wait_until run_cli put order/2 second
 is_control_run || write_padding
 run_step run_cli local link --cut
-run_step rm -r "$cluster/data/node-1"
-run_step mv "$directory/copy" "$cluster/data/node-1"
+revert_disks 1
 run_step run_cli local restart 1
 wait_until run_cli promote --force --site east --allow-unreported-loss
 run_step run_cli local link --heal

@@ -17,7 +17,7 @@ run_step run_cli local kill 1
 run_step run_cli local restart 1
 run_step run_cli local restart 3
 sleep 2
-run_step run_cli node recover --lost 2 --force
+run_step run_cli node recover --lost 2 --force --allow-unreported-loss
 run_step run_cli local restart 2
 wait_until is_primary_replicated
 wait_until run_cli status --check

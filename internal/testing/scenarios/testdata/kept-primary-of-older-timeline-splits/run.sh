@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # The primary's disks are copied one after the other, with a cross-shard commit in between. After a switchover and
-# a switch back, the copies are restored, and the operator keeps the primary's history without any flag.
+# a switch back, the copies are restored, and the operator tries to keep the primary's history.
 # CONTROL=1 leaves out the switchovers.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
+source "$script_directory/../lib/lost_history.sh" || exit 2
 cli_timeout_seconds=90
 
 copy_disks() {
@@ -12,7 +13,6 @@ copy_disks() {
 	run_step run_cli local restart "$@"
 	poll_until 60 run_cli verify || report_setup_error "verify fails after the restart"
 }
-has_lost_history() { run_cli status | grep 'the primary has lost commits'; }
 count_rows() { run_cli scan order/ --timeout 5s >"$directory/rows" && awk '/accepted/ { count++ } END { print count + 0 }' "$directory/rows"; }
 
 # Shard 0 is on the nodes 1, 2 and 3.
@@ -35,13 +35,7 @@ for node in 1 2 3 4 5; do
 	run_step cp -a "$directory/saved-node-$node" "$cluster/data/node-$node"
 done
 run_step run_cli local restart east
-poll_until 60 has_lost_history || report_setup_error "status reports no lost history"
-if ! poll_until 30 run_cli promote --force --site east; then
-	grep --quiet "has merged later ones" "$directory/step.log" || report_failure "promote failed: $(get_last_line)"
-	report_success "promote refuses to keep partial transactions"
-fi
-promotion_result=$(get_last_line)
-poll_until 60 count_rows || report_setup_error "the site serves no scan after promote"
-row_count=$(get_last_line)
-[[ $row_count == 0 || $row_count == 64 ]] || report_failure "$row_count of the 64 rows of one transaction exist after promote --force --site east, which printed: $promotion_result"
-report_success "$row_count of the 64 rows exist"
+replace_primary east west
+poll_until 60 count_rows || report_setup_error "the standby serves no scan after promote"
+[ "$(get_last_line)" = 64 ] || report_failure "$(get_last_line) of the 64 rows of a confirmed transaction exist"
+report_success "the primary refuses its promotion, and the standby has all 64 rows"

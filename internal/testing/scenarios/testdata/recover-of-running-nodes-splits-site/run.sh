@@ -11,13 +11,13 @@ wait_until run_cli put order old
 wait_until is_primary_replicated
 run_step run_cli local wipe 2 3
 sleep 1
-run_step run_cli node recover --lost 2,3 --force
+run_step run_cli node recover --lost 2,3 --force --allow-unreported-loss
 run_step run_cli local restart 2 3
 wait_until is_primary_replicated
 wait_until run_cli status --check
 sleep 1
 # A refusal is correct too.
-run_cli node recover --lost 2,3 --force
+run_cli node recover --lost 2,3 --force --allow-unreported-loss
 ! is_control_run || sleep 2
 set_faults '{"drop_to":[2,3],"drop_from":[2,3]}'
 wait_until send_http_request 2 /v1/keys/order --fail --max-time 2 --request PUT --data new

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# While the link is cut, `node recover` takes the primary back to a cut above the standby's, and exports later commits. The standby is then promoted, and the old primary rejoins.
-# CONTROL=1 keeps the surviving node current, so that the recovery exports nothing.
+# While the link is cut, `node recover` must refuse to export commits, because the standby may yet be promoted at any cut. It is, and the old primary rejoins.
+# CONTROL=1 keeps the surviving node current.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 get_timeline() { run_cli status | awk -v header="$1:" '/^Site/ { site = $2 } site == header && $1 == "Timeline" { print $2 }'; }
@@ -16,11 +16,13 @@ is_control_run || run_step run_cli local kill 3
 for index in $(seq 16); do run_step run_cli put "order/$index" accepted; done
 run_step run_cli local wipe 1 2
 is_control_run || run_step run_cli local restart 3
-wait_until run_cli node recover --lost 1,2 --force
-run_step run_cli local restart 1 2
+run_cli node recover --lost 1,2 --force --allow-unreported-loss >"$directory/step.log" 2>&1
+grep --quiet 'has not reported its cut.*promote --force' "$directory/step.log" || report_failure "node recover does not refuse without the standby: $(get_last_line)"
 run_step run_cli promote --force --site west
 promoted_timeline=$(get_timeline west)
 run_step run_cli local link --heal
+wait_until run_cli node recover --lost 1,2 --force
+run_step run_cli local restart 1 2
 wait_until run_cli rejoin --site east
 run_cli reconcile export >"$directory/entries.jsonl"
 [ -s "$directory/entries.jsonl" ] || report_setup_error "the reconciliation log is empty"

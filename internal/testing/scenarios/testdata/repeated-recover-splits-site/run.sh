@@ -14,8 +14,8 @@ wait_until run_cli put order old
 wait_until is_primary_replicated
 run_step run_cli local wipe 2 3
 sleep 1
-run_step run_cli node recover --lost 2,3 --force
-is_control_run || run_step run_cli node recover --lost 2,3 --force
+run_step run_cli node recover --lost 2,3 --force --allow-unreported-loss
+is_control_run || run_step run_cli node recover --lost 2,3 --force --allow-unreported-loss
 run_step run_cli local restart 2 3
 wait_until is_primary_replicated
 wait_until run_cli status --check

@@ -1,14 +1,14 @@
 #!/usr/bin/env bash
 # A failover loses `put order/1 first`. Its entry is dismissed and purged in both sites. The primary is then restored from a copy of the time
-# before the failover, and the operator keeps its history. The purged value must stay deleted. CONTROL=1 takes the copy after the purge.
+# before the failover, and the operator tries to keep its history. The purged value must stay deleted. CONTROL=1 takes the copy after the purge.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
+source "$script_directory/../lib/lost_history.sh" || exit 2
 copy_west() {
 	run_step run_cli local pause 2
 	run_step cp -a "$cluster/data/node-2" "$directory/copy"
 	run_step run_cli local resume 2
 }
 has_entry() { run_cli reconcile export 2>/dev/null | jq --exit-status --slurp --arg value "$1" 'any(.mutations[0].value == $value)'; }
-has_status_text() { run_cli status | grep -q "$1"; }
 
 run_step run_cli local up --shards 2 --memory 512MiB --primary-nodes 1 --standby-nodes 1
 wait_until run_cli switchover
@@ -40,9 +40,8 @@ run_step run_cli local kill west
 run_step rm -r "$cluster/data/node-2"
 run_step mv "$directory/copy" "$cluster/data/node-2"
 run_step run_cli local restart west
-wait_until has_status_text 'the primary has lost commits'
-wait_until run_cli promote --force --site west
-wait_until has_entry second
+replace_primary west east
+wait_until has_value order/2 second
 poll_until 5 has_entry first || report_success "the purged value stayed deleted"
 run_cli reconcile list --all
 report_failure "the reconciliation log has the purged value of order/1 again"

@@ -8,11 +8,11 @@ run_step run_cli local up --memory 512MiB --shards 2 --primary-nodes 3 --no-stan
 wait_until run_cli put order/1 accepted
 poll_until 60 is_primary_replicated || report_setup_error "some replicas are behind"
 run_step run_cli local wipe 2 3
-run_step run_cli node recover --lost 2,3 --force
+run_step run_cli node recover --lost 2,3 --force --allow-unreported-loss
 run_step run_cli local restart 2 3
 poll_until 60 is_primary_replicated || report_setup_error "some replicas are behind after the first recovery"
 ! is_control_run || sleep 11
 run_step run_cli local wipe 2 3
-check_step "the second node recover fails" run_cli node recover --lost 2,3 --force
+check_step "the second node recover fails" run_cli node recover --lost 2,3 --force --allow-unreported-loss
 poll_until 30 run_cli put order/2 accepted --timeout 5s || report_failure "the site accepts no write after the second recovery"
 report_success "the site has been recovered twice"

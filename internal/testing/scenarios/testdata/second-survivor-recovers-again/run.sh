@@ -20,7 +20,7 @@ sleep 1
 run_step run_cli local wipe 3 4 5
 run_step run_cli local restart 2
 sleep 1
-run_step run_cli node recover --lost 3,4,5 --force
+run_step run_cli node recover --lost 3,4,5 --force --allow-unreported-loss
 run_step run_cli local restart 3 4 5
 wait_until run_cli status --check
 sleep 1

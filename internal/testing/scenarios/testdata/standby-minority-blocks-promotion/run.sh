@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# The primary is gone, and two of the three replicas in the standby lose their disks. CONTROL=1 loses only one.
+# The primary is gone, and two of the three replicas in the standby lose their disks. The survivor cannot prove
+# that it has the confirmed cut, so the promotion must name `site detach`, and work once the primary has checked it. CONTROL=1 loses only one.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 cli_timeout_seconds=45
 
@@ -13,8 +14,14 @@ run_step run_cli local kill east
 run_step run_cli local wipe "${lost_nodes[@]}"
 run_step run_cli local restart "${lost_nodes[@]}"
 
-# The operator permits a recovery from the survivor. The promotion decides the result.
-is_control_run || cli_timeout_seconds=15 run_cli node recover --force
-poll_until 20 run_cli promote --force --site west || report_failure "the standby has a complete replica, and cannot be promoted: $(get_last_line)"
+if ! is_control_run; then
+	cli_timeout_seconds=15 run_cli node recover --force
+	! run_cli promote --force --site west --allow-unreported-loss >"$directory/step.log" 2>&1 || report_failure "the unchecked survivor was promoted"
+	grep --quiet 'site detach' "$directory/step.log" || report_failure "the refusal names no way to the data: $(get_last_line)"
+	run_step run_cli local restart east
+	poll_until 60 run_cli status --check || report_failure "the primary does not repair the standby: $(get_last_line)"
+	run_step run_cli local kill east
+fi
+poll_until 20 run_cli promote --force --site west --allow-unreported-loss || report_failure "the standby cannot be promoted: $(get_last_line)"
 wait_until has_value order/1 accepted
 report_success "the promoted site has the commit"

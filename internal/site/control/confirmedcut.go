@@ -1,0 +1,47 @@
+package control
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// getPrimaryProgress returns nil unless the other site is the primary of this standby's timeline, fenced or not.
+func (n *nodeView) getPrimaryProgress() *wire.SiteProgress {
+	heartbeat := n.link.heartbeat
+	if !isStandby(n.state) || !heartbeat.GetSummary().GetRole().IsPrimary() || heartbeat.Progress.GetTimeline() != n.state.Mode.Timeline {
+		return nil
+	}
+	return heartbeat.Progress
+}
+
+// getPrimaryWatermark returns a timestamp at or above every cut that this standby has confirmed, or zero.
+// A primary that is fenced, or has a shard without a leader or on restored disks, may have lost that cut itself.
+func (n *nodeView) getPrimaryWatermark() kv.Timestamp {
+	progress, heartbeat := n.getPrimaryProgress(), n.link.heartbeat
+	if progress.GetWatermark() == 0 || n.link.getSilence(n.env.Now()) >= timing.LinkTimeout ||
+		heartbeat.Summary.Role != wire.Role_ROLE_PRIMARY || heartbeat.UnreadyGroupCount > 0 {
+		return 0
+	}
+	return kv.Timestamp(max(progress.Watermark, progress.Cut))
+}
+
+// hasRegainedCut reports whether a standby has reached the first watermark of the primary that this process has heard.
+func (a *Agent) hasRegainedCut() bool {
+	if a.recheck.GetTimeline() != a.state.Mode.Timeline {
+		watermark := a.getPrimaryWatermark()
+		if watermark == 0 {
+			return false
+		}
+		a.recheck = &wire.SiteProgress{Timeline: a.state.Mode.Timeline, Watermark: uint64(watermark)}
+	}
+	return a.progress.Watermark >= a.recheck.Watermark
+}
+
+// limitToHold lowers a standby's cut to that of its wire.RecoveryHold, if it has one.
+func limitToHold(state *wire.SiteState, cut kv.Timestamp) kv.Timestamp {
+	if hold := state.RecoveryHold; hold != nil {
+		return min(cut, kv.Timestamp(hold.Cut))
+	}
+	return cut
+}

@@ -1,0 +1,66 @@
+package control
+
+import (
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
+)
+
+// startRecoveryOrder starts or renews the order of request.
+func (a *Agent) startRecoveryOrder(request *pb.ReformGroupsRequest) {
+	// A running node answers surveys itself, and may host voters. If it counted as lost, a partition would let the minority recover their groups.
+	lostNodes := slices.DeleteFunc(slices.Clone(request.LostNodes), func(node uint32) bool { return !a.detector.isSilent(kv.NodeID(node)) })
+	a.env.Logger().Warn("an operator has declared nodes lost", "nodes", request.LostNodes, "silent_nodes", lostNodes)
+	if a.lifecycle.orderExpiry = a.env.Now() + timing.QuorumRecoveryOrderLifetime; request.AllowUnreportedLoss {
+		a.recoveryOverrideExpiry = a.lifecycle.orderExpiry
+	}
+	order := &wire.QuorumRecoveryOrder{LostNodes: lostNodes, IsNew: a.recordRecoveryRequest(request.RequestId)}
+	if request.PrecedesRemoval && isStandby(a.state) && a.state.Allows(version.V4) {
+		a.host.Receive(a.config.Self, order)
+	} else {
+		a.env.Send(a.config.Self, order)
+	}
+	if a.lifecycle.group == nil && len(placement.Subtract(a.state.Control.Nodes, request.LostNodes)) == 0 && a.getControlLeader() == 0 {
+		a.lifecycle.createGroup()
+	}
+}
+
+func (d *detector) isSilent(node kv.NodeID) bool {
+	p := d.findPeer(node)
+	return node != d.self && (p == nil || p.last == nil || d.isDead(node))
+}
+
+// hasSilentMajority reports whether nodes that may only be cut off from this one could form a majority of some group.
+func (d *detector) hasSilentMajority() bool {
+	return slices.ContainsFunc(d.groups, func(group *wire.Placement) bool { return isMajority(group, d.isSilent) })
+}
+
+// describeRecoveryOrder returns failover.Observation.RecoveryOrder.
+func (n *nodeView) describeRecoveryOrder() failover.RecoveryOrder {
+	return failover.RecoveryOrder{
+		HasSilentMajority:    n.state.Fence.FollowsRecovery() && n.detector.hasSilentMajority(),
+		AllowsUnreportedLoss: n.env.Now() < n.recoveryOverrideExpiry,
+	}
+}
+
+// checkPrimaryRecovery refuses an order that would re-form groups of a primary which could not serve afterwards.
+func (a *Agent) checkPrimaryRecovery(request *pb.ReformGroupsRequest, plan *pb.ReformGroupsResponse) error {
+	order := failover.RecoveryOrder{
+		HasSilentMajority: a.detector.hasSilentMajority(), AllowsUnreportedLoss: request.AllowUnreportedLoss,
+	}
+	var remote *wire.SiteSummary
+	if a.link.getSilence(a.env.Now()) < timing.LinkTimeout {
+		remote = a.link.heartbeat.Summary
+	}
+	mayRecoverShards := len(plan.MinorityShards) > 0 || len(request.LostNodes) == 0
+	if !a.state.Mode.Role.IsPrimary() || !mayRecoverShards && !plan.ControlGroup {
+		return nil
+	}
+	return failover.CheckRecoveryOrder(a.state, remote, order, mayRecoverShards)
+}

@@ -1,0 +1,54 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// requirePromotable refuses a site whose data may lack a part of the confirmed cut.
+func (t *transition) requirePromotable() error {
+	if err := t.requireShardLeaders(); err != nil {
+		return TransientError{err}
+	}
+	if len(t.state.DestroyedShards) > 0 {
+		return fmt.Errorf("site %q is rejoining without %d destroyed shards", t.state.Site, len(t.state.DestroyedShards))
+	}
+	if t.getRole().IsPrimary() {
+		if t.requireLink() == nil && t.state.Remote.Role == wire.Role_ROLE_PRIMARY {
+			return errors.New("the other site is a working primary: run `plimsoll rejoin`, then `plimsoll switchover`")
+		}
+		return t.requireCompleteCut()
+	}
+	if t.Cut == 0 || !t.Shards.HasCut(t.Cut) && !t.IsInstallingRefills && t.state.Remote.GetLimitState() == wire.LimitState_LIMIT_FIRST_COPY {
+		return fmt.Errorf("site %q has no complete cut: it is still taking its first copy; %d of %d shards are fetching rows, and shard %d is at timestamp %v",
+			t.state.Site, t.Shards.FetchingCount, len(t.state.Shards), t.Shards.SlowestShard, t.Shards.ResolvedTimestamp)
+	}
+	if t.IsInstallingRefills {
+		return TransientError{fmt.Errorf("site %q is installing row diffs that give it a later cut, which does not need the primary: repeat the command", t.state.Site)}
+	}
+	return t.requireCompleteCut()
+}
+
+func (t *transition) requireCompleteCut() error {
+	var cause string
+	switch required := t.getRequiredCut(); {
+	case hasLostHistoryFence(t.state):
+		return fmt.Errorf("site %q cannot be promoted: %s", t.state.Site, DescribeFence(t.state))
+	case t.state.Fence.GetHasRecoveredShards():
+		// findRecoveryFork decides.
+		return nil
+	case t.Shards.RestoredCount > 0:
+		cause = fmt.Sprintf("%d of its %d shards are on copied or restored disks and may lack confirmed commits", t.Shards.RestoredCount, len(t.state.Shards))
+	case t.getRole().IsPrimary():
+		return nil
+	case !t.Shards.HasCut(required):
+		cause = fmt.Sprintf("shard %d is at timestamp %v and must reach %v", t.Shards.SlowestShard, t.Shards.ResolvedTimestamp, max(required, t.Shards.Floor))
+	case t.state.HasRecoveredControlGroup:
+		cause = "it has lost most of its control group, and may have confirmed commits that the survivors lack"
+	default:
+		return nil
+	}
+	return fmt.Errorf("site %q has no complete cut: %s, which needs the other site. If that is lost, %s", t.state.Site, cause, DetachAdvice)
+}

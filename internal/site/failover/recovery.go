@@ -1,0 +1,118 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// The nodes that `node recover` gives up may only be cut off, and still serve as a majority. So the re-formed groups of a
+// primary serve only on a new timeline, whose claim ends the leases of those nodes, and take writes once these have expired.
+
+// RecoveryOrder describes a `node recover` as one node sees it.
+type RecoveryOrder struct {
+	// HasSilentMajority means that most nodes of some group are silent.
+	HasSilentMajority    bool
+	AllowsUnreportedLoss bool
+}
+
+// CheckRecoveryOrder returns the refusal of a primary's recovery that is certain before any group has been re-formed.
+// remote is the summary of the other site, or nil if that is silent.
+func CheckRecoveryOrder(state *wire.SiteState, remote *wire.SiteSummary, order RecoveryOrder, mayRecoverShards bool) error {
+	isCutUnknown := state.HasOtherSite() && remote == nil && mayRecoverShards
+	switch {
+	case state.Fence.GetCause() == wire.Fence_SUPERSEDED || remote.GetRole() == wire.Role_ROLE_PRIMARY:
+		// The site needs its groups to rejoin.
+		return nil
+	case state.HasOtherSite() && !state.Allows(version.V4):
+		return errors.New(DescribeRecoveryRefusal("the standby reports its cut only from deployment version 4", true))
+	case isCutUnknown && state.StandbyCutBound == 0 && state.GetRemoteHold() == nil:
+		return errors.New(DescribeRecoveryRefusal(errStandbySilent.Error(), true))
+	case !order.AllowsUnreportedLoss && (order.HasSilentMajority && !canRevokeLeases(state, remote != nil) || isCutUnknown):
+		return newRecoveryOverrideError(state)
+	default:
+		return nil
+	}
+}
+
+// canRevokeLeases reports whether a second majority needs leases, and the other site, if any, can stop granting them.
+func canRevokeLeases(state *wire.SiteState, hasLink bool) bool {
+	return state.UsesReadLease() && !state.GetArbiterRecord().IsLeaseWaived() && (hasLink || !state.HasOtherSite())
+}
+
+func newRecoveryOverrideError(state *wire.SiteState) error {
+	return OverrideError{error: fmt.Errorf("site %q cannot rule out that its silent nodes still serve, which takes a lease that every arbiter can revoke. "+
+		"If whoever does not answer is stopped, and has neither been promoted nor continued alone since the last contact, pass --allow-unreported-loss", state.Site)}
+}
+
+// fenceForRecovery stops a primary with recovered groups. Without another cause for a fence, it starts the promotion that ends it.
+func (t *transition) fenceForRecovery() {
+	fence := t.state.Fence
+	hasNewShards := t.Shards.Recovered.Count > 0 && !fence.GetHasRecoveredShards()
+	if !t.getRole().IsPrimary() || !hasNewShards && !t.state.HasRecoveredControlGroup {
+		return
+	}
+	cause := fence.GetCause()
+	isOnlyCause := (fence == nil || cause == wire.Fence_SWITCHOVER) && t.state.Remote.GetPromotionId() == 0 || isRecoveryFence(t.state)
+	if cause != wire.Fence_SUPERSEDED && cause != wire.Fence_SIBLING {
+		t.supersede(wire.Fence_LOST_HISTORY)
+	}
+	state := t.edit()
+	state.Fence.HasRecoveredShards = state.Fence.HasRecoveredShards || hasNewShards
+	if state.Fence.IsRecovery, state.HasRecoveredControlGroup = isOnlyCause, false; isOnlyCause {
+		procedure := state.SiteProcedure
+		if !t.isRunning(pb.ProcedureKind_PROMOTE) || procedure.Timeline != 0 {
+			procedure = t.beginProcedure(pb.ProcedureKind_PROMOTE, "all shards continue from the last cut that has survived `node recover`")
+		}
+		procedure.AllowsUnreportedLoss = procedure.AllowsUnreportedLoss || t.RecoveryOrder.AllowsUnreportedLoss
+	}
+}
+
+// cancelReplacedRecovery keeps the promotion that fenceForRecovery has started from deposing the other site.
+func (t *transition) cancelReplacedRecovery() {
+	isOtherSitePrimary := t.getRecord() != nil && t.getRecord().PrimarySite != t.state.Site
+	if !t.state.Fence.GetIsRecovery() || isRecoveryFence(t.state) && !isOtherSitePrimary {
+		return
+	}
+	if t.edit().Fence.IsRecovery = false; t.isRunning(pb.ProcedureKind_PROMOTE) {
+		t.finishProcedure(pb.Procedure_FAILED, "the other site is the primary, or is becoming it: run `plimsoll rejoin`")
+	}
+}
+
+// AwaitsRecoveryCut reports whether only a promotion of the site itself remains of `node recover`.
+func AwaitsRecoveryCut(state *wire.SiteState, shards Shards) bool {
+	isRecovered := shards.Recovered.Count > 0 || state.HasRecoveredControlGroup
+	return state.Mode.Role == wire.Role_ROLE_PRIMARY && isRecovered || isRecoveryFence(state)
+}
+
+func isRecoveryFence(state *wire.SiteState) bool {
+	return state.Fence.GetIsRecovery() && state.Fence.Cause == wire.Fence_LOST_HISTORY && state.Remote.GetPromotionId() == 0
+}
+
+// mayHaveSecondMajority reports whether nodes that a recovery has given up may be serving.
+func (t *transition) mayHaveSecondMajority() bool {
+	return t.RecoveryOrder.HasSilentMajority && t.state.Fence.FollowsRecovery()
+}
+
+// requireRevocableLeases needs every arbiter, because a second majority could get its leases from any one of them.
+func (t *transition) requireRevocableLeases(allowsUnreportedLoss bool) error {
+	hasWitnessVote := !t.getRecord().HasEnrolledWitness() || t.isWitnessVoting()
+	if allowsUnreportedLoss || !t.mayHaveSecondMajority() || hasWitnessVote && canRevokeLeases(t.state, t.requireLink() == nil) {
+		return nil
+	}
+	return newRecoveryOverrideError(t.state)
+}
+
+// computeOwnLeaseWait returns how long a second majority may hold a lease after the recovery's claim has been decided.
+func (t *transition) computeOwnLeaseWait() time.Duration {
+	replaced := t.getReplacedRecord()
+	if !t.mayHaveSecondMajority() || !t.state.UsesReadLease() || replaced.IsLeaseWaived() {
+		return 0
+	}
+	return timing.ComputeMaxLeaseWait(t.findLeaseDuration(t.state.LagLimit, replaced))
+}
