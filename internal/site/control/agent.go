@@ -220,6 +220,7 @@ func (a *Agent) Tick() {
 	}
 	a.publishLiveness()
 	a.host.Tick()
+	a.maybeRefuseForStartWait()
 	a.calls.retryCalls(a.getControlLeader())
 	a.maybeConfirmState()
 	a.maybeProbeWitness()

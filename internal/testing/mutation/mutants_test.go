@@ -13,6 +13,41 @@ type mutant struct {
 
 var mutants = []mutant{
 	{
+		name: "P10 a node runs before its observers have answered", test: "TestUnvouchedNodesWaitForOverride",
+		original:    `a.gate.IsOpen() { a.Actor.Tick()`,
+		replacement: `true { a.Actor.Tick()`,
+	},
+	{
+		name: "P10 a node ignores an observer's later stamp", test: "TestRevertedDiskLosesNoCommit",
+		original:    `if isKnown { reply.Stamp = t.stamps.Entries[index].Stamp }`,
+		replacement: `if isKnown { reply.Stamp = &wire.DiskStamp{} }`,
+	},
+	{
+		name: "P10 starting nodes vouch for each other", test: "TestQuorumOfRestart",
+		original:    `case reply.IsRunning || isExternal:`,
+		replacement: `case true:`,
+	},
+	{
+		name: "P10 writes before the verdict count", test: "TestSecondRestartHidesNoRevert",
+		original:    `record.UnvouchedPosition == 0 && !g.IsUnstamped() {`,
+		replacement: `!g.IsUnstamped() {`,
+	},
+	{
+		name: "P10 a start is registered without a sync", test: "TestNodeRunsOnlyOnceItsStartIsDurableOnObservers",
+		original:    `return reply, request.Step == wire.ObserverRequest_REGISTER`,
+		replacement: `return reply, false`,
+	},
+	{
+		name: "P10 a membership change replaces observers", test: "TestRevertPastGrowthIsNoticedByEarlierObservers",
+		original:    `selectObservers(g.config.Self, state, previous)`,
+		replacement: `selectObservers(g.config.Self, state, nil)`,
+	},
+	{
+		name: "P4 a given-up node trusts its disk after an approval", test: "TestLostNodesWithoutAnyWitnessServeNoStaleRead",
+		original:    `len(marks) > 0 {`,
+		replacement: `len(marks) < 0 {`,
+	},
+	{
 		name: "P8 apply --all repeats a client's Add", test: "TestRepeatedEntryNeedsItsID",
 		original:    `requiresUnaffected(request) && reviewErr == nil`,
 		replacement: `false`,
