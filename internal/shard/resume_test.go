@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diffpb"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // checkpointDelay lets the checkpoints of a primary with a lifted limit pass its standby.
@@ -48,12 +50,30 @@ func (c *testCluster) watchRefills() (hasUsedKeyLists func() bool) {
 	return func() bool { return isUsed }
 }
 
-func TestResumedPrimaryFindsItsDigestInTheArchive(t *testing.T) {
-	t.Parallel()
-	c, _ := newResumedCluster(t, func(c *testCluster) { c.commitIntoTables("early", "late") })
+// checkResumedPrimaryAfterRestart requires the loss to be reported, or else the sites to become equal.
+func checkResumedPrimaryAfterRestart(t *testing.T, hasArchive bool) error {
+	c, _ := newResumedCluster(t, func(c *testCluster) {
+		c.setArchiveDiscarded(!hasArchive)
+		c.commitIntoTables("early", "late")
+	})
 	c.setIsolated(c.getNode(4), false)
 	c.advance(5 * time.Second)
-	require.Equal(t, wire.HistoryCheck_HISTORY_LOST, c.waitForLeader(c.primary).report.HistoryCheck)
+	if verdict := c.waitForLeader(c.primary).report.HistoryCheck; verdict != wire.HistoryCheck_HISTORY_LOST {
+		c.isCutFrozen = false
+		c.requireEqualReplicas(3, 1, 4)
+		return fmt.Errorf("the verdict is %v, and a refill has removed the standby's commit", verdict)
+	}
+	return nil
+}
+
+func TestResumedPrimaryFindsItsDigestInTheArchive(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkResumedPrimaryAfterRestart(t, true))
+}
+
+func TestResumedPrimaryWithoutArchiveDetectsLostHistory(t *testing.T) {
+	t.Parallel()
+	knownissue.RequireFailure(t, `a refill has removed the standby's commit$`, checkResumedPrimaryAfterRestart(t, false))
 }
 
 func TestResumedPrimaryWithTablesPastTheForkRejoinsWithEqualRows(t *testing.T) {

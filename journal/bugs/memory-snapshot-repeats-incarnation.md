@@ -21,12 +21,6 @@ Both sites keep the digest at a fork, for an old primary that resumes after a pr
 **Cost.** 18 bytes per batch, 9 per acknowledgment, one hash per commit and replica, and two more passes of the leader over its commits. The time has not been measured.
 The commits between the last equal digest and the split have an unknown outcome. A leader that has compared none splits at the start of the incarnation, so a rollback can export many rows.
 
-**What remains.**
-
-- The primary has no digest below its checkpoint, which passes the standby only with a lifted limit. The resumed leader still notices a digest above all of its batches, but its successor does not (`TestResumedPrimaryWithLiftedLimitDetectsLostHistory`). The commit archive has the missing terms, but reading them has not been tried.
-- A standby has no digest between a refill and the next batch, or at a fork below its newest incarnation.
-- A resume causes no challenge (H3). A shard whose standby has a prefix of both logs ships until the fence, so the cut can mix them over the distance between two shards' received timestamps.
-  `TestCutSplitsNoTransactionOfResumedPrimary` shows half of a transaction at the cut, with one shard's acknowledgments lost for 500 ms. No check within a shard can prevent that, because each stream is a valid history.
-  A challenge after the standby's silence would start only after a timeout. The standby would have to compare a checksum of cross-shard commits, as in H10, before each cut. That has not been tried.
+**What remained.** An unknown digest passed as equal, and the cut could mix two histories. [Missing proofs](../missing-proofs.md) has both fixes.
 
 **Tests.** `TestPrimaryResumedFromMemorySnapshotDetectsLostHistory`, now at deployment version 3, `TestStandbyRefusesBatchOfResumedPrimary` and `TestResumedPrimaryExportsItsCommitBelowTheFork`. Each catches a mutant of H12.

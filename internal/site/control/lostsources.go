@@ -49,7 +49,7 @@ func (m *shardMonitor) countUnreportedStandbyShards() uint32 {
 		if !remote.GetRole().IsStandby() || m.state.GetTombstoneState() != wire.Timeline_RECORDING {
 			return 0
 		}
-	} else if details != nil && (details.Timeline == timeline || details.Timeline == 0) {
+	} else if details != nil && details.Timeline == timeline {
 		return details.UnreportedShardCount
 	}
 	return uint32(len(m.table))

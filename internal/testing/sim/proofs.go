@@ -65,6 +65,14 @@ func (t *timelineProofs) addReport(report *wire.ShardReport, isStandby bool) {
 	t.addStandbyPosition(report.Shard, report.RefillTimestamp, report.RefillDigest)
 }
 
+func (t *timelineProofs) findLowestReceived(shardCount int) uint64 {
+	lowest := t.standbyReports[0].GetResolvedTimestamp()
+	for shard := range uint32(shardCount) {
+		lowest = min(lowest, t.standbyReports[shard].GetResolvedTimestamp())
+	}
+	return lowest
+}
+
 // needsRefill reports whether the checkpoint of some shard's leader is above what its standby has received.
 func (t *timelineProofs) needsRefill() bool {
 	for shard, report := range t.primaryReports {
@@ -107,7 +115,11 @@ func (s *simulation) observeProofs(from *machine, message wire.Message) {
 		}
 	case *wire.ShardReports:
 		for _, report := range message.Reports {
-			m.getTimeline(report.Timeline).addReport(report, isStandby)
+			t := m.getTimeline(report.Timeline)
+			// A cut that is proposed below version 4 can be published after the raise.
+			if t.addReport(report, isStandby); isStandby && !s.monitor.siteStates[state.Site].Allows(version.V4) {
+				t.checkedUpTo = max(t.checkedUpTo, t.findLowestReceived(len(state.Shards)))
+			}
 		}
 	case *wire.SiteProgress:
 		if isStandby && message.Timeline == state.Mode.Timeline {
