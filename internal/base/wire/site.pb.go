@@ -486,8 +486,10 @@ type Timeline struct {
 	Continuations []*Continuation `protobuf:"bytes,400,rep,name=continuations,proto3" json:"continuations,omitempty"`
 	// On the first timeline of a detached site: the timestamps up to this one were issued by the deployment that it has left.
 	InheritedUpTo uint64 `protobuf:"varint,401,opt,name=inherited_up_to,json=inheritedUpTo,proto3" json:"inherited_up_to,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The parent's drained primary began it above its last commit. The standby's cut may have passed the fork by empty batches.
+	KeepsAllCommits bool `protobuf:"varint,301,opt,name=keeps_all_commits,json=keepsAllCommits,proto3" json:"keeps_all_commits,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Timeline) Reset() {
@@ -581,6 +583,13 @@ func (x *Timeline) GetInheritedUpTo() uint64 {
 		return x.InheritedUpTo
 	}
 	return 0
+}
+
+func (x *Timeline) GetKeepsAllCommits() bool {
+	if x != nil {
+		return x.KeepsAllCommits
+	}
+	return false
 }
 
 // Continuation is a timeline that a primary starts without a fork, where it may have lost commits unnoticed. Clients see
@@ -3449,7 +3458,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x10exports_prepares\x18\x05 \x01(\bR\x0fexportsPrepares\x12\x1f\n" +
 	"\vis_diverged\x18d \x01(\bR\n" +
 	"isDiverged\x12<\n" +
-	"\x1akeeps_partial_transactions\x18e \x01(\bR\x18keepsPartialTransactions\"\xc6\x03\n" +
+	"\x1akeeps_partial_transactions\x18e \x01(\bR\x18keepsPartialTransactions\"\xf3\x03\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x12\x1a\n" +
@@ -3462,7 +3471,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\vis_rollback\x18e \x01(\bR\n" +
 	"isRollback\x12B\n" +
 	"\rcontinuations\x18\x90\x03 \x03(\v2\x1b.plimsoll.wire.ContinuationR\rcontinuations\x12'\n" +
-	"\x0finherited_up_to\x18\x91\x03 \x01(\x04R\rinheritedUpTo\"7\n" +
+	"\x0finherited_up_to\x18\x91\x03 \x01(\x04R\rinheritedUpTo\x12+\n" +
+	"\x11keeps_all_commits\x18\xad\x02 \x01(\bR\x0fkeepsAllCommits\"7\n" +
 	"\x0eTombstoneState\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bOBSOLETE\x10\x01\x12\r\n" +

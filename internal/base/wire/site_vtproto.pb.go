@@ -58,6 +58,7 @@ func (m *Timeline) CloneVT() *Timeline {
 	r.StartWallTime = m.StartWallTime
 	r.IsRollback = m.IsRollback
 	r.InheritedUpTo = m.InheritedUpTo
+	r.KeepsAllCommits = m.KeepsAllCommits
 	if rhs := m.Continuations; rhs != nil {
 		tmpContainer := make([]*Continuation, len(rhs))
 		for k, v := range rhs {
@@ -1029,6 +1030,18 @@ func (m *Timeline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if m.KeepsAllCommits {
+		i--
+		if m.KeepsAllCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.IsRollback {
 		i--
@@ -4082,6 +4095,9 @@ func (m *Timeline) SizeVT() (n int) {
 	if m.IsRollback {
 		n += 3
 	}
+	if m.KeepsAllCommits {
+		n += 3
+	}
 	if len(m.Continuations) > 0 {
 		for _, e := range m.Continuations {
 			l = e.SizeVT()
@@ -5513,6 +5529,26 @@ func (m *Timeline) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRollback = bool(v != 0)
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsAllCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsAllCommits = bool(v != 0)
 		case 400:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Continuations", wireType)
@@ -13267,6 +13303,26 @@ func (m *Timeline) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRollback = bool(v != 0)
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsAllCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsAllCommits = bool(v != 0)
 		case 400:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Continuations", wireType)

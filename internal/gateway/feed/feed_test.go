@@ -114,6 +114,8 @@ func TestTokenMustBelongToSitesHistory(t *testing.T) {
 	f.requireNext(f.open(newResumeRequest(promoted, 2*testIncarnation, 60)), 100, 0)
 	f.requireNext(f.open(newResumeRequest(promoted, 2*testIncarnation, 61)), 0, pb.Error_HISTORY_DIVERGED)
 	f.requireNext(f.open(newResumeRequest(testTimeline, 1, 70)), 0, pb.Error_HISTORY_DIVERGED)
+	f.site.Timelines[2].KeepsAllCommits = true
+	f.requireNext(f.open(newResumeRequest(promoted, 2*testIncarnation, 61)), 100, 0)
 }
 
 func TestOnlyAdvancingPrimaryRefusesUnknownPosition(t *testing.T) {

@@ -57,7 +57,7 @@ func (s start) followForks(descendants []*wire.Timeline) (start, *pb.Error) {
 		if s.Timestamp <= fork {
 			continue
 		}
-		if !timeline.Lossless || s.isPartial() {
+		if mayHaveLostCommits := !timeline.Lossless && !timeline.KeepsAllCommits; mayHaveLostCommits || s.isPartial() {
 			fork = wire.FindLowestFork(descendants[index:])
 			failure := newError(pb.Error_HISTORY_DIVERGED, "position %v of timeline %016x is above the fork at %v: a forced promotion has lost the transactions between the two",
 				s.Timestamp, s.Timeline, fork)
@@ -68,7 +68,7 @@ func (s start) followForks(descendants []*wire.Timeline) (start, *pb.Error) {
 			s.Timestamp, s.ID, s.forkLoss = fork, kv.MaxTxnID, failure
 			return s, nil
 		}
-		// The old timeline has no commit above the fork of a switchover. The proof must hold
+		// The old timeline has no commit above this fork. The proof must hold
 		// at the fork, because the token may be from before a rollback of the disks.
 		s.Timestamp = fork
 	}

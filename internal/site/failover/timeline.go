@@ -68,6 +68,7 @@ func (t *transition) startTimeline(isLossless bool) {
 	fork := t.Shards.ResolvedTimestamp
 	timeline := &wire.Timeline{Id: max(t.Random(), 1), ForkTimestamp: uint64(fork), Lossless: isLossless, FollowsLostHistory: HasPrimaryLostHistory(t.state)}
 	timeline.StartWallTime, timeline.IsRollback = t.WallTime.UnixNano(), t.state.Fence.FollowsRecovery()
+	timeline.KeepsAllCommits = t.state.Fence.GetDrained() && !timeline.IsRollback && !timeline.FollowsLostHistory
 	t.waiveRestoreChecks()
 	if !isLossless {
 		timeline.Tombstones = wire.Timeline_RECORDING

@@ -7,7 +7,7 @@ func (s *simulation) checkConfirmedCut(ancestor *timeline) {
 		return
 	}
 	for _, t := range s.monitor.timelineOrder {
-		if limit, fork := t.getSharedLimit(ancestor); fork != nil && limit < ancestor.cut {
+		if limit, fork := t.getSharedLimit(ancestor); fork != nil && !fork.KeepsAllCommits && limit < ancestor.cut {
 			s.fail("fork below the confirmed cut", "timeline %x forks at %v, and the standby of timeline %x has the cut %v", fork.Id, limit, ancestor.getID(), ancestor.cut)
 		}
 	}

@@ -98,7 +98,8 @@ func (c *feedConsumer) checkAgainstHistory(final finalState, last kv.Timestamp) 
 		isOriginal := loss.isAmbiguous(line) && loss.isOriginal(d)
 		// An operator who keeps the primary's history gives up what only the standby has.
 		isGivenUp := isOriginal && loss.survivor == east && !loss.isStandbyPrefix
-		if laterFork == nil && d.position.Timestamp > limit && !fork.GetLossless() && !d.wasLimitLifted && !s.wasUnprotectedSince(line) && !isGivenUp {
+		if laterFork == nil && d.position.Timestamp > limit && !fork.GetLossless() && !fork.GetKeepsAllCommits() &&
+			!d.wasLimitLifted && !s.wasUnprotectedSince(line) && !isGivenUp {
 			s.fail("F2 retraction", "a feed reached %+v, above the fork at %v", d.position, limit)
 		}
 		commits := keptCommits
@@ -144,7 +145,7 @@ func (s *simulation) checkRefusal(r refusal) {
 	}
 	limit, fork := r.timeline.getSharedLimit(line)
 	reverseLimit, _ := line.getSharedLimit(r.timeline)
-	if isSibling := limit == 0 && fork == nil && reverseLimit == 0; !isSibling && (fork == nil || fork.Lossless || r.position.Timestamp <= limit) {
+	if isSibling := limit == 0 && fork == nil && reverseLimit == 0; !isSibling && (fork == nil || fork.Lossless || fork.KeepsAllCommits || r.position.Timestamp <= limit) {
 		s.fail("F3 token", "the token %+v was refused on timeline %x, although it is above no fork", r.position, r.timeline.getID())
 	}
 }
