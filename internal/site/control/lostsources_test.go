@@ -37,8 +37,7 @@ func TestLogIsIncompleteUntilEveryShardOfBothSitesHasReported(t *testing.T) {
 		{&wire.CrossSiteDetails{Timeline: timeline + 1}, shardCount},
 		{&wire.CrossSiteDetails{Timeline: timeline, UnreportedShardCount: 1}, 1},
 		{&wire.CrossSiteDetails{Timeline: timeline}, 0},
-		// An earlier release sets neither field.
-		{&wire.CrossSiteDetails{}, 0},
+		{&wire.CrossSiteDetails{}, shardCount},
 	} {
 		s.route(100, leader.id, &wire.CrossSiteHeartbeat{
 			Site: "remote", Summary: &wire.SiteSummary{Version: 5, Role: wire.Role_ROLE_STANDBY, Timelines: s.initial.Timelines},
