@@ -23,7 +23,6 @@ func (a adminService) getReconciliationLog() reconcile.Log {
 		Call: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 			return a.server.frontend.callGateway(ctx, request, true)
 		},
-		Gate: a.server.directory.gate,
 		GetTimelines: func(ctx context.Context) ([]*wire.Timeline, error) {
 			return queryAgent(ctx, a.server, func(agent *control.Agent) []*wire.Timeline { return agent.GetState().GetTimelines() })
 		},

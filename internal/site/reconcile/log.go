@@ -8,7 +8,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -29,8 +28,6 @@ type Log struct {
 	MayLackDismissals bool
 	// UnmergedReason says why the log may lack lost commits that this site or its standby holds, or is empty.
 	UnmergedReason string
-	// Gate has the deployment version.
-	Gate *version.Gate
 	// Scheduler, unless it is nil, replaces goroutines and the real clock.
 	Scheduler Scheduler
 

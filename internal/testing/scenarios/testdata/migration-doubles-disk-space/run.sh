@@ -5,12 +5,14 @@ source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 previous_binary=$directory/plimsoll-previous
 build_release 4d6bfe6 "$previous_binary"
+import_binary=$directory/plimsoll-cf0baf1d
+build_release cf0baf1d "$import_binary"
 get_table_megabytes() { du -sm "$cluster/data/node-1/base" 2>/dev/null | cut -f 1; }
 has_checkpointed() { [ "$(get_table_megabytes)" -ge 280 ]; }
 
 binary=$previous_binary run_step run_cli local up --shards "${SHARD_COUNT:-64}" --memory 512MiB --primary-nodes 1 --no-standby
 head -c 300000000 /dev/urandom | base64 -w 4000 | awk '{ printf "{\"key\":\"row/%07d\",\"value_base64\":\"%s\"}\n", NR, $0 }' >"$directory/rows.jsonl"
-cli_timeout_seconds=120 run_step run_cli import "$directory/rows.jsonl"
+binary=$import_binary cli_timeout_seconds=120 run_step run_cli import "$directory/rows.jsonl"
 poll_until 90 has_checkpointed || report_setup_error "the rows did not reach the tables"
 initial_megabytes=$(get_table_megabytes) peak_megabytes=0
 is_control_run || run_step run_cli local restart 1
