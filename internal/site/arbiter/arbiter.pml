@@ -93,9 +93,9 @@ bool has_offered, is_handover_accepted, has_overridden_since_contact[2];
 #define IS_WITNESS_ANSWERING (is_witness_running && SESSION(own) + SESSION(proposal[self]) != 0)
 #endif
 #define SKIPPED_GENERATIONS (proposal[self] != 0 -> RECORD(0, 1, 0, 0, 0, 0, 0) : 0)
-/* What --allow-unreported-loss states. A witness that is not enrolled may answer. */
+/* What --allow-unreported-loss states. A witness that cannot vote may answer. */
 #define IS_OVERRIDE_TRUE (!is_running[other] && !has_overridden_since_contact[other] && \
-	!(is_witness_running && (IS_ENROLLED || SESSION(own) == witness_session)) && \
+	!(is_witness_running && (IS_ENROLLED || SESSION(own) == witness_session) && !(proposal[self] != 0 && CHANGES_WITNESS(proposal[self], own))) && \
 	(record[other] <= own || PRIMARY(record[other]) == self) && (witness_record <= own || PRIMARY(witness_record) == self) && \
 	(sent_witness_record <= own || PRIMARY(sent_witness_record) == self))
 

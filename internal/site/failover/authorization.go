@@ -41,6 +41,8 @@ func (t *transition) describeMissingVotes() string {
 		return siteSilence
 	case t.Arbiters.Witness == nil:
 		return "neither the other site nor the witness answers"
+	case t.isChangingWitness() && !t.getProposal().HasEnrolledWitness():
+		return siteSilence + ", and may have accepted the removal of the witness"
 	case !t.isWitnessVoting():
 		return siteSilence + ", and the witness has restarted, so it votes only after both sites have enrolled it again"
 	default:
@@ -49,7 +51,12 @@ func (t *transition) describeMissingVotes() string {
 }
 
 func (t *transition) isWitnessVoting() bool {
-	return t.Arbiters.Witness != nil && t.Arbiters.Witness.Session == t.getRecord().GetWitnessSession()
+	return t.Arbiters.Witness != nil && t.Arbiters.Witness.Session == t.getRecord().GetWitnessSession() && !t.isChangingWitness()
+}
+
+// isChangingWitness reports whether the site's proposal is one on which only the other site votes.
+func (t *transition) isChangingWitness() bool {
+	return t.getProposal() != nil && t.getProposal().WitnessSession != t.getRecord().GetWitnessSession()
 }
 
 // enrollWitnessAlone is the whole effect of the override while a restarted witness answers. The other

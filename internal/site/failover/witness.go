@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -50,8 +51,9 @@ func (t *transition) changeWitness(address *pb.WitnessAddress, isDryRun bool) er
 		return TransientError{errors.New(wire.AwaitingStandbyReason)}
 	case !t.state.Allows(version.V4):
 		return errors.New("a witness needs deployment version 4: run `plimsoll upgrade finalize`")
-	case t.getRecord() != nil && !t.isPrimaryAlone() && t.requireLink() != nil:
-		return TransientError{fmt.Errorf("%w, and a change of the witness needs both sites", t.requireLink())}
+	case t.getRecord() != nil && !t.isPrimaryAlone() && t.LinkSilence >= timing.PrimarySilenceTimeout:
+		// The witness grants no lease while its removal is pending, so an unanswered proposal would stop this site.
+		return TransientError{errors.New("the other site does not answer, and a change of the witness needs both sites")}
 	case t.getRecord() == nil || isDryRun:
 		t.edit().Witness = address.CloneVT()
 		return nil

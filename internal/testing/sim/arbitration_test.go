@@ -385,3 +385,18 @@ func TestOverrideReplacesNoPrimaryThatIsHeard(t *testing.T) {
 		s.waitForCondition(p, "the takeover", func() bool { return s.monitor.siteStates[west].Mode.Role == wire.Role_ROLE_PRIMARY })
 	})
 }
+
+func TestOverrideEndsUnansweredRemovalOfWitness(t *testing.T) {
+	runArbiterScript(t, true, func(s *simulation, p *process) {
+		s.dropMessages(func(from, to *machine, message wire.Message) bool {
+			return isBetweenSites(from, to, message) && s.monitor.siteStates[east].Arbitration.Proposal != nil
+		})
+		s.startProcedure(east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REMOVE_WITNESS})
+		s.waitForCondition(p, "the proposal", func() bool { return s.monitor.siteStates[east].Arbitration.Proposal != nil })
+		s.stopWholeSite(west)
+		p.sleep(2 * timing.ProcedureReadinessTimeout)
+		s.requireOverrideRefusal(p, east, newSuspension())
+		s.requireDecision(p, east, addOverride(newSuspension()))
+		s.requireService(p, east)
+	})
+}
