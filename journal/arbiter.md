@@ -50,7 +50,7 @@ Grants are not numbered to detect a primary that resumes from memory. Reordered 
 
 The simulator found one more: feeds took a lease as proof that no other primary exists, which a self-granted one is not.
 
-With two successive decisions, one restart of the witness and any number of restarts of the sites, the complete search takes about 13 million states and 90 s.
+With two successive decisions, one restart of the witness and any number of restarts of the sites, the complete search takes about 15 million states and 90 s.
 It finds a violation in each of 14 broken variants.
 
 The model has no clocks, treats a site as one process, and reverts no site's disks. The simulator and the checks of started nodes cover those.
