@@ -24,8 +24,6 @@ type localShard struct {
 	jobs      jobTracker
 	flushTask flushTask
 	isClosed  bool
-	// divergedTimeline is the last on which this replica has led and found that the standby has commits that it lacks.
-	divergedTimeline uint64
 	// damagedExportCount exports have ended at a damaged segment of this base.
 	damagedExportCount int
 	// votes is reset by each new leader.

@@ -115,7 +115,7 @@ func (r *replica) buildReport() *wire.ShardReport {
 		}
 	}
 	if r.primary != nil {
-		report.CommonHistory, report.ChallengeRequest = r.primary.shipper.commonHistory, r.votes.challengeRequest
+		report.ChallengeRequest = r.votes.challengeRequest
 		report.Restore = r.primary.buildRestoreReport()
 	}
 	members := r.raft.ListMembers()

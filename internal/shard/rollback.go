@@ -33,8 +33,6 @@ func (s *localShard) mayHaveLostVotes() bool {
 
 // adjustForkToLoss completes the record of the fork to mode for a shard that has lost commits.
 func (s *localShard) adjustForkToLoss(mode *wire.Mode) {
-	// The standby may yet be promoted above the fork, and would take these commits for its own.
-	mode.IsDiverged = mode.Role.IsPrimary() && s.divergedTimeline == s.state.Mode().Timeline && wire.HasRollbackAfter(s.site.Timelines, s.divergedTimeline)
 	if recovered, isRecovered := s.state.GetRecoveredTimestamp(); isRecovered {
 		// As a standby, the shard claims only the commits that it has.
 		if mode.ExportsPrepares = true; mode.Role.IsStandby() {

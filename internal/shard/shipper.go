@@ -13,8 +13,6 @@ type shipper struct {
 	sender         *changestream.Sender
 	historyChecker *changestream.HistoryChecker
 	fencingTokens  *changestream.TokenHolder
-	// commonHistory is nil until the standby has sent its full history.
-	commonHistory *wire.CommonHistory
 	// predecessorID is the last incarnation before this leader's.
 	predecessorID uint64
 	digests       *digestChecker
@@ -57,7 +55,6 @@ func (s *shipper) getHistoryVerdict() wire.HistoryCheck {
 // receiveStreamAck passes ack to the sender if the stream continues the history of subscriber.
 func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 	if !s.isOnTimeline(ack.Timeline) {
-		s.compareWithLaterTimeline(ack)
 		return
 	}
 	history, isComparable := s.digests.checkAck(ack)
@@ -68,33 +65,13 @@ func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 		History: history, ForkTimestamp: kv.Timestamp(s.state.Mode().ForkTimestamp),
 		IsShippingHeld: s.isSiteUnchecked(), HasLastCommits: s.state.HasLastCommits(ack.LastCommits, kv.Timestamp(ack.Received)),
 	}
-	if ack.FullHistory != nil && s.state.Mode().Role == wire.Role_ROLE_FENCED_PRIMARY {
-		s.commonHistory = incarnation.DescribeCommonHistory(ack.FullHistory, primary.History, s.state.GetLastVote())
-	}
 	switch s.historyChecker.CheckAck(ack, primary) {
 	case wire.HistoryCheck_HISTORY_PROVEN:
 		s.fencingTokens.ReceiveToken(ack.FencingToken)
 		s.recordAcceptedAck(ack, primary.History)
 		s.maybeChallengeStandbyCut(ack)
 		s.sender.ReceiveAck(subscriber, ack)
-	case wire.HistoryCheck_HISTORY_LOST:
-		s.divergedTimeline = ack.Timeline
 	case wire.HistoryCheck_HISTORY_DIVERGED:
 		s.env.Send(subscriber, &wire.HistoryMismatch{Shard: ack.Shard, Timeline: ack.Timeline, History: primary.History})
-	}
-}
-
-// compareWithLaterTimeline sets commonHistory if ack has the full history of a standby whose timeline has superseded this site's.
-func (s *shipper) compareWithLaterTimeline(ack *wire.StreamAck) {
-	mode := s.state.Mode()
-	descendants, _ := wire.ListDescendants(s.site.Remote.GetTimelines(), mode.Timeline)
-	isFromDescendant := len(descendants) > 0 && descendants[len(descendants)-1].Id == ack.Timeline
-	if ack.FullHistory == nil || !isFromDescendant || mode.Role != wire.Role_ROLE_FENCED_PRIMARY || s.state.IsStale() {
-		return
-	}
-	lastVote := s.state.GetLastVote()
-	s.commonHistory = incarnation.DescribeCommonHistory(ack.FullHistory, s.state.GetHistory(), lastVote)
-	if min(uint64(lastVote), ack.FullHistory.End) > s.commonHistory.End {
-		s.divergedTimeline = mode.Timeline
 	}
 }

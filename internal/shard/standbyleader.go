@@ -77,7 +77,6 @@ func (l *standbyLeader) tick(c *catchUp) {
 	l.receiver.SetSiteCut(kv.Timestamp(l.getProgress().GetCut()))
 	l.receiver.SetRefillHistory(c.getRefillHistory())
 	l.receiver.SetVersion(l.scratch.Version)
-	l.receiver.SetSendsFullHistory(l.site.Remote.GetFence().GetDiffersFromStandby())
 	l.updateReceivedDigest()
 	l.receiver.Tick(l.state, freeBytes, l.site.remoteNodes)
 }

@@ -9,8 +9,6 @@ const (
 	// RollbackFloorsInterval is how often a worker tells its agent how far its replicas can go back.
 	RollbackFloorsInterval = time.Second
 	RollbackFloorsTimeout  = 3 * RollbackFloorsInterval
-	// FullHistoryInterval is how often its standby's shards send all of their incarnations.
-	FullHistoryInterval = 500 * time.Millisecond
 	// RecoveryFetchInterval is when a recovered shard repeats a request for the standby's commits, and RecoveryFetchTimeout when it reports a failure.
 	RecoveryFetchInterval = 500 * time.Millisecond
 	RecoveryFetchTimeout  = 10 * RecoveryFetchInterval

@@ -13,12 +13,6 @@ func ListDescendants(history []*Timeline, id uint64) ([]*Timeline, bool) {
 	return history[index+1:], index >= 0
 }
 
-// HasRollbackAfter reports whether history has the timeline with the given ID, and a later one that began with a rollback.
-func HasRollbackAfter(history []*Timeline, id uint64) bool {
-	descendants, isAncestor := ListDescendants(history, id)
-	return isAncestor && slices.ContainsFunc(descendants, (*Timeline).GetIsRollback)
-}
-
 // FindLowestFork returns the timestamp up to which the last of descendants has
 // its ancestor's commits. It considers all of them, because a standby that is
 // promoted while it catches up forks below the start of its own timeline.

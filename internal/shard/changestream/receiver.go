@@ -47,12 +47,11 @@ type Receiver struct {
 	refillHistory   *wire.History
 	version         version.Deployment
 
-	sendsFullHistory bool
 	// lastCommits describes the log at lastCommitsEnd.
 	lastCommits    *wire.LastCommits
 	lastCommitsEnd kv.Timestamp
 
-	lastBatch, nextAck, nextFullHistory time.Duration
+	lastBatch, nextAck time.Duration
 }
 
 // NewReceiver returns a receiver that continues history after received.
@@ -198,9 +197,6 @@ func (r *Receiver) SetVersion(deployment version.Deployment) {
 	r.version = deployment
 }
 
-// SetSendsFullHistory sets whether acknowledgments include wire.StreamAck.FullHistory from time to time.
-func (r *Receiver) SetSendsFullHistory(sendsFullHistory bool) { r.sendsFullHistory = sendsFullHistory }
-
 // GetSource returns the primary node that sent last, or zero.
 func (r *Receiver) GetSource() kv.NodeID { return r.source }
 
@@ -242,9 +238,6 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 	if staged := r.refillHistory; staged != nil {
 		ack.History = incarnation.Chain(staged.Incarnations).Describe(kv.MaxTimestamp, kv.Timestamp(staged.End))
 		ack.History.EndDigest = staged.EndDigest
-	}
-	if r.sendsFullHistory && now >= r.nextFullHistory {
-		ack.FullHistory, r.nextFullHistory = log.DescribeHistory(0, kv.MaxTimestamp), now+timing.FullHistoryInterval
 	}
 	searchTime := time.Duration(len(primaryNodes)) * timing.SourceSearchTimePerNode
 	if r.source != 0 && now-r.lastBatch < max(timing.SourceSearchTimeout, searchTime) {

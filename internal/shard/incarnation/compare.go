@@ -75,26 +75,6 @@ func FindCommonTimestamp(target, source *wire.History) kv.Timestamp {
 	return min(targetBranch.start, sourceBranch.start)
 }
 
-// DescribeCommonHistory compares the whole history of a standby with that of a primary
-// that has lost commits on some shard. lastVote is the primary's highest vote or commit timestamp.
-func DescribeCommonHistory(standby, primary *wire.History, lastVote kv.Timestamp) *wire.CommonHistory {
-	standbyBranch, primaryBranch := findBranches(standby, primary)
-	common := &wire.CommonHistory{End: uint64(min(standbyBranch.start, primaryBranch.start)), LastKeptVote: uint64(lastVote)}
-	startsAtZero := func(history *wire.History) bool {
-		return len(history.Incarnations) > 0 && history.Incarnations[0].Start == 0
-	}
-	isReinitialized := common.End == 0 && startsAtZero(standby) && startsAtZero(primary)
-	// Unless the standby has a part that the primary lacks, nothing shows where a loss was.
-	if standby.End <= common.End || primaryBranch.first == nil && !isReinitialized {
-		return common
-	}
-	// The standby need not have the incarnations that resolved nothing, so only the last of them is known to follow the loss.
-	if first := Chain(primary.Incarnations).find(primaryBranch.start + 1); first.GetLeaderNode() != 0 {
-		common.LastKeptVote = first.LastVote
-	}
-	return common
-}
-
 // PlanRollback returns the record that makes the standby's history a prefix of the primary's, without its timeline.
 //
 // A transaction can be in both branches only if it was on the restored disks. The restored

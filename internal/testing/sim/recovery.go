@@ -40,11 +40,8 @@ func (s *simulation) runRecovery(p *process, survivors []*machine, order *pb.Ref
 	for deadline := s.now + recoveryTimeout; s.now < deadline; p.sleep(5 * pollInterval) {
 		state := s.monitor.siteStates[east]
 		switch procedure := state.SiteProcedure; {
-		case len(state.Timelines) > timelineCount && state.Fence == nil:
-			if procedure.State != pb.Procedure_RUNNING {
-				return procedure
-			}
-			continue
+		case len(state.Timelines) > timelineCount && state.Fence == nil && procedure.State != pb.Procedure_RUNNING:
+			return procedure
 		case state.Fence.FollowsRecovery() && procedure.GetState() != pb.Procedure_RUNNING:
 			// The site's own promotion has failed. Or a deposed control leader that has survived has logged a fence of its own.
 			procedure = s.requestPromotion(p, survivors[0], order.AllowUnreportedLoss)
