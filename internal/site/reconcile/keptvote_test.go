@@ -8,7 +8,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // `node recover` has exported both parts at firstFork, and the other site is promoted at keptFork.
@@ -41,8 +40,7 @@ func TestKeptVoteStaysUntilAnotherPartProvesTheLoss(t *testing.T) {
 
 				id = mergePart(1-test.keptShard, test.isOtherUndecided, newWrite(test.otherTimestamp, "add b 1"))
 				if test.otherTimestamp <= keptFork {
-					require.True(t, s.getFirstEntry().OutcomeUnknown)
-					s.requireApply("incomplete", true, id)
+					s.requirePendingCount(0, 0)
 					return
 				}
 				s.requirePendingCount(1, 0)
@@ -56,7 +54,7 @@ func TestKeptVoteStaysUntilAnotherPartProvesTheLoss(t *testing.T) {
 	}
 }
 
-// Each part is merged without the others, so nothing removes the entry of a transaction that the promotion has kept.
+// Each part is merged without the others, so only a reader of the log can tell that the promotion has kept the transaction.
 func TestKeptCommitOfUndecidedPreparesHasNoEntry(t *testing.T) {
 	part := newWrite(150, "add a 1")
 	part.Participants = kv.ShardList(nil).Append(0).Append(1)
@@ -72,8 +70,5 @@ func TestKeptCommitOfUndecidedPreparesHasNoEntry(t *testing.T) {
 	}
 	summary, err := s.log.Summarize(t.Context())
 	require.NoError(t, err)
-	if summary.PendingCount != 0 {
-		err = fmt.Errorf("PendingCount is %d and IncompleteCount is %d, expected 0", summary.PendingCount, summary.IncompleteCount)
-	}
-	knownissue.RequireFailure(t, `PendingCount is 1 and IncompleteCount is 1,`, err)
+	require.Zero(t, summary.PendingCount)
 }

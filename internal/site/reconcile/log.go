@@ -101,14 +101,14 @@ func (log Log) Summarize(ctx context.Context) (*pb.LostTransactionSummary, error
 	if !log.MayLackDismissals {
 		splits = finder.listSplits()
 	}
-	if err != nil || len(splits)+len(finder.unmarked) == 0 {
+	if err != nil || len(splits)+len(finder.unmarked)+len(finder.unproven) == 0 {
 		return summary, err
 	}
 	// The log stays readable on a primary that refuses writes, and the next call repeats the repair.
 	if repairAll(ctx, log, finder.unmarked, func(ctx context.Context, id entryID) error {
 		return log.copyRequestMark(ctx, id, finder.requestStates[id.getRequestID()])
-	}) == nil {
-		_ = repairAll(ctx, log, splits, log.joinEntry)
+	}) == nil && repairAll(ctx, log, splits, log.joinEntry) == nil {
+		_ = repairAll(ctx, log, finder.unproven, log.removeIfKept)
 	}
 	return log.countEntries(ctx, func(*pb.LostTransaction) {})
 }

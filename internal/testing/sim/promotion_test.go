@@ -89,7 +89,7 @@ func TestPromotionWithOneStandbyNodeDownDoesNotWait(t *testing.T) {
 
 // A standby recovers its quorums from a node that has missed the cut from which the primary measures its lag.
 // Its shards restart from the primary's checkpoints, and it is promoted before it has regained that cut.
-func TestLossWindowCoversCutThatWasLostWithDisks(t *testing.T) {
+func TestStandbyThatHasLostItsCutIsNotPromoted(t *testing.T) {
 	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
 		machines := s.listMachines(west)
 		machines[2].crash(true)
@@ -123,7 +123,8 @@ func TestLossWindowCoversCutThatWasLostWithDisks(t *testing.T) {
 		for deadline := s.now + 5*time.Second; machines[0].getStatus().Standby.VisibleCut == 0 && s.now < deadline; {
 			p.sleep(pollInterval)
 		}
-		s.promoteWithoutLink(p)
+		defer s.dropMessages(isBetweenSites)()
+		s.requireDetachAdvice(p, machines[0])
 	})
 }
 
@@ -151,7 +152,11 @@ func TestLossWindowCoversCutThatWasLostByRestore(t *testing.T) {
 			for _, loss := range losses {
 				loss.machine.start()
 			}
-			p.sleep(3 * time.Second)
+			if p.sleep(3 * time.Second); kind == diskRestored {
+				s.requireDetachAdvice(p, losses[0].machine)
+				return
+			}
+			s.faults.hasUndetectableStandbyRevert = true
 			s.promoteWithoutLink(p)
 		})
 	}
