@@ -49,6 +49,10 @@ func (g *Gateway) publishTopology() {
 		Timelines:    g.clientTimelines,
 		ShardLeaders: make([]uint32, g.config.ShardCount),
 	}
+	if g.site.IsFirstTimelineUnused() {
+		// A client would take a reinitialized site for a superseded one, and not ask it why it serves nothing.
+		topology.Timelines = topology.Timelines[1:]
+	}
 	if !g.isMember {
 		// Clients send requests only to a node that has a role.
 		topology.Role = pb.SiteRole_SITE_ROLE_UNSPECIFIED

@@ -52,3 +52,9 @@ func FindClientTimeline(history []*Timeline, baseID uint64, timestamp kv.Timesta
 	}
 	return baseID
 }
+
+// IsFirstTimelineUnused reports whether a continuation has replaced the first timeline before its first timestamp. state may be nil.
+func (state *SiteState) IsFirstTimelineUnused() bool {
+	history := state.GetTimelines()
+	return len(history) > 0 && len(history[0].Continuations) > 0 && history[0].Continuations[0].StartTimestamp == 0
+}
