@@ -355,8 +355,6 @@ type ProcedureRequest struct {
 	AllowUnreportedLoss bool `protobuf:"varint,70,opt,name=allow_unreported_loss,json=allowUnreportedLoss,proto3" json:"allow_unreported_loss,omitempty"`
 	// The Procedure.announcement_id of a refusal, after which RECORD_SUSPENSION has succeeded on the other site.
 	RecordedAnnouncementId uint64 `protobuf:"fixed64,71,opt,name=recorded_announcement_id,json=recordedAnnouncementId,proto3" json:"recorded_announcement_id,omitempty"`
-	// For PROMOTE on a primary that has lost commits: continue even if its shards cannot go back to one cut.
-	AllowPartialTransactions bool `protobuf:"varint,100,opt,name=allow_partial_transactions,json=allowPartialTransactions,proto3" json:"allow_partial_transactions,omitempty"`
 	// For ADD_WITNESS.
 	Witness       *WitnessAddress `protobuf:"bytes,300,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -475,13 +473,6 @@ func (x *ProcedureRequest) GetRecordedAnnouncementId() uint64 {
 		return x.RecordedAnnouncementId
 	}
 	return 0
-}
-
-func (x *ProcedureRequest) GetAllowPartialTransactions() bool {
-	if x != nil {
-		return x.AllowPartialTransactions
-	}
-	return false
 }
 
 func (x *ProcedureRequest) GetWitness() *WitnessAddress {
@@ -757,7 +748,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x125\n" +
 	"\x17cross_site_peer_address\x18\x04 \x01(\tR\x14crossSitePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12%\n" +
-	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\x82\x05\n" +
+	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xca\x04\n" +
 	"\x10ProcedureRequest\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -771,9 +762,8 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x19has_exported_lost_commits\x18\f \x01(\bR\x16hasExportedLostCommits\x120\n" +
 	"\x14allow_fewer_replicas\x18\x14 \x01(\bR\x12allowFewerReplicas\x122\n" +
 	"\x15allow_unreported_loss\x18F \x01(\bR\x13allowUnreportedLoss\x128\n" +
-	"\x18recorded_announcement_id\x18G \x01(\x06R\x16recordedAnnouncementId\x12<\n" +
-	"\x1aallow_partial_transactions\x18d \x01(\bR\x18allowPartialTransactions\x126\n" +
-	"\awitness\x18\xac\x02 \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitness\"\xe4\x05\n" +
+	"\x18recorded_announcement_id\x18G \x01(\x06R\x16recordedAnnouncementId\x126\n" +
+	"\awitness\x18\xac\x02 \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitnessJ\x04\bd\x10e\"\xe4\x05\n" +
 	"\tProcedure\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +

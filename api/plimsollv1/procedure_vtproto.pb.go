@@ -58,7 +58,6 @@ func (m *ProcedureRequest) CloneVT() *ProcedureRequest {
 	r.AllowFewerReplicas = m.AllowFewerReplicas
 	r.AllowUnreportedLoss = m.AllowUnreportedLoss
 	r.RecordedAnnouncementId = m.RecordedAnnouncementId
-	r.AllowPartialTransactions = m.AllowPartialTransactions
 	r.Witness = m.Witness.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeDescription, len(rhs))
@@ -253,18 +252,6 @@ func (m *ProcedureRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x12
 		i--
 		dAtA[i] = 0xe2
-	}
-	if m.AllowPartialTransactions {
-		i--
-		if m.AllowPartialTransactions {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xa0
 	}
 	if m.RecordedAnnouncementId != 0 {
 		i -= 8
@@ -695,9 +682,6 @@ func (m *ProcedureRequest) SizeVT() (n int) {
 	}
 	if m.RecordedAnnouncementId != 0 {
 		n += 10
-	}
-	if m.AllowPartialTransactions {
-		n += 3
 	}
 	if m.Witness != nil {
 		l = m.Witness.SizeVT()
@@ -1339,26 +1323,6 @@ func (m *ProcedureRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RecordedAnnouncementId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 100:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowPartialTransactions", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AllowPartialTransactions = bool(v != 0)
 		case 300:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
@@ -2530,26 +2494,6 @@ func (m *ProcedureRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RecordedAnnouncementId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 100:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowPartialTransactions", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AllowPartialTransactions = bool(v != 0)
 		case 300:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)

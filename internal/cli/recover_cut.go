@@ -6,18 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/spf13/cobra"
-
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
-
-func addPartialTransactionsFlag(command *cobra.Command, isAllowed *bool) {
-	command.Flags().BoolVar(isAllowed, "allow-partial-transactions", false,
-		"continue even if a primary's shards cannot go back to one cut; a cross-shard transaction that one of them has lost then stays on the others")
-}
 
 // planCut returns what the recovery of a primary does to its other shards, or refuses it before anything has changed.
 // The site checks again once its groups have leaders, because only they know the ends of their logs.

@@ -1706,12 +1706,9 @@ type Fence struct {
 	// With LOST_HISTORY: the standby has shown a loss that `node recover` does not explain.
 	DiffersFromStandby bool `protobuf:"varint,103,opt,name=differs_from_standby,json=differsFromStandby,proto3" json:"differs_from_standby,omitempty"`
 	// With LOST_HISTORY: `node recover` is the only reason for the fence.
-	IsRecovery bool `protobuf:"varint,104,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
-	// The running promotion may keep partial transactions, and has found that it must.
-	AllowsPartialTransactions bool `protobuf:"varint,105,opt,name=allows_partial_transactions,json=allowsPartialTransactions,proto3" json:"allows_partial_transactions,omitempty"`
-	KeepsPartialTransactions  bool `protobuf:"varint,106,opt,name=keeps_partial_transactions,json=keepsPartialTransactions,proto3" json:"keeps_partial_transactions,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	IsRecovery    bool `protobuf:"varint,104,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fence) Reset() {
@@ -1817,20 +1814,6 @@ func (x *Fence) GetDiffersFromStandby() bool {
 func (x *Fence) GetIsRecovery() bool {
 	if x != nil {
 		return x.IsRecovery
-	}
-	return false
-}
-
-func (x *Fence) GetAllowsPartialTransactions() bool {
-	if x != nil {
-		return x.AllowsPartialTransactions
-	}
-	return false
-}
-
-func (x *Fence) GetKeepsPartialTransactions() bool {
-	if x != nil {
-		return x.KeepsPartialTransactions
 	}
 	return false
 }
@@ -3586,7 +3569,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fannouncement\x18\x03 \x01(\x04R\fannouncement\x12:\n" +
 	"\x19auto_suspension_announced\x18\x04 \x01(\bR\x17autoSuspensionAnnounced\x126\n" +
 	"\x17auto_suspension_enabled\x18\x05 \x01(\bR\x15autoSuspensionEnabled\x12-\n" +
-	"\x12allows_stale_reads\x18\xc8\x01 \x01(\bR\x10allowsStaleReads\"\xab\x05\n" +
+	"\x12allows_stale_reads\x18\xc8\x01 \x01(\bR\x10allowsStaleReads\"\xb9\x04\n" +
 	"\x05Fence\x120\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1a.plimsoll.wire.Fence.CauseR\x05cause\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
@@ -3599,9 +3582,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x14has_recovered_shards\x18f \x01(\bR\x12hasRecoveredShards\x120\n" +
 	"\x14differs_from_standby\x18g \x01(\bR\x12differsFromStandby\x12\x1f\n" +
 	"\vis_recovery\x18h \x01(\bR\n" +
-	"isRecovery\x12>\n" +
-	"\x1ballows_partial_transactions\x18i \x01(\bR\x19allowsPartialTransactions\x12<\n" +
-	"\x1akeeps_partial_transactions\x18j \x01(\bR\x18keepsPartialTransactions\"z\n" +
+	"isRecovery\"z\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3611,7 +3592,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
 	"\aSIBLING\x10\x05\x12\x10\n" +
-	"\fLOST_HISTORY\x10\x06\"\xca\t\n" +
+	"\fLOST_HISTORY\x10\x06J\x04\bi\x10jJ\x04\bj\x10k\"\xca\t\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +

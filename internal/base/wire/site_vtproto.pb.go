@@ -456,8 +456,6 @@ func (m *Fence) CloneVT() *Fence {
 	r.HasRecoveredShards = m.HasRecoveredShards
 	r.DiffersFromStandby = m.DiffersFromStandby
 	r.IsRecovery = m.IsRecovery
-	r.AllowsPartialTransactions = m.AllowsPartialTransactions
-	r.KeepsPartialTransactions = m.KeepsPartialTransactions
 	if rhs := m.SplitShards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2342,30 +2340,6 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.KeepsPartialTransactions {
-		i--
-		if m.KeepsPartialTransactions {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xd0
-	}
-	if m.AllowsPartialTransactions {
-		i--
-		if m.AllowsPartialTransactions {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xc8
 	}
 	if m.IsRecovery {
 		i--
@@ -4609,12 +4583,6 @@ func (m *Fence) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsRecovery {
-		n += 3
-	}
-	if m.AllowsPartialTransactions {
-		n += 3
-	}
-	if m.KeepsPartialTransactions {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8988,46 +8956,6 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRecovery = bool(v != 0)
-		case 105:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowsPartialTransactions", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AllowsPartialTransactions = bool(v != 0)
-		case 106:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsPartialTransactions", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepsPartialTransactions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16790,46 +16718,6 @@ func (m *Fence) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRecovery = bool(v != 0)
-		case 105:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowsPartialTransactions", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AllowsPartialTransactions = bool(v != 0)
-		case 106:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsPartialTransactions", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepsPartialTransactions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
