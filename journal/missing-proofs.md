@@ -74,6 +74,7 @@ A second proof in the token would keep `Fork` in that case. Released Go clients 
 |---|---|
 | A batch's or an acknowledgment's fencing token, a staged refill's timestamp, a history without incarnations | They passed for the first release, and went with deployment versions 1 and 2. |
 | The sender of a cross-site heartbeat, and the timeline of its details | They passed for earlier releases. Removed. |
+| A returning replica's proof that the confirmed cut is of its history | It deleted its archive up to the cut of a rolled-back majority, and then exported only rows. It now needs its history lease. |
 | A fingerprint, a restored shard's report, a replica's digest in `verify` | None passed. |
 | The digest of the preceding segment in a backup of 148423d | Kept, because those backups must open. The deployment and the chain are compared. |
 | The proof of a feed that starts at a read point, or in commits from deployment version 1 | Kept. Such a position has only its timeline. |

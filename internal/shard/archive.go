@@ -32,7 +32,12 @@ func (c *checkpointer) getRetention() shardstate.Retention {
 		// The replica has moved to another node, which has copied the archive.
 		return shardstate.Retention{After: kv.MaxTimestamp}
 	}
-	return shardstate.Retention{After: c.getArchiveStart(), MinSegmentBytes: min(c.budgets.totalBytes/archiveTailDivisor, maxArchiveTailBytes)}
+	after := c.getArchiveStart()
+	// A replica that returns to a rolled-back majority hears the cut of another history, which confirms none of its own commits.
+	if hasLease, _ := c.raft.GetHistoryLease(); !hasLease && after != kv.MaxTimestamp {
+		after = 0
+	}
+	return shardstate.Retention{After: after, MinSegmentBytes: min(c.budgets.totalBytes/archiveTailDivisor, maxArchiveTailBytes)}
 }
 
 // maybeShrinkArchive frees disk space without waiting for the next checkpoint.
