@@ -35,4 +35,5 @@ Refusing every promotion would make a failover depend on an upgrade. So only the
 ## Wrong guesses
 
 - `Allows(V3)` also meant "the site's state has arrived" in a worker. Without it, a single site began an archive during its start.
+- The stream accepted the last commits as a proof, and a refill's source did not. After an early finalization the standby needs a refill, because it has no digest, and it waited forever.
 - A test of a slow row diff dropped three of four responses. With probes, it dropped every response that had a body.

@@ -171,6 +171,7 @@ func (i *importer) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) 
 	if c.refill != nil {
 		pacer = i.pacers.GetCrossSite()
 		request.Timeline, request.Timestamp, request.History = c.refill.timeline, uint64(c.refill.timestamp), i.describeHistoryEnd()
+		request.LastCommits = i.state.DescribeLastCommits()
 	} else if c.isFallback {
 		// With a MinIndex, only a replica that is current in its term answers.
 		request.MinIndex = max(i.repair.staleIndex, i.raft.AppliedPosition().Index+1)

@@ -68,8 +68,10 @@ func (e *exporter) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) 
 		at = max(at, start+1)
 	}
 	e.requestClose(at)
+	isPrefix := incarnation.IsPrefix(request.History, history) ||
+		e.state.HasLastCommits(request.LastCommits, kv.Timestamp(request.History.GetEnd()))
 	if !e.state.Mode().Role.IsPrimary() || !e.isOnTimeline(request.Timeline) || e.state.Applied() < at ||
-		e.isShippingHeld() || request.History.GetEnd() > history.End || !incarnation.IsPrefix(request.History, history) {
+		e.isShippingHeld() || request.History.GetEnd() > history.End || !isPrefix {
 		return rowdiff.Offer{}, false
 	}
 	// A target with other commits must export them before a refill replaces their rows (H12).

@@ -46,8 +46,10 @@ type DiffRequest struct {
 	FragmentBytes uint32 `protobuf:"varint,110,opt,name=fragment_bytes,json=fragmentBytes,proto3" json:"fragment_bytes,omitempty"`
 	// Unless it is zero, asks for the fragment at this offset of the last response, in place of a body.
 	FragmentOffset uint32 `protobuf:"varint,111,opt,name=fragment_offset,json=fragmentOffset,proto3" json:"fragment_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in StreamAck.
+	LastCommits   *LastCommits `protobuf:"bytes,430,opt,name=last_commits,json=lastCommits,proto3" json:"last_commits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiffRequest) Reset() {
@@ -155,6 +157,13 @@ func (x *DiffRequest) GetFragmentOffset() uint32 {
 		return x.FragmentOffset
 	}
 	return 0
+}
+
+func (x *DiffRequest) GetLastCommits() *LastCommits {
+	if x != nil {
+		return x.LastCommits
+	}
+	return nil
 }
 
 type DiffResponse struct {
@@ -384,7 +393,7 @@ var File_internal_base_wire_rowdiff_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_rowdiff_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/rowdiff.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\"\xf1\x02\n" +
+	" internal/base/wire/rowdiff.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\x1a internal/base/wire/standby.proto\x1a\x1dinternal/base/wire/raft.proto\"\xb1\x03\n" +
 	"\vDiffRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -397,7 +406,8 @@ const file_internal_base_wire_rowdiff_proto_rawDesc = "" +
 	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12\"\n" +
 	"\ftransmission\x18< \x01(\rR\ftransmission\x12%\n" +
 	"\x0efragment_bytes\x18n \x01(\rR\rfragmentBytes\x12'\n" +
-	"\x0ffragment_offset\x18o \x01(\rR\x0efragmentOffset\"\xa6\x04\n" +
+	"\x0ffragment_offset\x18o \x01(\rR\x0efragmentOffset\x12>\n" +
+	"\flast_commits\x18\xae\x03 \x01(\v2\x1a.plimsoll.wire.LastCommitsR\vlastCommits\"\xa6\x04\n" +
 	"\fDiffResponse\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -441,18 +451,20 @@ var file_internal_base_wire_rowdiff_proto_goTypes = []any{
 	(*DiffResponse)(nil),    // 1: plimsoll.wire.DiffResponse
 	(*RefillWallTimes)(nil), // 2: plimsoll.wire.RefillWallTimes
 	(*History)(nil),         // 3: plimsoll.wire.History
-	(*LogPosition)(nil),     // 4: plimsoll.wire.LogPosition
+	(*LastCommits)(nil),     // 4: plimsoll.wire.LastCommits
+	(*LogPosition)(nil),     // 5: plimsoll.wire.LogPosition
 }
 var file_internal_base_wire_rowdiff_proto_depIdxs = []int32{
 	3, // 0: plimsoll.wire.DiffRequest.history:type_name -> plimsoll.wire.History
-	4, // 1: plimsoll.wire.DiffResponse.initial_position:type_name -> plimsoll.wire.LogPosition
-	2, // 2: plimsoll.wire.DiffResponse.wall_times:type_name -> plimsoll.wire.RefillWallTimes
-	3, // 3: plimsoll.wire.DiffResponse.history:type_name -> plimsoll.wire.History
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 1: plimsoll.wire.DiffRequest.last_commits:type_name -> plimsoll.wire.LastCommits
+	5, // 2: plimsoll.wire.DiffResponse.initial_position:type_name -> plimsoll.wire.LogPosition
+	2, // 3: plimsoll.wire.DiffResponse.wall_times:type_name -> plimsoll.wire.RefillWallTimes
+	3, // 4: plimsoll.wire.DiffResponse.history:type_name -> plimsoll.wire.History
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_rowdiff_proto_init() }
@@ -461,6 +473,7 @@ func file_internal_base_wire_rowdiff_proto_init() {
 		return
 	}
 	file_internal_base_wire_history_proto_init()
+	file_internal_base_wire_standby_proto_init()
 	file_internal_base_wire_raft_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

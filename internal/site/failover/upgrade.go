@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"errors"
 	"fmt"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -43,6 +44,9 @@ func (t *transition) finalizeUpgrade(request *pb.ProcedureRequest) (*pb.Procedur
 	case len(nodes.Silent) > 0 && !request.Force:
 		return nil, TransientError{fmt.Errorf("nodes %v are silent, so their versions are unknown: start or remove them, "+
 			"or pass --force, after which they can return only with the new binary", nodes.Silent)}
+	case t.getRole() == wire.Role_ROLE_PRIMARY && t.state.IsLimitEnforced() && !t.hasStandbyCaughtUp() && !request.Force:
+		// A migrated standby gets its commit digests with its first batches, and version.V4 continues no stream without one.
+		return nil, TransientError{errors.New("the standby has not caught up: wait for it, or pass --force, after which it may compare all rows")}
 	case len(t.state.ListExportHolders()) > 0 && !request.Force:
 		return nil, TransientError{fmt.Errorf("nodes %v may hold commits that are not in the reconciliation log yet: "+
 			"wait for their export, or pass --force", t.state.ListExportHolders())}

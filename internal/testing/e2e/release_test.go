@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -144,6 +145,48 @@ func TestReleaseStandbyIsPromotedAfterItsOwnFinalization(t *testing.T) {
 	current.waitForOutput("are equal", "verify")
 	current.expectOutput("common\t1\nlater\t1\n", "scan")
 	current.waitForOutput("No problems", "status", "--check", "--strict")
+}
+
+func TestReleaseCrashedUnderLoadMigratesWithoutEntries(t *testing.T) {
+	previous, current := startRelease(t)
+	var load errgroup.Group
+	load.Go(func() error {
+		_, err := previous.tryRun(listBenchArguments("--rate", "2000", "--duration", "12s")...)
+		return err
+	})
+	time.Sleep(10 * time.Second)
+	historyScenario{commandLine: previous}.putInBothSites("common")
+	previous.run("local", "kill", "west")
+	previous.run("put", "unshipped", "1")
+	previous.run("local", "kill", "east")
+	current.run("local", "restart", "west", "east")
+	current.waitForOutput("on both sites", "upgrade", "finalize")
+	_ = load.Wait() // The outage can make the benchmark fail.
+	current.waitForOutput("1", "get", "--standby", "unshipped")
+	current.waitForOutput("are equal", "verify")
+	current.waitForOutput("No problems", "status", "--check", "--strict")
+	require.Empty(t, current.run("reconcile", "export"))
+}
+
+// A standby below version 3 has no commit digests, so it continues by a refill.
+func TestReleaseStandbyCatchesUpAfterForcedFinalization(t *testing.T) {
+	previous, current := startRelease(t)
+	statements := []string{"txn"}
+	for index := range 32 {
+		statements = append(statements, fmt.Sprintf("put key%d 1", index))
+	}
+	previous.run(statements...)
+	historyScenario{commandLine: previous}.putInBothSites("common")
+	previous.run("local", "kill", "west")
+	previous.run("put", "key0", "unshipped")
+	previous.run("local", "kill", "east")
+	current.run("local", "restart", "east")
+	current.run("upgrade", "finalize", "--force")
+	current.run("local", "restart", "west")
+	current.waitForOutput("unshipped", "get", "--standby", "key0")
+	current.waitForOutput("are equal", "verify")
+	current.waitForOutput("No problems", "status", "--check", "--strict")
+	require.Empty(t, current.run("reconcile", "export"))
 }
 
 func TestReleaseUpgradesUnderLoad(t *testing.T) {
