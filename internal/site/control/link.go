@@ -117,7 +117,7 @@ func (k *link) record(heartbeat *wire.CrossSiteHeartbeat, knownVersion uint64, n
 		k.details = heartbeat.Details
 	}
 	if len(heartbeat.Details.GetMembers()) > 0 {
-		k.settings = extractSettings(heartbeat.Details)
+		k.settings = heartbeat.Details.Settings
 	}
 }
 

@@ -23,36 +23,12 @@ func newNodeSettings(config Config, processID uint64) *wire.NodeSettings {
 	}
 }
 
-// newFirstReleaseSettings describes a node that announces no settings.
-func newFirstReleaseSettings(node uint32) *wire.NodeSettings {
-	return &wire.NodeSettings{Node: node, BinaryVersion: uint32(version.V1)}
-}
-
-// extractSettings returns the settings of the other site's live nodes. details must list the members.
-func extractSettings(details *wire.CrossSiteDetails) []*wire.NodeSettings {
-	settings := details.Settings
-	if len(settings) == 0 {
-		for _, member := range details.Members {
-			settings = append(settings, newFirstReleaseSettings(member.Id))
-		}
-	}
-	return settings
-}
-
-// getSettings returns nil unless the peer has sent a heartbeat.
-func (p *peer) getSettings() *wire.NodeSettings {
-	if p.last != nil && p.last.Settings == nil {
-		return newFirstReleaseSettings(uint32(p.node))
-	}
-	return p.last.GetSettings()
-}
-
 // listLocalSettings returns the settings of the site's live nodes, this node's first.
 func (n *nodeView) listLocalSettings() []*wire.NodeSettings {
 	settings := []*wire.NodeSettings{n.settings}
 	for _, p := range n.detector.peers {
 		if p.last != nil && !n.detector.isDead(p.node) {
-			settings = append(settings, p.getSettings())
+			settings = append(settings, p.last.Settings)
 		}
 	}
 	return settings
@@ -133,9 +109,8 @@ func (n *nodeView) listDifferingSettings() (differing []*pb.DifferingSetting) {
 }
 
 // listDeviatingNodes returns the nodes whose value is not the most common one, in ascending order.
-// It ignores nodes of the first release, which announce no values.
 func listDeviatingNodes(all []*wire.NodeSettings, getValue func(*wire.NodeSettings) uint64) (nodes []uint32) {
-	all = slices.DeleteFunc(slices.Clone(all), func(settings *wire.NodeSettings) bool { return settings.ProcessId == 0 })
+	all = slices.Clone(all)
 	slices.SortFunc(all, func(left, right *wire.NodeSettings) int { return cmp.Compare(left.Node, right.Node) })
 	var commonValue uint64
 	counts := map[uint64]int{}

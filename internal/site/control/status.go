@@ -126,7 +126,7 @@ func (n *nodeView) listNodeStatuses(own Counters) []*pb.NodeStatus {
 		certificates, hasLostOtherSite := n.expiringCertificates, n.detector.otherSite.isLostAlone
 		invalidFiles := n.invalidCredentialsFiles
 		if p := n.detector.findPeer(node); p != nil {
-			settings, build, uptime = p.getSettings(), p.last.GetBuild(), p.last.GetUptimeMs()
+			settings, build, uptime = p.last.GetSettings(), p.last.GetBuild(), p.last.GetUptimeMs()
 			certificates, invalidFiles = nil, nil
 			counters = Counters{p.last.GetCommitCount(), p.last.GetElectionCount(), p.last.GetCatchUpBytes(), p.last.GetHistoryStartUnixMs(), nil, 0, false}
 			if !n.detector.isDead(node) {

@@ -13,6 +13,16 @@ type mutant struct {
 
 var mutants = []mutant{
 	{
+		name: "H9 a restarted site forgets a dead node's spooled commits", test: "TestRestartedSiteRemembersDeadSpoolHolder",
+		original:    `(isComplete || !slices.Contains(n.state.ExportHolders, node))`,
+		replacement: `(isComplete || true)`,
+	},
+	{
+		name: "H9 a node leaves before it has compared its replicas", test: "TestRemovalWaitsUntilStartedNodeHasComparedItsReplicas",
+		original:    `mayFindPages := !isComplete &&`,
+		replacement: `mayFindPages := false && !isComplete &&`,
+	},
+	{
 		name: "P10 a node runs before its observers have answered", test: "TestUnvouchedNodesWaitForOverride",
 		original:    `a.gate.IsOpen() { a.Actor.Tick()`,
 		replacement: `true { a.Actor.Tick()`,
