@@ -8,7 +8,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/harness/checker"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/workload"
@@ -51,7 +50,7 @@ func (t *trial) runForcedFailover(backlog time.Duration) {
 }
 
 func runLateFailover(t *trial) {
-	t.rejoin(t.failPrimarySite(t.getLagLimit()/5, timing.ComputeMaxLeaseWait(t.getLagLimit())))
+	t.rejoin(t.failPrimarySite(t.getLagLimit()/5, t.getMaxLeaseWait()))
 }
 
 // failPrimarySite stops the shards' streams one after the other within backlog,
@@ -103,7 +102,7 @@ func (t *trial) promoteStandby(bytesBefore int64, silenceStart time.Duration, on
 	select {
 	case end := <-firstCommit:
 		raiseFigure(&t.report.PromotionMs, new(toMilliseconds(end-start)))
-		remainingLease := max(silenceStart+timing.ComputeMaxLeaseWait(t.getLagLimit())-start, 0)
+		remainingLease := max(silenceStart+t.getMaxLeaseWait()-start, 0)
 		t.report.addTarget("promotion_ms", toMilliseconds(end-start), promotionTargetMs+toMilliseconds(remainingLease))
 	case <-ctx.Done():
 		t.fail("wait for a commit on the promoted site: %w", ctx.Err())
@@ -169,12 +168,17 @@ func runSplitBrain(t *trial) {
 	// The old primary stops between the fork and the end of the promotion, which waits for its read lease.
 	var countAtFork float64
 	f := t.promoteStandby(bytesBefore, silenceStart, func() { countAtFork = t.fetchMetric(oldPrimaries, "commits_total") })
-	t.waitForStatus(oldPrimaries[0], "a lag above the limit", func(status *pb.SiteStatus) bool {
-		return status.Standby.GetLagMs() > uint64((t.getLagLimit() * 5 / 4).Milliseconds())
-	})
+	if t.hasWitness() {
+		// The witness tells it of the promotion.
+		t.waitUntilFenced()
+	} else {
+		t.waitForStatus(oldPrimaries[0], "a lag above the limit", func(status *pb.SiteStatus) bool {
+			return status.Standby.GetLagMs() > uint64((t.getLagLimit() * 5 / 4).Milliseconds())
+		})
+	}
 	// The Go client has moved on, but the recorder also writes to each node directly.
 	t.report.Details["old_primary_commit_count"] = t.fetchMetric(oldPrimaries, "commits_total") - countAtFork
-	if t.report.Details["old_primary_commit_count"] == 0 {
+	if t.report.Details["old_primary_commit_count"] == 0 && !t.hasWitness() {
 		t.fail("the old primary acknowledged nothing after the fork")
 	}
 	t.cutLink(false, false)

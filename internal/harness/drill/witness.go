@@ -2,10 +2,12 @@ package drill
 
 import (
 	"fmt"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/health"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 )
 
@@ -34,6 +36,14 @@ var witnessScenarios = []Scenario{
 func configureWitness(options *localcluster.Options) { options.HasWitness = true }
 
 func (t *trial) hasWitness() bool { return t.cluster.Config().Witness != nil }
+
+// getMaxLeaseWait returns how long a promotion may wait for the old primary's read lease.
+func (t *trial) getMaxLeaseWait() time.Duration {
+	if t.hasWitness() {
+		return timing.ComputeMaxLeaseWait(min(t.getLagLimit(), timing.WitnessLeaseDuration))
+	}
+	return timing.ComputeMaxLeaseWait(t.getLagLimit())
+}
 
 // witnessFault makes the witness unreachable from both sites, until healWitness.
 type witnessFault struct {
