@@ -20,9 +20,16 @@ import (
 
 func formatSuspectKey(group kv.ShardID) string { return fmt.Sprintf("raft/suspect/%d", group) }
 
+// The values of a suspect mark. Any value makes the replica suspect.
+const (
+	uncheckedMark = 1
+	// checkedMark means that CheckRestoredLog has passed.
+	checkedMark = 2
+)
+
 // MarkSuspect returns the metadata that makes the replica of group distrust its disk until it has caught up.
 func MarkSuspect(group kv.ShardID) wal.Metadata {
-	return wal.Metadata{Key: formatSuspectKey(group), Value: []byte{1}}
+	return wal.Metadata{Key: formatSuspectKey(group), Value: []byte{uncheckedMark}}
 }
 
 // MarkRestored is MarkSuspect for every replica in log. The batch must be durable before the replicas open.
@@ -44,7 +51,12 @@ func HasSuspectReplica(log wal.Log) bool {
 // from another moment than the other groups of the disk. It must precede OpenReplica at startup.
 func (h *Host) CheckRestoredLog(group kv.ShardID, applied *wire.LogPosition) error {
 	state, _ := h.log.GetGroup(group)
-	if applied.GetIndex() <= state.LastIndex || h.log.GetMetadata(formatSuspectKey(group)) == nil {
+	if !slices.Equal(h.log.GetMetadata(formatSuspectKey(group)), []byte{uncheckedMark}) {
+		return nil
+	}
+	if applied.GetIndex() <= state.LastIndex {
+		// The replica installs a row diff, and crashes before it resets its log. Its next start must not take that for a live copy, and give up its vote.
+		h.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: formatSuspectKey(group), Value: []byte{checkedMark}}}}, nil)
 		return nil
 	}
 	cause := fmt.Errorf("the log of group %d ends at index %d, before its tables at index %d: the data directory was copied while its node was running",
