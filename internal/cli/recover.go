@@ -73,6 +73,13 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if r.isForced && !r.isDry && slices.ContainsFunc(survivors, isWaitingForObservers) {
+		if survivors, err = r.endStartWaits(ctx, survivors); err != nil {
+			return err
+		} else if slices.ContainsFunc(survivors, isAvailable) {
+			return r.printLine(&pb.ReformGroupsResponse{}, "Done: site %q is available without its silent observers, and no group was re-formed.", survivors[0].Status.Site)
+		}
+	}
 	plan, err := r.fetchPlan(ctx, survivors[0].Endpoint)
 	if err != nil {
 		return err

@@ -43,7 +43,7 @@ func TestThirdNodeReturnsToRolledBackMajority(t *testing.T) {
 				require.NoError(t, s.cluster.RollBackDisk(node))
 			}
 			require.NoError(t, s.cluster.StartNodes(t.Context(), 1, 2))
-			s.waitForOutput("", "standby", "suspend")
+			s.waitForOutput("", "standby", "suspend", "--allow-unreported-loss")
 			s.run("put", "new", "1")
 
 			if test.stopsSecondNode {
@@ -88,6 +88,7 @@ func TestSiteWithTwoMajoritiesIsFencedAndKeepsEither(t *testing.T) {
 				require.NoError(t, cluster.RollBackDisk(node))
 			}
 			require.NoError(t, cluster.StartNodes(t.Context(), rolledBack...))
+			s.waitForOutput("", "standby", "suspend", "--allow-unreported-loss")
 			s.waitForOutput("", "put", "new", "1")
 
 			require.NoError(t, cluster.StartNodes(t.Context(), others...))

@@ -22,6 +22,8 @@ func TestCopyOfStaleStandbyNeedsAcceptableAge(t *testing.T) {
 	c.waitForFailure("--max-age", "export", "--standby")
 	// A restarted standby must still know the age of its state.
 	c.run("local", "restart", "west")
+	c.waitForOutput("observers vouch", "status")
+	c.expectOutput("no group was re-formed", "node", "recover", "--force", "--allow-unreported-loss")
 	c.waitForOutput("order/1", "export", "--standby", "--max-age", "1h")
 	for _, command := range []string{"backup", "export"} {
 		path := filepath.Join(outputDirectory, command)

@@ -79,6 +79,11 @@ func (s *simulation) revertDisksAmidFaults(p *process) {
 	reverted := machines[1:drawElement(s, 2, 3)]
 	backups := s.copyDisks(p, reverted, s.drawChance(0.5))
 	p.sleep(timing.StampSyncInterval + s.drawDuration(500*time.Millisecond, 2*time.Second))
+	if len(reverted) > 1 {
+		// Otherwise the two could have the only copies of their last commit.
+		reverted[1].crash(true)
+		p.sleep(100 * time.Millisecond)
+	}
 	s.scheduleUndo(s.startAbsence(machines[0]))
 	if s.drawChance(0.5) {
 		s.cutLink()
