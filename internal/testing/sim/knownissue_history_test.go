@@ -177,6 +177,8 @@ func (s *simulation) splitFirstShard(p *process, write func(rollBack func() *mac
 	for _, m := range s.listMachines(east) {
 		m.start()
 	}
+	p.sleep(time.Second)
+	s.overrideStartWaits(east)
 	s.waitForEast(p, "the fence", func(state *wire.SiteState) bool { return slices.Contains(state.Fence.GetSplitShards(), 0) })
 	p.sleep(5 * time.Second)
 	return majority

@@ -339,7 +339,7 @@ func (s *simulation) requireFence(p *process) {
 func (s *simulation) promoteSurvivor(p *process) {
 	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true}
 	if s.monitor.siteStates[east].Fence.GetDiffersFromStandby() && len(s.monitor.timelineOrder) == 1 {
-		if procedure := s.requestPromotion(p, s.drawMachine(east), true); procedure != nil && procedure.State != pb.Procedure_FAILED {
+		if procedure := s.requestPromotion(p, s.drawMachine(east), true); procedure.GetState() == pb.Procedure_RUNNING {
 			s.fail("lost history", "the primary has accepted its promotion: {%v}", procedure)
 		}
 	}

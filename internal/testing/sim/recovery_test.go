@@ -228,13 +228,18 @@ func (s *simulation) requireRecovery(p *process, survivors []*machine, order *pb
 	}
 }
 
-// The other shards have merged the transaction into their tables, and no log of the standby has it any more.
+// The other shards have merged the transaction into their tables, and the survivor cannot fetch it.
 func TestRecoveryRefusesToKeepPartialTransaction(t *testing.T) {
 	t.Parallel()
 	for name, standby := range map[string]siteShape{"the standby is promoted": {1, 1}, "without a standby": {}} {
 		t.Run(name, func(t *testing.T) {
 			require.NoError(t, checkScriptAlone(findOptionsWithDistantKeys(standby), func(s *simulation, p *process) {
 				keys, order, survivors := s.commitWithoutReplica(p, true)
+				s.faults.hasRefusedRecoveryFetch = true
+				s.dropMessages(func(_, _ *machine, message wire.Message) bool {
+					_, isPage := message.(*wire.RecoveryChanges)
+					return isPage
+				})
 				if procedure := s.runRecovery(p, survivors, order); !s.checkRecoveryRefusal(procedure) || s.tryPut(p, survivors[0], keys[1]) {
 					s.fail("P2 atomicity", "the site has continued after the procedure {%v}", procedure)
 				}
