@@ -16,3 +16,5 @@ It served stale reads, and the majority's acknowledged write was rolled back int
 **Limits.** The command still trusts `--lost` for a node that it cannot reach or that has no control leader. Commands of earlier releases, and direct calls of `ReformGroups`, omit no node.
 
 **Test.** `recover-of-running-nodes-splits-site`.
+
+**Since then.** [No fork lies below a confirmed cut](../confirmed-cut.md), so the server checks the order too, and a recovery waits out the lease of the given-up nodes (`TestOrderOmitsRunningVoters`, `TestRecoveryOfRunningMajorityLeavesOneHistory`).

@@ -36,3 +36,5 @@ A standby whose tables are above the cut is refilled. The record needs deploymen
 
 **Tests.** `recover-splits-transaction`, `TestKeptHistoryOfPrimaryHasWholeTransactions`, `TestLostNodesWithOldDisksServeNoStaleRead`, `TestRecoveryKeepsTransactionsWhole`, which replays the whole history,
 `TestPromisesAcrossNodeRecovery` on processes, and the mutants of H7. `TestLostHistory` now checks atomicity for either kept history.
+
+**Since then.** [No fork lies below a confirmed cut](../confirmed-cut.md), so a recovery fetches what the standby has, and a primary that has lost history is not promoted.

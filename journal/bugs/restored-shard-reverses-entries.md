@@ -11,3 +11,5 @@
 **Cost.** Rows that an earlier release has merged lack the field, so their siblings stay in the order of their timestamps, as in that release.
 
 **Tests.** `reconcile`: `TestRollbackOfOneShardAcrossTimelinesKeepsTheOrder`. Scenario `restored-shard-reverses-entries`.
+
+**Since then.** [No fork lies below a confirmed cut](../confirmed-cut.md), so that primary refuses its promotion, and the scenario is deleted.

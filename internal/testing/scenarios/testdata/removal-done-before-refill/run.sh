@@ -20,7 +20,7 @@ run_step run_cli node remove 4
 run_step run_cli local wipe 2 3
 run_step run_cli local restart 1 4
 sleep 3
-run_step run_cli node recover --lost 2,3 --force
+run_step run_cli node recover --lost 2,3 --force --allow-unreported-loss
 run_step run_cli local restart 2 3
 poll_until 30 has_all_rows || report_failure "only $(count_rows) of the 60 acknowledged rows are live or have an entry"
 report_success "all 60 rows are live or have an entry"
