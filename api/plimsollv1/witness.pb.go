@@ -90,7 +90,7 @@ type WitnessStatus struct {
 	Enrolled bool `protobuf:"varint,5,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
 	// What `plimsoll version` prints on the witness.
 	Build string `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
-	// Why the node cannot connect, if a handshake has failed.
+	// Why the node's last attempt to connect has failed, if it has.
 	Refusal string `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// When the certificate of the witness or its authority expires. Zero without TLS.
 	CertificateExpiryUnixMs int64 `protobuf:"varint,9,opt,name=certificate_expiry_unix_ms,json=certificateExpiryUnixMs,proto3" json:"certificate_expiry_unix_ms,omitempty"`

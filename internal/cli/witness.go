@@ -4,11 +4,15 @@ import (
 	"context"
 	"log/slog"
 	"os/signal"
+	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/admin/health"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/server/witnessserver"
 )
 
@@ -23,7 +27,7 @@ Describe it in the [witness] section and start it first. Both sites must answer;
 the previous witness need not. No node has to restart.`,
 		Args: cobra.NoArgs,
 	}
-	newProcedureCommand(a, pb.ProcedureKind_ADD_WITNESS, add, describeWitness)
+	newProcedureCommand(a, pb.ProcedureKind_ADD_WITNESS, add, describeWitness).onSuccess = a.waitForWitnessStatus
 	remove := &cobra.Command{
 		Use:   "remove",
 		Short: "Continue without a witness",
@@ -50,6 +54,16 @@ func describeWitness(ctx context.Context, p *procedureCommand, _ []string) (stri
 	}
 	p.request.Witness = witness.GetAddress()
 	return findPrimarySite(ctx, p, nil)
+}
+
+// waitForWitnessStatus lets a `status --check` that follows the command succeed. The nodes learn of a witness with their next probe.
+func (a *app) waitForWitnessStatus(ctx context.Context) {
+	lacksWitness := func(site *pb.SiteStatus) bool { return !health.IsWitnessVoting(site.Witness) }
+	for deadline := time.Now().Add(timing.WitnessSilenceTimeout); time.Now().Before(deadline); time.Sleep(siteSearchInterval) {
+		if sites, err := a.listSites(ctx); err != nil || !slices.ContainsFunc(sites, lacksWitness) {
+			return
+		}
+	}
 }
 
 func newWitnessStartCommand(a *app) *cobra.Command {

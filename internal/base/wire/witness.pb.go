@@ -133,9 +133,9 @@ type WitnessReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// WitnessProbe.send_time.
 	ProbeTime int64 `protobuf:"varint,1,opt,name=probe_time,json=probeTime,proto3" json:"probe_time,omitempty"`
-	// The process's ArbiterReply.session if its record enrolls it, and otherwise zero.
-	EnrolledSession uint64 `protobuf:"fixed64,2,opt,name=enrolled_session,json=enrolledSession,proto3" json:"enrolled_session,omitempty"`
-	Build           string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	// ArbiterReply.session.
+	Session uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	Build   string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
 	// Zero without TLS.
 	CertificateExpiryUnixMs int64 `protobuf:"varint,4,opt,name=certificate_expiry_unix_ms,json=certificateExpiryUnixMs,proto3" json:"certificate_expiry_unix_ms,omitempty"`
 	unknownFields           protoimpl.UnknownFields
@@ -179,9 +179,9 @@ func (x *WitnessReport) GetProbeTime() int64 {
 	return 0
 }
 
-func (x *WitnessReport) GetEnrolledSession() uint64 {
+func (x *WitnessReport) GetSession() uint64 {
 	if x != nil {
-		return x.EnrolledSession
+		return x.Session
 	}
 	return 0
 }
@@ -211,11 +211,11 @@ const file_internal_base_wire_witness_proto_rawDesc = "" +
 	" \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\"?\n" +
 	"\fWitnessProbe\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
-	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\"\xac\x01\n" +
+	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\"\x9b\x01\n" +
 	"\rWitnessReport\x12\x1d\n" +
 	"\n" +
-	"probe_time\x18\x01 \x01(\x03R\tprobeTime\x12)\n" +
-	"\x10enrolled_session\x18\x02 \x01(\x06R\x0fenrolledSession\x12\x14\n" +
+	"probe_time\x18\x01 \x01(\x03R\tprobeTime\x12\x18\n" +
+	"\asession\x18\x02 \x01(\x06R\asession\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12;\n" +
 	"\x1acertificate_expiry_unix_ms\x18\x04 \x01(\x03R\x17certificateExpiryUnixMsB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 

@@ -63,7 +63,7 @@ func (m *WitnessReport) CloneVT() *WitnessReport {
 	}
 	r := new(WitnessReport)
 	r.ProbeTime = m.ProbeTime
-	r.EnrolledSession = m.EnrolledSession
+	r.Session = m.Session
 	r.Build = m.Build
 	r.CertificateExpiryUnixMs = m.CertificateExpiryUnixMs
 	if len(m.unknownFields) > 0 {
@@ -219,9 +219,9 @@ func (m *WitnessReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.EnrolledSession != 0 {
+	if m.Session != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EnrolledSession))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Session))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -277,7 +277,7 @@ func (m *WitnessReport) SizeVT() (n int) {
 	if m.ProbeTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProbeTime))
 	}
-	if m.EnrolledSession != 0 {
+	if m.Session != 0 {
 		n += 9
 	}
 	l = len(m.Build)
@@ -566,13 +566,13 @@ func (m *WitnessReport) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EnrolledSession", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Session", wireType)
 			}
-			m.EnrolledSession = 0
+			m.Session = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.EnrolledSession = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Session = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 2 {
@@ -926,13 +926,13 @@ func (m *WitnessReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EnrolledSession", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Session", wireType)
 			}
-			m.EnrolledSession = 0
+			m.Session = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.EnrolledSession = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Session = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 2 {

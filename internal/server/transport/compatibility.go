@@ -48,7 +48,7 @@ func newCompatibility() *compatibility {
 func (c *compatibility) recordDial(node kv.NodeID, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if errors.Is(err, errRejected) {
+	if errors.Is(err, errRejected) || err != nil && node == kv.WitnessNode {
 		c.refusals[node] = refusal{err.Error(), time.Now()}
 	} else {
 		delete(c.refusals, node)
@@ -71,7 +71,7 @@ func (c *compatibility) recordHandshake(key socketKey, socket net.Conn, binaryVe
 	}
 }
 
-// ListRefusals returns the reasons of the peers that refuse this node's connections.
+// ListRefusals returns the reasons of the peers that refuse this node's connections, and of any failed dial of the witness.
 func (t *Transport) ListRefusals() map[kv.NodeID]string {
 	t.compatibility.mutex.Lock()
 	defer t.compatibility.mutex.Unlock()

@@ -29,10 +29,7 @@ func (p *probeResponder) answerProbe(from kv.NodeID, probe *wire.WitnessProbe) {
 	if w.store.getWriteStall() >= timing.WitnessSilenceTimeout {
 		return
 	}
-	report := &wire.WitnessReport{ProbeTime: probe.SendTime, Build: w.config.Build}
-	if acceptor := w.voter.acceptor; acceptor.IsEnrolled() {
-		report.EnrolledSession = acceptor.GetSession()
-	}
+	report := &wire.WitnessReport{ProbeTime: probe.SendTime, Session: w.voter.acceptor.GetSession(), Build: w.config.Build}
 	if w.config.GetCertificateExpiry != nil {
 		report.CertificateExpiryUnixMs = w.config.GetCertificateExpiry().UnixMilli()
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -135,7 +136,7 @@ func TestWitnessIsAddedReplacedAndRemovedWithoutRestarts(t *testing.T) {
 	c.run("local", "add", "witness")
 	c.expectFailure("that of the configuration file", "status", "--check", "--strict")
 	c.run("witness", "add")
-	c.waitForVotingWitness()
+	require.Equal(t, 2, strings.Count(c.run("status"), ", voting"))
 
 	// The successor has another directory and, without the link emulator, other addresses.
 	c.run("local", "kill", "witness")
