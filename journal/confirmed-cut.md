@@ -23,7 +23,7 @@ It stays promotable throughout, in case the survivors die too.
 
 Fetched batches are logged, and only the fork installs them. Applying each at once would have mixed them with a log tail that a later leader may have dropped, in a state that a failed fetch leaves behind.
 
-A silent standby may have any cut, so the override does not replace its answer. The exception is a primary that already ran alone: it records the first epoch after the last contact, which bounds the cut.
+A silent standby may have any cut, so the override does not replace its answer. `site detach` continues then.
 
 ### Given-up nodes that still run
 
@@ -62,3 +62,4 @@ The primary cannot keep only what a copy might lack, because it never learns tha
 - Capping the standby's timestamp at the hold left the loss window's start at the uncapped one, 170 ms too late in one seed of 60.
 - An order first omitted every node that had been heard since its start. A heartbeat that was in flight at the loss then blocked the recovery for good.
 - A seek point of the log index could follow the recovery record. A feed that replayed from there missed the fetched commits.
+- A primary that ran alone recorded a bound of its silent standby's cut, so that the override could recover it. A tester (a model) kept the survivor down while the standby returned, and the outdated bound lost a confirmed commit. The bound is deleted.

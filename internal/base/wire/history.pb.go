@@ -773,61 +773,6 @@ func (x *Recovery) GetLastCommittedVote() uint64 {
 	return 0
 }
 
-// CommonHistory is what a primary shard has in common with its standby, after the primary has lost history.
-type CommonHistory struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Both have the same commits up to this timestamp.
-	End uint64 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`
-	// No vote that the primary has kept from before its loss is above this timestamp.
-	LastKeptVote  uint64 `protobuf:"varint,2,opt,name=last_kept_vote,json=lastKeptVote,proto3" json:"last_kept_vote,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CommonHistory) Reset() {
-	*x = CommonHistory{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CommonHistory) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CommonHistory) ProtoMessage() {}
-
-func (x *CommonHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CommonHistory.ProtoReflect.Descriptor instead.
-func (*CommonHistory) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *CommonHistory) GetEnd() uint64 {
-	if x != nil {
-		return x.End
-	}
-	return 0
-}
-
-func (x *CommonHistory) GetLastKeptVote() uint64 {
-	if x != nil {
-		return x.LastKeptVote
-	}
-	return 0
-}
-
 // RestoreReport is from a primary shard whose leader awaits the check of restored disks (H10).
 type RestoreReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -845,7 +790,7 @@ type RestoreReport struct {
 
 func (x *RestoreReport) Reset() {
 	*x = RestoreReport{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[9]
+	mi := &file_internal_base_wire_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +802,7 @@ func (x *RestoreReport) String() string {
 func (*RestoreReport) ProtoMessage() {}
 
 func (x *RestoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[9]
+	mi := &file_internal_base_wire_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +815,7 @@ func (x *RestoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReport.ProtoReflect.Descriptor instead.
 func (*RestoreReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreReport) GetCompleteUpTo() uint64 {
@@ -913,7 +858,7 @@ type RollbackFloors struct {
 
 func (x *RollbackFloors) Reset() {
 	*x = RollbackFloors{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[10]
+	mi := &file_internal_base_wire_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +870,7 @@ func (x *RollbackFloors) String() string {
 func (*RollbackFloors) ProtoMessage() {}
 
 func (x *RollbackFloors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[10]
+	mi := &file_internal_base_wire_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +883,7 @@ func (x *RollbackFloors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackFloors.ProtoReflect.Descriptor instead.
 func (*RollbackFloors) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RollbackFloors) GetReplicas() []*RollbackFloors_Replica {
@@ -971,7 +916,7 @@ type RollbackFloors_Replica struct {
 
 func (x *RollbackFloors_Replica) Reset() {
 	*x = RollbackFloors_Replica{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[11]
+	mi := &file_internal_base_wire_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +928,7 @@ func (x *RollbackFloors_Replica) String() string {
 func (*RollbackFloors_Replica) ProtoMessage() {}
 
 func (x *RollbackFloors_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[11]
+	mi := &file_internal_base_wire_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +941,7 @@ func (x *RollbackFloors_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackFloors_Replica.ProtoReflect.Descriptor instead.
 func (*RollbackFloors_Replica) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *RollbackFloors_Replica) GetShard() uint32 {
@@ -1098,10 +1043,7 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\x0eblocking_voter\x18\x03 \x01(\rR\rblockingVoter\x12\x1f\n" +
 	"\vmissed_fork\x18\x04 \x01(\x04R\n" +
 	"missedFork\x12.\n" +
-	"\x13last_committed_vote\x18\x05 \x01(\x04R\x11lastCommittedVote\"G\n" +
-	"\rCommonHistory\x12\x10\n" +
-	"\x03end\x18\x01 \x01(\x04R\x03end\x12$\n" +
-	"\x0elast_kept_vote\x18\x02 \x01(\x04R\flastKeptVote\"\xbb\x01\n" +
+	"\x13last_committed_vote\x18\x05 \x01(\x04R\x11lastCommittedVote\"\xbb\x01\n" +
 	"\rRestoreReport\x12$\n" +
 	"\x0ecomplete_up_to\x18\x01 \x01(\x04R\fcompleteUpTo\x12(\n" +
 	"\rchecked_after\x18\x02 \x01(\x04H\x00R\fcheckedAfter\x88\x01\x01\x12\x1a\n" +
@@ -1139,7 +1081,7 @@ func file_internal_base_wire_history_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_base_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_base_wire_history_proto_goTypes = []any{
 	(HistoryCheck)(0),              // 0: plimsoll.wire.HistoryCheck
 	(*Incarnation)(nil),            // 1: plimsoll.wire.Incarnation
@@ -1150,15 +1092,14 @@ var file_internal_base_wire_history_proto_goTypes = []any{
 	(*HistoryMismatch)(nil),        // 6: plimsoll.wire.HistoryMismatch
 	(*Rollback)(nil),               // 7: plimsoll.wire.Rollback
 	(*Recovery)(nil),               // 8: plimsoll.wire.Recovery
-	(*CommonHistory)(nil),          // 9: plimsoll.wire.CommonHistory
-	(*RestoreReport)(nil),          // 10: plimsoll.wire.RestoreReport
-	(*RollbackFloors)(nil),         // 11: plimsoll.wire.RollbackFloors
-	(*RollbackFloors_Replica)(nil), // 12: plimsoll.wire.RollbackFloors.Replica
+	(*RestoreReport)(nil),          // 9: plimsoll.wire.RestoreReport
+	(*RollbackFloors)(nil),         // 10: plimsoll.wire.RollbackFloors
+	(*RollbackFloors_Replica)(nil), // 11: plimsoll.wire.RollbackFloors.Replica
 }
 var file_internal_base_wire_history_proto_depIdxs = []int32{
 	1,  // 0: plimsoll.wire.History.incarnations:type_name -> plimsoll.wire.Incarnation
 	4,  // 1: plimsoll.wire.HistoryMismatch.history:type_name -> plimsoll.wire.History
-	12, // 2: plimsoll.wire.RollbackFloors.replicas:type_name -> plimsoll.wire.RollbackFloors.Replica
+	11, // 2: plimsoll.wire.RollbackFloors.replicas:type_name -> plimsoll.wire.RollbackFloors.Replica
 	3,  // [3:3] is the sub-list for method output_type
 	3,  // [3:3] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
@@ -1172,14 +1113,14 @@ func file_internal_base_wire_history_proto_init() {
 		return
 	}
 	file_internal_base_wire_history_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_base_wire_history_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_base_wire_history_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_history_proto_rawDesc), len(file_internal_base_wire_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

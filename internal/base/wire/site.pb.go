@@ -381,7 +381,7 @@ type Mode struct {
 	// The fork was made without some shards, so prepares can be undecided. They
 	// become lost batches whose outcome is unknown.
 	ExportsPrepares bool `protobuf:"varint,5,opt,name=exports_prepares,json=exportsPrepares,proto3" json:"exports_prepares,omitempty"`
-	// Set by a shard's leader: the commits that the fork removes are from another history than the standby's. From deployment version 3.
+	// Set only by cf0baf1d: the commits that the fork removes are from another history than the standby's. From deployment version 3.
 	IsDiverged bool `protobuf:"varint,100,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	// An operator has accepted that the fork keeps transactions of which some shards have lost their part.
 	KeepsPartialTransactions bool `protobuf:"varint,101,opt,name=keeps_partial_transactions,json=keepsPartialTransactions,proto3" json:"keeps_partial_transactions,omitempty"`
@@ -480,7 +480,7 @@ type Timeline struct {
 	FollowsLostHistory bool `protobuf:"varint,100,opt,name=follows_lost_history,json=followsLostHistory,proto3" json:"follows_lost_history,omitempty"`
 	// Precedes its commits, in Unix nanoseconds. Zero if a binary below version 3 has started it.
 	StartWallTime int64 `protobuf:"varint,5,opt,name=start_wall_time,json=startWallTime,proto3" json:"start_wall_time,omitempty"`
-	// It began after a loss of history, below commits that the standby may have confirmed.
+	// It began with `node recover` or, in cf0baf1d, with the promotion of a primary that had lost history.
 	IsRollback bool `protobuf:"varint,101,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
 	// Oldest first. From deployment version 4.
 	Continuations []*Continuation `protobuf:"bytes,400,rep,name=continuations,proto3" json:"continuations,omitempty"`
@@ -874,14 +874,12 @@ type SiteState struct {
 	RestoredEpoch uint64 `protobuf:"varint,240,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
 	// This site has agreed that the other one accepts writes as a deployment of its own.
 	IsOtherSiteDetached bool `protobuf:"varint,401,opt,name=is_other_site_detached,json=isOtherSiteDetached,proto3" json:"is_other_site_detached,omitempty"`
-	// On a standby whose primary runs `node recover`. It lasts as long as the timeline. This field and the next three need deployment version 4.
+	// On a standby whose primary runs `node recover`. It lasts as long as the timeline. This field and the next two need deployment version 4.
 	RecoveryHold *RecoveryHold `protobuf:"bytes,260,opt,name=recovery_hold,json=recoveryHold,proto3" json:"recovery_hold,omitempty"`
 	// The control group has continued without its majority. A primary serves again on a new timeline, and a standby has to learn required_cut.
 	HasRecoveredControlGroup bool `protobuf:"varint,261,opt,name=has_recovered_control_group,json=hasRecoveredControlGroup,proto3" json:"has_recovered_control_group,omitempty"`
 	// On a standby that has lost confirmed commits: the cut that it must regain before a promotion.
 	RequiredCut uint64 `protobuf:"varint,262,opt,name=required_cut,json=requiredCut,proto3" json:"required_cut,omitempty"`
-	// On a primary that runs without its silent standby: a timestamp above that site's cut. Otherwise zero.
-	StandbyCutBound uint64 `protobuf:"varint,263,opt,name=standby_cut_bound,json=standbyCutBound,proto3" json:"standby_cut_bound,omitempty"`
 	// From deployment version 4, in a deployment with two sites.
 	Arbitration *Arbitration `protobuf:"bytes,301,opt,name=arbitration,proto3" json:"arbitration,omitempty"`
 	// The nodes that may have the last copy of another majority's commits, in ascending order (H9).
@@ -1224,13 +1222,6 @@ func (x *SiteState) GetHasRecoveredControlGroup() bool {
 func (x *SiteState) GetRequiredCut() uint64 {
 	if x != nil {
 		return x.RequiredCut
-	}
-	return 0
-}
-
-func (x *SiteState) GetStandbyCutBound() uint64 {
-	if x != nil {
-		return x.StandbyCutBound
 	}
 	return 0
 }
@@ -3041,8 +3032,6 @@ type ShardReport struct {
 	RecoveredUpTo *uint64 `protobuf:"varint,102,opt,name=recovered_up_to,json=recoveredUpTo,proto3,oneof" json:"recovered_up_to,omitempty"`
 	// Precedes every commit above recovered_up_to, in Unix nanoseconds.
 	RecoveredWallTime int64 `protobuf:"varint,103,opt,name=recovered_wall_time,json=recoveredWallTime,proto3" json:"recovered_wall_time,omitempty"`
-	// Set once the standby has sent StreamAck.full_history.
-	CommonHistory *CommonHistory `protobuf:"bytes,104,opt,name=common_history,json=commonHistory,proto3" json:"common_history,omitempty"`
 	// On a primary: a nonce if the shard has an unchecked decision, and ships nothing until a later challenge has been answered (H8).
 	ChallengeRequest uint64         `protobuf:"fixed64,105,opt,name=challenge_request,json=challengeRequest,proto3" json:"challenge_request,omitempty"`
 	Restore          *RestoreReport `protobuf:"bytes,110,opt,name=restore,proto3" json:"restore,omitempty"`
@@ -3294,13 +3283,6 @@ func (x *ShardReport) GetRecoveredWallTime() int64 {
 	return 0
 }
 
-func (x *ShardReport) GetCommonHistory() *CommonHistory {
-	if x != nil {
-		return x.CommonHistory
-	}
-	return nil
-}
-
 func (x *ShardReport) GetChallengeRequest() uint64 {
 	if x != nil {
 		return x.ChallengeRequest
@@ -3473,7 +3455,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xc4\x12\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\x97\x12\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -3527,8 +3509,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x16is_other_site_detached\x18\x91\x03 \x01(\bR\x13isOtherSiteDetached\x12A\n" +
 	"\rrecovery_hold\x18\x84\x02 \x01(\v2\x1b.plimsoll.wire.RecoveryHoldR\frecoveryHold\x12>\n" +
 	"\x1bhas_recovered_control_group\x18\x85\x02 \x01(\bR\x18hasRecoveredControlGroup\x12\"\n" +
-	"\frequired_cut\x18\x86\x02 \x01(\x04R\vrequiredCut\x12+\n" +
-	"\x11standby_cut_bound\x18\x87\x02 \x01(\x04R\x0fstandbyCutBound\x12=\n" +
+	"\frequired_cut\x18\x86\x02 \x01(\x04R\vrequiredCut\x12=\n" +
 	"\varbitration\x18\xad\x02 \x01(\v2\x1a.plimsoll.wire.ArbitrationR\varbitration\x12&\n" +
 	"\x0eexport_holders\x18\xae\x03 \x03(\rR\rexportHolders\"C\n" +
 	"\fRecoveryHold\x12\x10\n" +
@@ -3705,7 +3686,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\x12\x1c\n" +
 	"\tis_fenced\x18\xc9\x01 \x01(\bR\bisFenced\x12#\n" +
 	"\fcontinuation\x18\x90\x03 \x01(\x06R\fcontinuation\x12'\n" +
-	"\x0fhas_short_lease\x18\xad\x02 \x01(\bR\rhasShortLease\"\xfa\v\n" +
+	"\x0fhas_short_lease\x18\xad\x02 \x01(\bR\rhasShortLease\"\xbb\v\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -3738,13 +3719,12 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\rrefill_digest\x18\x83\x01 \x01(\x06R\frefillDigest\x12<\n" +
 	"\x1aapplied_earliest_wall_time\x18\x84\x01 \x01(\x03R\x17appliedEarliestWallTime\x12+\n" +
 	"\x0frecovered_up_to\x18f \x01(\x04H\x00R\rrecoveredUpTo\x88\x01\x01\x12.\n" +
-	"\x13recovered_wall_time\x18g \x01(\x03R\x11recoveredWallTime\x12C\n" +
-	"\x0ecommon_history\x18h \x01(\v2\x1c.plimsoll.wire.CommonHistoryR\rcommonHistory\x12+\n" +
+	"\x13recovered_wall_time\x18g \x01(\x03R\x11recoveredWallTime\x12+\n" +
 	"\x11challenge_request\x18i \x01(\x06R\x10challengeRequest\x126\n" +
 	"\arestore\x18n \x01(\v2\x1c.plimsoll.wire.RestoreReportR\arestore\x12/\n" +
 	"\x13awaits_lost_batches\x18\x8d\x01 \x01(\bR\x11awaitsLostBatches\x12)\n" +
 	"\x10has_fetch_failed\x18\x84\x02 \x01(\bR\x0ehasFetchFailedB\x12\n" +
-	"\x10_recovered_up_to\"D\n" +
+	"\x10_recovered_up_toJ\x04\bh\x10i\"D\n" +
 	"\fShardReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports*r\n" +
 	"\x04Role\x12\x14\n" +
@@ -3823,8 +3803,7 @@ var file_internal_base_wire_site_proto_goTypes = []any{
 	(*Arbitration)(nil),               // 35: plimsoll.wire.Arbitration
 	(*ArbiterVote)(nil),               // 36: plimsoll.wire.ArbiterVote
 	(HistoryCheck)(0),                 // 37: plimsoll.wire.HistoryCheck
-	(*CommonHistory)(nil),             // 38: plimsoll.wire.CommonHistory
-	(*RestoreReport)(nil),             // 39: plimsoll.wire.RestoreReport
+	(*RestoreReport)(nil),             // 38: plimsoll.wire.RestoreReport
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -3869,14 +3848,13 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	22, // 39: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
 	3,  // 40: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
 	37, // 41: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	38, // 42: plimsoll.wire.ShardReport.common_history:type_name -> plimsoll.wire.CommonHistory
-	39, // 43: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
-	30, // 44: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	38, // 42: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
+	30, // 43: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }

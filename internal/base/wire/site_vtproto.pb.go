@@ -181,7 +181,6 @@ func (m *SiteState) CloneVT() *SiteState {
 	r.RecoveryHold = m.RecoveryHold.CloneVT()
 	r.HasRecoveredControlGroup = m.HasRecoveredControlGroup
 	r.RequiredCut = m.RequiredCut
-	r.StandbyCutBound = m.StandbyCutBound
 	r.Arbitration = m.Arbitration.CloneVT()
 	if rhs := m.Timelines; rhs != nil {
 		tmpContainer := make([]*Timeline, len(rhs))
@@ -832,7 +831,6 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.RefillDigest = m.RefillDigest
 	r.AppliedEarliestWallTime = m.AppliedEarliestWallTime
 	r.RecoveredWallTime = m.RecoveredWallTime
-	r.CommonHistory = m.CommonHistory.CloneVT()
 	r.ChallengeRequest = m.ChallengeRequest
 	r.Restore = m.Restore.CloneVT()
 	r.AwaitsLostBatches = m.AwaitsLostBatches
@@ -1405,13 +1403,6 @@ func (m *SiteState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x12
 		i--
 		dAtA[i] = 0xe2
-	}
-	if m.StandbyCutBound != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandbyCutBound))
-		i--
-		dAtA[i] = 0x10
-		i--
-		dAtA[i] = 0xb8
 	}
 	if m.RequiredCut != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredCut))
@@ -3730,18 +3721,6 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc9
 	}
-	if m.CommonHistory != nil {
-		size, err := m.CommonHistory.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xc2
-	}
 	if m.RecoveredWallTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredWallTime))
 		i--
@@ -4348,9 +4327,6 @@ func (m *SiteState) SizeVT() (n int) {
 	}
 	if m.RequiredCut != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredCut))
-	}
-	if m.StandbyCutBound != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.StandbyCutBound))
 	}
 	if m.Witness != nil {
 		if size, ok := interface{}(m.Witness).(interface {
@@ -5116,10 +5092,6 @@ func (m *ShardReport) SizeVT() (n int) {
 	}
 	if m.RecoveredWallTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveredWallTime))
-	}
-	if m.CommonHistory != nil {
-		l = m.CommonHistory.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ChallengeRequest != 0 {
 		n += 10
@@ -7429,25 +7401,6 @@ func (m *SiteState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequiredCut |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 263:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StandbyCutBound", wireType)
-			}
-			m.StandbyCutBound = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StandbyCutBound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12620,42 +12573,6 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 104:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CommonHistory", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.CommonHistory == nil {
-				m.CommonHistory = &CommonHistory{}
-			}
-			if err := m.CommonHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 105:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChallengeRequest", wireType)
@@ -15191,25 +15108,6 @@ func (m *SiteState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequiredCut |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 263:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StandbyCutBound", wireType)
-			}
-			m.StandbyCutBound = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StandbyCutBound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20386,42 +20284,6 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 104:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CommonHistory", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.CommonHistory == nil {
-				m.CommonHistory = &CommonHistory{}
-			}
-			if err := m.CommonHistory.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 105:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChallengeRequest", wireType)

@@ -254,8 +254,6 @@ type StreamAck struct {
 	History *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
 	// The token that batches must have. The first release does not send it.
 	FencingToken uint64 `protobuf:"fixed64,101,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
-	// Sometimes set while the primary's fence has differs_from_standby: history with all of its incarnations.
-	FullHistory *History `protobuf:"bytes,102,opt,name=full_history,json=fullHistory,proto3" json:"full_history,omitempty"`
 	// Set if history has no incarnation.
 	LastCommits   *LastCommits `protobuf:"bytes,103,opt,name=last_commits,json=lastCommits,proto3" json:"last_commits,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -367,13 +365,6 @@ func (x *StreamAck) GetFencingToken() uint64 {
 		return x.FencingToken
 	}
 	return 0
-}
-
-func (x *StreamAck) GetFullHistory() *History {
-	if x != nil {
-		return x.FullHistory
-	}
-	return nil
 }
 
 func (x *StreamAck) GetLastCommits() *LastCommits {
@@ -873,7 +864,7 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\fup_to_digest\x18\r \x01(\x06R\n" +
 	"upToDigest\x12-\n" +
 	"\x12omitted_timestamps\x18x \x03(\x04R\x11omittedTimestamps\x120\n" +
-	"\x14omitted_digest_terms\x18y \x03(\x06R\x12omittedDigestTerms\"\xff\x03\n" +
+	"\x14omitted_digest_terms\x18y \x03(\x06R\x12omittedDigestTerms\"\xca\x03\n" +
 	"\tStreamAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x1a\n" +
@@ -888,9 +879,8 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\vmissing_cut\x18\x15 \x01(\x04R\n" +
 	"missingCut\x120\n" +
 	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12#\n" +
-	"\rfencing_token\x18e \x01(\x06R\ffencingToken\x129\n" +
-	"\ffull_history\x18f \x01(\v2\x16.plimsoll.wire.HistoryR\vfullHistory\x12=\n" +
-	"\flast_commits\x18g \x01(\v2\x1a.plimsoll.wire.LastCommitsR\vlastCommits\">\n" +
+	"\rfencing_token\x18e \x01(\x06R\ffencingToken\x12=\n" +
+	"\flast_commits\x18g \x01(\v2\x1a.plimsoll.wire.LastCommitsR\vlastCommitsJ\x04\bf\x10g\">\n" +
 	"\vLastCommits\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
 	"\bhash_sum\x18\x02 \x01(\x06R\ahashSum\"\x93\x02\n" +
@@ -958,18 +948,17 @@ var file_internal_base_wire_standby_proto_goTypes = []any{
 var file_internal_base_wire_standby_proto_depIdxs = []int32{
 	8, // 0: plimsoll.wire.ChangeBatch.history:type_name -> plimsoll.wire.History
 	8, // 1: plimsoll.wire.StreamAck.history:type_name -> plimsoll.wire.History
-	8, // 2: plimsoll.wire.StreamAck.full_history:type_name -> plimsoll.wire.History
-	2, // 3: plimsoll.wire.StreamAck.last_commits:type_name -> plimsoll.wire.LastCommits
-	0, // 4: plimsoll.wire.LostBatch.batch:type_name -> plimsoll.wire.ChangeBatch
-	8, // 5: plimsoll.wire.LostBatch.origin:type_name -> plimsoll.wire.History
-	3, // 6: plimsoll.wire.FetchLostResult.lost:type_name -> plimsoll.wire.LostBatch
-	3, // 7: plimsoll.wire.DivergedExport.batches:type_name -> plimsoll.wire.LostBatch
-	8, // 8: plimsoll.wire.DivergedExportResult.history:type_name -> plimsoll.wire.History
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2, // 2: plimsoll.wire.StreamAck.last_commits:type_name -> plimsoll.wire.LastCommits
+	0, // 3: plimsoll.wire.LostBatch.batch:type_name -> plimsoll.wire.ChangeBatch
+	8, // 4: plimsoll.wire.LostBatch.origin:type_name -> plimsoll.wire.History
+	3, // 5: plimsoll.wire.FetchLostResult.lost:type_name -> plimsoll.wire.LostBatch
+	3, // 6: plimsoll.wire.DivergedExport.batches:type_name -> plimsoll.wire.LostBatch
+	8, // 7: plimsoll.wire.DivergedExportResult.history:type_name -> plimsoll.wire.History
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_standby_proto_init() }

@@ -92,7 +92,6 @@ func (m *StreamAck) CloneVT() *StreamAck {
 	r.MissingCut = m.MissingCut
 	r.History = m.History.CloneVT()
 	r.FencingToken = m.FencingToken
-	r.FullHistory = m.FullHistory.CloneVT()
 	r.LastCommits = m.LastCommits.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -507,18 +506,6 @@ func (m *StreamAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xba
-	}
-	if m.FullHistory != nil {
-		size, err := m.FullHistory.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xb2
 	}
 	if m.FencingToken != 0 {
 		i -= 8
@@ -1129,10 +1116,6 @@ func (m *StreamAck) SizeVT() (n int) {
 	}
 	if m.FencingToken != 0 {
 		n += 10
-	}
-	if m.FullHistory != nil {
-		l = m.FullHistory.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LastCommits != nil {
 		l = m.LastCommits.SizeVT()
@@ -2140,42 +2123,6 @@ func (m *StreamAck) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FencingToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 102:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FullHistory", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.FullHistory == nil {
-				m.FullHistory = &History{}
-			}
-			if err := m.FullHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 103:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastCommits", wireType)
@@ -3998,42 +3945,6 @@ func (m *StreamAck) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FencingToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 102:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FullHistory", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.FullHistory == nil {
-				m.FullHistory = &History{}
-			}
-			if err := m.FullHistory.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 103:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastCommits", wireType)

@@ -19,13 +19,9 @@ const DetachAdvice = "stop the nodes of this site and run `plimsoll site detach`
 
 // advanceConfirmedCut replicates what a later fork needs to know about that cut.
 func (t *transition) advanceConfirmedCut() {
-	switch {
-	case !t.state.Allows(version.V4):
-	case t.getRole().IsStandby():
+	if t.state.Allows(version.V4) && t.getRole().IsStandby() {
 		t.recordRequiredCut()
 		t.holdForRecovery()
-	default:
-		t.boundStandbyCut()
 	}
 }
 
@@ -65,34 +61,22 @@ func (t *transition) holdForRecovery() {
 	}
 }
 
-// boundStandbyCut lets a primary that runs alone be recovered without its standby.
-func (t *transition) boundStandbyCut() {
-	isAlone := t.requireLink() != nil && t.state.GetLimitPolicy() == wire.LimitLifted
-	switch hasBound := t.state.StandbyCutBound != 0; {
-	case hasBound && !isAlone:
-		t.edit().StandbyCutBound = 0
-	case !hasBound && isAlone && t.getRole() == wire.Role_ROLE_PRIMARY && t.LeadershipTime >= timing.ControlWarmUpTime && t.NextEpoch != 0:
-		t.edit().StandbyCutBound = uint64(t.NextEpoch.Timestamp())
-	}
-}
-
 var errStandbySilent = errors.New("the other site has not reported its cut")
 
 // findConfirmedCut returns a timestamp at or above every cut that the standby of this fenced primary has confirmed, or ever will.
+// Only the other site can tell. Even a lifted lag limit proves nothing, because the survivors may have missed its return.
 func (t *transition) findConfirmedCut() (kv.Timestamp, error) {
-	relation, _ := t.compareWithRemote()
+	relation, divergence := t.compareWithRemote()
+	remote := t.state.Remote
 	switch hold := t.state.GetRemoteHold(); {
 	case !t.state.HasOtherSite():
 		return 0, nil
-	case hold.GetIsUnchecked():
+	case remote.GetRecoveryHold().GetIsUnchecked():
 		return 0, errors.New("the standby has lost disks too, so neither site knows the confirmed cut")
 	case hold != nil:
 		return kv.Timestamp(hold.Cut), nil
-	case t.state.StandbyCutBound != 0:
-		return kv.Timestamp(t.state.StandbyCutBound), nil
-	case relation == descendant || relation == sibling || relation == ancestor && t.requireLink() == nil:
-		// The other site confirms nothing on this timeline, and the fork between the two has kept the earlier cuts.
-		_, divergence := t.compareWithRemote()
+	case relation == ancestor && t.Remote != nil && (remote.Role.IsPrimary() || remote.RecoveryHold != nil):
+		// The other site has not followed this timeline, whose fork has kept the earlier cuts.
 		return divergence, nil
 	default:
 		return 0, TransientError{errStandbySilent}

@@ -354,7 +354,7 @@ func (t *transition) enterTimeline(role wire.Role, timelines []*wire.Timeline, f
 	t.endRedundancyWait()
 	state.Mode.Timeline, state.Mode.ForkTimestamp = timelines[len(timelines)-1].Id, uint64(forkTimestamp)
 	state.Mode.ExportsPrepares = len(state.DestroyedShards) > 0 || fence.GetHasRecoveredShards()
-	state.RecoveryHold, state.StandbyCutBound, state.RequiredCut = nil, 0, min(state.RequiredCut, uint64(forkTimestamp))
+	state.RecoveryHold, state.RequiredCut = nil, min(state.RequiredCut, uint64(forkTimestamp))
 	// LostNodes stays until the procedure ends, so that a removal can distinguish destroyed shards from unreported ones.
 	state.DestroyedShards = nil
 	state.SiteProcedure.Timeline, state.SiteProcedure.ForkTimestamp = state.Mode.Timeline, state.Mode.ForkTimestamp

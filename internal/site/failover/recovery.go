@@ -24,16 +24,15 @@ type RecoveryOrder struct {
 // CheckRecoveryOrder returns the refusal of a primary's recovery that is certain before any group has been re-formed.
 // remote is the summary of the other site, or nil if that is silent.
 func CheckRecoveryOrder(state *wire.SiteState, remote *wire.SiteSummary, order RecoveryOrder, mayRecoverShards bool) error {
-	isCutUnknown := state.HasOtherSite() && remote == nil && mayRecoverShards
 	switch {
 	case state.Fence.GetCause() == wire.Fence_SUPERSEDED || remote.GetRole() == wire.Role_ROLE_PRIMARY:
 		// The site needs its groups to rejoin.
 		return nil
 	case state.HasOtherSite() && !state.Allows(version.V4):
 		return errors.New(DescribeRecoveryRefusal("the standby reports its cut only from deployment version 4", true))
-	case isCutUnknown && state.StandbyCutBound == 0 && state.GetRemoteHold() == nil:
+	case state.HasOtherSite() && remote == nil && mayRecoverShards && state.GetRemoteHold() == nil:
 		return errors.New(DescribeRecoveryRefusal(errStandbySilent.Error(), true))
-	case !order.AllowsUnreportedLoss && (order.HasSilentMajority && !canRevokeLeases(state, remote != nil) || isCutUnknown):
+	case !order.AllowsUnreportedLoss && order.HasSilentMajority && !canRevokeLeases(state, remote != nil):
 		return newRecoveryOverrideError(state)
 	default:
 		return nil

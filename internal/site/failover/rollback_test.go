@@ -15,7 +15,6 @@ func TestRecoveryForksAtOrAboveConfirmedCut(t *testing.T) {
 	const complete = 50
 	for name, test := range map[string]struct {
 		hold           *wire.RecoveryHold
-		bound          uint64
 		rollback       Rollback
 		hasFetchFailed bool
 		// expectedError is empty for a fork at complete.
@@ -26,15 +25,13 @@ func TestRecoveryForksAtOrAboveConfirmedCut(t *testing.T) {
 		"a failed fetch":       {hold: &wire.RecoveryHold{Cut: 51}, hasFetchFailed: true, expectedError: "cannot get those"},
 		"an unchecked standby": {hold: &wire.RecoveryHold{Cut: 1, IsUnchecked: true}, expectedError: "neither site knows"},
 		"a silent standby":     {expectedError: "has not reported its cut"},
-		"at its bound":         {bound: complete},
-		"below its bound":      {bound: 51, expectedError: "cannot get those"},
 		"tables above it":      {hold: &wire.RecoveryHold{}, rollback: Rollback{Floor: 51}, expectedError: "has merged later ones"},
 		"a running checkpoint": {hold: &wire.RecoveryHold{}, rollback: Rollback{IsFloorUnknown: true}, expectedError: "have not stopped"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			timelines := []*wire.Timeline{{Id: 1}}
 			state := &wire.SiteState{
-				Mode: &wire.Mode{Timeline: 1}, Timelines: timelines, StandbyCutBound: test.bound, Members: []*wire.Member{{Site: "west"}},
+				Mode: &wire.Mode{Timeline: 1}, Timelines: timelines, Members: []*wire.Member{{Site: "west"}},
 				Remote: &wire.SiteSummary{Role: wire.Role_ROLE_STANDBY, Timelines: timelines, RecoveryHold: test.hold},
 			}
 			recovered := Recovered{Count: 1, CompleteUpTo: complete, HasFetchFailed: test.hasFetchFailed}

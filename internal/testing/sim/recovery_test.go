@@ -287,22 +287,31 @@ func (s *simulation) requireOrderRefusal(p *process, survivors []*machine, order
 	}
 }
 
-func TestPrimaryThatRunsAloneIsRecoveredWithOverride(t *testing.T) {
+// The survivor's state says that the site runs alone, but the standby has returned and confirmed a commit since.
+func TestRecoveryDistrustsLiftedLimitOfSurvivor(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
-		keys := [][]byte{s.findKeyOfFirstShard(paddingPrefix)}
-		s.listMachines(west)[0].crash(true)
+		s.retainLogs(west, true)
+		keys, standby := [][]byte{s.findKeyOfFirstShard(paddingPrefix)}, s.listMachines(west)[0]
+		standby.crash(true)
 		p.sleep(2 * time.Second)
 		s.runRequest(p, s.machines[0], &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true})
+		p.sleep(2 * time.Second)
+		s.machines[2].crash(true)
+		standby.start()
 		s.requirePut(p, s.machines[0], keys...)
-		p.sleep(time.Second)
+		p.sleep(3 * time.Second)
+		standby.crash(true)
 		order, survivors := s.wipeMachines(s.machines[:2])
 		s.recordHistoryLoss(&historyLoss{survivor: east})
-		p.sleep(time.Second)
-		s.requireOrderRefusal(p, survivors, order, "--allow-unreported-loss")
+		s.machines[2].start()
+		order.AllowUnreportedLoss = true
+		s.orderRecovery(survivors, order)
+		p.sleep(4 * time.Second)
+		s.requireOrderRefusal(p, survivors, order, failover.DetachAdvice)
+		standby.start()
 		s.requireRecovery(p, survivors, order)
 		s.startLostNodes(order)
-		s.listMachines(west)[0].start()
 		s.requireLiveWithoutEntry(s.readConvergedState(p), keys)
 	}))
 }
@@ -311,16 +320,22 @@ func TestPrimaryThatRunsAloneIsRecoveredWithOverride(t *testing.T) {
 func TestRecoveryOfRunningMajorityLeavesOneHistory(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		standby        siteShape
-		reachesStandby bool
-	}{"no arbiter": {}, "beside the standby": {siteShape{1, 1}, true}, "with only their lease": {siteShape{1, 1}, false}} {
-		require.NoError(t, checkScriptAlone(Options{standbyShapes: []siteShape{test.standby}}, func(s *simulation, p *process) {
+		standby                    siteShape
+		reachesStandby, hasWitness bool
+	}{
+		"no arbiter":            {},
+		"beside the standby":    {standby: siteShape{1, 1}, reachesStandby: true},
+		"with only their lease": {standby: siteShape{1, 1}},
+		"beside the witness":    {standby: siteShape{1, 1}, hasWitness: true},
+	} {
+		require.NoError(t, checkScriptAlone(Options{standbyShapes: []siteShape{test.standby}, hasWitness: test.hasWitness}, func(s *simulation, p *process) {
 			leader, followers := s.splitReplicasOfFirstShard()
 			lost, key := []*machine{leader, followers[0]}, s.findKeyOfFirstShard(paddingPrefix)
 			survivors := slices.DeleteFunc(s.listMembers(east), func(m *machine) bool { return slices.Contains(lost, m) })
 			s.dropMessages(func(from, to *machine, message wire.Message) bool {
 				_, isHeartbeat := message.(*wire.CrossSiteHeartbeat)
-				return slices.Contains(lost, from) != slices.Contains(lost, to) && (!isBetweenSites(from, to, message) || isHeartbeat && !test.reachesStandby)
+				isWithinSite := from.settings.Site == to.settings.Site
+				return slices.Contains(lost, from) != slices.Contains(lost, to) && (isWithinSite || isHeartbeat && !test.reachesStandby)
 			})
 			s.recordHistoryLoss(&historyLoss{survivor: east, isSplit: true})
 			p.sleep(time.Second)
