@@ -235,10 +235,6 @@ func (s *simulation) checkLag(m *machine, t *timeline, commitTimestamp kv.Timest
 	}
 	epochs := t.epochs
 	if loss := s.faults.historyLoss; loss.isAmbiguous(t) && loss.hasDivergedStandby() {
-		if m == loss.thirdNode && t.wasLimitLifted {
-			// The third node may not have heard that the second history has lifted the limit.
-			return
-		}
 		// The standby's cut is one of the original history. It confirms no later commit, and has the age of that history's epochs.
 		epochs = loss.epochs
 	} else if commitTimestamp <= t.cut {
