@@ -54,6 +54,7 @@ func Check(history *History) Result {
 	a.checkReconciliationLog()
 	a.checkReads()
 	a.checkOrder()
+	a.checkReplacedPrimaries()
 	a.checkLinearizability()
 	a.checkLag()
 	return a.result

@@ -220,6 +220,11 @@ func TestInvalidHistories(t *testing.T) {
 			b.addToLog(b.addWrite(14, 15, objectZ))
 			b.addFailover()
 		}},
+		{"replaced primary serves a stale read", StrictSerializability, "a replaced primary answered", func(b *historyBuilder) {
+			b.addRead(22, 23, newRead(objectZ))
+			kept, _ := b.addFailover()
+			b.setFinalState(kept, b.addWrite(20, 21, objectZ))
+		}},
 		{"promoted site has a gap", BoundedLoss, "not a prefix", func(b *historyBuilder) {
 			b.addToLog(b.addWrite(4, 5, objectX))
 			b.setFinalState(b.addWrite(6, 7, objectZ))

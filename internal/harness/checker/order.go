@@ -36,6 +36,25 @@ func (a *analysis) checkOrder() {
 	a.reportCycle(g, BoundedLoss, "the promoted site is not a prefix of the commit order")
 }
 
+// checkReplacedPrimaries finds answers of a primary to requests that were sent after a
+// successor's first commit. checkOrder accepts those, because it orders each era by itself.
+func (a *analysis) checkReplacedPrimaries() {
+	answered := a.listCommitted(func(id OperationID) bool { return a.Operations[id].Outcome == Committed && !a.Operations[id].IsStandby })
+	slices.SortFunc(answered, func(left, right OperationID) int { return cmp.Compare(a.Operations[left].End, a.Operations[right].End) })
+	for era := range a.lossWindows {
+		index := slices.IndexFunc(answered, func(id OperationID) bool { return a.facts[id].era > era && len(a.Operations[id].Writes) > 0 })
+		if index < 0 {
+			return
+		}
+		firstCommit := answered[index]
+		for _, id := range answered {
+			if a.facts[id].era == era && a.Operations[id].Start > a.Operations[firstCommit].End {
+				a.addViolation(StrictSerializability, "a replaced primary answered %s after %s", a.describeOperation(id), a.describeOperation(firstCommit))
+			}
+		}
+	}
+}
+
 func (a *analysis) listCommitted(isSelected func(OperationID) bool) []OperationID {
 	var ids []OperationID
 	for index, facts := range a.facts {
