@@ -11,12 +11,13 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/harness/drill/drilltest"
 )
 
-// TestTimeLimits runs drills with the probe's default timeout, and allows no repeated switchover. Each needs four idle cores.
+// TestTimeLimits runs drills with the probe's default timeout, and allows no repeated switchover
+// and no refusal after the loss of the witness. Each needs four idle cores.
 func TestTimeLimits(t *testing.T) {
 	scenarios := []drill.Scenario{drill.OrphansAtDefaultLagLimitScenario}
 	for _, name := range []string{
 		"rolling-restart", "rereplication", "slow-refill", "pinned-snapshots", "large-reads", "large-writes", "invalid-requests",
-		"low-disk-restart", "restart-standby-node", "remove-standby-node", "auto-suspend", "switchover",
+		"low-disk-restart", "restart-standby-node", "remove-standby-node", "auto-suspend", "switchover", "lose-witness",
 	} {
 		scenario, err := drill.FindScenario(name)
 		require.NoError(t, err)
@@ -28,7 +29,8 @@ func TestTimeLimits(t *testing.T) {
 			report, description := drilltest.RunTrial(t, scenario, 0)
 			require.True(t, report.Verified, description)
 			for _, target := range report.Targets {
-				require.False(t, target.Name == "switchover_refusal_count" && !target.IsMet, description)
+				isRequired := target.Name == "switchover_refusal_count" || target.Name == "refusals_without_witness"
+				require.False(t, isRequired && !target.IsMet, description)
 			}
 		})
 	}

@@ -287,7 +287,7 @@ func TestLostHistoryStartsANewChainWithABase(t *testing.T) {
 	lostPoint, lostRows := source.waitForBackup(), source.readRows()
 	stop()
 	require.NoError(t, source.cluster.Kill(source.cluster.NodeIDsOf(localcluster.East)...))
-	source.runCommand("promote", "--force", "--site", localcluster.West)
+	source.runCommand("promote", "--force", "--allow-unreported-loss", "--site", localcluster.West)
 	gapPoint := changelog.Point{Time: time.Now()}
 	source.writeRound(2)
 	source.startBackup()

@@ -193,7 +193,7 @@ func TestUndoIgnoresCommitsThatAPromotionHasLost(t *testing.T) {
 	source.waitForBackup()
 	stop()
 	require.NoError(t, source.cluster.Kill(source.cluster.NodeIDsOf(localcluster.East)...))
-	source.runCommand("promote", "--force", "--site", localcluster.West)
+	source.runCommand("promote", "--force", "--allow-unreported-loss", "--site", localcluster.West)
 	source.startBackup()
 
 	require.Error(t, runUndo(lostDeletion, lostDeletion))
@@ -255,7 +255,7 @@ func TestLostCommitsAreRecordedDespiteDamagedSegments(t *testing.T) {
 	source.startBackup()()
 	archive := source.openArchive()
 	require.NoError(t, source.cluster.Kill(source.cluster.NodeIDsOf(localcluster.East)...))
-	source.runCommand("promote", "--force", "--site", localcluster.West)
+	source.runCommand("promote", "--force", "--allow-unreported-loss", "--site", localcluster.West)
 
 	for name, damage := range map[string]func() error{
 		"a missing segment between the chains": func() error { return os.Remove(getSegmentPath(gapSequence)) },
