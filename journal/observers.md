@@ -50,7 +50,8 @@ A lease from the observers does not help: choose t' within it. The proof assumes
   A revert past a start is noticed, unless those that synced the start and those that answer are disjoint. That takes a lost observer disk, an override, a two-node site, or an external vote that two different machines cast.
 - All of them were reverted with it, as with snapshots of both sites, or there are none, as in a one-node deployment.
 - An operator has used `--allow-unreported-loss` or `node recover` in place of the observers that knew.
-- The snapshot predates deployment version 4, and no observer makes contact within 1 s. That node must assume a rolling upgrade, in which its peers understand no query and there is no override.
+- A group's majority is reverted to before deployment version 4, and hears from no later node. It must assume a rolling upgrade, in which its peers understand no query and there is no override.
+  Each such node ignores the members on its disk until they show that they are below version 4 too. Members that joined later are queried, but not ignored.
 
 H2, H9 and H11 stay as the detectors for these, and `--restored` declares a revert.
 
@@ -61,7 +62,8 @@ H2, H9 and H11 stay as the detectors for these, and `--restored` declares a reve
 
 - **"A given-up node is safe once it has the survivors' state."** An approval carries the site's newer state, which the node first adopted. With 40 ms of contact, two given-up nodes then served their old rows on the new timeline:
   their disks were intact, so the approval was right. A state that shows a missed recovery now makes the node's replicas suspect.
-- **"A new disk can count its starts from 1, and catch up on contact."** An observer that was unreachable meanwhile then reported a revert at the next ordinary start, which failed 2 of 8 seeds of a lost-history sweep. A new disk now begins at the time in milliseconds.
+- **"A new disk can count its starts from 1, and catch up on contact."** An observer that was unreachable meanwhile then reported a revert at the next ordinary start, which failed 2 of 8 seeds of a lost-history sweep. So did one after an override. Each start count is now at least the time in milliseconds.
+- **"A disk from before version 4 needs to listen for only 1 s."** A tester (a model) started such a snapshot 3 s before its peers, and lost a commit.
 - **Holding a node moves its timers.** The wait of a damaged sole voter for another leader began in the constructor, and would have expired during the hold.
 
 ## Tests

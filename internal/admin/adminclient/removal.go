@@ -34,6 +34,8 @@ func requireSurvivors(replies []Reply, lostNodes []uint32) ([]Reply, error) {
 }
 
 func selectSurvivors(replies []Reply, lostNodes []uint32) []Reply {
+	// The other site can only be recovered once these nodes answer.
+	waitingIndex := slices.IndexFunc(replies, func(reply Reply) bool { return len(reply.Status.GetWaitingNodes()) > 0 })
 	hasPrimaryReplied := slices.ContainsFunc(replies, func(reply Reply) bool {
 		return reply.Status.GetRole() == plimsollv1.SiteRole_PRIMARY || reply.Status.GetRole() == plimsollv1.SiteRole_FENCED
 	})
@@ -44,6 +46,9 @@ func selectSurvivors(replies []Reply, lostNodes []uint32) []Reply {
 		if reply.Status.GetRole() == plimsollv1.SiteRole_SITE_ROLE_UNSPECIFIED {
 			// The node has an empty disk, and has not heard from its site yet.
 			return true
+		}
+		if len(lostNodes) == 0 && waitingIndex >= 0 {
+			return !isMember(reply.Status.NodeId) || reply.Status.Site != replies[waitingIndex].Status.Site
 		}
 		if len(lostNodes) == 0 {
 			return !isMember(reply.Status.GetNodeId()) || reply.Status.Role == plimsollv1.SiteRole_STANDBY && hasPrimaryReplied

@@ -76,7 +76,7 @@ func (ObserverRequest_Step) EnumDescriptor() ([]byte, []int) {
 // DiskStamp orders the durable states of a node's disk, by start_count and then by log_position.
 type DiskStamp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Rises with each start. A new or restored disk begins at the Unix time in milliseconds.
+	// Rises with each start, at least to the Unix time in milliseconds.
 	StartCount uint64 `protobuf:"varint,1,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
 	// wal.Stats.Position.
 	LogPosition   uint64 `protobuf:"varint,2,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`

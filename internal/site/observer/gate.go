@@ -30,8 +30,8 @@ import (
 // The host must mark the disk as restored, and start the node again.
 var ErrReverted = errors.New("the node has been reverted to an earlier state")
 
-// ErrRestartNeeded stops a node that has marked its replicas as suspect after they were opened. The host must start it again.
-var ErrRestartNeeded = errors.New("the site has been recovered without this node")
+// ErrRestartNeeded stops a node that has stored a reason to distrust its disk after its replicas were opened. The host must start it again.
+var ErrRestartNeeded = errors.New("the site has been recovered or upgraded without this node")
 
 // Config holds a Gate's settings. Its functions run on the Gate's loop.
 type Config struct {
@@ -50,6 +50,8 @@ type Gate struct {
 	config Config
 	nonce  uint64
 	isOpen atomic.Bool
+	// uncheckedPeers is nil unless the disk has run, but only below version 4. The list is replaced, never modified.
+	uncheckedPeers atomic.Pointer[[]kv.NodeID]
 
 	// state is nil until the first event and, on an empty disk, until a peer has sent it.
 	state     *wire.SiteState
@@ -58,6 +60,8 @@ type Gate struct {
 	record *wire.StartRecord
 	// wait is nil once the Gate is open.
 	wait *startWait
+	// contacts have been queried since the last regular requests, because they sent a message.
+	contacts []kv.NodeID
 	// stamp is the latest that the node reports. It is nil until the start count of this process is durable.
 	stamp *wire.DiskStamp
 	// registrations has the observers that have synced a stamp of this process.
@@ -91,7 +95,7 @@ func NewGate(env actor.Env, log wal.Log, config Config) (*Gate, error) {
 	}
 	g.wait = &startWait{answers: newTally()}
 	// A reverted node writes while it waits, and restarts. Its log position may then have passed the remembered one.
-	if record.UnvouchedPosition == 0 && !g.IsUnstamped() {
+	if record.UnvouchedPosition == 0 && !g.isUnstamped() {
 		record.UnvouchedPosition = log.GetStats().Position
 		g.saveRecord(func() {})
 	}
@@ -114,11 +118,14 @@ func (g *Gate) Receive(from kv.NodeID, message wire.Message) {
 		if message.Nonce == g.nonce && !g.state.IsReplaced(from) {
 			g.receiveReply(from, message)
 		}
-	case *wire.Heartbeat, *wire.SiteUpdate, *wire.CrossSiteHeartbeat:
-		delete(g.peerWaits, from)
-		if g.wait != nil && g.IsUnstamped() {
-			g.receiveWhileUnstamped(from, message)
+	case *wire.Heartbeat:
+		if delete(g.peerWaits, from); g.isCheckingPeers() {
+			g.checkHeartbeat(from, message)
 		} else {
+			g.recordContact(from)
+		}
+	case *wire.SiteUpdate, *wire.CrossSiteHeartbeat:
+		if g.wait != nil {
 			g.recordContact(from)
 		}
 	}
@@ -135,6 +142,7 @@ func (g *Gate) Flush() {
 	}
 	if now := g.env.Now(); now >= g.nextRequest {
 		g.nextRequest = now.Truncate(timing.ObserverRequestInterval) + timing.ObserverRequestInterval
+		g.contacts = nil
 		g.sendQueries()
 		g.sendStamp()
 	}
@@ -145,16 +153,15 @@ func (g *Gate) setState(state *wire.SiteState) {
 	if state.Version < g.state.GetVersion() {
 		return
 	}
-	if g.state = state; !state.Allows(version.V4) || g.wait != nil && g.IsUnstamped() {
+	if g.state = state; !state.Allows(version.V4) && g.isUnstamped() {
 		return
 	}
 	previous := g.record.Observers
 	g.observers = selectObservers(g.config.Self, state, previous)
 	g.record.Observers = encodeNodes(g.observers.listNodes())
-	if g.IsUnstamped() {
-		// An unreachable observer may remember the disk that this one has replaced, and would report a revert at the next
-		// start. The clock makes that unlikely. Safety does not depend on it.
-		g.raiseStartCount(uint64(max(g.env.WallTime().UnixMilli(), 0)))
+	if g.isUnstamped() {
+		g.uncheckedPeers.Store(nil)
+		g.raiseStartCount(0)
 	} else if !slices.Equal(previous, g.record.Observers) {
 		g.saveRecord(func() {})
 	}
@@ -188,6 +195,8 @@ func (g *Gate) receiveReply(from kv.NodeID, reply *wire.ObserverReply) {
 		g.receiveStampReply(from, reply)
 	} else if g.wait != nil {
 		g.receiveQueryReply(from, reply)
+	} else if g.isCheckingPeers() {
+		g.checkQueryReply(from, reply)
 	}
 }
 

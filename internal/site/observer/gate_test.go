@@ -344,12 +344,29 @@ func TestIdleNodesWriteNothing(t *testing.T) {
 
 func TestSnapshotFromBeforeVersion4IsNoticed(t *testing.T) {
 	c := newCluster(t, 1, 2, 3)
+	c.setMembers(1, 2, 3)
 	n := c.nodes[1]
-	n.log, n.state = memlog.New(), n.state.CloneVT()
-	n.state.DeploymentVersion = uint32(version.V3)
-	c.crash(2)
-	c.start(1, 3)
-	c.requireOutcome(reverted, 1)
+	n.wipeDisk()
+	n.state.Version, n.state.DeploymentVersion = c.stateVersion-1, uint32(version.V3)
+	revert := c.saveDisk(1)
+	for _, peerHasStamp := range []bool{true, false} {
+		c.crash(2, 3)
+		revert()
+		c.start(1)
+		c.requireOutcome(running, 1)
+		require.False(t, n.gate.AdmitsMessage(3))
+		if !peerHasStamp {
+			c.nodes[3].log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: tableKey}}}, nil)
+			c.nodes[3].log.Sync()
+			c.start(3)
+			require.PanicsWithValue(t, ErrRestartNeeded, func() { c.advance(time.Second) })
+			require.False(t, n.gate.AdmitsMessage(3))
+			c.start(1)
+			c.requireOutcome(waiting, 1)
+		}
+		c.start(2)
+		c.requireOutcome(reverted, 1)
+	}
 }
 
 func TestNodeBelowVersion4SendsNothingToPreviousRelease(t *testing.T) {
@@ -357,8 +374,8 @@ func TestNodeBelowVersion4SendsNothingToPreviousRelease(t *testing.T) {
 	state.DeploymentVersion = uint32(version.V3)
 	gate, err := NewGate(env, memlog.New(), Config{Self: 1, GetStoredState: func() *wire.SiteState { return state }})
 	require.NoError(t, err)
-	env.Deliver(gate, 2, &wire.Heartbeat{Settings: &wire.NodeSettings{BinaryVersion: uint32(version.V3)}})
-	require.True(t, gate.IsOpen())
+	env.Deliver(gate, 2, &wire.Heartbeat{StateVersion: 3, Settings: &wire.NodeSettings{BinaryVersion: uint32(version.V3)}})
+	require.True(t, gate.AdmitsMessage(2))
 	env.Advance(gate, 3*time.Second)
 	require.Empty(t, actortest.Take[*wire.ObserverRequest](env))
 }

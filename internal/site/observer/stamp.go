@@ -10,7 +10,9 @@ import (
 
 // raiseStartCount gives the disk a start count above its own and above known, and reports it once it is durable.
 func (g *Gate) raiseStartCount(known uint64) {
-	count := max(g.record.StartCount, known) + 1
+	// A silent observer may remember a later count of a disk that this one has replaced, and would report a revert at the
+	// next ordinary start. The clock makes that unlikely. Safety does not depend on it.
+	count := max(g.record.StartCount, known, uint64(max(g.env.WallTime().UnixMilli(), firstStartCount))) + 1
 	g.record = &wire.StartRecord{StartCount: count, Observers: g.record.Observers}
 	g.saveRecord(func() {
 		g.stamp, g.nextRequest = &wire.DiskStamp{StartCount: count, LogPosition: g.log.GetStats().Position}, 0

@@ -16,11 +16,9 @@ const maxContactCount = 16
 // startWait is the state of a Gate that is closed.
 type startWait struct {
 	// startedAt is the time of the first event, which follows the replay of the log.
-	startedAt time.Duration
-	answers   tally
-	// contacts have been queried since the last regular queries, because they sent a message.
-	contacts                                              []kv.NodeID
-	isOverridden, hasWarned, hasRunningPeer, isRestarting bool
+	startedAt                             time.Duration
+	answers                               tally
+	isOverridden, hasWarned, isRestarting bool
 }
 
 func (g *Gate) ensureStarted() {
@@ -28,12 +26,10 @@ func (g *Gate) ensureStarted() {
 		return
 	}
 	g.wait.startedAt = g.env.Now()
-	if state := g.config.GetStoredState(); state.Version > 1 || !g.IsUnstamped() {
-		g.publishState(state)
+	if state := g.config.GetStoredState(); g.isUnstamped() {
+		g.openUnstamped(state)
 	} else {
-		// The disk is empty, or has just been initialized.
-		g.wait = nil
-		g.isOpen.Store(true)
+		g.publishState(state)
 	}
 }
 
@@ -46,7 +42,7 @@ func (g *Gate) publishState(state *wire.SiteState) {
 func (g *Gate) hasTimedOut() bool { return g.env.Now()-g.wait.startedAt >= timing.ObserverReplyTimeout }
 
 // isVouchedFor is false until the answers to the queries suffice. The registration follows.
-func (g *Gate) isVouchedFor() bool { return g.record.UnvouchedPosition == 0 && !g.IsUnstamped() }
+func (g *Gate) isVouchedFor() bool { return g.record.UnvouchedPosition == 0 }
 
 // sendQueries includes the observers that have answered, because they may have opened their own gates since.
 func (g *Gate) sendQueries() {
@@ -54,7 +50,6 @@ func (g *Gate) sendQueries() {
 		return
 	}
 	g.maybeLogWait()
-	g.wait.contacts = nil
 	for _, node := range g.observers.listNodes() {
 		g.sendQuery(node)
 	}
@@ -69,8 +64,8 @@ func (g *Gate) sendQuery(node kv.NodeID) {
 
 // recordContact queries any node that is heard from. The observers on the disk may all have been removed since.
 func (g *Gate) recordContact(node kv.NodeID) {
-	if w := g.wait; w != nil && len(w.contacts) < maxContactCount && !slices.Contains(w.contacts, node) {
-		w.contacts = append(w.contacts, node)
+	if (g.wait != nil || g.isCheckingPeers()) && len(g.contacts) < maxContactCount && !slices.Contains(g.contacts, node) {
+		g.contacts = append(g.contacts, node)
 		g.sendQuery(node)
 	}
 }
@@ -86,9 +81,8 @@ func (g *Gate) receiveQueryReply(from kv.NodeID, reply *wire.ObserverReply) {
 	}
 	w, isExternal := g.wait, from == kv.WitnessNode || reply.Site != "" && reply.Site != g.state.Site
 	w.isOverridden, w.answers.hasExternalAnswer = w.isOverridden || reply.IsOverridden, w.answers.hasExternalAnswer || isExternal
-	w.hasRunningPeer = w.hasRunningPeer || reply.IsRunning
 	switch {
-	case reply.Stamp == nil:
+	case reply.Stamp == nil && own.StartCount != firstStartCount:
 		w.answers.recordVote(from, abstention)
 	case reply.IsRunning || isExternal:
 		w.answers.recordVote(from, approval)
@@ -109,10 +103,6 @@ func (g *Gate) advanceWait() {
 	isOverridden := g.wait.isOverridden && g.hasTimedOut()
 	switch {
 	case g.wait.isRestarting:
-	case g.IsUnstamped():
-		if g.mayOpenUnstamped() {
-			g.open()
-		}
 	case !g.isVouchedFor():
 		if isOverridden || g.wait.answers.hasQuorum(g.observers, g.hasTimedOut()) {
 			g.raiseStartCount(0)

@@ -39,8 +39,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 writes before the verdict count", test: "TestSecondRestartHidesNoRevert",
-		original:    `record.UnvouchedPosition == 0 && !g.IsUnstamped() {`,
-		replacement: `!g.IsUnstamped() {`,
+		original:    `record.UnvouchedPosition == 0 && !g.isUnstamped() {`,
+		replacement: `!g.isUnstamped() {`,
 	},
 	{
 		name: "P10 a start is registered without a sync", test: "TestNodeRunsOnlyOnceItsStartIsDurableOnObservers",

@@ -17,8 +17,8 @@ type startObservation struct {
 	// queriedState is the node's state at its last query to an observer, or nil if it has sent none.
 	queriedState *wire.SiteState
 	// localAnswers are the nodes of its site that have answered one.
-	localAnswers                             []*machine
-	hasExternalAnswer, isActive, isUnstamped bool
+	localAnswers                []*machine
+	hasExternalAnswer, isActive bool
 }
 
 // observeStart checks that a node which asks its observers neither votes nor answers before most of them have replied.
@@ -28,8 +28,7 @@ func (s *simulation) observeStart(from, to *machine, message wire.Message) {
 	}
 	switch start := &from.instance.start; message := message.(type) {
 	case *wire.ObserverRequest:
-		if message.Step == wire.ObserverRequest_QUERY {
-			start.isUnstamped = start.isUnstamped || from.instance.node.StartGate.IsUnstamped()
+		if message.Step == wire.ObserverRequest_QUERY && !from.instance.node.StartGate.IsOpen() {
 			if start.queriedState = s.monitor.nodeStates[from.settings.ID]; start.isActive {
 				s.fail("unvouched node", "node %d still queries its observers after it has become active", from.settings.ID)
 			}
@@ -45,7 +44,7 @@ func (s *simulation) observeStart(from, to *machine, message wire.Message) {
 			return
 		}
 		start.isActive = true
-		if start.queriedState != nil && !start.isUnstamped && !from.instance.node.StartGate.WasOverridden() &&
+		if start.queriedState != nil && !from.instance.node.StartGate.WasOverridden() &&
 			!start.hasMajority(start.queriedState) && !start.hasMajority(s.monitor.nodeStates[from.settings.ID]) {
 			s.fail("unvouched node", "node %d has sent a %T after %d answers from its site", from.settings.ID, message, len(start.localAnswers))
 		}
