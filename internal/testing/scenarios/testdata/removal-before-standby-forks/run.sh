@@ -23,5 +23,5 @@ if ! is_control_run; then
 fi
 run_step run_cli local restart "$node"
 check_step "node recover fails beside the whole standby" poll_until 40 run_cli node recover --lost 1,2 --force
-poll_until 60 has_all_rows || report_failure "only $(count_rows) of the $commit_count confirmed rows exist"
+poll_until 20 has_all_rows || report_failure "only $(count_rows) of the $commit_count confirmed rows exist"
 report_success "all $commit_count confirmed rows exist"
