@@ -1430,8 +1430,10 @@ type ReformGroupsRequest struct {
 	AllowUnreportedLoss bool `protobuf:"varint,5,opt,name=allow_unreported_loss,json=allowUnreportedLoss,proto3" json:"allow_unreported_loss,omitempty"`
 	// A standby re-forms only its control group. The REMOVE_NODES request that follows re-forms each shard once it has the cut.
 	PrecedesRemoval bool `protobuf:"varint,10,opt,name=precedes_removal,json=precedesRemoval,proto3" json:"precedes_removal,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Even in a dry run, a waiting node gives up lost_nodes as its observers and, with allow_unreported_loss, all silent ones.
+	EndsStartWait bool `protobuf:"varint,500,opt,name=ends_start_wait,json=endsStartWait,proto3" json:"ends_start_wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReformGroupsRequest) Reset() {
@@ -1495,6 +1497,13 @@ func (x *ReformGroupsRequest) GetAllowUnreportedLoss() bool {
 func (x *ReformGroupsRequest) GetPrecedesRemoval() bool {
 	if x != nil {
 		return x.PrecedesRemoval
+	}
+	return false
+}
+
+func (x *ReformGroupsRequest) GetEndsStartWait() bool {
+	if x != nil {
+		return x.EndsStartWait
 	}
 	return false
 }
@@ -1959,7 +1968,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x04R\x0ebytesPerSecond\x12'\n" +
 	"\x0fremaining_bytes\x18\x05 \x01(\x04R\x0eremainingBytes\x12!\n" +
-	"\fremaining_ms\x18\x06 \x01(\x04R\vremainingMs\"\xd1\x01\n" +
+	"\fremaining_ms\x18\x06 \x01(\x04R\vremainingMs\"\xfa\x01\n" +
 	"\x13ReformGroupsRequest\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x01 \x03(\rR\tlostNodes\x12\x17\n" +
@@ -1968,7 +1977,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\x122\n" +
 	"\x15allow_unreported_loss\x18\x05 \x01(\bR\x13allowUnreportedLoss\x12)\n" +
 	"\x10precedes_removal\x18\n" +
-	" \x01(\bR\x0fprecedesRemovalJ\x04\b\x03\x10\x04\"\xd0\x01\n" +
+	" \x01(\bR\x0fprecedesRemoval\x12'\n" +
+	"\x0fends_start_wait\x18\xf4\x03 \x01(\bR\rendsStartWaitJ\x04\b\x03\x10\x04\"\xd0\x01\n" +
 	"\x14ReformGroupsResponse\x12'\n" +
 	"\x0fminority_shards\x18\x01 \x03(\rR\x0eminorityShards\x12)\n" +
 	"\x10destroyed_shards\x18\x02 \x03(\rR\x0fdestroyedShards\x12#\n" +

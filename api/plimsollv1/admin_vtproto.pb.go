@@ -407,6 +407,7 @@ func (m *ReformGroupsRequest) CloneVT() *ReformGroupsRequest {
 	r.RequestId = m.RequestId
 	r.AllowUnreportedLoss = m.AllowUnreportedLoss
 	r.PrecedesRemoval = m.PrecedesRemoval
+	r.EndsStartWait = m.EndsStartWait
 	if rhs := m.LostNodes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1928,6 +1929,18 @@ func (m *ReformGroupsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndsStartWait {
+		i--
+		if m.EndsStartWait {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.PrecedesRemoval {
 		i--
 		if m.PrecedesRemoval {
@@ -2824,6 +2837,9 @@ func (m *ReformGroupsRequest) SizeVT() (n int) {
 	}
 	if m.PrecedesRemoval {
 		n += 2
+	}
+	if m.EndsStartWait {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6703,6 +6719,26 @@ func (m *ReformGroupsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PrecedesRemoval = bool(v != 0)
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsStartWait", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsStartWait = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11285,6 +11321,26 @@ func (m *ReformGroupsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PrecedesRemoval = bool(v != 0)
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsStartWait", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsStartWait = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -353,6 +353,8 @@ type ProcedureRequest struct {
 	// For SUSPEND_STANDBY and PROMOTE: the other site and the witness are stopped unless they answer, and that site has neither
 	// been promoted nor continued alone since the last contact. It is ignored if those who answer can decide.
 	AllowUnreportedLoss bool `protobuf:"varint,70,opt,name=allow_unreported_loss,json=allowUnreportedLoss,proto3" json:"allow_unreported_loss,omitempty"`
+	// Only the effect of allow_unreported_loss on SiteStatus.waiting_nodes, which then run without their silent observers.
+	EndsStartWait bool `protobuf:"varint,500,opt,name=ends_start_wait,json=endsStartWait,proto3" json:"ends_start_wait,omitempty"`
 	// The Procedure.announcement_id of a refusal, after which RECORD_SUSPENSION has succeeded on the other site.
 	RecordedAnnouncementId uint64 `protobuf:"fixed64,71,opt,name=recorded_announcement_id,json=recordedAnnouncementId,proto3" json:"recorded_announcement_id,omitempty"`
 	// For ADD_WITNESS.
@@ -464,6 +466,13 @@ func (x *ProcedureRequest) GetAllowFewerReplicas() bool {
 func (x *ProcedureRequest) GetAllowUnreportedLoss() bool {
 	if x != nil {
 		return x.AllowUnreportedLoss
+	}
+	return false
+}
+
+func (x *ProcedureRequest) GetEndsStartWait() bool {
+	if x != nil {
+		return x.EndsStartWait
 	}
 	return false
 }
@@ -748,7 +757,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x125\n" +
 	"\x17cross_site_peer_address\x18\x04 \x01(\tR\x14crossSitePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12%\n" +
-	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xca\x04\n" +
+	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xf3\x04\n" +
 	"\x10ProcedureRequest\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -761,7 +770,8 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\rrunning_nodes\x18\b \x03(\rR\frunningNodes\x129\n" +
 	"\x19has_exported_lost_commits\x18\f \x01(\bR\x16hasExportedLostCommits\x120\n" +
 	"\x14allow_fewer_replicas\x18\x14 \x01(\bR\x12allowFewerReplicas\x122\n" +
-	"\x15allow_unreported_loss\x18F \x01(\bR\x13allowUnreportedLoss\x128\n" +
+	"\x15allow_unreported_loss\x18F \x01(\bR\x13allowUnreportedLoss\x12'\n" +
+	"\x0fends_start_wait\x18\xf4\x03 \x01(\bR\rendsStartWait\x128\n" +
 	"\x18recorded_announcement_id\x18G \x01(\x06R\x16recordedAnnouncementId\x126\n" +
 	"\awitness\x18\xac\x02 \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitnessJ\x04\bd\x10e\"\xe4\x05\n" +
 	"\tProcedure\x12\x0e\n" +

@@ -57,6 +57,7 @@ func (m *ProcedureRequest) CloneVT() *ProcedureRequest {
 	r.HasExportedLostCommits = m.HasExportedLostCommits
 	r.AllowFewerReplicas = m.AllowFewerReplicas
 	r.AllowUnreportedLoss = m.AllowUnreportedLoss
+	r.EndsStartWait = m.EndsStartWait
 	r.RecordedAnnouncementId = m.RecordedAnnouncementId
 	r.Witness = m.Witness.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
@@ -240,6 +241,18 @@ func (m *ProcedureRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndsStartWait {
+		i--
+		if m.EndsStartWait {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Witness != nil {
 		size, err := m.Witness.MarshalToSizedBufferVT(dAtA[:i])
@@ -686,6 +699,9 @@ func (m *ProcedureRequest) SizeVT() (n int) {
 	if m.Witness != nil {
 		l = m.Witness.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EndsStartWait {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1359,6 +1375,26 @@ func (m *ProcedureRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsStartWait", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsStartWait = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2530,6 +2566,26 @@ func (m *ProcedureRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsStartWait", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsStartWait = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,12 +21,13 @@ func isAvailable(reply adminclient.Reply) bool { return reply.Status.Available }
 // endStartWaits lets the survivors run that wait for the lost nodes, because the plan needs
 // their replicas. It returns their statuses once they are available, or have had time to elect leaders.
 func (r *recoverCommand) endStartWaits(ctx context.Context, survivors []adminclient.Reply) (_ []adminclient.Reply, err error) {
+	order := r.newOrder(true)
+	order.EndsStartWait = true
 	for _, survivor := range survivors {
 		if !isWaitingForObservers(survivor) {
 			continue
 		}
-		// A waiting node takes only the lost nodes and the override from an order.
-		if _, err := adminclient.SendQuorumRecoveryOrder(ctx, r.clientConfig, survivor.Endpoint, r.newOrder(false)); err != nil {
+		if _, err := adminclient.SendQuorumRecoveryOrder(ctx, r.clientConfig, survivor.Endpoint, order); err != nil {
 			return nil, err
 		}
 	}

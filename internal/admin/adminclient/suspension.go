@@ -30,11 +30,8 @@ func runWithAnnouncement(ctx context.Context, config client.Config, site string,
 		}
 	}
 	request = request.CloneVT()
-	hasWaitingNodes := slices.ContainsFunc(replies, func(reply Reply) bool {
-		return reply.Status.GetSite() == site && len(reply.Status.GetWaitingNodes()) > 0
-	})
 	// A promotion can find only after its start that nobody answers.
-	request.AllowUnreportedLoss = mayOverride && (!isSuspension || hasWaitingNodes)
+	request.AllowUnreportedLoss, request.EndsStartWait = mayOverride && !isSuspension, mayOverride
 	procedure, err := run(request)
 	for attempt := 1; procedure.GetAnnouncementId() != 0 && attempt <= maxAnnouncementAttempts; attempt++ {
 		if attempt > 1 || replies == nil {

@@ -36,12 +36,10 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 	switch err := a.checkPrimaryRecovery(request, response); {
 	case err != nil && !isStarting:
 		return nil, err
-	case request.DryRun:
-	case a.isHeld():
-		a.config.StartGate.GiveUpNodes(request.LostNodes)
-		a.maybeOverrideStartWait(request)
+	case request.DryRun || a.isHeld():
+		a.maybeGiveUpObservers(request)
 	case err == nil:
-		a.maybeOverrideStartWait(request)
+		a.maybeGiveUpObservers(request)
 		a.startRecoveryOrder(request)
 	}
 	return response, nil

@@ -55,18 +55,21 @@ func (a *Agent) MarkMissedRecovery(newer *wire.SiteState) []wal.Metadata {
 	return append(multiraft.MarkRestored(a.log).Metadata, encodeSnapshot(knownStateKey, &wire.ControlSnapshot{State: newer}))
 }
 
-// overridingRequest is an operator's request that may have --allow-unreported-loss.
-type overridingRequest interface {
-	GetAllowUnreportedLoss() bool
-	GetDryRun() bool
+func usesOverride(request *pb.ProcedureRequest) bool {
+	return (request.AllowUnreportedLoss || request.EndsStartWait) && !request.DryRun
 }
 
-func usesOverride(request overridingRequest) bool {
-	return request.GetAllowUnreportedLoss() && !request.GetDryRun()
-}
-
-func (a *Agent) maybeOverrideStartWait(request overridingRequest) {
+func (a *Agent) maybeOverrideStartWait(request *pb.ProcedureRequest) {
 	if a.config.StartGate != nil && usesOverride(request) {
+		a.config.StartGate.Override()
+	}
+}
+
+func (a *Agent) maybeGiveUpObservers(request *pb.ReformGroupsRequest) {
+	if a.config.StartGate == nil || request.DryRun && !request.EndsStartWait {
+		return
+	}
+	if a.config.StartGate.GiveUpNodes(request.LostNodes); request.AllowUnreportedLoss {
 		a.config.StartGate.Override()
 	}
 }

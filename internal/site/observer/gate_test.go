@@ -379,3 +379,13 @@ func TestNodeBelowVersion4SendsNothingToPreviousRelease(t *testing.T) {
 	env.Advance(gate, 3*time.Second)
 	require.Empty(t, actortest.Take[*wire.ObserverRequest](env))
 }
+
+func TestEmptyExternalObserverDoesNotReplaceSilentOne(t *testing.T) {
+	c := newCluster(t, 1, 2, 3, 200, 201)
+	c.crash(1, 2, 3, 200)
+	c.nodes[201].wipeDisk()
+	c.start(201, 1, 2, 3)
+	c.requireOutcome(waiting, 1, 2, 3)
+	c.start(200)
+	c.requireOutcome(running, 1, 2, 3)
+}

@@ -22,21 +22,22 @@ const (
 // tally holds the answers to one step of a start.
 type tally struct {
 	votes map[kv.NodeID]vote
-	// hasExternalAnswer includes the nodes of the other site that have replaced the known observers.
-	hasExternalAnswer bool
+	// hasUnknownRemoteAnswer means that an unknown node of the other site has answered, which may have replaced the known observers.
+	hasUnknownRemoteAnswer bool
 }
 
 func newTally() tally { return tally{votes: map[kv.NodeID]vote{}} }
 
 func (t *tally) recordVote(node kv.NodeID, cast vote) { t.votes[node] = max(t.votes[node], cast) }
 
-// getExternalVote returns the vote that the external observers share. Until hasTimedOut, one's abstention leaves it to the others.
+// getExternalVote returns the vote that the external observers share. One's abstention leaves it to the others.
+// Otherwise an empty witness would let a reverted site start while the other site, which knows better, is down.
 func (t *tally) getExternalVote(observers observerSet, hasTimedOut bool) vote {
 	best, isComplete := abstention, true
 	for _, node := range observers.external {
 		best, isComplete = max(best, t.votes[node]), isComplete && t.votes[node] != noAnswer
 	}
-	if best == approval || isComplete || hasTimedOut && t.hasExternalAnswer {
+	if best == approval || isComplete || hasTimedOut && t.hasUnknownRemoteAnswer {
 		return best
 	}
 	return noAnswer

@@ -80,7 +80,10 @@ func (g *Gate) receiveQueryReply(from kv.NodeID, reply *wire.ObserverReply) {
 		g.maybeMarkMissedRecovery()
 	}
 	w, isExternal := g.wait, from == kv.WitnessNode || reply.Site != "" && reply.Site != g.state.Site
-	w.isOverridden, w.answers.hasExternalAnswer = w.isOverridden || reply.IsOverridden, w.answers.hasExternalAnswer || isExternal
+	w.isOverridden = w.isOverridden || reply.IsOverridden
+	if isExternal && from != kv.WitnessNode && g.state.FindMember(uint32(from)) == nil {
+		w.answers.hasUnknownRemoteAnswer = true
+	}
 	switch {
 	case reply.Stamp == nil && own.StartCount != firstStartCount:
 		w.answers.recordVote(from, abstention)
