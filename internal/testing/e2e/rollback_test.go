@@ -62,52 +62,40 @@ func TestThirdNodeReturnsToRolledBackMajority(t *testing.T) {
 }
 
 // The lost history moves the shard and the control group off nodes 2 and 3, which are then rolled back and commit a key.
-func TestSiteWithTwoMajoritiesIsFencedAndKeepsEither(t *testing.T) {
+func TestSiteWithTwoMajoritiesIsFencedAndNotPromoted(t *testing.T) {
 	rolledBack, others := []kv.NodeID{2, 3}, []kv.NodeID{1, 4, 5}
-	for keptKey, wiped := range map[string][]kv.NodeID{"later": rolledBack, "new": others} {
-		t.Run(keptKey, func(t *testing.T) {
-			t.Parallel()
-			cluster := localclustertest.Start(t, localcluster.Options{ShardCount: 1, PrimaryNodeCount: 5, OmitStandby: true, RereplicationDelay: new(time.Second)})
-			s := historyScenario{commandLine: commandLine{t: t, directory: cluster.Directory()}, cluster: cluster}
-			s.run("verify")
-			require.NoError(t, cluster.Pause(rolledBack...))
-			s.saveDisks(rolledBack...)
-			require.NoError(t, cluster.Resume(rolledBack...))
-			for _, node := range rolledBack {
-				require.NoError(t, cluster.Kill(node))
-				require.NoError(t, cluster.WaitUntil(t.Context(), others, func(status *pb.SiteStatus) error {
-					if !status.Available || slices.Contains(status.Shards[0].Voters, uint32(node)) || status.MembershipProcedure.GetState() != pb.Procedure_SUCCEEDED {
-						return fmt.Errorf("the replicas of node %d have not moved", node)
-					}
-					return nil
-				}))
+	t.Parallel()
+	cluster := localclustertest.Start(t, localcluster.Options{ShardCount: 1, PrimaryNodeCount: 5, OmitStandby: true, RereplicationDelay: new(time.Second)})
+	s := historyScenario{commandLine: commandLine{t: t, directory: cluster.Directory()}, cluster: cluster}
+	s.run("verify")
+	require.NoError(t, cluster.Pause(rolledBack...))
+	s.saveDisks(rolledBack...)
+	require.NoError(t, cluster.Resume(rolledBack...))
+	for _, node := range rolledBack {
+		require.NoError(t, cluster.Kill(node))
+		require.NoError(t, cluster.WaitUntil(t.Context(), others, func(status *pb.SiteStatus) error {
+			if !status.Available || slices.Contains(status.Shards[0].Voters, uint32(node)) || status.MembershipProcedure.GetState() != pb.Procedure_SUCCEEDED {
+				return fmt.Errorf("the replicas of node %d have not moved", node)
 			}
-			s.run("put", "later", "1")
-			require.NoError(t, cluster.Kill(others...))
-			for _, node := range rolledBack {
-				require.NoError(t, cluster.RollBackDisk(node))
-			}
-			require.NoError(t, cluster.StartNodes(t.Context(), rolledBack...))
-			s.waitForOutput("", "standby", "suspend", "--allow-unreported-loss")
-			s.waitForOutput("", "put", "new", "1")
-
-			require.NoError(t, cluster.StartNodes(t.Context(), others...))
-			require.NoError(t, cluster.WaitUntil(t.Context(), cluster.NodeIDsOf("east"), func(status *pb.SiteStatus) error {
-				if status.Role != pb.SiteRole_FENCED {
-					return fmt.Errorf("the role is %v", status.Role)
-				}
-				return nil
-			}))
-			s.expectFailure("two majorities", "status", "--check")
-			require.NoError(t, cluster.Wipe(wiped...))
-			require.NoError(t, cluster.StartNodes(t.Context(), wiped...))
-			require.NoError(t, cluster.WaitUntilListening(t.Context(), wiped...))
-			s.expectOutput("Done", "node", "recover", "--force")
-			s.expectOutput("is the primary", "promote", "--force", "--site", "east")
-			s.waitForOutput("are equal", "verify")
-			if rows := s.run("scan"); rows != keptKey+"\t1\n" {
-				t.Errorf("the rows are %q, expected only the key %q", rows, keptKey)
-			}
-		})
+			return nil
+		}))
 	}
+	s.run("put", "later", "1")
+	require.NoError(t, cluster.Kill(others...))
+	for _, node := range rolledBack {
+		require.NoError(t, cluster.RollBackDisk(node))
+	}
+	require.NoError(t, cluster.StartNodes(t.Context(), rolledBack...))
+	s.waitForOutput("", "standby", "suspend", "--allow-unreported-loss")
+	s.waitForOutput("", "put", "new", "1")
+
+	require.NoError(t, cluster.StartNodes(t.Context(), others...))
+	require.NoError(t, cluster.WaitUntil(t.Context(), cluster.NodeIDsOf("east"), func(status *pb.SiteStatus) error {
+		if status.Role != pb.SiteRole_FENCED {
+			return fmt.Errorf("the role is %v", status.Role)
+		}
+		return nil
+	}))
+	s.expectFailure("two majorities", "status", "--check")
+	s.expectFailure("site detach", "promote", "--force", "--site", "east", "--allow-unreported-loss")
 }

@@ -15,13 +15,15 @@ import (
 // The link fails before the standby hears of the recovery's timeline, and the standby is promoted. Its fork must not be the higher one.
 func TestPromotionAfterRecoveryKeepsNothingThatWasExported(t *testing.T) {
 	runSeeds(t, Options{standbyShapes: []siteShape{{1, 1}, {3, 3}}}, func(s *simulation, p *process) {
-		healLink := s.dropMessages(func(from, to *machine, message wire.Message) bool {
-			return isBetweenSites(from, to, message) && len(s.monitor.siteStates[east].GetTimelines()) > 1
+		healLink := s.dropMessages(func(from, _ *machine, message wire.Message) bool {
+			_, isHeartbeat := message.(*wire.CrossSiteHeartbeat)
+			return isHeartbeat && from.settings.Site == east && len(s.monitor.siteStates[east].GetTimelines()) > 1
 		})
 		defer healLink()
 		if s.loseMajority(p); s.faults.historyLoss.survivor == west {
 			return
 		}
+		defer s.dropMessages(isBetweenSites)()
 		p.sleep(s.drawDuration(0, 3*time.Second))
 		s.faults.historyLoss.survivor = west
 		s.promoteSurvivor(p)
