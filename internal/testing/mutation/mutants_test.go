@@ -13,6 +13,11 @@ type mutant struct {
 
 var mutants = []mutant{
 	{
+		name: "P10 a started node asks no observer", test: "TestRevertedDisks",
+		original:    `if record.IsRestored {`,
+		replacement: `if record.StartCount = 0; true {`,
+	},
+	{
 		name: "H9 a restarted site forgets a dead node's spooled commits", test: "TestRestartedSiteRemembersDeadSpoolHolder",
 		original:    `(isComplete || !slices.Contains(n.state.ExportHolders, node))`,
 		replacement: `(isComplete || true)`,

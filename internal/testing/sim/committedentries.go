@@ -61,21 +61,23 @@ func (s *simulation) checkCommittedEntries(m *machine) {
 	if s.committed.exemptSites[m.settings.Site] {
 		return
 	}
-	if d := m.disk; d.lineage == nil || !s.isIntact(d.lineage) {
+	// An old disk shows what its group had committed, which all other disks may have lost since.
+	isFirstSync := m.disk.lineage == nil || !s.isIntact(m.disk.lineage)
+	if d := m.disk; isFirstSync {
 		d.lineage = &diskLineage{node: m.settings.ID, log: d.Log, checkedIndexes: map[groupReplica]uint64{}}
 	}
 	for _, state := range m.disk.GetGroups() {
 		replica := groupReplica{state.Group, state.ReplicaID}
 		last := min(state.HardState.Commit, state.LastIndex)
 		for index := max(m.disk.lineage.checkedIndexes[replica]+1, state.FirstIndex); index <= last; index++ {
-			s.checkCommittedEntry(m, state, index)
+			s.checkCommittedEntry(m, state, index, isFirstSync)
 		}
 		m.disk.lineage.checkedIndexes[replica] = max(m.disk.lineage.checkedIndexes[replica], last)
 	}
 }
 
 // checkCommittedEntry allows another entry at index only once every disk that had the first one as committed is lost.
-func (s *simulation) checkCommittedEntry(m *machine, state wal.GroupState, index uint64) {
+func (s *simulation) checkCommittedEntry(m *machine, state wal.GroupState, index uint64, isFirstSync bool) {
 	key, term := siteGroup{m.settings.Site, state.Group}, uint64(0)
 	for _, run := range state.Terms {
 		if run.Index <= index {
@@ -89,6 +91,9 @@ func (s *simulation) checkCommittedEntry(m *machine, state wal.GroupState, index
 	}
 	entry := &entries[index]
 	if entry.term != term {
+		if isFirstSync && len(entry.holders) > 0 {
+			return
+		}
 		if intact := slices.IndexFunc(entry.holders, s.isIntact); intact >= 0 {
 			s.fail("two quorums", "node %d has committed entry %d of group %d in term %d, and node %d in term %d",
 				m.settings.ID, index, state.Group, term, entry.holders[intact].node, entry.term)
