@@ -63,3 +63,4 @@ The primary cannot keep only what a copy might lack, because it never learns tha
 - An order first omitted every node that had been heard since its start. A heartbeat that was in flight at the loss then blocked the recovery for good.
 - A seek point of the log index could follow the recovery record. A feed that replayed from there missed the fetched commits.
 - A primary that ran alone recorded a bound of its silent standby's cut, so that the override could recover it. A tester (a model) kept the survivor down while the standby returned, and the outdated bound lost a confirmed commit. The bound is deleted.
+- A survivor that had missed `standby attach` took its site for a single one. It now refuses if its configuration file has another site, or if one sends to it.

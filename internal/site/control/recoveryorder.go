@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -62,5 +63,14 @@ func (a *Agent) checkPrimaryRecovery(request *pb.ReformGroupsRequest, plan *pb.R
 	if !a.state.Mode.Role.IsPrimary() || !mayRecoverShards && !plan.ControlGroup {
 		return nil
 	}
+	if a.mayHaveMissedAttachment() {
+		return errors.New(failover.DescribeRecoveryRefusal("the survivors know no standby, but may have missed its attachment. "+
+			"If the other site was never attached, stop it, delete it from the configuration file and restart them", true))
+	}
 	return failover.CheckRecoveryOrder(a.state, remote, order, mayRecoverShards)
+}
+
+// mayHaveMissedAttachment reports whether the state lacks a site that the configuration file has, or that sends to this node.
+func (a *Agent) mayHaveMissedAttachment() bool {
+	return !a.state.HasOtherSite() && (a.config.InitialState.HasOtherSite() || a.link.unknownSite != "")
 }
