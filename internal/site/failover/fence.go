@@ -113,8 +113,7 @@ func DescribeFence(state *wire.SiteState) string {
 	}
 	if shards := state.Fence.GetSplitShards(); len(shards) > 0 {
 		return fmt.Sprintf("rolled-back disks have left the Raft groups %v with two majorities that hold different commits; "+
-			"once the rolled-back nodes have logged that their commits have been handed to the shard's leader, stop them, "+
-			"move their data directories away and start them; then run `plimsoll promote --force` on the standby and `plimsoll rejoin` here. Without a standby, "+DetachAdvice, shards)
+			"run `plimsoll promote --force` on the standby and `plimsoll rejoin` here. Without a standby, "+DetachAdvice, shards)
 	}
 	if state.Fence != nil && HasPrimaryLostHistory(state) {
 		return "the site has lost commits that the standby holds; run `plimsoll promote --force` there, then `plimsoll rejoin` here. " +
