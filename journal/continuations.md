@@ -39,6 +39,7 @@ An ID with neither is refused with `permanent` and without `aborted`: it may hav
 
 - A single node without a standby needed no waiver, so it would have started no timeline. A unit test found that.
 - The check by the standby seemed to need none. It proves only that the disks have the standby's commits.
+- `Resolve` needs no lease, so a reverted primary denied a confirmed commit before its continuation. An independent tester (a model) showed that. A node now denies nothing until it has held a lease once.
 
 ## Cost
 

@@ -210,6 +210,10 @@ func (resolve *resolveOperation) handleOutcome(s *services, call *Call, result o
 		s.calls.finishCall(call, newLostInFailoverError(call))
 	case s.precedesRestore(resolve.transaction.id):
 		s.calls.finishCall(call, newPermanentlyUnknownError("the transaction is not on the restored disks, but may have committed before their restore; see the reconciliation log"))
+	case s.lease.getExpiry() == 0:
+		// The site's disks are reverted and it starts alone. It lacks the commit, and starts a continuation only before it serves.
+		s.calls.finishCall(call, newError(pb.Error_UNAVAILABLE, "node %d has no record of a commit, but has had no lease "+
+			"since it started, so the other site may have one", s.node))
 	case result.isIDInUse:
 		// "Not committed" would mislead a caller that has altered the request that it sent.
 		s.calls.finishCall(call, result.err)

@@ -62,7 +62,6 @@ type Gateway struct {
 	config Config
 	// followUps has the resolutions of repeatable commits, until the next Flush.
 	followUps list[Call]
-	lease     readLease
 	lastFetch epochSample
 }
 

@@ -18,6 +18,7 @@ type services struct {
 	router      *router
 	coordinator *coordinator
 	admission   *admissionControl
+	lease       readLease
 	requests    requestTable
 	calls       *callTable
 	timestamps  timestampSource

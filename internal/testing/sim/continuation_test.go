@@ -64,3 +64,24 @@ func TestOnlyADiscontinuityStartsATimeline(t *testing.T) {
 	}
 	require.NoError(t, checkRepeatAfterStart(siteShape{}, true, (*simulation).reinitializeSite), "init")
 }
+
+func TestRolledBackPrimaryDeniesNoCommitBeforeItsTimelineStarts(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
+		machines := s.listMachines(east)
+		backups := s.copyDisks(p, machines, false)
+		begin := s.callUnrecorded(p, machines[0], &pb.Request{Begin: &pb.BeginRequest{}}).Begin
+		commit := &pb.CommitRequest{TransactionId: begin.TransactionId, Mutations: []*pb.Mutation{newPut(formatKey(paddingPrefix, 0), nil)}}
+		if response := s.callUnrecorded(p, machines[0], &pb.Request{Commit: commit}); response.GetCommit() == nil {
+			s.fail("setup", "the commit got {%v}", response)
+		}
+		p.sleep(time.Second)
+		s.dropMessages(isBetweenSites)
+		s.stopPrimary(p, false)
+		startFromBackups(machines, diskRolledBack, backups)
+		p.sleep(5 * time.Second)
+		if response := s.callUnrecorded(p, machines[0], &pb.Request{Resolve: &pb.ResolveRequest{Request: commit}}); response.GetError() == nil {
+			s.fail("P2 outcome", "Resolve got {%v} for a commit that the standby has", response)
+		}
+	}))
+}
