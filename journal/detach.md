@@ -35,6 +35,8 @@ The witness is not asked, so a silent other site needs the override even with on
 
 - Setting `has_started_shards` seemed right for shards with data. No shard then elected a leader, because its log looked like that of a repeated `init`.
 - Listing the old timelines as ancestors would have labelled the entries for free. The collector then takes the exported prepares of a read-only site for live commits.
+- Opening a base seemed to show that it is usable. An independent tester (a model) damaged 4 bytes, and every export then stopped the node. The inspection now reads all rows and prefers an intact replica.
+  A shard without one is rebuilt from its readable rows, read-only: 9,902 of 10,000 in `detach-damaged-table`.
 
 ## Tests
 

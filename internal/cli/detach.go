@@ -124,7 +124,8 @@ func (d *detachCommand) listSurvivors() (survivors []kv.NodeID, err error) {
 }
 
 func (d *detachCommand) openLocalNodes() error {
-	logger := slog.New(slog.NewTextHandler(d.stderr, &slog.HandlerOptions{Level: slog.LevelError}))
+	// The plan reports damage once, and the storage engine would log it for every read.
+	logger := slog.New(slog.DiscardHandler)
 	for _, id := range d.survivors {
 		settings, err := d.previous.FindNode(id)
 		if err != nil {

@@ -71,6 +71,9 @@ func (p *Plan) Convert(disk Disk, deployment *config.Config) (wal.Batch, error) 
 		if err == nil && kv.NodeID(placement.Nodes[0]) == disk.Node {
 			err = p.convertReplica(disk, shard, state.Mode)
 		}
+		if err == nil && p.Shards[index].Node == disk.Node && p.Shards[index].HasDamagedTables {
+			err = dropUnreadableRows(disk.Engine, shard)
+		}
 		if err != nil {
 			return wal.Batch{}, fmt.Errorf("shard %d: %w", shard, err)
 		}

@@ -43,6 +43,8 @@ type ShardPlan struct {
 	CompleteUpTo kv.Timestamp `json:"complete_up_to,string"`
 	// WallTime precedes the commits above CompleteUpTo, in Unix nanoseconds.
 	WallTime int64 `json:"wall_time,string"`
+	// HasDamagedTables means that the shard loses the rows that are unreadable.
+	HasDamagedTables bool `json:"has_damaged_tables,omitempty"`
 }
 
 // GetReadOnlyCause returns wire.SiteState.ReadOnlyCause of the new deployment.
@@ -86,6 +88,9 @@ func NewPlan(reports Reports, shardCount int, timeline uint64) *Plan {
 			if fork := wire.FindLowestFork(descendants); isAncestor && fork < replica.CompleteUpTo {
 				replica.CompleteUpTo, replica.CompleteWallTime = fork, replica.CheckpointWallTime
 			}
+			if replica.HasDamagedTables {
+				replica.CompleteUpTo, replica.CompleteWallTime = 0, 0
+			}
 			plan.Start, candidates[replica.Shard] = max(plan.Start, replica.Highest), append(candidates[replica.Shard], &replica)
 		}
 	}
@@ -96,7 +101,8 @@ func NewPlan(reports Reports, shardCount int, timeline uint64) *Plan {
 			continue
 		}
 		source := slices.MaxFunc(replicas, compareReplicas)
-		plan.Shards[shard], search.sources = ShardPlan{source.Node, source.CompleteUpTo, source.CompleteWallTime}, append(search.sources, source)
+		plan.Shards[shard] = ShardPlan{source.Node, source.CompleteUpTo, source.CompleteWallTime, source.HasDamagedTables}
+		search.sources = append(search.sources, source)
 		for _, other := range replicas {
 			if other.Mode.GetTimeline() == source.Mode.GetTimeline() && incarnation.Compare(other.History, source.History) == incarnation.Diverged {
 				search.hasDivergedReplicas = true
@@ -115,7 +121,7 @@ func compareReplicas(left, right *ReplicaReport) int {
 	byTimestamp := cmp.Compare(left.CompleteUpTo, right.CompleteUpTo)
 	byLog := cmp.Or(cmp.Compare(left.Term, right.Term), cmp.Compare(left.Index, right.Index))
 	arePrimary := left.Mode.GetRole().IsPrimary() && right.Mode.GetRole().IsPrimary()
-	if arePrimary && left.Highest > 0 && right.Highest > 0 {
+	if arePrimary && left.Highest > 0 && right.Highest > 0 && left.HasDamagedTables == right.HasDamagedTables {
 		return cmp.Or(cmp.Compare(left.Mode.Version, right.Mode.Version), byLog, byTimestamp)
 	}
 	return cmp.Or(byTimestamp, byLog)

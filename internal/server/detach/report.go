@@ -3,6 +3,9 @@ package detach
 import (
 	"errors"
 	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -35,6 +38,8 @@ type ReplicaReport struct {
 	// The replica can provide the shard's rows as of any timestamp from Floor to CompleteUpTo.
 	Floor        kv.Timestamp `json:"floor"`
 	CompleteUpTo kv.Timestamp `json:"complete_up_to"`
+	// HasDamagedTables means that some rows are unreadable.
+	HasDamagedTables bool `json:"has_damaged_tables,omitempty"`
 	// Highest is at least every timestamp that the replica has.
 	Highest kv.Timestamp `json:"highest"`
 	// These Unix times in nanoseconds precede the commits above the checkpoint and above CompleteUpTo.
@@ -44,7 +49,7 @@ type ReplicaReport struct {
 	Checksums          Checksums     `json:"checksums"`
 }
 
-// Inspect describes disk. It reports a damaged part as a warning, so that the other parts stay usable.
+// Inspect describes disk, and reads all of its rows. It reports a damaged part as a warning, so that the other parts stay usable.
 func Inspect(disk Disk, shardCount int) (*Report, error) {
 	report := &Report{Node: disk.Node}
 	if disk.Log == nil {
@@ -56,10 +61,24 @@ func Inspect(disk Disk, shardCount int) (*Report, error) {
 		}
 		report.LogPosition, report.IsRestored = disk.Log.GetStats().Position, control.HasRestoreMark(disk.Log)
 	}
-	for index := range shardCount {
-		if err := report.addReplica(disk, kv.ShardID(index)); err != nil {
-			report.addWarning("its replica of shard %d is unusable: %v", index, err)
-		}
+	parts := make([]Report, shardCount)
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range parts {
+		part := &parts[index]
+		part.Node = disk.Node
+		group.Go(func() error {
+			if err := part.addReplica(disk, kv.ShardID(index)); err != nil {
+				part.addWarning("its replica of shard %d is unusable: %v", index, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for _, part := range parts {
+		report.Replicas, report.Warnings = append(report.Replicas, part.Replicas...), append(report.Warnings, part.Warnings...)
 	}
 	pages, err := disk.Engine.ListSpoolPages()
 	if len(pages) > 0 {
@@ -83,20 +102,23 @@ func (report *Report) addReplica(disk Disk, shard kv.ShardID) (err error) {
 	}
 	state, complete := r.state, r.getCompleteTimestamp()
 	highest := max(state.Closed(), state.ResolvedTimestamp(), state.CheckpointTimestamp(), state.GetLastVote())
-	if hasRows, err := r.hasStoredRows(); err != nil || highest == 0 && !hasRows {
-		return err
+	hasRows, damage := r.verifyTables()
+	if damage != nil {
+		report.addWarning("some rows of its replica of shard %d are unreadable: %v", shard, damage)
+	} else if highest == 0 && !hasRows {
+		return nil
 	}
 	report.Replicas = append(report.Replicas, ReplicaReport{
 		Node: disk.Node, Shard: shard, Mode: state.Mode(), Term: r.term, Index: r.index,
-		Floor: state.GetRollbackFloor(), CompleteUpTo: complete, Highest: highest,
+		Floor: state.GetRollbackFloor(), CompleteUpTo: complete, Highest: highest, HasDamagedTables: damage != nil,
 		CheckpointWallTime: state.GetEarliestWallTime(state.CheckpointTimestamp()), CompleteWallTime: state.GetEarliestWallTime(complete),
 		History: state.DescribeHistory(0, complete), Checksums: r.computeChecksums(shard),
 	})
 	return nil
 }
 
-// hasStoredRows also finds the rows of an unfinished first copy, which the store hides.
-func (r *replica) hasStoredRows() (hasRows bool, err error) {
+// verifyTables reads all stored rows, also those of an unfinished first copy, which the store hides.
+func (r *replica) verifyTables() (hasRows bool, err error) {
 	view, err := r.base.NewView()
 	if err != nil {
 		return false, err
@@ -104,7 +126,7 @@ func (r *replica) hasStoredRows() (hasRows bool, err error) {
 	defer view.Close()
 	err = view.Scan(kv.Range{}, func(kv.Row) bool {
 		hasRows = true
-		return false
+		return true
 	})
 	return hasRows, err
 }

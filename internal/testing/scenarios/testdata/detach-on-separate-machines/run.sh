@@ -10,7 +10,8 @@ carry_output() { run_step cp -a "$directory/machine-$1/new" "$directory/machine-
 convert_amid_kills() {
 	local delay
 	for delay in $(seq 0.010 0.002 3); do
-		{ detach_on "$1" timeout --signal KILL "$delay"; } >"$directory/step.log" 2>&1
+		# Without --foreground, timeout kills itself too, and returns before the command has released its lock.
+		{ detach_on "$1" timeout --foreground --preserve-status --signal KILL "$delay"; } >"$directory/step.log" 2>&1
 		case $? in
 		0) echo "node $1 was killed until $delay s" && return ;;
 		137) ;;
