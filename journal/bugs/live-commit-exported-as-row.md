@@ -18,7 +18,7 @@ and omits the shared commits. No export is missing: a run had an entry for each 
 would hide lost deletions. The expected failure is `TestKeptDeletionIsNotExportedWithoutLogOrArchive`.
 
 **Since then,** [`site detach`](../detach.md) has replaced the flag, and both scenarios use it. The rest needs a restored primary that has run `standby discard-archive`.
-No export can be right there: a row that a shared commit wrote, and one that a lost commit wrote at the same timestamp, leave the same tables once the kept history has overwritten or deleted it.
+A fix would keep the archive of the commits that the restored disks had, which are the only ones that both histories can have.
 
 **Cost.** One read per exported row of a diverged base.
 

@@ -71,6 +71,6 @@ func (a *Agent) checkPrimaryRecovery(request *pb.ReformGroupsRequest, plan *pb.R
 }
 
 // mayHaveMissedAttachment reports whether the state lacks a site that the configuration file has, or that sends to this node.
-func (a *Agent) mayHaveMissedAttachment() bool {
-	return !a.state.HasOtherSite() && (a.config.InitialState.HasOtherSite() || a.link.unknownSite != "")
+func (n *nodeView) mayHaveMissedAttachment() bool {
+	return !n.state.HasOtherSite() && (n.config.InitialState.HasOtherSite() || n.link.unknownSite != "")
 }

@@ -49,7 +49,7 @@ func (n *nodeView) surveyNodes() failover.Nodes {
 		HaveCurrentState: !slices.ContainsFunc(n.detector.peers, func(p *peer) bool { return p.last.GetStateVersion() < n.state.Version }),
 	}
 	all := n.listSettings()
-	nodes.RestoredProcessIDs = n.listRestoredProcessIDs()
+	nodes.RestoredProcessIDs, nodes.MayHaveMissedAttachment = n.listRestoredProcessIDs(), n.mayHaveMissedAttachment()
 	nodes.Live, nodes.AutoSuspendDelay = all, findSafestDelay(all, (*wire.NodeSettings).GetAutoSuspendDelayMs)
 	for _, settings := range all {
 		supported := version.Deployment(settings.BinaryVersion)

@@ -71,7 +71,7 @@ func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure
 	if err := t.requirePrimary(); err != nil {
 		return nil, err
 	}
-	if err := t.requireWholeRestore(); err != nil {
+	if err := t.requireWaivableRestore(request.AllowUnreportedLoss); err != nil {
 		return nil, err
 	}
 	limit := t.state.LimitState
@@ -130,7 +130,7 @@ func (t *transition) attachStandby(request *pb.ProcedureRequest) (*pb.Procedure,
 	if t.state.IsLimitEnforced() {
 		return nil, errors.New("a standby is attached and the lag limit is in force: to replace it, run `plimsoll standby suspend` first")
 	}
-	if err := t.requireWholeRestore(); err != nil {
+	if err := t.requireWaivableRestore(false); err != nil {
 		return nil, err
 	}
 	excludeStandby := func(record *wire.ArbiterRecord) { record.IsLimitLifted, record.StandbyInstanceId = true, 0 }

@@ -23,4 +23,6 @@ type Nodes struct {
 	Silent []kv.NodeID
 	// HaveCurrentState means that every node of this site has the current wire.SiteState.
 	HaveCurrentState bool
+	// MayHaveMissedAttachment means that the state has no other site, but the configuration file has one, or one sends to this site.
+	MayHaveMissedAttachment bool
 }

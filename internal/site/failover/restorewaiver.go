@@ -86,6 +86,16 @@ func (t *transition) isPartlyRestored() bool {
 	return t.Shards.RestoredCount > 0 && t.Shards.RestoredCount < len(t.state.Shards) && t.hasUnwaivedRestore()
 }
 
+// requireWaivableRestore refuses a waiver that can start a second primary, unless isOverridden, or leave partial transactions.
+func (t *transition) requireWaivableRestore(isOverridden bool) error {
+	// Copies from before `standby attach` know of no standby, which has later commits and may have been promoted.
+	if t.Nodes.MayHaveMissedAttachment && t.Shards.RestoredCount > 0 && t.hasUnwaivedRestore() && !isOverridden {
+		return errors.New("the restored disks may be older than `plimsoll standby attach`, so promote the other site. If that is stopped or " +
+			"was never attached, and has not been promoted, run `plimsoll standby suspend --allow-unreported-loss`")
+	}
+	return t.requireWholeRestore()
+}
+
 // requireWholeRestore refuses a waiver that can leave partial transactions.
 func (t *transition) requireWholeRestore() error {
 	if !t.hasUnwaivedRestore() {
@@ -131,7 +141,7 @@ func (t *transition) findRestoredCut() (kv.Timestamp, error) {
 
 // maybeWaiveRestoreWithoutStandby needs a leader of every shard, because only then does RestoredCount cover a majority of each.
 func (t *transition) maybeWaiveRestoreWithoutStandby() {
-	if NeedsRestoreWaiver(t.state) && t.Shards.PendingCount == 0 && len(t.Shards.Leaderless) == 0 && t.requireWholeRestore() == nil {
+	if NeedsRestoreWaiver(t.state) && t.Shards.PendingCount == 0 && len(t.Shards.Leaderless) == 0 && t.requireWaivableRestore(false) == nil {
 		t.acceptRestoredDisks()
 	}
 }

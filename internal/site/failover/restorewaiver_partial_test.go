@@ -104,3 +104,16 @@ func TestWaiverOfOldCopyExpiresEarlierIDs(t *testing.T) {
 		earlierTimelines = append(earlierTimelines, next.GetClientTimeline())
 	}
 }
+
+func TestCopyFromBeforeAnAttachmentNeedsTheOverride(t *testing.T) {
+	state, observation := newRestoredSite()
+	observation.Nodes.MayHaveMissedAttachment = true
+	require.Empty(t, Advance(state, observation).GetWaivedProcessIds())
+	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}
+	_, _, err := Start(state, request, observation)
+	require.ErrorContains(t, err, "may be older than `plimsoll standby attach`")
+	request.AllowUnreportedLoss = true
+	next, _, err := Start(state, request, observation)
+	require.NoError(t, err)
+	require.Equal(t, observation.Nodes.RestoredProcessIDs, next.WaivedProcessIds)
+}
