@@ -295,7 +295,7 @@ func TestRefilledShardReportsWallTimesWithoutChangeBatch(t *testing.T) {
 	before := c.waitForLeader(c.standby).report
 	c.liftLimit()
 	c.commit(newPut("key", "late"))
-	c.advance(10 * time.Minute)
+	c.advance(8 * time.Minute)
 	leader := c.waitForLeader(c.standby)
 	refilled := leader.report
 	minWallTime := before.ResolvedWallTime + int64(time.Minute)

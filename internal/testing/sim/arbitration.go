@@ -8,10 +8,14 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
 
+const trueOverrideCountName = "true override"
+
 // arbitrationMonitor checks that a site acts alone only with an arbiter's recorded consent.
 type arbitrationMonitor struct {
-	// hasOverride means that an operator has passed AllowUnreportedLoss, whose statement may be false.
-	hasOverride bool
+	// falseOverrideSites have received AllowUnreportedLoss while its statement was false for a silent arbiter.
+	falseOverrideSites []string
+	// hasFalseOverride means that one of them has since decided a record alone. No other override suspends a check.
+	hasFalseOverride bool
 	// votes has each record that an arbiter has told another one.
 	votes []recordVote
 }
@@ -37,10 +41,39 @@ func (s *simulation) hasSecondVote(site string, record *wire.ArbiterRecord) bool
 }
 
 // observeRequest sees every request of an operator.
-func (s *simulation) observeRequest(request *pb.ProcedureRequest) {
-	if request.AllowUnreportedLoss && !request.DryRun {
-		s.monitor.arbitration.hasOverride = true
+func (s *simulation) observeRequest(site string, request *pb.ProcedureRequest) {
+	switch sites := &s.monitor.arbitration.falseOverrideSites; {
+	case !request.AllowUnreportedLoss || request.DryRun:
+	case s.isOverrideTrue(site):
+		s.counts[trueOverrideCountName]++
+	case !slices.Contains(*sites, site):
+		*sites = append(*sites, site)
 	}
+}
+
+// isOverrideTrue reports whether the other arbiters of site are stopped, and the other site has no record that site lacks.
+func (s *simulation) isOverrideTrue(site string) bool {
+	otherSite, states := getOtherSite(site), s.monitor.siteStates
+	isRunning := func(m *machine) bool { return m.settings.Site == otherSite && m.instance != nil }
+	isWitnessRunning := s.witness != nil && s.witness.instance != nil
+	return !isWitnessRunning && !slices.ContainsFunc(s.machines, isRunning) &&
+		arbiter.Compare(states[otherSite].GetArbiterRecord(), states[site].GetArbiterRecord()) <= 0
+}
+
+// observeOverrideEffect sets hasFalseOverride if state has a new record that no other arbiter has proposed or accepted.
+func (s *simulation) observeOverrideEffect(state *wire.SiteState) {
+	monitor, record := &s.monitor.arbitration, state.GetArbiterRecord()
+	isNew := arbiter.Compare(record, s.monitor.siteStates[state.Site].GetArbiterRecord()) != 0
+	remoteProposal := s.monitor.siteStates[getOtherSite(state.Site)].GetArbitration().GetProposal()
+	isDecidedAlone := isNew && !s.hasSecondVote(state.Site, record) && arbiter.Compare(record, remoteProposal) != 0
+	if isDecidedAlone && slices.Contains(monitor.falseOverrideSites, state.Site) {
+		monitor.hasFalseOverride = true
+	}
+}
+
+// mayLackConsent reports whether a site may have acted alone under a false override, or before it had an arbiter record.
+func (s *simulation) mayLackConsent() bool {
+	return s.monitor.arbitration.hasFalseOverride || s.options.initialBinaryVersion != 0
 }
 
 // addOverride returns a copy of request with AllowUnreportedLoss.
@@ -60,6 +93,7 @@ func (s *simulation) isStandbyPromotionRefused(site string, procedure *pb.Proced
 func (s *simulation) checkArbitration(state *wire.SiteState) {
 	record := state.GetArbiterRecord()
 	s.observeVote(state.Site, record)
+	s.observeOverrideEffect(state)
 	if record == nil || state.Mode.Role != wire.Role_ROLE_PRIMARY {
 		return
 	}
@@ -68,7 +102,7 @@ func (s *simulation) checkArbitration(state *wire.SiteState) {
 		s.fail("arbiter's consent", "site %s is a primary with the limit %v, and has the record {%v}", state.Site, state.LimitState, record)
 	}
 	// Without a witness a site can be the only arbiter.
-	mayLackVote := !record.HasEnrolledWitness() || s.monitor.arbitration.hasOverride
+	mayLackVote := !record.HasEnrolledWitness() || s.monitor.arbitration.hasFalseOverride
 	previous := s.monitor.siteStates[state.Site]
 	if previous.GetArbiterRecord().IsLeaseWaived() && arbiter.IsHolder(previous) {
 		// The only arbiter may enroll a witness between the vote for a lift and the lift itself.

@@ -76,6 +76,8 @@ func (s *simulation) checkOutcome(t *transaction, final *timeline, live map[stri
 	default:
 		s.counts["lost commit"]++
 		require("P9 rollback", liveCount == 0)
+		// Feeds pass such a fork without an error.
+		require("P11 kept commits", !fork.GetKeepsAllCommits())
 		require("P8 export", exportedCount+destroyedCount == markerCount)
 		// A timeline that an operator abandoned for its sibling has no loss window.
 		if t.isAcknowledged && fork != nil {
@@ -93,7 +95,7 @@ func (s *simulation) checkLossWindow(t *transaction, successor *timeline) {
 	// The times are those of the primaries so far, and east is the first.
 	hasClockJumped := s.faults.hasClockJumped[east] || s.faults.hasClockJumped[west] && len(t.timeline.lineage) > 1
 	if !isOutside && !hasClockJumped {
-		mayExceedLagLimit := s.faults.mayExceedLagLimit && t.wasLimitLifted
+		mayExceedLagLimit := s.faults.mayExceedLagLimit && t.wasLimitLifted && s.mayLackConsent()
 		isOutside = getUnixMilli(t.acknowledgeClock) < window.StartUnixMs ||
 			window.Bound == pb.LossWindow_FENCE && getUnixMilli(t.submitClock) > window.EndUnixMs ||
 			window.Bound == pb.LossWindow_LAG_LIMIT && !mayExceedLagLimit && getUnixMilli(t.acknowledgeClock) > window.EndUnixMs

@@ -98,7 +98,7 @@ func (c *feedConsumer) checkAgainstHistory(final finalState, last kv.Timestamp) 
 		isOriginal := loss.isAmbiguous(line) && loss.isOriginal(d)
 		// An operator who keeps the primary's history gives up what only the standby has.
 		isGivenUp := isOriginal && loss.survivor == east && !loss.isStandbyPrefix
-		if laterFork == nil && d.position.Timestamp > limit && !fork.GetLossless() && !fork.GetKeepsAllCommits() &&
+		if laterFork == nil && d.position.Timestamp > limit && !fork.GetLossless() && !s.keepsAllCommits(fork, line) &&
 			!d.wasLimitLifted && !s.wasUnprotectedSince(line) && !isGivenUp {
 			s.fail("F2 retraction", "a feed reached %+v, above the fork at %v", d.position, limit)
 		}

@@ -9,7 +9,7 @@ import (
 // isLeasePromised reports whether m must give no stale answer now. The site's state decides that, whatever m knows of it.
 func (s *simulation) isLeasePromised(m *machine) bool {
 	state := s.monitor.siteStates[m.settings.Site]
-	return state.RequiresReadLease() || state.GetArbiterRecord() != nil && !s.monitor.arbitration.hasOverride
+	return state.RequiresReadLease() || state.GetArbiterRecord() != nil && !s.monitor.arbitration.hasFalseOverride
 }
 
 // markReplacedTimelines follows the first acknowledgment of t.

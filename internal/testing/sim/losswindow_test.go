@@ -40,6 +40,12 @@ func (s *simulation) promoteWest(p *process) *pb.LossWindow {
 	return s.requireSuccess(p, s.listMachines(west)[0], &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowFewerReplicas: true}).LossWindow
 }
 
+// promoteWestWithOverride requires that west refuses its promotion without the override.
+func (s *simulation) promoteWestWithOverride(p *process) *pb.LossWindow {
+	s.requireOverrideRefusal(p, west, newPromotion())
+	return s.requireDecision(p, west, addOverride(newPromotion())).LossWindow
+}
+
 func (s *simulation) requireBound(window *pb.LossWindow, expected pb.LossWindow_Bound) {
 	if window.Bound != expected {
 		s.fail("P7 loss window", "the window is {%v}, expected the bound %v", window, expected)
@@ -70,7 +76,7 @@ func TestSuspensionWithoutLinkNeedsRecordInStandby(t *testing.T) {
 		s.requireProcedure(p, s.listMachines(west)[1], pb.ProcedureKind_RECORD_SUSPENSION)
 		s.requireSuccess(p, s.machines[0], &pb.ProcedureRequest{Kind: suspendKind, RecordedAnnouncementId: id})
 		sendUnixMs := s.commitInEast(p)
-		s.requireInWindow(s.promoteWest(p), sendUnixMs)
+		s.requireInWindow(s.promoteWestWithOverride(p), sendUnixMs)
 		if record := s.runProcedure(p, s.listMachines(west)[0], pb.ProcedureKind_RECORD_SUSPENSION); record.GetState() != pb.Procedure_FAILED {
 			s.fail("P7 loss window", "a site that has reported its window answers a record with {%v}", record)
 		}
@@ -135,7 +141,7 @@ func TestPausedStandbyReportsOpenEnd(t *testing.T) {
 	require.NoError(t, checkWindowScript(siteShape{1, 1}, func(s *simulation, p *process) {
 		s.cutLinkPastLagLimit(p)
 		s.skipped += timing.LeadershipGapTimeout
-		s.requireBound(s.promoteWest(p), pb.LossWindow_OPEN_ENDED)
+		s.requireBound(s.promoteWestWithOverride(p), pb.LossWindow_OPEN_ENDED)
 	}))
 }
 
@@ -206,7 +212,7 @@ func TestRecordWithoutControlLeaderEndsItsLeadership(t *testing.T) {
 		s.requireSuccess(p, s.machines[0], &pb.ProcedureRequest{Kind: suspendKind, RecordedAnnouncementId: id})
 		sendUnixMs := s.commitInEast(p)
 		p.sleep(3 * time.Second)
-		s.requireInWindow(s.promoteWest(p), sendUnixMs)
+		s.requireInWindow(s.promoteWestWithOverride(p), sendUnixMs)
 	}))
 }
 

@@ -18,7 +18,7 @@ func (s *simulation) startProcedure(site string, request *pb.ProcedureRequest) b
 	}
 	request.RequestId = s.random.Uint64() | 1
 	s.maybeAllowFewerReplicas(site, request)
-	s.observeRequest(request)
+	s.observeRequest(site, request)
 	i.machine.logger.Info("requesting a procedure", "request", request)
 	i.pendingRequestCount++
 	i.loops[actor.Agent].Post(func() {

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,14 +62,26 @@ func (s *simulation) runProcedure(p *process, m *machine, kind pb.ProcedureKind)
 func (s *simulation) runRequest(p *process, m *machine, request *pb.ProcedureRequest) *pb.Procedure {
 	procedure := s.runExactRequest(p, m, request)
 	if s.isStandbyPromotionRefused(m.settings.Site, procedure) {
+		if !s.mayPromotionNeedOverride(m.settings.Site) {
+			s.fail("procedure", "the promotion {%v} needs the override, although the limit is enforced and no arbiter has restarted", procedure)
+		}
 		return s.runExactRequest(p, m, addOverride(request))
 	}
 	return procedure
 }
 
+// mayPromotionNeedOverride reports whether the run has a documented cause for which the standby site cannot take over without it.
+func (s *simulation) mayPromotionNeedOverride(site string) bool {
+	if s.witness != nil {
+		return s.witness.instance == nil || s.witness.startCount > 1
+	}
+	hasRestarted := slices.ContainsFunc(s.listMachines(site), func(m *machine) bool { return m.startCount > 1 })
+	return hasRestarted || s.monitor.siteStates[site].GetArbiterRecord().GetIsLimitLifted()
+}
+
 // runExactRequest sends request to m, and returns its procedure once that has finished, or nil after a refusal.
 func (s *simulation) runExactRequest(p *process, m *machine, request *pb.ProcedureRequest) *pb.Procedure {
-	s.observeRequest(request)
+	s.observeRequest(m.settings.Site, request)
 	i := m.instance
 	s.maybeAllowFewerReplicas(m.settings.Site, request)
 	procedure := awaitResult(p, recoveryTimeout, func(complete func(*pb.Procedure)) {

@@ -13,6 +13,35 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
+// The lost history moves shard 0 off two of its nodes, so a rollback that their observers miss leaves it with two majorities.
+func TestShardThatMovedInALostHistoryKeepsBothMajorities(t *testing.T) {
+	options := Options{hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{}}}
+	runSeeds(t, options, (*simulation).splitShard, 4)
+}
+
+func (s *simulation) splitShard(p *process) {
+	majority, backups, replicaIDs := s.moveShardOffMajority(p)
+	// Without a control group, the rolled-back replicas log a second history but commit no transaction.
+	reconnect := s.dropMessages(func(from, to *machine, message wire.Message) bool {
+		raft, _ := message.(*wire.Raft)
+		isRolledBack := slices.Contains(majority, from)
+		return isRolledBack != slices.Contains(majority, to) || isRolledBack && kv.ShardID(raft.GetShard()) == kv.ControlGroup
+	})
+	s.recordHistoryLoss(&historyLoss{survivor: east, isSplit: true})
+	startFromBackups(majority, diskRolledBack, backups)
+	p.sleep(3 * time.Second)
+	reconnect()
+	s.waitForEast(p, "the fence", func(state *wire.SiteState) bool { return slices.Contains(state.Fence.GetSplitShards(), 0) })
+	p.sleep(5 * time.Second)
+	for index, m := range majority {
+		if group, _ := m.disk.GetGroup(0); group.ReplicaID != replicaIDs[index] {
+			s.fail("lost history", "node %d has deleted its replica of shard 0", m.settings.ID)
+		}
+	}
+	// Only `site detach`, which works on stopped nodes, continues a single site from here.
+	panic(endOfScript)
+}
+
 // moveShardOffMajority crashes two nodes of shard 0 in turn, and waits for the moves. It returns them with their earlier disks and replica IDs.
 func (s *simulation) moveShardOffMajority(p *process) (majority []*machine, backups []*disk, replicaIDs []uint64) {
 	p.sleep(3 * time.Second)
