@@ -51,9 +51,21 @@ Grants are not numbered to detect a primary that resumes from memory. Reordered 
 The simulator found one more: feeds took a lease as proof that no other primary exists, which a self-granted one is not.
 
 With two successive decisions, one restart of the witness and any number of restarts of the sites, the complete search takes about 15 million states and 90 s.
-It finds a violation in each of 14 broken variants.
+It finds a violation in each of its broken variants.
 
 The model has no clocks, treats a site as one process, and reverts no site's disks. The simulator and the checks of started nodes cover those.
+
+## Abandoned claims
+
+An independent tester (a model) found what the model had assumed away: its override required that no arbiter held a later claim, and it had no notion of a command's age.
+
+| Trigger | Effect | Rule |
+|---|---|---|
+| The standby stops or is cut off during `promote`, and the operator lets the primary go on. | On its return, the stored procedure replaced that primary, and lost commits outside the reported window. | The promotion fails first. Its claim stays a vote, so the primary may be fenced for a moment, and then reclaims the record over the link. |
+| The witness accepts the claim and stops too. The primary uses a true override. | Starting the witness fenced the primary. So did a disk from before both sites were initialized again. | Sites ignore that record, and a witness process drops it at its first enrollment. |
+| The standby has learned of such a claim. | A later `promote` needed no second arbiter. | A stored claim needs a confirmation. |
+
+Letting an override outrank all unused claims by its term was rejected. After a suspension and a promotion that both had the override, the old primary's record would outrank the new one's.
 
 ## Cost
 
