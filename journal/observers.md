@@ -24,6 +24,7 @@ A disk's **stamp** is its start count and its durable log position. A node repor
 2. It asks its observers. If one remembers a later stamp, it starts again as `--restored`.
 3. Otherwise it needs more approvals than silent observers, or no silent observer. The external vote breaks a tie, and an observer without a stamp counts for neither side.
    One approval must come from a running node or from another location, because a whole site can be reverted to one snapshot. With such an approval, answers from the whole site suffice too, which matters at two nodes.
+   Unless the whole site has answered and one node of it runs, every external observer gets 500 ms. A later answer that shows a revert still stops the node.
 4. It syncs the next start count, has such a majority sync that, and runs.
 
 The external vote is cast by the witness or by any of three nodes of the other site. Until step 4 ends, the node's other actors get no messages, so no rule in them had to change.
@@ -53,7 +54,7 @@ A lease from the observers does not help: choose t' within it. The proof assumes
 - A group's majority is reverted to before deployment version 4, and hears from no later node. It must assume a rolling upgrade, in which its peers understand no query and there is no override.
   Each such node ignores the members on its disk until they show that they are below version 4 too. Members that joined later are queried, but not ignored.
 
-H2, H9 and H11 stay as the detectors for these, and `--restored` declares a revert.
+H2, H3, H8, H9 and H11 stay as detectors, which miss a loss that the standby never received, and `--restored` declares a revert.
 
 **Without (b)'s condition, the default is to wait.** Let B restart before x in run 1. If the other site is silent or absent, only A knows of that start, and B must choose between (c) and the 5 s of P3. It waits, and `status` names A
 (`TestUnvouchedNodesWaitForOverride`, `reverted-disk-loses-commit`). The same holds for any cold start without the external vote in which a node is silent.
@@ -64,9 +65,19 @@ H2, H9 and H11 stay as the detectors for these, and `--restored` declares a reve
   their disks were intact, so the approval was right. A state that shows a missed recovery now makes the node's replicas suspect.
 - **"A new disk can count its starts from 1, and catch up on contact."** An observer that was unreachable meanwhile then reported a revert at the next ordinary start, which failed 2 of 8 seeds of a lost-history sweep. So did one after an override. Each start count is now at least the time in milliseconds.
 - **"A disk from before version 4 needs to listen for only 1 s."** A tester (a model) started such a snapshot 3 s before its peers, and lost a commit.
+- **"Any one answer can cast the external vote."** Testers (models) showed both halves wrong: an empty witness stood in for a stopped standby, and a standby that had been down answered 40 ms before the witness that knew.
 - **Holding a node moves its timers.** The wait of a damaged sole voter for another leader began in the constructor, and would have expired during the hold.
+
+## Cost
+
+Each node sends at most ten small messages per 100 ms and logs one record per second. Each message to an actor passes two atomic loads.
+On processes, with 60 ms between the sites and on an overloaded machine, the wait took 17, 16 and 16 ms at three restarts of one node, and 258, 325 and 259 ms at three cold starts of the primary.
+Throughput was not measured.
 
 ## Tests
 
 Every simulator run checks that no node votes or answers before a majority has replied, that no intact disk is reported as reverted, and that no two quorums of a group commit different entries while a disk with the first one survives.
 The last check ends for a site at a quorum recovery, and at a rollback that the simulator hides from the observers in order to test the detectors.
+
+Two of the first 1,200 seeds of `TestRevertedDisks` failed. In one, the two reverted disks had the only copies of an entry, which P1 excludes, so the script now stops one of them first.
+In the other, a suspect replica crashed after installing a row diff, took that for a copy of a running node, and gave up its vote. That check now runs only at the first start of a marked disk.

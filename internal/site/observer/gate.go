@@ -62,6 +62,10 @@ type Gate struct {
 	wait *startWait
 	// contacts have been queried since the last regular requests, because they sent a message.
 	contacts []kv.NodeID
+	// foundStamp is the one that the observers are asked to vouch for, or nil.
+	foundStamp *wire.DiskStamp
+	// vouchedStartCount is the start count that has followed foundStamp.
+	vouchedStartCount uint64
 	// stamp is the latest that the node reports. It is nil until the start count of this process is durable.
 	stamp *wire.DiskStamp
 	// registrations has the observers that have synced a stamp of this process.
@@ -98,6 +102,9 @@ func NewGate(env actor.Env, log wal.Log, config Config) (*Gate, error) {
 	if record.UnvouchedPosition == 0 && !g.isUnstamped() {
 		record.UnvouchedPosition = log.GetStats().Position
 		g.saveRecord(func() {})
+	}
+	if !g.isUnstamped() {
+		g.foundStamp = &wire.DiskStamp{StartCount: record.StartCount, LogPosition: record.UnvouchedPosition}
 	}
 	return g, nil
 }
@@ -193,11 +200,19 @@ func (g *Gate) answerRequest(from kv.NodeID, request *wire.ObserverRequest) {
 func (g *Gate) receiveReply(from kv.NodeID, reply *wire.ObserverReply) {
 	if reply.Step != wire.ObserverRequest_QUERY {
 		g.receiveStampReply(from, reply)
+	} else if g.provesRevert(reply.Stamp) {
+		g.failAsReverted(from, reply.Stamp, g.foundStamp)
 	} else if g.wait != nil {
 		g.receiveQueryReply(from, reply)
 	} else if g.isCheckingPeers() {
 		g.checkQueryReply(from, reply)
 	}
+}
+
+// provesRevert takes the answer to a query, which may arrive after the quorum. Only an override gives that answer up.
+func (g *Gate) provesRevert(remembered *wire.DiskStamp) bool {
+	isOfThisProcess := g.isVouchedFor() && remembered.GetStartCount() >= g.vouchedStartCount
+	return g.foundStamp != nil && remembered.IsAfter(g.foundStamp) && !isOfThisProcess && (g.wait != nil || !g.wasOverridden)
 }
 
 func (g *Gate) failAsReverted(observer kv.NodeID, remembered, own *wire.DiskStamp) {

@@ -389,3 +389,22 @@ func TestEmptyExternalObserverDoesNotReplaceSilentOne(t *testing.T) {
 	c.start(200)
 	c.requireOutcome(running, 1, 2, 3)
 }
+
+func TestLastExternalAnswerCounts(t *testing.T) {
+	c := newCluster(t, 1, 2, 3, 200, 201)
+	c.crash(3, 200)
+	revert := c.saveDisk(1)
+	c.write(1, 10)
+	c.advance(2 * timing.StampSyncInterval)
+	c.crash(2, 201)
+	revert()
+	c.start(1, 3, 200)
+	c.advance(timing.ObserverReplyTimeout / 2)
+	n := c.nodes[1]
+	require.False(t, n.gate.IsOpen(), "only observers that were down have answered")
+
+	c.requireOutcome(running, 1)
+	c.start(201)
+	c.nodes[201].gate.Receive(1, &wire.ObserverRequest{Step: wire.ObserverRequest_QUERY, Nonce: n.gate.nonce})
+	c.requireOutcome(reverted, 1)
+}

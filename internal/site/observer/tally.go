@@ -50,6 +50,13 @@ func (t *tally) hasQuorum(observers observerSet, hasTimedOut bool) bool {
 		counts[t.votes[node]]++
 	}
 	isSiteComplete, external := counts[noAnswer] == 0, t.getExternalVote(observers, hasTimedOut)
+	if isSiteComplete && counts[approval] > 0 {
+		return true
+	}
+	// The first answers may come from observers that were down, and the last from the only one with the latest stamp.
+	if !hasTimedOut && slices.ContainsFunc(observers.external, t.isSilent) {
+		return false
+	}
 	counts[external]++
 	switch margin := counts[approval] + counts[weakApproval] - counts[noAnswer]; {
 	case counts[noAnswer] == 0:
@@ -57,15 +64,12 @@ func (t *tally) hasQuorum(observers observerSet, hasTimedOut bool) bool {
 	case counts[approval] == 0:
 		// Nodes that were reverted to one snapshot would vouch for each other.
 		return false
-	case isSiteComplete:
-		return true
-	case external == noAnswer:
-		// The other location answers last, and may be alone in having heard from a node that was cut off from its site.
-		return margin > 0 && hasTimedOut
 	default:
 		return margin > 0 || margin == 0 && external == approval
 	}
 }
+
+func (t *tally) isSilent(node kv.NodeID) bool { return t.votes[node] == noAnswer }
 
 // listSilentObservers returns those whose answer could still add a vote.
 func (t *tally) listSilentObservers(observers observerSet, hasTimedOut bool) []kv.NodeID {

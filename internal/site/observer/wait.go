@@ -71,10 +71,6 @@ func (g *Gate) recordContact(node kv.NodeID) {
 }
 
 func (g *Gate) receiveQueryReply(from kv.NodeID, reply *wire.ObserverReply) {
-	own := &wire.DiskStamp{StartCount: g.record.StartCount, LogPosition: g.record.UnvouchedPosition}
-	if !g.isVouchedFor() && reply.Stamp.IsAfter(own) {
-		g.failAsReverted(from, reply.Stamp, own)
-	}
 	if reply.State.GetSite() == g.state.Site && reply.State.Version > g.state.Version {
 		g.publishState(reply.State)
 		g.maybeMarkMissedRecovery()
@@ -85,7 +81,7 @@ func (g *Gate) receiveQueryReply(from kv.NodeID, reply *wire.ObserverReply) {
 		w.answers.hasUnknownRemoteAnswer = true
 	}
 	switch {
-	case reply.Stamp == nil && own.StartCount != firstStartCount:
+	case reply.Stamp == nil && g.foundStamp.StartCount != firstStartCount:
 		w.answers.recordVote(from, abstention)
 	case reply.IsRunning || isExternal:
 		w.answers.recordVote(from, approval)
@@ -109,6 +105,7 @@ func (g *Gate) advanceWait() {
 	case !g.isVouchedFor():
 		if isOverridden || g.wait.answers.hasQuorum(g.observers, g.hasTimedOut()) {
 			g.raiseStartCount(0)
+			g.vouchedStartCount = g.record.StartCount
 		}
 	case g.stamp != nil && (isOverridden || g.registrations.hasQuorum(g.listRegistrars(), true)):
 		g.open()
