@@ -30,13 +30,16 @@ func (s *simulation) recordMissingReplicas(state *wire.SiteState) {
 // checkExpiry fails the run if a reachable replica has the whole log of the shard for which server has reported failure.
 func (s *simulation) checkExpiry(server *machine, failure *pb.Error) {
 	match := expiryMessage.FindStringSubmatch(failure.Message)
-	if match == nil || s.hasWholeHistory() && !s.reportsPrimaryOutage(server, match[2]) {
-		s.fail("F3 token", "node %d answered %v, although it names no shard or the first primary has kept its whole log", server.settings.ID, failure)
+	if match == nil {
+		s.fail("F3 token", "node %d answered %v, which names no shard", server.settings.ID, failure)
+	}
+	shard, _ := strconv.ParseUint(match[1], 10, 32) // The pattern matches only digits.
+	if s.hasWholeHistory() && !s.reportsPrimaryOutage(server, uint32(shard), match[2]) {
+		s.fail("F3 token", "node %d answered %v, although the first primary has kept its whole log", server.settings.ID, failure)
 	}
 	if s.faults.historyLoss != nil {
 		return
 	}
-	shard, _ := strconv.ParseUint(match[1], 10, 32) // The pattern matches only digits.
 	isHealed := s.faults.healTime != 0 && s.now-s.faults.healTime > 2*timing.FeedSourceTimeout
 	for _, m := range s.machines {
 		// After a fork, the other site's log has other commits than the serving site's history.
@@ -50,13 +53,14 @@ func (s *simulation) checkExpiry(server *machine, failure *pb.Error) {
 }
 
 // reportsPrimaryOutage reports whether server is in the other site than the first primary, and every node of that
-// primary is among unavailableNodes and was still down when the feed last asked it.
-func (s *simulation) reportsPrimaryOutage(server *machine, unavailableNodes string) bool {
+// primary was still down when the feed last asked it. Each replica of shard must also be among unavailableNodes.
+func (s *simulation) reportsPrimaryOutage(server *machine, shard uint32, unavailableNodes string) bool {
 	return server.settings.Site != east && !slices.ContainsFunc(s.listMachines(east), func(m *machine) bool {
-		isNamed := slices.Contains(strings.Fields(unavailableNodes), fmt.Sprint(m.settings.ID))
+		// A node without a replica may have answered NO_REPLICA before the outage.
+		isOmittedReplica := !m.hasLogGap[shard] && !slices.Contains(strings.Fields(unavailableNodes), fmt.Sprint(m.settings.ID))
 		// The feed asks the silent nodes in turn.
 		searchTime := min(time.Duration(len(s.listMachines(east)))*timing.FeedFetchTimeout, timing.FeedSourceTimeout)
-		return !isNamed || m.instance != nil && s.getClock()-m.instance.startTime >= searchTime
+		return isOmittedReplica || m.instance != nil && s.getClock()-m.instance.startTime >= searchTime
 	})
 }
 
