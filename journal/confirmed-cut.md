@@ -58,7 +58,7 @@ The primary cannot keep only what a copy might lack, because it never learns tha
 ## Wrong guesses
 
 - I took the entries of live prepares for unreachable once no promotion forks above a recovery. A sweep found the other way: the recovery refuses, the standby is promoted, and the survivor rejoins with its old prepares.
-  A rejoin now fetches up to the fork too. If that fails, a reader of the log deletes an entry whose votes are all in the history. With a part missing, the outcome is truly unknown, and the entry says so.
+  A rejoin now fetches up to the fork too. If that fails, a reader of the log deletes an entry whose votes are all in the history. With a missing or uncertain vote, no log has the outcome, and the entry says that it is unknown. That remains a known issue: dropping the prepare could drop the last part of a lost commit.
 - Capping the standby's timestamp at the hold left the loss window's start at the uncapped one, 170 ms too late in one seed of 60.
 - An order first omitted every node that had been heard since its start. A heartbeat that was in flight at the loss then blocked the recovery for good.
 - A seek point of the log index could follow the recovery record. A feed that replayed from there missed the fetched commits.

@@ -23,6 +23,8 @@ type recoveryFetcher struct {
 	nextRequest, lastProgress time.Duration
 	// proposedUpTo is the end of the last page that this leader has appended.
 	proposedUpTo uint64
+	// isExpired means that, since lastProgress, a replica has answered that its log lacks the next commits.
+	isExpired bool
 }
 
 // getMissingInterval returns the end of the shard's history and the standby's cut, or nil if there is nothing to fetch.
@@ -73,7 +75,9 @@ func (f *recoveryFetcher) receiveChanges(from kv.NodeID, reply *wire.RecoveryCha
 		f.proposedUpTo = changes.UpTo
 	}
 	if isContinuation || changes.GetStatus() == wire.Changes_PENDING {
-		f.source, f.nextRequest, f.lastProgress = from, 0, f.env.Now()
+		f.source, f.nextRequest, f.lastProgress, f.isExpired = from, 0, f.env.Now(), false
+	} else if changes.GetStatus() == wire.Changes_EXPIRED {
+		f.isExpired = true
 	}
 }
 
@@ -98,7 +102,12 @@ func (f *recoveryFetcher) newFetchedBatch(reply *wire.RecoveryChanges) *wire.Cha
 // hasFailed reports whether the shard cannot take commits, or has received none for timing.RecoveryFetchTimeout. The requests continue.
 func (f *recoveryFetcher) hasFailed() bool {
 	recovered, _ := f.state.GetRecoveredTimestamp()
-	isStalled := f.feedID != 0 && f.env.Now()-f.lastProgress >= timing.RecoveryFetchTimeout
+	timeout := timing.RecoveryFetchTimeout
+	if f.isExpired {
+		// Another replica with a longer log has had two requests by then.
+		timeout = 2 * timing.RecoveryFetchInterval
+	}
+	isStalled := f.feedID != 0 && f.env.Now()-f.lastProgress >= timeout
 	_, cut := f.site.GetFetchTarget()
 	return uint64(recovered) < cut && (isStalled || f.state.GetFetchStart() == nil)
 }

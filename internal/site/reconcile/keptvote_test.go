@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // `node recover` has exported both parts at firstFork, and the other site is promoted at keptFork.
@@ -56,12 +57,22 @@ func TestKeptVoteStaysUntilAnotherPartProvesTheLoss(t *testing.T) {
 
 // Each part is merged without the others, so only a reader of the log can tell that the promotion has kept the transaction.
 func TestKeptCommitOfUndecidedPreparesHasNoEntry(t *testing.T) {
+	require.NoError(t, checkKeptCommit(t, 2))
+}
+
+// The other vote was only on lost disks, and may have been above the fork.
+func TestKeptCommitOfLonePrepareHasNoEntry(t *testing.T) {
+	knownissue.RequireFailure(t, `PendingCount is 1 and IncompleteCount is 1,`, checkKeptCommit(t, 1))
+}
+
+// checkKeptCommit merges the prepares of exportedCount of a live transaction's two shards.
+func checkKeptCommit(t *testing.T, exportedCount uint32) error {
 	part := newWrite(150, "add a 1")
 	part.Participants = kv.ShardList(nil).Append(0).Append(1)
 	batch := &wire.ChangeBatch{Timeline: 1, Commits: new(wire.Scratch).Compress(nil, kv.AppendCommit(nil, part))}
 	s := newMemorySite(t)
 	s.timelines = []*wire.Timeline{{Id: 1}, {Id: 4, ForkTimestamp: uint64(part.Timestamp)}}
-	for shard := range uint32(2) {
+	for shard := range exportedCount {
 		rows, err := convertBatches(shard, []*wire.LostBatch{{ForkTimestamp: firstFork, OutcomeUnknown: true, Batch: batch}}, s.timelines, nil)
 		require.NoError(t, err)
 		for _, row := range rows {
@@ -70,5 +81,8 @@ func TestKeptCommitOfUndecidedPreparesHasNoEntry(t *testing.T) {
 	}
 	summary, err := s.log.Summarize(t.Context())
 	require.NoError(t, err)
-	require.Zero(t, summary.PendingCount)
+	if summary.PendingCount != 0 {
+		return fmt.Errorf("PendingCount is %d and IncompleteCount is %d, expected 0", summary.PendingCount, summary.IncompleteCount)
+	}
+	return nil
 }
