@@ -111,7 +111,7 @@ func (r *run) loseDiskAfterPromotion() {
 	r.recoverStandbyQuorums(1)
 	oldNodes := r.listNodes(r.primary)
 	r.requireNoError(r.cluster.Kill(oldNodes...))
-	r.promoteWithoutLeaseProof()
+	r.promoteStandby(false)
 	promoted, err := r.fetchSiteStatus(r.primary)
 	r.requireNoError(err)
 	for index, shard := range promoted.Shards {
