@@ -9,19 +9,20 @@ import (
 
 // The random operator of TestSeeds passes AllowUnreportedLoss mostly while the other site runs, which suspends some checks.
 func TestTrueOverrideKeepsEveryPromise(t *testing.T) {
-	runSeeds(t, Options{standbyShapes: leaseShapes}, (*simulation).overrideStoppedSite, 24, trueOverrideCountName, "lost commit")
+	runSeeds(t, Options{standbyShapes: leaseShapes}, (*simulation).overrideStoppedSite, 16, trueOverrideCountName, "lost commit")
 }
 
 // overrideStoppedSite stops one site and the witness, and lets the other site continue alone. The stopped
 // ones then return amid faults, and their disks are vouched for before any vote or lease reaches them.
 func (s *simulation) overrideStoppedSite(p *process) {
-	if p.sleep(3 * time.Second); s.drawChance(0.5) {
+	// The lowest bit of the seed selects the witness, so eight seeds have every combination.
+	isSuspended, survivor := s.options.Seed&2 != 0, []string{east, west}[s.options.Seed>>2&1]
+	if p.sleep(3 * time.Second); isSuspended {
 		s.requireDecision(p, east, newSuspension())
 	}
 	healLink := s.dropMessages(isBetweenSites)
 	defer s.dropMessages(isVoteOrGrant)()
 	p.sleep(s.drawDuration(0, time.Second))
-	survivor := s.drawSite()
 	restartSite := s.stopWholeSite(getOtherSite(survivor))
 	if s.witness != nil {
 		s.witness.crash(true)
@@ -33,6 +34,7 @@ func (s *simulation) overrideStoppedSite(p *process) {
 	if restartSite(); s.witness != nil {
 		s.scheduleUndo(s.witness.start)
 	}
+	defer s.startReaders(east)()
 	s.scenario.faultTime += s.now
 	s.injectFaultsOf(p, s.drawFaultKinds(transientFaultKinds))
 	if s.monitor.arbitration.hasFalseOverride {
