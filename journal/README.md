@@ -16,7 +16,7 @@ and its [glossary](../docs/reference/glossary.md) has today's terms. Older entri
 | Scale | [Scale-out](scale-out.md), [separate machines](separate-machines.md), [data larger than memory](larger-than-memory.md), [the large run](large-run.md), [unexplained events](unexplained-stalls.md) |
 | Operations | [Versions and settings](versions-and-settings.md), [the minimum version](minimum-version.md), [findings](findings.md), [credentials](credentials.md), [removing data and the audit log](removing-data.md) |
 | Feed and backup | [Change feed](change-feed.md), [backup](backup.md), [point-in-time recovery and undo](point-in-time-recovery.md), [jobs](jobs.md) |
-| Verification | [Simulator](simulator.md), [drills](drills.md), [acceptance test](acceptance-test.md), [mutants](mutants.md), [code review](code-review.md), [a second review](review.md) |
+| Verification | [Simulator](simulator.md), [drills](drills.md), [acceptance test](acceptance-test.md), [mutants](mutants.md), [code review](code-review.md), [a second review](review.md), [a review of the proofs](proof-review.md) |
 | Test infrastructure | [Load generator](load-generator.md), [link emulator](link-emulator.md), [local processes](local-processes.md) |
 | Structure | [Package layers](package-layers.md), [the manual](manual.md) |
 | Past measurements | [Baseline](baseline.md), [the peak](peak-results.md), [the first release](figures-of-4d6bfe6.md), [costs of single operations](operation-costs.md), [drill results](drill-results.md) |

@@ -26,7 +26,7 @@ For the witness's disk:
 | A started witness abstains until both sites have contacted it | A vote of its previous process can still be in flight. |
 | **The record names the witness's process** | Chosen. A restart, a replacement and an addition are one step, and the disk only speeds up refusals. |
 
-**The price:** a witness that restarts while a site is down needs the override. No protocol avoids that. In run A the standby is dead and the witness
+**The price:** a witness that restarts while a site is down needs the override. If any two arbiters decide, no protocol avoids that [after a long outage](proof-review.md). In run A the standby is dead and the witness
 reboots. In run B the primary is cut off, the standby and the witness decide a promotion, and the witness returns with its earlier disk.
 The primary and the witness have the same disks and messages in both, so they must wait in A too.
 

@@ -1,0 +1,69 @@
+# Review of the impossibility proofs and of the changed fault tests
+
+A model that wrote none of the proofs or code tried to refute each proof, and compared the changed tests with those of cf0baf1d.
+The verdicts on proofs come from reading. No protocol that is sketched here was built or model-checked.
+
+## Proofs
+
+| Claim | Verdict |
+|---|---|
+| [Two sites cannot both survive the other's silence](arbiter.md) | Holds. |
+| [A revert that no answering observer knows can lose a commit](observers.md) | Holds. |
+| [After an unnoticed revert of the standby, no export is always whole](confirmed-cut.md) | Holds. |
+| [A resumed primary can give a stale answer](missing-proofs.md) | Holds until its first message from outside. The product leaves more open. |
+| A witness's restart while a site is down must stop the primary | Too broad. It is partly a price of this design, in availability only. |
+| A resume is undetectable after `standby discard-archive` | Refuted. It stays a known issue. |
+| [A kept deletion must get an entry](bugs/live-commit-exported-as-row.md) after that command | Refuted. It stays a known issue. |
+
+**No arbiter.** Leases let one site act alone, and never both: each would act in the run in which the other is dead, and so also behind a cut link.
+The product gives that right to one site. A standby loses it by a restart, because the override may truthfully have been used meanwhile.
+
+**Unnoticed revert.** Leases, faster reports and more observers do not help, because the two replicas can be cut off from all of them for one commit. The proof shows that some window remains, and not that today's is the smallest:
+
+- A third replica that returns intact with the commit in its unapplied log [loses it without an entry](bugs/unapplied-tail-not-exported.md). In the proof that replica is dead for good.
+- Observers sync once a second, and one of several machines casts the external vote. Both are choices.
+- A majority that is reverted to before deployment version 4 does not wait, for the sake of rolling upgrades.
+
+**Reverted standby.** The counting argument is sound for any bounded storage. It does not determine the bound, which `log_retention` sets.
+
+**Memory resume.** The proof covers a whole site, and answers that precede any message from outside. Two cases lie beyond it:
+
+- An observer notices a resume only while the node's log position is below the remembered one. A site that was isolated for longer then gets new leases from the witness, if no promotion has happened.
+  It serves without the lost commits until it meets the standby. A witness that required each request to name a recent grant would end that.
+- A single resumed node votes until an observer's reply arrives. Asking the observers before each vote would end that, at a round trip per election.
+
+The guarantees now describe both, and forbid every resume.
+
+**Witness restart.** The two runs are indistinguishable only if a promotion fits between the old process's last grant and the new one's first reply.
+Suppose that a promotion needed a second confirmation from the same process after the lease wait. A restart within that wait would then prove that none has completed, provided that the old process has ended.
+The proof also assumes that a suspended standby stays promotable through the witness. Otherwise a suspended primary could enroll a witness alone, and such a promotion would need the override.
+It says nothing of a standby whose primary is down. Under the rule that any two arbiters decide, it holds for longer outages of the witness.
+
+**Resume without an archive.** The standby's position is the end of a shipped batch, and the send window bounds the unacknowledged ones. A primary that replicated their digests before shipping could compare any position in bounded space.
+
+**Kept deletion.** No standby is reverted here, so the counting argument does not apply. Both histories can share only commits that were on the restored disk above its confirmed cut.
+That set does not grow, so the command could spare it.
+
+## Guarantees
+
+Compared with cf0baf1d, P3 is weaker: without the other site and the witness, one dead node can block a restart. The proof on reverts shows that conflict.
+The page lacked that limit, the witness's restart, the deployment version, the wrong reads after a revert, the commits that a resume loses, and three limits of P8.
+
+## Tests
+
+| Change | Finding | Now |
+|---|---|---|
+| Any override suspended the checks of stale reads and of the second vote. The check of a window's end had a like exception. | Looser than the promise | Only a false override after which its site decides alone does. `TestTrueOverrideKeepsEveryPromise` sweeps true ones. |
+| A fork with `keeps_all_commits` was exempt from two checks. | It trusted the product's own flag. | The history must have no commit above that fork. |
+| Scripts answered every refused promotion with the override. | A needless refusal passed. | That needs a lifted limit or a restarted arbiter. Three tests request the override themselves. |
+| `failover-then-disk` passed the override. | Not needed | Removed |
+| `TestShardThatMovedInALostHistoryKeepsBothMajorities` was deleted. | Its path exists, and a mutant names it. | Restored up to the fence, after which only `site detach` continues. |
+| `TestRefilledShardReportsWallTimesWithoutChangeBatch` waited 10 minutes in place of 7. | The refill ends by 440 s, and by 390 s in cf0baf1d at version 3. One more idle checkpoint interval of 60 s is the likely cause. | 8 minutes |
+| `TestStalledDiffFreesLogAndSlowDiffJoinsIt` drops 7 of 8 responses. | Equal: seven probes of 1 s replace waits of 1, 2 and 4 s. | Unchanged |
+| `TestFollowerDropsTheUnloggedCommitsThatItsLeaderLacks` waits one more mark. | That only affects its setup. | Unchanged |
+| `TestResolutionDuringMinorityFault` overrides a start in a single site of three nodes. | It follows the weaker P3. | Unchanged |
+| After a failed fetch of `node recover`, `isUndecidablePrepare` lets a live transaction have an entry with an unknown outcome. | Looser. cf0baf1d listed that effect as a bug, and no proof covers it. | Open |
+| A refused recovery of a single site ends its run. | The history before it is no longer replayed. | Open |
+
+The other changes follow a deleted path with a test of its refusal, add the override where the manual requires it, or are stricter.
+Three deleted scenarios, `dismissed-undecided-entry-returns`, `restored-entries-never-joined` and `restored-shard-reverses-entries`, needed a fork below the confirmed cut. They have no replacement on processes.
