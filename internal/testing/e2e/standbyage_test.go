@@ -12,7 +12,7 @@ import (
 
 func TestCopyOfStaleStandbyNeedsAcceptableAge(t *testing.T) {
 	t.Parallel()
-	cluster := localclustertest.Start(t, localcluster.Options{ShardCount: 2, PrimaryNodeCount: 1, StandbyNodeCount: 1, HasWitness: true})
+	cluster := localclustertest.Start(t, localcluster.Options{ShardCount: 2, PrimaryNodeCount: 1, StandbyNodeCount: 1})
 	c, outputDirectory := commandLine{t: t, directory: cluster.Directory()}, t.TempDir()
 	c.run("put", "order/1", "accepted")
 	c.waitForOutput("order/1", "export", "--standby")
@@ -20,7 +20,7 @@ func TestCopyOfStaleStandbyNeedsAcceptableAge(t *testing.T) {
 
 	c.run("local", "link", "--cut")
 	c.waitForFailure("--max-age", "export", "--standby")
-	// The witness vouches for the restarted standby, which must still know the age of its state.
+	// A restarted standby must still know the age of its state.
 	c.run("local", "restart", "west")
 	c.waitForOutput("observers vouch", "status")
 	c.expectOutput("no group was re-formed", "node", "recover", "--force", "--allow-unreported-loss")
