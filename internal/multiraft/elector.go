@@ -21,7 +21,7 @@ func (e *elector) pollCampaign() bool {
 	if !e.members.isVoter(e.id) || !e.recovery.MayCampaign(new(e.getView()), e.Term()+1) {
 		return false
 	}
-	if e.last.Term == recovery.InitialTerm && e.site.holdsInitialReplicas {
+	if e.last.Term == recovery.InitialTerm && e.site.HoldsInitialReplicas {
 		return false
 	}
 	return e.timer.pollCampaign(e.env.Now(), e.members.getCampaignDelay())

@@ -167,8 +167,9 @@ func (h *Host) SetLiveness(liveness *wire.Liveness) {
 	}
 }
 
-// HoldInitialReplicas keeps the replicas that have had no entry since Bootstrap from campaigning, or ends that.
-func (h *Host) HoldInitialReplicas(isHeld bool) { h.site.holdsInitialReplicas = isHeld }
+// HoldInitialReplicas keeps the replicas that have had no entry since Bootstrap from campaigning,
+// and from voting if they are a majority. With isHeld false, it ends that.
+func (h *Host) HoldInitialReplicas(isHeld bool) { h.site.HoldsInitialReplicas = isHeld }
 
 // SetSiteState tells the host the nodes of both sites. Any local one may lead a group that a replica has to find.
 func (h *Host) SetSiteState(state *wire.SiteState) {

@@ -16,8 +16,6 @@ import (
 type siteView struct {
 	recovery.Site
 	load NodeLoad
-	// holdsInitialReplicas is set by Host.HoldInitialReplicas.
-	holdsInitialReplicas bool
 }
 
 // canLead reports whether node is alive and not draining.

@@ -257,6 +257,22 @@ func (c *startupCheck) isCurrent(v *View, last EntryID) bool {
 	})
 }
 
+// isInReinitializedMajority reports whether most voters of a group that has run before, this one included, have a bootstrapped log.
+// Two voters commit without the third, lose their disks, and run `init` again. They would then elect the third, which lacks the commit.
+func (c *startupCheck) isInReinitializedMajority(v *View) bool {
+	// At the group's first start, isSuspect ends once all voters have reported a bootstrapped log.
+	if !c.isSuspect || !v.HoldsInitialReplicas || v.Last.Term != InitialTerm {
+		return false
+	}
+	initialReplicas := []uint64{v.ID}
+	for _, report := range c.reports {
+		if report.last.Term == InitialTerm {
+			initialReplicas = append(initialReplicas, report.from)
+		}
+	}
+	return v.isMajority(initialReplicas)
+}
+
 func (c *startupCheck) hasCaughtUp(last EntryID) bool {
 	return !slices.ContainsFunc(c.reports, func(report logReport) bool { return last.IsBefore(report.last) })
 }

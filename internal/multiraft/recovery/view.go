@@ -39,6 +39,8 @@ type Site struct {
 	StateVersion uint64
 	// IsStandby means that the site's commits are copies of the other site's.
 	IsStandby bool
+	// HoldsInitialReplicas means that the groups may have run before, so a log that ends in InitialTerm may replace a lost one.
+	HoldsInitialReplicas bool
 	// Until OrderExpiry, an operator allows quorum recovery, and declares that LostNodes will not return.
 	LostNodes   []uint32
 	OrderExpiry time.Duration

@@ -2,12 +2,15 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/server/node"
 )
 
 // checkRepeatAfterStart commits a request that names no timeline and reaches no standby. It then crashes
@@ -82,6 +85,37 @@ func TestRolledBackPrimaryDeniesNoCommitBeforeItsTimelineStarts(t *testing.T) {
 		p.sleep(5 * time.Second)
 		if response := s.callUnrecorded(p, machines[0], &pb.Request{Resolve: &pb.ResolveRequest{Request: commit}}); response.GetError() == nil {
 			s.fail("P2 outcome", "Resolve got {%v} for a commit that the standby has", response)
+		}
+	}))
+}
+
+func TestReinitializedMajorityElectsNoLaggingReplica(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}, hasWitness: true}, func(s *simulation, p *process) {
+		machines, replicas := s.listMachines(east), s.monitor.siteStates[east].Shards[0].Nodes
+		hosts := slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return !slices.Contains(replicas, uint32(m.settings.ID)) })
+		lagging, majority, key := hosts[0], hosts[1:], s.findKeyOfFirstShard(paddingPrefix)
+		lagging.crash(true)
+		s.requirePut(p, majority[0], key)
+		p.sleep(time.Second)
+		s.dropMessages(isBetweenSites)
+		s.stopPrimary(p, false)
+		for _, m := range majority {
+			batch := node.Bootstrap(m.settings.ID, m.initialState)
+			for _, update := range batch.Updates {
+				batch.Metadata = append(batch.Metadata, multiraft.MarkSuspect(update.Group))
+			}
+			m.disk = newDisk(m)
+			m.disk.appendDurably(batch)
+		}
+		for _, m := range machines {
+			m.start()
+		}
+		for range 10 {
+			p.sleep(time.Second)
+			if response := s.callUnrecorded(p, lagging, &pb.Request{Get: &pb.GetRequest{Keys: [][]byte{key}}}); response.GetGet() != nil {
+				s.fail("P10 stale read", "Get got {%v} for a row that only the standby has", response)
+			}
 		}
 	}))
 }
