@@ -206,6 +206,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [Refused `Admin` calls left no audit record](refused-admin-calls-not-audited.md)
 - [A refused `node remove` left the lag limit lifted](refused-remove-lifts-lag-limit.md)
 - [A reinitialized primary never noticed its lost history if its initial nodes had been removed](reinitialized-primary-never-fences.md)
+- [Two reinitialized disks elected a lagging node, which served stale reads](reinitialized-majority-elects-lagging-node.md)
 - [Just after a start, `rejoin --dry-run` said that a site with lost commits had its last commit at 0.0](rejoin-dry-run-names-no-commit.md)
 - [After `standby suspend --node` or `standby attach`, `rejoin` reported "has caught up" while the site was far behind](rejoin-reports-caught-up-early.md)
 - [After a control election in the rejoining site, `rejoin` reported 0 lost commits although there were 100](rejoin-reports-partial-count.md)
