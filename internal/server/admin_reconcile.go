@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/admin/health"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
@@ -33,7 +33,7 @@ func (a adminService) getReconciliationLog() reconcile.Log {
 func (a adminService) getWritableReconciliationLog(ctx context.Context) (reconcile.Log, error) {
 	return queryAgent(ctx, a.server, func(agent *control.Agent) reconcile.Log {
 		log, site := a.getReconciliationLog(), agent.GetStatus()
-		log.MayLackDismissals, log.UnmergedReason = reconcile.MayLackDismissals(agent.GetState(), site), adminclient.DescribeMissingEntries(site)
+		log.MayLackDismissals, log.UnmergedReason = reconcile.MayLackDismissals(agent.GetState(), site), health.DescribeMissingEntries(site)
 		return log
 	})
 }

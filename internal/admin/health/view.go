@@ -70,3 +70,8 @@ func isRefusingWrites(site *pb.SiteStatus) bool {
 
 // IsFromNonMember reports whether site is the status of a node outside the site, which the site does not keep current.
 func IsFromNonMember(site *pb.SiteStatus) bool { return adminclient.IsFromNonMember(site) }
+
+// DescribeMissingEntries returns why the reconciliation log of site may lack lost commits, or "".
+func DescribeMissingEntries(site *pb.SiteStatus) string {
+	return adminclient.DescribeMissingEntries(site)
+}

@@ -87,15 +87,6 @@ func (w *witnessMachine) replaceDisk(saved []byte) {
 	w.stored = saved
 }
 
-// getState returns the durable state.
-func (w *witnessMachine) getState() *wire.WitnessState {
-	state := &wire.WitnessState{}
-	if err := state.UnmarshalVT(w.stored); err != nil {
-		w.sim.fail("node failure", "the witness has stored an invalid state: %v", err)
-	}
-	return state
-}
-
 // cutLocations loses all messages between two of east, west and witnessLocation, until heal is called.
 func (s *simulation) cutLocations(first, second string) (heal func()) {
 	return s.network.addRule(&networkRule{lossChance: 1, matches: func(from, to *machine, _ wire.Message) bool {
