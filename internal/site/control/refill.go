@@ -25,11 +25,16 @@ const roundProofTimeout = 20 * time.Second
 func (m *shardMonitor) chooseRefillTimestamp(hasCut bool) kv.Timestamp {
 	current, shards := kv.Timestamp(m.progress.RefillTimestamp), &m.shards
 	isNeeded := shards.FetchingCount+shards.StagedCount > 0
-	if current > shards.ResolvedTimestamp && (!hasCut || isNeeded && !m.table.hasLaterRefill(current) && !m.isRoundUnprovable(current)) {
-		return current
-	}
 	if !hasCut {
+		// shards.ResolvedTimestamp stays below a round without a proof. A shard that has reached the round starts
+		// no further refill until it ends, and no later timestamp is proven without that refill.
+		if current > shards.ResolvedTimestamp && (shards.PendingCount > 0 || !m.table.hasReached(current)) {
+			return current
+		}
 		return m.findInterruptedRound()
+	}
+	if current > shards.ResolvedTimestamp && isNeeded && !m.table.hasLaterRefill(current) && !m.isRoundUnprovable(current) {
+		return current
 	}
 	// The primary pins the timestamp of a round only for the shards whose leaders ask for it in time.
 	if !isNeeded || len(shards.Leaderless) > 0 {
@@ -100,6 +105,13 @@ func (l *leader) planRefills(progress *wire.SiteProgress) {
 func (table shardTable) hasLaterRefill(timestamp kv.Timestamp) bool {
 	return slices.ContainsFunc(table, func(entry shardEntry) bool {
 		return entry.GetResolvedTimestamp() < uint64(timestamp) && entry.GetRefillTimestamp() > uint64(timestamp)
+	})
+}
+
+// hasReached reports whether every shard has valid rows and has received timestamp.
+func (table shardTable) hasReached(timestamp kv.Timestamp) bool {
+	return !slices.ContainsFunc(table, func(entry shardEntry) bool {
+		return entry.GetBaseStale() || entry.GetResolvedTimestamp() < uint64(timestamp)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
@@ -75,4 +76,19 @@ func TestRoundIsResumedAfterRestartDuringInstallation(t *testing.T) {
 		shards[1].Refill, shards[1].RefillTimestamp, shards[1].ResolvedTimestamp = wire.Refill_REFILL_STAGED, 50, 10
 	})
 	s.requireRound(50, true)
+}
+
+// Shard 0 has installed later rows than the resumed round's, so no digest vector proves that round. Shard 1 needs another refill.
+func TestUnprovenRoundEndsOnceEveryShardHasReachedIt(t *testing.T) {
+	s := newSiteAtVersion(t, config.Standby, 3, version.V4)
+	reportShards := func(refill wire.Refill, resolved, floor uint64) {
+		s.report(70, 10, func(shards []*wire.ShardReport) {
+			shards[0].FloorTimestamp = floor
+			shards[1].Refill, shards[1].RefillTimestamp, shards[1].ResolvedTimestamp = refill, 50, resolved
+		})
+	}
+	reportShards(wire.Refill_REFILL_STAGED, 10, 20)
+	s.requireRound(50, true)
+	reportShards(wire.Refill_REFILL_FETCHING, 50, 60)
+	s.requireRound(0, true)
 }
