@@ -53,10 +53,11 @@ func (n *nodeView) listSurvivingReplicas() (replicas []*pb.SurvivingReplica) {
 // assessRollback aggregates how far the shards of a fenced primary can go back.
 func (m *shardMonitor) assessRollback() failover.Rollback {
 	fence := m.state.Fence
-	var rollback failover.Rollback
 	if !fence.GetHasRecoveredShards() {
-		return rollback
+		// The step that records the first recovered shard in the fence would otherwise fork at once, even below a checkpoint.
+		return failover.Rollback{IsFloorUnknown: true}
 	}
+	var rollback failover.Rollback
 	for index := range m.table {
 		entry := &m.table[index]
 		// A replica that is down and cannot follow the fork is repaired from the others when it returns.
