@@ -64,3 +64,8 @@ The primary cannot keep only what a copy might lack, because it never learns tha
 - A seek point of the log index could follow the recovery record. A feed that replayed from there missed the fetched commits.
 - A primary that ran alone recorded a bound of its silent standby's cut, so that the override could recover it. A tester (a model) kept the survivor down while the standby returned, and the outdated bound lost a confirmed commit. The bound is deleted.
 - A survivor that had missed `standby attach` took its site for a single one. It now refuses if its configuration file has another site, or if one sends to it.
+- The replicas report their rollback floors only once the fence names recovered shards. The step that recorded those shards took the missing floors for zero, and could fork at once.
+  Seed 20115 of `TestRecoveryKeepsTransactionsWhole/large` at 0d07ee6d thus forked below every checkpoint of an intact shard, which then served nothing. The floors now count as unknown until they are reported.
+- A rejoin that never ended (`TestChangeFeedsAfterLostHistory`, seed 14) had nothing to do with the fetch. A standby without a cut kept a round of refills until its digests were proven, and a shard that had reached
+  the round started no further refill until then. Such a round now ends once every shard has reached it.
+- A recovery waits 2 s for transactions in doubt. If all queries are lost meanwhile, it also exports a prepare that an intact shard would have aborted (seed 20280). That remains a known issue.
