@@ -407,8 +407,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "F3 a token above a fork is accepted", test: "TestTokenMustBelongToSitesHistory",
-		original:    `!timeline.Lossless || s.isPartial()`,
-		replacement: `false`,
+		original:    `mayHaveLostCommits || s.isPartial()`,
+		replacement: `mayHaveLostCommits && false`,
 	},
 	{
 		name: "F3 a token of another history is accepted", test: "TestTokenMustBelongToSitesHistory",
@@ -416,7 +416,7 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
-		name: "F3 a superseded primary refuses a later token", test: "TestChangeFeedsAcrossFailovers",
+		name: "F3 a superseded primary refuses a later token", test: "TestPrimaryWithLiftedLimitRefusesUnknownTimelineOnlyWithProofFromStandby",
 		original:    `if !v.site.HasOtherSite() {`,
 		replacement: `if kv.Timestamp(v.progress.GetWatermark()).Epoch() >= epoch {`,
 	},
@@ -492,7 +492,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "H3 a standby accepts any token", test: "TestReceiverRejectsTheTokenThatItHasReplaced",
-		original:    `|| batch.FencingToken == 0`,
+		original:    `|| batch.NextFencingToken == t.current`,
 		replacement: `|| true`,
 	},
 	{
@@ -1027,8 +1027,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "S5 a full archive refuses the reconciliation log's commits", test: "TestFullArchiveBlocksNeitherRejoinNorReconciliation",
-		original:    `node == 0 || id.IsReserved() ||`,
-		replacement: `node == 0 ||`,
+		original:    `err == nil || id.IsReserved() ||`,
+		replacement: `err == nil ||`,
 	},
 	{
 		name: "S5 a full archive refuses no write", test: "TestFullArchiveRefusesWritesUntilStandbyHasCaughtUp",
