@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
@@ -84,20 +85,21 @@ func (s *simulation) rollBackBesideUndecidedShard(p *process, losesHeartbeats bo
 }
 
 func TestStandbyStaysAtomicIfOneRolledBackNodeIsUnheard(t *testing.T) {
-	t.Parallel()
-	// The shard resolves the transaction before the fence only in some deployments.
-	checkDeployments := func(losesHeartbeats bool) (err error) {
-		options := Options{hasLargePrimary: true, standbyShapes: []siteShape{{1, 1}}}
-		for count := 0; count < 4 && err == nil; options.Seed++ {
-			s := newSimulation(options)
-			s.createDeployment()
-			if keys, _ := s.findDistantKeys(); keys != nil {
-				err = checkScript(options, func(s *simulation, p *process) { s.rollBackBesideUndecidedShard(p, losesHeartbeats) })
-				count++
+	runAtEachVersion(t, func(t *testing.T, deploymentVersion version.Deployment) {
+		// The shard resolves the transaction before the fence only in some deployments.
+		checkDeployments := func(losesHeartbeats bool) (err error) {
+			options := Options{initialBinaryVersion: deploymentVersion, hasLargePrimary: true, standbyShapes: []siteShape{{1, 1}}}
+			for count := 0; count < 4 && err == nil; options.Seed++ {
+				s := newSimulation(options)
+				s.createDeployment()
+				if keys, _ := s.findDistantKeys(); keys != nil {
+					err = checkScript(options, func(s *simulation, p *process) { s.rollBackBesideUndecidedShard(p, losesHeartbeats) })
+					count++
+				}
 			}
+			return err
 		}
-		return err
-	}
-	require.NoError(t, checkDeployments(false))
-	require.NoError(t, checkDeployments(true))
+		require.NoError(t, checkDeployments(false))
+		require.NoError(t, checkDeployments(true))
+	})
 }

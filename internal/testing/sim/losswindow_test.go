@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -85,16 +86,18 @@ func TestSuspensionWithoutLinkNeedsRecordInStandby(t *testing.T) {
 
 // The link fails as soon as the suspension has succeeded, so only the announcement has reached the standby.
 func TestSuspensionOverLinkOpensWindowFirst(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, checkWindowScript(siteShape{1, 1}, func(s *simulation, p *process) {
-		s.dropMessages(func(from, to *machine, message wire.Message) bool {
-			return isBetweenSites(from, to, message) && !s.monitor.siteStates[east].IsLimitEnforced()
-		})
-		s.requireProcedure(p, s.machines[0], suspendKind)
-		s.cutLinkPastLagLimit(p)
-		sendUnixMs := s.commitInEast(p)
-		s.requireInWindow(s.promoteWest(p), sendUnixMs)
-	}))
+	runAtEachVersion(t, func(t *testing.T, deploymentVersion version.Deployment) {
+		options := Options{initialBinaryVersion: deploymentVersion, standbyShapes: []siteShape{{1, 1}}}
+		require.NoError(t, checkScriptAlone(options, func(s *simulation, p *process) {
+			s.dropMessages(func(from, to *machine, message wire.Message) bool {
+				return isBetweenSites(from, to, message) && !s.monitor.siteStates[east].IsLimitEnforced()
+			})
+			s.requireProcedure(p, s.machines[0], suspendKind)
+			s.cutLinkPastLagLimit(p)
+			sendUnixMs := s.commitInEast(p)
+			s.requireInWindow(s.promoteWest(p), sendUnixMs)
+		}))
+	})
 }
 
 func TestWindowIsBoundedAgainAfterAbandonedSuspension(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -44,26 +45,28 @@ func (s *simulation) isReadServed(p *process, m *machine, key []byte) bool {
 }
 
 func TestRestoredDisksWithLiftedLimitServeOnlyAfterNewSuspension(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, checkSeeds(func(seed uint64) error {
-		return checkScriptAlone(Options{Seed: seed, standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
-			m, key := s.machines[0], formatKey(paddingPrefix, 0)
-			s.restoreDisksOfLiftedLimit(p, key)
-			if s.isReadServed(p, m, key) {
-				s.fail("P4 stale read", "restored disks serve the row %q, whose last commit they lack", key)
-			}
-			request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, RequestId: 1}
-			refusal := s.runRequest(p, m, request)
-			if refusal.GetState() == pb.Procedure_SUCCEEDED {
-				s.fail("P7 loss window", "the suspension has succeeded, although the standby takes the limit to be in force")
-			}
-			s.requireSuccess(p, s.listMachines(west)[0], &pb.ProcedureRequest{Kind: pb.ProcedureKind_RECORD_SUSPENSION})
-			request.RecordedAnnouncementId = refusal.GetAnnouncementId()
-			if s.runRequest(p, m, request); !s.isReadServed(p, m, key) {
-				s.fail("progress of reads", "a suspension after the restore has not waived its check")
-			}
-		})
-	}))
+	runAtEachVersion(t, func(t *testing.T, deploymentVersion version.Deployment) {
+		require.NoError(t, checkSeeds(func(seed uint64) error {
+			options := Options{Seed: seed, initialBinaryVersion: deploymentVersion, standbyShapes: []siteShape{{1, 1}}}
+			return checkScriptAlone(options, func(s *simulation, p *process) {
+				m, key := s.machines[0], formatKey(paddingPrefix, 0)
+				s.restoreDisksOfLiftedLimit(p, key)
+				if s.isReadServed(p, m, key) {
+					s.fail("P4 stale read", "restored disks serve the row %q, whose last commit they lack", key)
+				}
+				request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, RequestId: 1}
+				refusal := s.runRequest(p, m, request)
+				if refusal.GetState() == pb.Procedure_SUCCEEDED {
+					s.fail("P7 loss window", "the suspension has succeeded, although the standby takes the limit to be in force")
+				}
+				s.requireSuccess(p, s.listMachines(west)[0], &pb.ProcedureRequest{Kind: pb.ProcedureKind_RECORD_SUSPENSION})
+				request.RecordedAnnouncementId = refusal.GetAnnouncementId()
+				if s.runRequest(p, m, request); !s.isReadServed(p, m, key) {
+					s.fail("progress of reads", "a suspension after the restore has not waived its check")
+				}
+			})
+		}))
+	})
 }
 
 func TestRestoredDisksWithLiftedLimitAreFencedByStandby(t *testing.T) {

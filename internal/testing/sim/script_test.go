@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -76,7 +77,10 @@ func (s *simulation) mayPromotionNeedOverride(site string) bool {
 		return s.witness.instance == nil || s.witness.startCount > 1
 	}
 	hasRestarted := slices.ContainsFunc(s.listMachines(site), func(m *machine) bool { return m.startCount > 1 })
-	return hasRestarted || s.monitor.siteStates[site].GetArbiterRecord().GetIsLimitLifted()
+	state := s.monitor.siteStates[site]
+	// Version 3 has no arbiter record, and announces a suspension instead.
+	hasAnnouncement := !state.Allows(version.V4) && state.Remote.GetSuspension().GetAnnouncementId() != 0
+	return hasRestarted || hasAnnouncement || state.GetArbiterRecord().GetIsLimitLifted()
 }
 
 // runExactRequest sends request to m, and returns its procedure once that has finished, or nil after a refusal.
