@@ -49,7 +49,8 @@ func (d *detachCommand) authorize(ctx context.Context, state *wire.SiteState, is
 		if _, err := adminclient.RunProcedure(ctx, clientConfig, otherSite, request, func(*pb.Procedure) {}); err != nil {
 			obstacle = fmt.Sprintf("site %q has not agreed (%v)", otherSite, err)
 		}
-	} else if state.HasOtherSite() {
+	} else if state.HasOtherSite() || len(d.previous.Sites) > 1 {
+		// The disks may precede `standby attach`, and that standby may have been promoted since.
 		obstacle = "the other site does not answer"
 	}
 	// After an interruption, silence proves nothing.
@@ -64,7 +65,14 @@ func (d *detachCommand) findUnprovenStop(state *wire.SiteState) string {
 	if state.ReadOnlyCause == wire.ReadOnlyCause_READ_ONLY_NOT_AUTHORIZED {
 		return "the deployment from which the site was first detached cannot be asked"
 	}
-	lostNodes := slices.DeleteFunc(state.ListLocalNodes(), func(id kv.NodeID) bool { return slices.Contains(d.survivors, id) })
+	nodes := state.ListLocalNodes()
+	for _, id := range d.lostNodes {
+		// The disks may precede `node add`.
+		if !slices.Contains(nodes, kv.NodeID(id)) && !slices.Contains(state.RemovedNodes, uint32(id)) {
+			nodes = append(nodes, kv.NodeID(id))
+		}
+	}
+	lostNodes := slices.DeleteFunc(nodes, func(id kv.NodeID) bool { return slices.Contains(d.survivors, id) })
 	if len(lostNodes) > 0 {
 		return fmt.Sprintf("the nodes %v may be running", lostNodes)
 	}
