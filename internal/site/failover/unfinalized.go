@@ -43,6 +43,8 @@ func (t *transition) describeUnsafeStep(request *pb.ProcedureRequest) string {
 	case isPrimary && isSuspension && request.AllowUnreportedLoss && t.state.IsLimitEnforced():
 		// The standby returns alone and is promoted, and this site restarts and serves beside it.
 		return "lifting the lag limit without the standby"
+	case t.getRole().IsStandby() && t.Cut == 0:
+		// requirePromotable refuses at every version, so finalization would not help.
 	case !isPrimary && request.Kind == pb.ProcedureKind_PROMOTE && t.computeLossWindow().Bound == pb.LossWindow_OPEN_ENDED:
 		// A primary with a lifted limit needs no lease, so it keeps serving behind a partition.
 		return "a promotion while the other site's lag limit may be lifted"

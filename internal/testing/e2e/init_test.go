@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -81,7 +83,15 @@ func TestReinitializedPrimaryNeverReadsAsEmpty(t *testing.T) {
 	c.run("put", "order/1", "accepted")
 	c.waitForOutput("accepted", "get", "--standby", "order/1")
 	reinitializePrimary(t, cluster)
-	c.expectFailure("has not heard from its standby", "get", "order/1", "--timeout", "2s")
+	c.expectFailure("unavailable", "get", "order/1", "--timeout", "2s")
+	// A client that hears of the standby's later timeline does not ask the primary at all.
+	for _, node := range cluster.Config().NodesOf("east") {
+		response, err := http.Get("http://" + node.HTTPListenAddress + "/v1/keys/order/1")
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Contains(t, string(body), "has not heard from its standby")
+	}
 
 	c.run("local", "link", "--heal")
 	require.NoError(t, cluster.WaitUntil(t.Context(), cluster.NodeIDsOf("east"), func(status *pb.SiteStatus) error {
