@@ -4,10 +4,12 @@ source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$(dirname "$0")/../lib/detach.sh" || exit 2
 
 find_table() { find "$cluster/data/node-$1/base/shard-0000" -name '*.table' -size +100k | head --lines 1 | grep .; }
+# A table counts only once STATE lists it. Until then, a start deletes the file and replays the log.
+has_checkpoint() { grep --quiet --text --extended-regexp '"file_bytes": ?[0-9]{6}' "$cluster/data/node-$1/base/shard-0000/STATE"; }
 run_step run_cli local up --shards 2 --memory 512MiB --standby-nodes 1
 head --bytes $((10000 * 75)) /dev/urandom | base64 --wrap 100 | awk '{ printf "put row/%07d %s\n", NR, $0 }' >"$directory/statements"
 run_step run_cli txn --timeout 60s <"$directory/statements"
-for node in 1 2 3 4; do poll_until 120 find_table $node || report_setup_error "no checkpoint has run"; done
+for node in 1 2 3 4; do poll_until 120 has_checkpoint $node || report_setup_error "no checkpoint has run"; done
 run_step run_cli local kill east west
 for node in 1 2 4; do printf XXXX | run_step dd of="$(find_table $node)" bs=1 seek=50000 conv=notrunc; done
 
