@@ -169,8 +169,10 @@ type Arbitration struct {
 	ContinuousProcessIds []uint64 `protobuf:"fixed64,5,rep,packed,name=continuous_process_ids,json=continuousProcessIds,proto3" json:"continuous_process_ids,omitempty"`
 	// The processes that ran when the running procedure got the override.
 	OverrideProcessIds []uint64 `protobuf:"fixed64,6,rep,packed,name=override_process_ids,json=overrideProcessIds,proto3" json:"override_process_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The failover.Observation.LeadershipID under which an operator has started the running promotion, or zero.
+	PromotionLeadershipId uint64 `protobuf:"fixed64,7,opt,name=promotion_leadership_id,json=promotionLeadershipId,proto3" json:"promotion_leadership_id,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Arbitration) Reset() {
@@ -243,6 +245,13 @@ func (x *Arbitration) GetOverrideProcessIds() []uint64 {
 		return x.OverrideProcessIds
 	}
 	return nil
+}
+
+func (x *Arbitration) GetPromotionLeadershipId() uint64 {
+	if x != nil {
+		return x.PromotionLeadershipId
+	}
+	return 0
 }
 
 // ArbiterVote is what a site tells the other arbiters.
@@ -485,14 +494,15 @@ const file_internal_base_wire_arbiter_proto_rawDesc = "" +
 	"\x12cancelled_handover\x18\t \x01(\x04R\x11cancelledHandover\x125\n" +
 	"\awitness\x18\n" +
 	" \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitness\x12'\n" +
-	"\x0fwitness_session\x18\v \x01(\x06R\x0ewitnessSession\"\xc7\x02\n" +
+	"\x0fwitness_session\x18\v \x01(\x06R\x0ewitnessSession\"\xff\x02\n" +
 	"\vArbitration\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\x128\n" +
 	"\bproposal\x18\x02 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\bproposal\x12\x19\n" +
 	"\bclaim_id\x18\x03 \x01(\x06R\aclaimId\x12E\n" +
 	"\x0freplaced_record\x18\x04 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x0ereplacedRecord\x124\n" +
 	"\x16continuous_process_ids\x18\x05 \x03(\x06R\x14continuousProcessIds\x120\n" +
-	"\x14override_process_ids\x18\x06 \x03(\x06R\x12overrideProcessIds\"\x98\x01\n" +
+	"\x14override_process_ids\x18\x06 \x03(\x06R\x12overrideProcessIds\x126\n" +
+	"\x17promotion_leadership_id\x18\a \x01(\x06R\x15promotionLeadershipId\"\x98\x01\n" +
 	"\vArbiterVote\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\x128\n" +
 	"\bproposal\x18\x02 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\bproposal\x12\x19\n" +

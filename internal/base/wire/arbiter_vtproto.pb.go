@@ -66,6 +66,7 @@ func (m *Arbitration) CloneVT() *Arbitration {
 	r.Proposal = m.Proposal.CloneVT()
 	r.ClaimId = m.ClaimId
 	r.ReplacedRecord = m.ReplacedRecord.CloneVT()
+	r.PromotionLeadershipId = m.PromotionLeadershipId
 	if rhs := m.ContinuousProcessIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -300,6 +301,12 @@ func (m *Arbitration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PromotionLeadershipId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PromotionLeadershipId))
+		i--
+		dAtA[i] = 0x39
 	}
 	if len(m.OverrideProcessIds) > 0 {
 		for iNdEx := len(m.OverrideProcessIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -621,6 +628,9 @@ func (m *Arbitration) SizeVT() (n int) {
 	}
 	if len(m.OverrideProcessIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.OverrideProcessIds)*8)) + len(m.OverrideProcessIds)*8
+	}
+	if m.PromotionLeadershipId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1204,6 +1214,16 @@ func (m *Arbitration) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OverrideProcessIds", wireType)
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromotionLeadershipId", wireType)
+			}
+			m.PromotionLeadershipId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PromotionLeadershipId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2187,6 +2207,16 @@ func (m *Arbitration) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OverrideProcessIds", wireType)
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromotionLeadershipId", wireType)
+			}
+			m.PromotionLeadershipId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PromotionLeadershipId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,7 +13,8 @@ import (
 type Acceptor struct {
 	session uint64
 	// record is never modified.
-	record *wire.ArbiterRecord
+	record          *wire.ArbiterRecord
+	hasBeenEnrolled bool
 	// lastGrant is the time of the last lease, and lastReplacedGrant that of the last one for an earlier claim.
 	lastGrant, lastReplacedGrant time.Duration
 }
@@ -32,7 +33,9 @@ func (a *Acceptor) GetSession() uint64 { return a.session }
 // AnswerRequest returns the reply, which must not leave before its record is durable.
 func (a *Acceptor) AnswerRequest(request *wire.ArbiterRequest, now time.Duration) *wire.ArbiterReply {
 	vote := request.Vote
-	if Compare(vote.GetRecord(), a.record) > 0 {
+	// A process that has never voted may drop a higher record, such as an unused claim that an override has passed over.
+	isFirstEnrollment := !a.hasBeenEnrolled && vote.GetRecord().GetWitnessSession() == a.session
+	if isFirstEnrollment || Compare(vote.GetRecord(), a.record) > 0 {
 		a.adoptRecord(vote.Record, now)
 	}
 	if a.IsEnrolled() && vote.GetProposal() != nil && Compare(vote.Record, a.record) == 0 && !changesWitness(vote) {
@@ -55,6 +58,7 @@ func (a *Acceptor) adoptRecord(record *wire.ArbiterRecord, now time.Duration) {
 		a.lastReplacedGrant = a.lastGrant
 	}
 	a.record = record.CloneVT()
+	a.hasBeenEnrolled = a.hasBeenEnrolled || a.IsEnrolled()
 }
 
 // changesWitness reports whether the proposal in vote changes who votes. Only the other site may accept that. Otherwise

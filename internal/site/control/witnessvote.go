@@ -42,6 +42,10 @@ func (l *leader) maybeAskWitness() {
 	if state.Mode.Role == wire.Role_ROLE_PRIMARY {
 		request.LeaseEpoch = new(l.getLeaseEpoch())
 	}
+	if state.Mode.Role == wire.Role_ROLE_STANDBY && request.Vote != nil {
+		// The claim of a failed promotion would fence the primary, which can reclaim the record only over the link.
+		request.Vote.Proposal = nil
+	}
 	l.env.Send(kv.WitnessNode, request)
 }
 

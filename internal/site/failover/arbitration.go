@@ -42,13 +42,34 @@ func (t *transition) advanceArbitration() {
 		return
 	}
 	t.maybeCreateRecord()
-	if record := t.Arbiters.Witness.GetRecord(); arbiter.Compare(record, t.getRecord()) > 0 {
+	previous := t.getRecord()
+	if record := t.Arbiters.Witness.GetRecord(); arbiter.Compare(record, previous) > 0 && t.mayLearnFromWitness() {
 		t.adoptRecord(record)
 	}
 	if record := arbiter.FindDecision(t.state.Arbitration, t.Remote.GetVote()); record != nil {
 		t.adoptRecord(record)
 	}
 	t.advanceContinuity()
+	t.maybeEndOutdatedPromotion(previous)
+}
+
+// mayLearnFromWitness reports whether the witness's record comes from a process that votes, or that this site still counts on.
+//
+// The disk of any other may hold a claim that the standby never learned of, and that the primary's override has passed
+// over, or a record from before both sites were initialized again. Either would fence a working primary.
+func (t *transition) mayLearnFromWitness() bool {
+	session := t.Arbiters.Witness.Record.WitnessSession
+	isCounted := session != 0 && session == t.getRecord().GetWitnessSession()
+	return isCounted || session == t.Arbiters.Witness.Session && !t.isWitnessOfOtherSites()
+}
+
+// isWitnessOfOtherSites reports whether the witness has kept running while both sites were initialized again.
+func (t *transition) isWitnessOfOtherSites() bool {
+	witness, known := t.Arbiters.Witness, []uint64{t.state.InstanceId, t.state.Attachment.GetInstanceId()}
+	if witness == nil || witness.Record.GetWitnessSession() != witness.Session || slices.Contains(known, 0) {
+		return false
+	}
+	return !slices.Contains(known, witness.Record.PrimaryInstanceId) && !slices.Contains(known, witness.Record.StandbyInstanceId)
 }
 
 // maybeCreateRecord makes the first record, which only describes what the primary may already do.
@@ -179,7 +200,9 @@ func (t *transition) maintainRecord() {
 	}
 	change := arbiter.Change(func(record *wire.ArbiterRecord) {
 		record.PrimaryInstanceId = t.state.InstanceId
-		record.WitnessSession = cmp.Or(t.Arbiters.Witness.GetSession(), record.WitnessSession)
+		if !t.isWitnessOfOtherSites() {
+			record.WitnessSession = cmp.Or(t.Arbiters.Witness.GetSession(), record.WitnessSession)
+		}
 		if !t.Arbiters.IsRequestPending {
 			record.IsLimitLifted, record.StandbyInstanceId = !t.state.IsLimitEnforced(), t.state.Attachment.GetInstanceId()
 		}
@@ -192,6 +215,13 @@ func (t *transition) maintainRecord() {
 // hasUnusedClaim reports whether the arbiters have decided that this site starts a timeline, and it has not yet.
 func (t *transition) hasUnusedClaim() bool {
 	return arbiter.IsHolder(t.state) && t.getRecord().GetParentTimeline() == t.state.Mode.Timeline
+}
+
+// isRecordConfirmed reports whether a second arbiter has the site's record now. A claim
+// from the site's disks is not enough: the other site may have used the override since.
+func (t *transition) isRecordConfirmed() bool {
+	isSame := func(record *wire.ArbiterRecord) bool { return arbiter.Compare(record, t.getRecord()) == 0 }
+	return isSame(t.Remote.GetVote().GetRecord()) || t.isWitnessVoting() && isSame(t.Arbiters.Witness.Record)
 }
 
 // getReplacedRecord returns the record that the site's promotion replaces, or would replace.

@@ -22,6 +22,10 @@ type OverrideError struct {
 	AnnouncementID uint64
 }
 
+// maxUnusedClaimCount is how many claims of the other site the witness may have accepted without a new timeline:
+// one for a handover, and one for a promotion. A promotion with the override must outrank them.
+const maxUnusedClaimCount = 2
+
 var errAwaitingWitness = TransientError{errors.New("the witness has not recorded the change yet: repeat the command")}
 
 // describeOverride is the end of an OverrideError.
@@ -156,7 +160,7 @@ func (t *transition) requireArbiters(request *pb.ProcedureRequest) error {
 	switch {
 	case t.getRole().IsPrimary() && !t.usesArbiterRecord():
 		return t.announcePromotion(request)
-	case request.AllowUnreportedLoss, t.hasUnusedClaim(), t.isOnlyArbiter(), t.requireLink() == nil, t.mayWitnessAcceptClaim():
+	case request.AllowUnreportedLoss, t.isOnlyArbiter(), t.requireLink() == nil, t.mayWitnessAcceptClaim():
 		return nil
 	default:
 		return t.newTakeoverError()
@@ -181,16 +185,21 @@ func (t *transition) authorizeTakeover(liftsLimit bool) bool {
 		return t.getRole().IsPrimary() || t.isOnlyArbiter() || isRemoteFenced || mayOverride
 	}
 	isAnswered := t.LinkSilence < timing.PrimarySilenceTimeout || t.mayWitnessAcceptClaim()
+	hasClaim := t.hasUnusedClaim() && t.getRecord().IsLimitLifted == liftsLimit
 	switch timeline := t.state.Mode.Timeline; {
-	case t.hasUnusedClaim() && t.getRecord().IsLimitLifted == liftsLimit:
+	case hasClaim && t.isRecordConfirmed():
 	case t.isOnlyArbiter():
 		t.decideAlone(t.newClaim(timeline, liftsLimit))
 	case mayOverride && t.getRecord() != nil && t.Arbiters.Witness != nil && !t.isWitnessVoting():
 		t.enrollWitnessAlone()
 		return false
 	case mayOverride && !t.mayWitnessAcceptClaim():
-		t.overrideArbiters(t.newClaim(timeline, liftsLimit))
-	case isAnswered && t.getProposal() == nil:
+		claim := t.newClaim(timeline, liftsLimit)
+		t.overrideArbiters(func(record *wire.ArbiterRecord) {
+			claim(record)
+			record.Term += maxUnusedClaimCount
+		})
+	case isAnswered && !hasClaim && t.getProposal() == nil:
 		t.requestChange(t.newClaim(timeline, liftsLimit))
 		return false
 	default:
@@ -213,10 +222,36 @@ func (t *transition) authorizePromotion() bool {
 	if t.authorizeTakeover(!isRecoveryFence(t.state) || !t.state.IsLimitEnforced()) {
 		return true
 	}
-	if t.getProposal() == nil && t.areArbitersSilent() {
+	// The promotion that completes `node recover` has no command that could be repeated.
+	mayFail := t.getProposal() == nil || t.state.Arbitration.PromotionLeadershipId != 0
+	if mayFail && t.areArbitersSilent() {
 		t.failPromotion(t.newTakeoverError())
 	}
 	return false
+}
+
+// maybeEndOutdatedPromotion fails an operator's promotion that has not started its timeline, if the site has stopped since
+// the command, or the other site has continued without it. previous is the record before this transition.
+//
+// Otherwise the operator could give up on this site and let the old primary go on. Days later, the mere
+// start of this site would replace that primary, and lose commits outside the window that the command has reported.
+func (t *transition) maybeEndOutdatedPromotion(previous *wire.ArbiterRecord) {
+	leadershipID, record := t.state.Arbitration.GetPromotionLeadershipId(), t.getRecord()
+	// A decision that arrives sooner may precede the command, which then still waits for the final window.
+	hasRemoteContinued := previous != nil && t.ProcedureTime >= timing.LinkTimeout && !arbiter.IsHolder(t.state) &&
+		(record.ClaimId != previous.ClaimId || record.IsLimitLifted && !previous.IsLimitLifted)
+	switch {
+	case leadershipID == 0:
+		return
+	case !t.isRunning(pb.ProcedureKind_PROMOTE) || t.state.SiteProcedure.Timeline != 0:
+	case hasRemoteContinued:
+		t.failPromotion(errors.New("the other site has continued without this one since the command: see `plimsoll status` before you repeat it"))
+	case leadershipID != t.LeadershipID:
+		t.failPromotion(fmt.Errorf("site %q was down before it had taken over: see `plimsoll status` before you repeat the command", t.state.Site))
+	default:
+		return
+	}
+	t.editArbitration().PromotionLeadershipId = 0
 }
 
 // addOverride applies that option of a repeated request to the running promotion.

@@ -43,6 +43,9 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 		return nil, err
 	}
 	procedure := t.beginProcedure(pb.ProcedureKind_PROMOTE, "")
+	if t.usesArbiterRecord() {
+		t.editArbitration().PromotionLeadershipId = t.LeadershipID
+	}
 	procedure.ForkTimestamp, procedure.LossWindow = uint64(t.Shards.ResolvedTimestamp), t.computeLossWindow()
 	procedure.Message = fmt.Sprintf("site %q becomes the primary at timestamp %v or later; %s",
 		t.state.Site, t.Shards.ResolvedTimestamp, describeLoss(procedure.LossWindow))

@@ -26,7 +26,9 @@ func (t *transition) announceSuspension(request *pb.ProcedureRequest) error {
 	id, hasLink := t.state.Suspension.AnnouncementId, t.requireLink() == nil
 	// A dry run replicates no announcement.
 	isPlausible := request.DryRun && (hasLink || request.RecordedAnnouncementId != 0)
-	if t.isSuspensionKnown() || request.RecordedAnnouncementId == id || request.AllowUnreportedLoss || isPlausible {
+	// A site that has been initialized again has no record, and its standby could still be promoted through the witness.
+	isRelayed := request.RecordedAnnouncementId == id && t.state.Witness == nil
+	if t.isSuspensionKnown() || isRelayed || request.AllowUnreportedLoss || isPlausible {
 		return nil
 	}
 	err := t.newLiftError()

@@ -133,6 +133,31 @@ var mutants = []mutant{
 		replacement: `timing.ProcedureReadinessTimeout`,
 	},
 	{
+		name: "A1 a promotion outlasts the other site's decision", test: "TestSlowPromotionFailsAfterSuspension",
+		original:    `case hasRemoteContinued:`,
+		replacement: `case hasRemoteContinued && false:`,
+	},
+	{
+		name: "A1 a promotion outlasts a restart of its site", test: "TestAbandonedPromotionReplacesNoPrimary",
+		original:    `case leadershipID != t.LeadershipID:`,
+		replacement: `case false:`,
+	},
+	{
+		name: "A1 a promotion outlasts the silence of the arbiters", test: "TestAbandonedPromotionReplacesNoPrimary",
+		original:    `|| t.state.Arbitration.PromotionLeadershipId != 0`,
+		replacement: `|| false`,
+	},
+	{
+		name: "A2 a site adopts the record of any witness disk", test: "TestUnusedClaimOnWitnessDiskFencesNoPrimary",
+		original:    `&& t.mayLearnFromWitness()`,
+		replacement: `&& true`,
+	},
+	{
+		name: "A2 a stored record blocks the witness's enrollment", test: "TestWitnessDiskOfEarlierSitesFencesNoPrimary",
+		original:    `if isFirstEnrollment ||`,
+		replacement: `if isFirstEnrollment && false ||`,
+	},
+	{
 		name: "A2 a restarted witness trusts its disk", test: "TestRestartedWitnessEnablesNoSecondPrimary",
 		original:    `a.record.GetWitnessSession() == a.session`,
 		replacement: `a.record.HasEnrolledWitness()`,
