@@ -50,7 +50,7 @@ Grants are not numbered to detect a primary that resumes from memory. Reordered 
 
 The simulator found one more: feeds took a lease as proof that no other primary exists, which a self-granted one is not.
 
-With two successive decisions, one restart of the witness and any number of restarts of the sites, the complete search takes about 15 million states and 90 s.
+With two successive decisions, one restart of the witness and any number of restarts of the sites, the complete search takes 47 million states and 6.6 GB, and took 8 minutes on a busy machine.
 It finds a violation in each of its broken variants.
 
 The model has no clocks, treats a site as one process, and reverts no site's disks. The simulator and the checks of started nodes cover those.

@@ -41,6 +41,9 @@ func runWithAnnouncement(ctx context.Context, config client.Config, site string,
 		others, record := selectOtherSite(replies, own.Status), NewSuspensionRecord(own.Status, procedure)
 		recordSuspension(ctx, config, record, others, request.DryRun)
 		switch recordError := record.Check(); {
+		case recordError == nil && slices.ContainsFunc(others, hasWitness):
+			// The witness could still promote that site. One that has been initialized again may not know of it.
+			attempt = maxAnnouncementAttempts
 		case recordError == nil:
 			request.RecordedAnnouncementId = procedure.AnnouncementId
 			procedure, err = run(request)
@@ -59,6 +62,8 @@ func runWithAnnouncement(ctx context.Context, config client.Config, site string,
 	}
 	return procedure, err
 }
+
+func hasWitness(reply Reply) bool { return reply.Status.GetWitness() != nil }
 
 // selectOtherSite returns the replies of the members of the other site of own.
 func selectOtherSite(replies []Reply, own *plimsollv1.SiteStatus) []Reply {

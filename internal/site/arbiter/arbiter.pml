@@ -49,7 +49,7 @@ byte lease[2];
 
 short witness_record = FIRST_RECORD;
 byte witness_session = 1;
-bool is_witness_running = true;
+bool is_witness_running = true, has_been_enrolled = (FIRST_SESSION == 1);
 
 short sent_record[2] = FIRST_RECORD, sent_proposal[2], sent_witness_record;
 
@@ -83,6 +83,7 @@ bool has_offered, is_handover_accepted, has_overridden_since_contact[2];
 #define CHANGES_WITNESS(successor, r) (SESSION(successor) != SESSION(r))
 #endif
 #define MAY_CHANGE (is_running[self] && NEXT_GENERATION(own) <= MAX_GENERATION)
+#define HAS_UNUSED_CLAIM (PRIMARY(own) == self && TERM(own) > claim_term[self] && IS_LIFTED(own))
 #define MAY_PROPOSE (MAY_CHANGE && proposal[self] == 0)
 #define UPDATE(session, lifted, cancelled) \
 	RECORD(TERM(own), NEXT_GENERATION(own), self, session, lifted, ((lifted) && (session) == 0), cancelled)
@@ -92,26 +93,32 @@ bool has_offered, is_handover_accepted, has_overridden_since_contact[2];
 #else
 #define IS_WITNESS_ANSWERING (is_witness_running && SESSION(own) + SESSION(proposal[self]) != 0)
 #endif
+#define SKIPPED_TERMS RECORD(2, 0, 0, 0, 0, 0, 0)
 #define SKIPPED_GENERATIONS (proposal[self] != 0 -> RECORD(0, 1, 0, 0, 0, 0, 0) : 0)
+/* A later record that names the other site is compatible with the override if that site has not used the claim. */
+#define IS_HARMLESS(r) ((r) <= own || PRIMARY(r) == self || TERM(r) > claim_term[other])
 /* What --allow-unreported-loss states. A witness that cannot vote may answer. */
 #define IS_OVERRIDE_TRUE (!is_running[other] && !has_overridden_since_contact[other] && \
 	!(is_witness_running && (IS_ENROLLED || SESSION(own) == witness_session) && !(proposal[self] != 0 && CHANGES_WITNESS(proposal[self], own))) && \
-	(record[other] <= own || PRIMARY(record[other]) == self) && (witness_record <= own || PRIMARY(witness_record) == self) && \
-	(sent_witness_record <= own || PRIMARY(sent_witness_record) == self))
+	claim_term[other] <= TERM(own) && IS_HARMLESS(record[other]) && IS_HARMLESS(witness_record) && IS_HARMLESS(sent_witness_record))
+
+inline take_over(claim) {
+	claim_term[self] = TERM(claim);
+	automatic_term = (role[self] == AUTOMATIC_CLAIM -> TERM(claim) : automatic_term);
+	is_handover_accepted = is_handover_accepted || role[self] == HANDOVER_CLAIM;
+	is_lifted[self] = IS_LIFTED(claim);
+	is_exempt[self] = IS_WAIVED(claim) && is_alone;
+	lease[self] = NO_LEASE;
+	lease[other] = (lease[other] == NO_LEASE -> NO_LEASE : AWAITED_LEASE);
+	role[self] = (role[self] == HANDOVER_CLAIM -> WRITABLE : LEASE_WAIT)
+}
 
 inline adopt(newer) {
 	if
 	:: newer > own ->
 		if
 		:: IS_CLAIMING(self) && (is_alone || newer == proposal[self]) ->
-			claim_term[self] = TERM(newer);
-			automatic_term = (role[self] == AUTOMATIC_CLAIM -> TERM(newer) : automatic_term);
-			is_handover_accepted = is_handover_accepted || role[self] == HANDOVER_CLAIM;
-			is_lifted[self] = IS_LIFTED(newer);
-			is_exempt[self] = IS_WAIVED(newer) && is_alone;
-			lease[self] = NO_LEASE;
-			lease[other] = (lease[other] == NO_LEASE -> NO_LEASE : AWAITED_LEASE);
-			role[self] = (role[self] == HANDOVER_CLAIM -> WRITABLE : LEASE_WAIT)
+			take_over(newer)
 		:: else -> role[self] = (IS_CLAIMING(self) || role[self] == HANDOVER_OFFERED && PRIMARY(newer) != self -> STANDBY : role[self])
 		fi;
 		proposal[self] = 0;
@@ -206,7 +213,7 @@ end:
 	:: d_step { MAY_PROPOSE && IS_PRIMARY(self) && PRIMARY(own) == self && SESSION(own) != 0 -> update(0, IS_LIFTED(own), IS_CANCELLED(own)) }
 
 	/* Promotion. Without an enrolled witness, a standby that has not stopped is the only arbiter of a primary that needs its lease. */
-	:: d_step { MAY_PROPOSE && role[self] == STANDBY -> role[self] = MANUAL_CLAIM;
+	:: d_step { MAY_PROPOSE && role[self] == STANDBY && !HAS_UNUSED_CLAIM -> role[self] = MANUAL_CLAIM;
 		if
 		:: SESSION(own) == 0 && PRIMARY(own) != self
 #ifndef BROKEN_PROMOTION_IGNORES_WAIVER
@@ -224,6 +231,13 @@ end:
 #endif
 			-> role[self] = AUTOMATIC_CLAIM; proposal[self] = CLAIM(SESSION(own), 1) }
 
+	/* A repeated command uses the claim of a promotion that has failed, once a second arbiter confirms it. */
+	:: d_step { is_running[self] && role[self] == STANDBY && HAS_UNUSED_CLAIM
+#ifndef BROKEN_STORED_CLAIM_SUFFICES
+			&& (is_running[other] && record[other] == own || is_witness_running && IS_ENROLLED && witness_record == own)
+#endif
+			-> take_over(own) }
+
 	/* One handover from site 0, which cancels it through the record. */
 	:: d_step { self == 0 && is_running[self] && role[self] == WRITABLE && !has_offered && claim_term[self] == 1 ->
 		role[self] = HANDOVER_OFFERED; has_offered = true }
@@ -240,7 +254,7 @@ end:
 	:: d_step { MAY_CHANGE && IS_OVERRIDE_TRUE && !IS_WITNESS_ANSWERING && IS_PRIMARY(self) && PRIMARY(own) == self ->
 		scratch = UPDATE(0, 1, IS_CANCELLED(own)) + SKIPPED_GENERATIONS; override() }
 	:: d_step { MAY_CHANGE && IS_OVERRIDE_TRUE && !IS_WITNESS_ANSWERING && !IS_PRIMARY(self) -> role[self] = MANUAL_CLAIM;
-		scratch = CLAIM(0, 1) + SKIPPED_GENERATIONS; override() }
+		scratch = CLAIM(0, 1) + SKIPPED_TERMS + SKIPPED_GENERATIONS; override() }
 	/* If a restarted witness answers, the override only enrolls it. */
 	:: d_step { MAY_CHANGE && IS_OVERRIDE_TRUE && IS_WITNESS_ANSWERING -> role[self] = (IS_CLAIMING(self) -> STANDBY : role[self]);
 		scratch = RECORD(TERM(own), NEXT_GENERATION(own), PRIMARY(own), witness_session, IS_LIFTED(own), 0, IS_CANCELLED(own)) + SKIPPED_GENERATIONS;
@@ -248,6 +262,9 @@ end:
 
 	/* The whole site stops and starts. */
 	:: d_step { is_running[self] -> is_running[self] = false; is_continuous[self] = false; lease[self] = NO_LEASE;
+#ifndef BROKEN_PROMOTION_SURVIVES_RESTART
+		role[self] = (IS_CLAIMING(self) -> STANDBY : role[self]);
+#endif
 #ifndef BROKEN_EXEMPTION_SURVIVES_RESTART
 		is_exempt[self] = false
 #endif
@@ -257,7 +274,9 @@ end:
 }
 
 inline receive_request(sender) {
-	witness_record = (sent_record[sender] > witness_record -> sent_record[sender] : witness_record);
+	witness_record = (sent_record[sender] > witness_record || !has_been_enrolled && SESSION(sent_record[sender]) == witness_session
+		-> sent_record[sender] : witness_record);
+	has_been_enrolled = has_been_enrolled || IS_ENROLLED;
 	if
 #ifdef BROKEN_WITNESS_VOTES_TWICE
 	:: IS_ENROLLED && sent_proposal[sender] > witness_record -> witness_record = sent_proposal[sender]
@@ -277,7 +296,7 @@ end:
 	:: d_step { is_witness_running -> receive_request(0) }
 	:: d_step { is_witness_running -> receive_request(1) }
 	:: d_step { is_witness_running && (witness_record > record[0] || witness_record > record[1]) -> sent_witness_record = witness_record }
-	:: d_step { is_witness_running -> is_witness_running = false }
+	:: d_step { is_witness_running -> is_witness_running = false; has_been_enrolled = false }
 	/* An empty disk, the oldest one, or its own. Delayed requests supply the records in between. */
 	:: d_step { MAY_START_WITNESS -> witness_session++; is_witness_running = true; witness_record = 0 }
 	:: d_step { MAY_START_WITNESS -> witness_session++; is_witness_running = true; witness_record = FIRST_RECORD }

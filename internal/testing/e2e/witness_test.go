@@ -212,3 +212,14 @@ func TestInitDescribesTheWitness(t *testing.T) {
 	c.expectFailure("plimsoll cert renew --witness", "witness", "start")
 	c.expectOutput("witness.pem", "cert", "renew", "--witness")
 }
+
+// The witness was added at run time, and the file from which the primary is initialized again lacks it.
+func TestReinitializedPrimaryCannotBypassTheWitness(t *testing.T) {
+	cluster, c := startWitnessCluster(t, localcluster.Options{HasWitness: true})
+	outdated := *cluster.Config()
+	outdated.Witness = nil
+	_, err := outdated.Save(cluster.ConfigPath())
+	require.NoError(t, err)
+	reinitializePrimary(t, cluster)
+	c.expectFailure("--allow-unreported-loss", "standby", "suspend", "--site", "east")
+}
