@@ -32,6 +32,10 @@ func (r *run) restorePrimary() {
 	// A restored site waits for every node in the file, so the operator deletes the removed ones.
 	changed := *r.cluster.Config()
 	changed.Nodes = slices.DeleteFunc(slices.Clone(changed.Nodes), func(node config.Node) bool { return slices.Contains(r.removedNodes, node.ID) })
+	// Their replacements must count toward replica_count, or the file is invalid.
+	for index := range changed.Nodes {
+		changed.Nodes[index].JoinsLater = false
+	}
 	r.runWithConfig(&changed, func() { r.startNodes(oldNodes...) })
 	r.waitForRole(r.primary, "FENCED")
 	if err := r.runCommand(nil, "status", "--check"); !strings.Contains(fmt.Sprint(err), "has a different history") {
