@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"slices"
 	"sync"
@@ -252,7 +253,7 @@ func TestDetachedSites(t *testing.T) {
 				t.Logf("%d writable and %d read-only deployments", counts[true], counts[false])
 				require.Equal(t, []bool{kind.mayBeWritable, kind.mayBeReadOnly}, []bool{counts[true] > 0, counts[false] > 0})
 			})
-			for seed := range uint64(max(*seedCount, 24)) {
+			for seed := range uint64(*detachSeedCount) {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					t.Parallel()
 					endOfScript := &Violation{}
@@ -270,3 +271,6 @@ func TestDetachedSites(t *testing.T) {
 		})
 	}
 }
+
+// detachSeedCount is separate from -seeds, because TestDetachedSites runs every seed of every kind even after a failure.
+var detachSeedCount = flag.Int("detach-seeds", 24, "number of seeds for each kind of TestDetachedSites")
