@@ -95,7 +95,7 @@ func (q *callQueue) retryCalls(leader kv.NodeID) {
 	now := q.env.Now()
 	q.pending = slices.DeleteFunc(q.pending, func(call *pendingCall) bool {
 		if now >= call.deadline {
-			call.done(nil, ErrNoControlLeader)
+			call.done(nil, q.newNoLeaderError())
 		}
 		return now >= call.deadline
 	})
@@ -105,6 +105,14 @@ func (q *callQueue) retryCalls(leader kv.NodeID) {
 			q.env.Send(leader, &wire.ProcedureCall{Request: call.request, ModeVersion: q.state.Mode.Version, MayWait: q.detector.clock < call.waitUntil})
 		}
 	}
+}
+
+// newNoLeaderError adds the site's fence, because a control group with two majorities may never get a leader that could name the remedy.
+func (q *callQueue) newNoLeaderError() error {
+	if q.state.GetFence() == nil {
+		return ErrNoControlLeader
+	}
+	return fmt.Errorf("%w, and the site is fenced: %s", ErrNoControlLeader, failover.DescribeFence(q.state))
 }
 
 func (q *callQueue) completeCall(reply *wire.ProcedureReply) {
