@@ -3,6 +3,7 @@ package drill
 import (
 	"math"
 	"slices"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -72,6 +73,8 @@ func (t *trial) saturateNode(node kv.NodeID, overload faults.Set) {
 // overloadUntilShedding waits until node leads, and gives it overload until it has shed a leadership.
 func (t *trial) overloadUntilShedding(node kv.NodeID, overload faults.Set) {
 	nodes, primaries := []kv.NodeID{node}, t.listPrimaryNodes()
+	// The previous overload may still be shedding the node's last leadership, and none returns to an overloaded node.
+	t.sleep(2 * time.Second)
 	t.waitUntilLeading(node)
 	shedBefore, waitsBefore := t.fetchMetric(nodes, "shed_leaderships_total"), t.fetchMetric(primaries, "prepare_window_waits_total")
 	t.setFaults(overload, node)
