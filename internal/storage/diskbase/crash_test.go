@@ -142,11 +142,12 @@ func checkCrashes(t *testing.T, firstTiersStep int) {
 		acknowledgedStep = step
 		mutex.Unlock()
 	}
-	waitUntilCompacted(t, engine)
-	require.NoError(t, commitChanges(b, stepCount, nil)) // This refreshes the statistics.
-	if runCount := engine.GetStats().MaxReadAmplification; runCount > compactionRunCount {
-		t.Fatalf("the base has %d sorted runs, expected a compaction", runCount)
-	}
+	// The scheduler is also idle before a compaction has been requested.
+	waitUntil(t, "a compaction has merged the sorted runs", func() bool {
+		waitUntilCompacted(t, engine)
+		require.NoError(t, commitChanges(b, stepCount, nil)) // This refreshes the statistics.
+		return engine.GetStats().MaxReadAmplification <= compactionRunCount
+	})
 	mutex.Lock()
 	defer mutex.Unlock()
 	expected := describeSteps(t, stepCount+2)
