@@ -123,7 +123,7 @@ var mutants = []mutant{
 		replacement: ``,
 	},
 	{
-		name: "A1 an override survives a restart of its site", test: "TestOverrideEndsWithRestartOfSite",
+		name: "A1 an override survives a restart of its site", test: "TestOverrideLastsWhileOneOfItsProcessesRuns",
 		original:    `case !slices.ContainsFunc(t.Nodes.Live, isFromOverride):`,
 		replacement: `case !slices.ContainsFunc(t.Nodes.Live, isFromOverride) && t.Cut == 1:`,
 	},
