@@ -11,9 +11,11 @@ trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
 
 # check_variant EXPECTED_ERROR_COUNT MACRO
-check_variant() {
+check_variant() (
+  mkdir "$2"
+  cd "$2"
   spin -o7 "-DMAX_GENERATION=$max_generation" "-D$2" -a "$model"
-  gcc -O1 -w -DSAFETY -DBFS -DNOREDUCE -DMEMLIM=65536 -o pan pan.c
+  gcc -O2 -w -DSAFETY -DBFS -DNOREDUCE -DMEMLIM=65536 -o pan pan.c
   ./pan -w26 >report || true
   if ! grep -q "errors: $1\$" report || { [ "$1" = 0 ] && grep -q 'Search not completed' report; }; then
     cat report
@@ -21,10 +23,16 @@ check_variant() {
     exit 1
   fi
   echo "$2: $1 violations in $(awk '/states, stored/ {print $1}' report) states"
-}
+)
 
-check_variant 0 FIRST_SESSION=1
-check_variant 0 FIRST_SESSION=0
+check_variant 0 FIRST_SESSION=1 &
+with_witness_pid=$!
+check_variant 0 FIRST_SESSION=0 &
+without_witness_pid=$!
+status=0
 for macro in $(grep -oE 'BROKEN_[A-Z_]+' "$model" | sort -u); do
-  check_variant 1 "$macro"
+  check_variant 1 "$macro" || status=1
 done
+wait "$with_witness_pid" || status=1
+wait "$without_witness_pid" || status=1
+exit "$status"
