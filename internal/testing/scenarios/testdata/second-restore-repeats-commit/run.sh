@@ -49,7 +49,7 @@ start_without_standby
 has_passed_lost_commits() { [ "$(call_key_value Begin '{}' | jq --raw-output .read_point.timestamp)" -gt "$last_timestamp" ]; }
 if ! poll_until 15 has_passed_lost_commits; then
 	# The lost history had an election, which skips epochs. So does a restart.
-	run_step run_cli local restart east
+	start_without_standby
 	wait_until has_passed_lost_commits
 fi
 commit_response=$(call_key_value Commit "$repeated_request" | jq --compact-output .)
