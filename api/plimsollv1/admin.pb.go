@@ -181,10 +181,14 @@ type SiteStatus struct {
 	// Set if `site detach` has made the deployment read-only: why.
 	ReadOnlyReason string `protobuf:"bytes,401,opt,name=read_only_reason,json=readOnlyReason,proto3" json:"read_only_reason,omitempty"`
 	// Unset if the deployment has no witness.
-	Witness       *WitnessStatus `protobuf:"bytes,300,opt,name=witness,proto3" json:"witness,omitempty"`
-	WaitingNodes  []*WaitingNode `protobuf:"bytes,500,rep,name=waiting_nodes,json=waitingNodes,proto3" json:"waiting_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Witness *WitnessStatus `protobuf:"bytes,300,opt,name=witness,proto3" json:"witness,omitempty"`
+	// Unset unless all nodes of either site have auto_failover_delay.
+	AutoFailover *AutoFailoverStatus `protobuf:"bytes,320,opt,name=auto_failover,json=autoFailover,proto3" json:"auto_failover,omitempty"`
+	// Set from an automatic failover until the site starts or enters another timeline with a fork.
+	LastAutoFailover *AutoFailover  `protobuf:"bytes,321,opt,name=last_auto_failover,json=lastAutoFailover,proto3" json:"last_auto_failover,omitempty"`
+	WaitingNodes     []*WaitingNode `protobuf:"bytes,500,rep,name=waiting_nodes,json=waitingNodes,proto3" json:"waiting_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -493,6 +497,20 @@ func (x *SiteStatus) GetReadOnlyReason() string {
 func (x *SiteStatus) GetWitness() *WitnessStatus {
 	if x != nil {
 		return x.Witness
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetAutoFailover() *AutoFailoverStatus {
+	if x != nil {
+		return x.AutoFailover
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetLastAutoFailover() *AutoFailover {
+	if x != nil {
+		return x.LastAutoFailover
 	}
 	return nil
 }
@@ -1829,8 +1847,8 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\x1a\x1capi/plimsollv1/witness.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xf3\x0e\n" +
+	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a!api/plimsollv1/autofailover.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\x1a\x1capi/plimsollv1/witness.proto\"\x12\n" +
+	"\x10GetStatusRequest\"\x84\x10\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -1875,7 +1893,9 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x13awaits_recovery_cut\x18f \x01(\bR\x11awaitsRecoveryCut\x12$\n" +
 	"\rbase_timeline\x18\x90\x03 \x01(\x06R\fbaseTimeline\x12)\n" +
 	"\x10read_only_reason\x18\x91\x03 \x01(\tR\x0ereadOnlyReason\x125\n" +
-	"\awitness\x18\xac\x02 \x01(\v2\x1a.plimsoll.v1.WitnessStatusR\awitness\x12>\n" +
+	"\awitness\x18\xac\x02 \x01(\v2\x1a.plimsoll.v1.WitnessStatusR\awitness\x12E\n" +
+	"\rauto_failover\x18\xc0\x02 \x01(\v2\x1f.plimsoll.v1.AutoFailoverStatusR\fautoFailover\x12H\n" +
+	"\x12last_auto_failover\x18\xc1\x02 \x01(\v2\x19.plimsoll.v1.AutoFailoverR\x10lastAutoFailover\x12>\n" +
 	"\rwaiting_nodes\x18\xf4\x03 \x03(\v2\x18.plimsoll.v1.WaitingNodeR\fwaitingNodes\"J\n" +
 	"\vWaitingNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12+\n" +
@@ -2054,27 +2074,29 @@ var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(SiteRole)(0),                            // 19: plimsoll.v1.SiteRole
 	(*Procedure)(nil),                        // 20: plimsoll.v1.Procedure
 	(*WitnessStatus)(nil),                    // 21: plimsoll.v1.WitnessStatus
-	(*ProcedureRequest)(nil),                 // 22: plimsoll.v1.ProcedureRequest
-	(*ListSnapshotsRequest)(nil),             // 23: plimsoll.v1.ListSnapshotsRequest
-	(*ReleaseSnapshotsRequest)(nil),          // 24: plimsoll.v1.ReleaseSnapshotsRequest
-	(*ListLostTransactionsRequest)(nil),      // 25: plimsoll.v1.ListLostTransactionsRequest
-	(*FindLostTransactionsRequest)(nil),      // 26: plimsoll.v1.FindLostTransactionsRequest
-	(*SummarizeLostTransactionsRequest)(nil), // 27: plimsoll.v1.SummarizeLostTransactionsRequest
-	(*SettleLostTransactionsRequest)(nil),    // 28: plimsoll.v1.SettleLostTransactionsRequest
-	(*RestoreLostTransactionsRequest)(nil),   // 29: plimsoll.v1.RestoreLostTransactionsRequest
-	(*PurgeLostTransactionsRequest)(nil),     // 30: plimsoll.v1.PurgeLostTransactionsRequest
-	(*ListAuditRecordsRequest)(nil),          // 31: plimsoll.v1.ListAuditRecordsRequest
-	(*RecordCommandRequest)(nil),             // 32: plimsoll.v1.RecordCommandRequest
-	(*ListSnapshotsResponse)(nil),            // 33: plimsoll.v1.ListSnapshotsResponse
-	(*ReleaseSnapshotsResponse)(nil),         // 34: plimsoll.v1.ReleaseSnapshotsResponse
-	(*ListLostTransactionsResponse)(nil),     // 35: plimsoll.v1.ListLostTransactionsResponse
-	(*FindLostTransactionsResponse)(nil),     // 36: plimsoll.v1.FindLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 37: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 38: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 39: plimsoll.v1.RestoreLostTransactionsResponse
-	(*PurgeLostTransactionsResponse)(nil),    // 40: plimsoll.v1.PurgeLostTransactionsResponse
-	(*ListAuditRecordsResponse)(nil),         // 41: plimsoll.v1.ListAuditRecordsResponse
-	(*RecordCommandResponse)(nil),            // 42: plimsoll.v1.RecordCommandResponse
+	(*AutoFailoverStatus)(nil),               // 22: plimsoll.v1.AutoFailoverStatus
+	(*AutoFailover)(nil),                     // 23: plimsoll.v1.AutoFailover
+	(*ProcedureRequest)(nil),                 // 24: plimsoll.v1.ProcedureRequest
+	(*ListSnapshotsRequest)(nil),             // 25: plimsoll.v1.ListSnapshotsRequest
+	(*ReleaseSnapshotsRequest)(nil),          // 26: plimsoll.v1.ReleaseSnapshotsRequest
+	(*ListLostTransactionsRequest)(nil),      // 27: plimsoll.v1.ListLostTransactionsRequest
+	(*FindLostTransactionsRequest)(nil),      // 28: plimsoll.v1.FindLostTransactionsRequest
+	(*SummarizeLostTransactionsRequest)(nil), // 29: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*SettleLostTransactionsRequest)(nil),    // 30: plimsoll.v1.SettleLostTransactionsRequest
+	(*RestoreLostTransactionsRequest)(nil),   // 31: plimsoll.v1.RestoreLostTransactionsRequest
+	(*PurgeLostTransactionsRequest)(nil),     // 32: plimsoll.v1.PurgeLostTransactionsRequest
+	(*ListAuditRecordsRequest)(nil),          // 33: plimsoll.v1.ListAuditRecordsRequest
+	(*RecordCommandRequest)(nil),             // 34: plimsoll.v1.RecordCommandRequest
+	(*ListSnapshotsResponse)(nil),            // 35: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 36: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 37: plimsoll.v1.ListLostTransactionsResponse
+	(*FindLostTransactionsResponse)(nil),     // 38: plimsoll.v1.FindLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 39: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 40: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 41: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsResponse)(nil),    // 42: plimsoll.v1.PurgeLostTransactionsResponse
+	(*ListAuditRecordsResponse)(nil),         // 43: plimsoll.v1.ListAuditRecordsResponse
+	(*RecordCommandResponse)(nil),            // 44: plimsoll.v1.RecordCommandResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	19, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
@@ -2086,47 +2108,49 @@ var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	5,  // 6: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
 	4,  // 7: plimsoll.v1.SiteStatus.differing_settings:type_name -> plimsoll.v1.DifferingSetting
 	21, // 8: plimsoll.v1.SiteStatus.witness:type_name -> plimsoll.v1.WitnessStatus
-	3,  // 9: plimsoll.v1.SiteStatus.waiting_nodes:type_name -> plimsoll.v1.WaitingNode
-	8,  // 10: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
-	7,  // 11: plimsoll.v1.NodeStatus.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
-	0,  // 12: plimsoll.v1.ExpiringCertificate.kind:type_name -> plimsoll.v1.ExpiringCertificate.Kind
-	9,  // 13: plimsoll.v1.AdmissionStatus.commit_archive:type_name -> plimsoll.v1.CommitArchiveStatus
-	12, // 14: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
-	15, // 15: plimsoll.v1.ReformGroupsResponse.replicas:type_name -> plimsoll.v1.SurvivingReplica
-	18, // 16: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
-	1,  // 17: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
-	22, // 18: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
-	13, // 19: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
-	16, // 20: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
-	23, // 21: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
-	24, // 22: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
-	25, // 23: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
-	26, // 24: plimsoll.v1.Admin.FindLostTransactions:input_type -> plimsoll.v1.FindLostTransactionsRequest
-	27, // 25: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
-	28, // 26: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	29, // 27: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	30, // 28: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
-	31, // 29: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
-	32, // 30: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
-	2,  // 31: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	20, // 32: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	14, // 33: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	17, // 34: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	33, // 35: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	34, // 36: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	35, // 37: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	36, // 38: plimsoll.v1.Admin.FindLostTransactions:output_type -> plimsoll.v1.FindLostTransactionsResponse
-	37, // 39: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	38, // 40: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	39, // 41: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	40, // 42: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
-	41, // 43: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
-	42, // 44: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
-	31, // [31:45] is the sub-list for method output_type
-	17, // [17:31] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 9: plimsoll.v1.SiteStatus.auto_failover:type_name -> plimsoll.v1.AutoFailoverStatus
+	23, // 10: plimsoll.v1.SiteStatus.last_auto_failover:type_name -> plimsoll.v1.AutoFailover
+	3,  // 11: plimsoll.v1.SiteStatus.waiting_nodes:type_name -> plimsoll.v1.WaitingNode
+	8,  // 12: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
+	7,  // 13: plimsoll.v1.NodeStatus.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
+	0,  // 14: plimsoll.v1.ExpiringCertificate.kind:type_name -> plimsoll.v1.ExpiringCertificate.Kind
+	9,  // 15: plimsoll.v1.AdmissionStatus.commit_archive:type_name -> plimsoll.v1.CommitArchiveStatus
+	12, // 16: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
+	15, // 17: plimsoll.v1.ReformGroupsResponse.replicas:type_name -> plimsoll.v1.SurvivingReplica
+	18, // 18: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
+	1,  // 19: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
+	24, // 20: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
+	13, // 21: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
+	16, // 22: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
+	25, // 23: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
+	26, // 24: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
+	27, // 25: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
+	28, // 26: plimsoll.v1.Admin.FindLostTransactions:input_type -> plimsoll.v1.FindLostTransactionsRequest
+	29, // 27: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	30, // 28: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	31, // 29: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	32, // 30: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
+	33, // 31: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
+	34, // 32: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
+	2,  // 33: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	20, // 34: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	14, // 35: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	17, // 36: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	35, // 37: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	36, // 38: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	37, // 39: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	38, // 40: plimsoll.v1.Admin.FindLostTransactions:output_type -> plimsoll.v1.FindLostTransactionsResponse
+	39, // 41: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	40, // 42: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	41, // 43: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	42, // 44: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
+	43, // 45: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
+	44, // 46: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
+	33, // [33:47] is the sub-list for method output_type
+	19, // [19:33] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_admin_proto_init() }
@@ -2135,6 +2159,7 @@ func file_api_plimsollv1_admin_proto_init() {
 		return
 	}
 	file_api_plimsollv1_audit_proto_init()
+	file_api_plimsollv1_autofailover_proto_init()
 	file_api_plimsollv1_kv_proto_init()
 	file_api_plimsollv1_procedure_proto_init()
 	file_api_plimsollv1_reconcile_proto_init()

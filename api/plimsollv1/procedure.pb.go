@@ -528,8 +528,10 @@ type Procedure struct {
 	NeedsOverride bool `protobuf:"varint,73,opt,name=needs_override,json=needsOverride,proto3" json:"needs_override,omitempty"`
 	// For PROMOTE: a request has set allow_unreported_loss.
 	AllowsUnreportedLoss bool `protobuf:"varint,74,opt,name=allows_unreported_loss,json=allowsUnreportedLoss,proto3" json:"allows_unreported_loss,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For PROMOTE and REJOIN: the site has started it by itself, in an automatic failover.
+	IsAutomatic   bool `protobuf:"varint,320,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Procedure) Reset() {
@@ -674,6 +676,13 @@ func (x *Procedure) GetAllowsUnreportedLoss() bool {
 	return false
 }
 
+func (x *Procedure) GetIsAutomatic() bool {
+	if x != nil {
+		return x.IsAutomatic
+	}
+	return false
+}
+
 // LossWindow contains every acknowledged commit that a promotion lost. All such
 // commits are above Procedure.fork_timestamp.
 type LossWindow struct {
@@ -773,7 +782,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x15allow_unreported_loss\x18F \x01(\bR\x13allowUnreportedLoss\x12'\n" +
 	"\x0fends_start_wait\x18\xf4\x03 \x01(\bR\rendsStartWait\x128\n" +
 	"\x18recorded_announcement_id\x18G \x01(\x06R\x16recordedAnnouncementId\x126\n" +
-	"\awitness\x18\xac\x02 \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitnessJ\x04\bd\x10e\"\xe4\x05\n" +
+	"\awitness\x18\xac\x02 \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitnessJ\x04\bd\x10e\"\x88\x06\n" +
 	"\tProcedure\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
@@ -792,7 +801,8 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x0econtrol_voters\x18G \x03(\rR\rcontrolVoters\x12'\n" +
 	"\x0fsummary_version\x18H \x01(\x04R\x0esummaryVersion\x12%\n" +
 	"\x0eneeds_override\x18I \x01(\bR\rneedsOverride\x124\n" +
-	"\x16allows_unreported_loss\x18J \x01(\bR\x14allowsUnreportedLoss\"S\n" +
+	"\x16allows_unreported_loss\x18J \x01(\bR\x14allowsUnreportedLoss\x12\"\n" +
+	"\fis_automatic\x18\xc0\x02 \x01(\bR\visAutomatic\"S\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPLANNED\x10\x01\x12\v\n" +

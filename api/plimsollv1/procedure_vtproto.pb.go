@@ -103,6 +103,7 @@ func (m *Procedure) CloneVT() *Procedure {
 	r.SummaryVersion = m.SummaryVersion
 	r.NeedsOverride = m.NeedsOverride
 	r.AllowsUnreportedLoss = m.AllowsUnreportedLoss
+	r.IsAutomatic = m.IsAutomatic
 	if rhs := m.ControlVoters; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -413,6 +414,18 @@ func (m *Procedure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAutomatic {
+		i--
+		if m.IsAutomatic {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AllowsUnreportedLoss {
 		i--
@@ -765,6 +778,9 @@ func (m *Procedure) SizeVT() (n int) {
 		n += 3
 	}
 	if m.AllowsUnreportedLoss {
+		n += 3
+	}
+	if m.IsAutomatic {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1815,6 +1831,26 @@ func (m *Procedure) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowsUnreportedLoss = bool(v != 0)
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAutomatic", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAutomatic = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3010,6 +3046,26 @@ func (m *Procedure) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowsUnreportedLoss = bool(v != 0)
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAutomatic", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAutomatic = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

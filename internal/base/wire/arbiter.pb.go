@@ -25,7 +25,7 @@ const (
 // ArbiterRecord says which site is the primary, and whether it may lift its lag limit.
 type ArbiterRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Rises with every claim. Records are ordered by term, and then by generation.
+	// Rises with every claim and reinstatement. Records are ordered by term, and then by generation.
 	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// Rises with every change.
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -43,8 +43,10 @@ type ArbiterRecord struct {
 	Witness           *plimsollv1.WitnessAddress `protobuf:"bytes,10,opt,name=witness,proto3" json:"witness,omitempty"`
 	// The only ArbiterReply.session that votes and grants leases, or zero.
 	WitnessSession uint64 `protobuf:"fixed64,11,opt,name=witness_session,json=witnessSession,proto3" json:"witness_session,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by a reinstatement: no promotion of the standby up to this Procedure.id will start a timeline.
+	EndedPromotionId uint64 `protobuf:"varint,12,opt,name=ended_promotion_id,json=endedPromotionId,proto3" json:"ended_promotion_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ArbiterRecord) Reset() {
@@ -154,6 +156,13 @@ func (x *ArbiterRecord) GetWitnessSession() uint64 {
 	return 0
 }
 
+func (x *ArbiterRecord) GetEndedPromotionId() uint64 {
+	if x != nil {
+		return x.EndedPromotionId
+	}
+	return 0
+}
+
 // Arbitration is a site's replicated part in the protocol.
 type Arbitration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -169,7 +178,7 @@ type Arbitration struct {
 	ContinuousProcessIds []uint64 `protobuf:"fixed64,5,rep,packed,name=continuous_process_ids,json=continuousProcessIds,proto3" json:"continuous_process_ids,omitempty"`
 	// The processes that ran when the running procedure got the override.
 	OverrideProcessIds []uint64 `protobuf:"fixed64,6,rep,packed,name=override_process_ids,json=overrideProcessIds,proto3" json:"override_process_ids,omitempty"`
-	// The failover.Observation.LeadershipID under which an operator has started the running promotion, or zero.
+	// The failover.Observation.LeadershipID under which the running promotion has started, or zero.
 	PromotionLeadershipId uint64 `protobuf:"fixed64,7,opt,name=promotion_leadership_id,json=promotionLeadershipId,proto3" json:"promotion_leadership_id,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -323,9 +332,14 @@ type ArbiterRequest struct {
 	LeaderTerm uint64 `protobuf:"varint,2,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	SendTime   int64  `protobuf:"varint,3,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	// As LeaseRequest.epoch. Unset unless the sender is a primary.
-	LeaseEpoch    *uint64 `protobuf:"varint,4,opt,name=lease_epoch,json=leaseEpoch,proto3,oneof" json:"lease_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaseEpoch *uint64 `protobuf:"varint,4,opt,name=lease_epoch,json=leaseEpoch,proto3,oneof" json:"lease_epoch,omitempty"`
+	Site       string  `protobuf:"bytes,5,opt,name=site,proto3" json:"site,omitempty"`
+	// The last ArbiterReply.witness_time that the sender has.
+	KnownWitnessTime int64 `protobuf:"varint,6,opt,name=known_witness_time,json=knownWitnessTime,proto3" json:"known_witness_time,omitempty"`
+	// The sender is a primary that has fenced itself for a promotion, and resumes if that has failed.
+	AwaitsReinstatement bool `protobuf:"varint,7,opt,name=awaits_reinstatement,json=awaitsReinstatement,proto3" json:"awaits_reinstatement,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ArbiterRequest) Reset() {
@@ -386,6 +400,27 @@ func (x *ArbiterRequest) GetLeaseEpoch() uint64 {
 	return 0
 }
 
+func (x *ArbiterRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ArbiterRequest) GetKnownWitnessTime() int64 {
+	if x != nil {
+		return x.KnownWitnessTime
+	}
+	return 0
+}
+
+func (x *ArbiterRequest) GetAwaitsReinstatement() bool {
+	if x != nil {
+		return x.AwaitsReinstatement
+	}
+	return false
+}
+
 // ArbiterReply answers an ArbiterRequest.
 type ArbiterReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -399,8 +434,14 @@ type ArbiterReply struct {
 	Session uint64 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"`
 	// A lower bound on the time since this process has granted a lease for another claim than that of record.
 	ReplacedGrantAgeMs uint64 `protobuf:"varint,6,opt,name=replaced_grant_age_ms,json=replacedGrantAgeMs,proto3" json:"replaced_grant_age_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The monotonic time of this process, in nanoseconds.
+	WitnessTime int64 `protobuf:"varint,7,opt,name=witness_time,json=witnessTime,proto3" json:"witness_time,omitempty"`
+	// For how long this process has heard the requester's site, and no node of another one.
+	OtherSiteSilenceMs uint64 `protobuf:"varint,8,opt,name=other_site_silence_ms,json=otherSiteSilenceMs,proto3" json:"other_site_silence_ms,omitempty"`
+	// The claim of a site that knows record and awaits a reinstatement, or zero.
+	FencedClaimId uint64 `protobuf:"fixed64,9,opt,name=fenced_claim_id,json=fencedClaimId,proto3" json:"fenced_claim_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArbiterReply) Reset() {
@@ -475,11 +516,32 @@ func (x *ArbiterReply) GetReplacedGrantAgeMs() uint64 {
 	return 0
 }
 
+func (x *ArbiterReply) GetWitnessTime() int64 {
+	if x != nil {
+		return x.WitnessTime
+	}
+	return 0
+}
+
+func (x *ArbiterReply) GetOtherSiteSilenceMs() uint64 {
+	if x != nil {
+		return x.OtherSiteSilenceMs
+	}
+	return 0
+}
+
+func (x *ArbiterReply) GetFencedClaimId() uint64 {
+	if x != nil {
+		return x.FencedClaimId
+	}
+	return 0
+}
+
 var File_internal_base_wire_arbiter_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_arbiter_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/arbiter.proto\x12\rplimsoll.wire\x1a\x1capi/plimsollv1/witness.proto\"\xc1\x03\n" +
+	" internal/base/wire/arbiter.proto\x12\rplimsoll.wire\x1a\x1capi/plimsollv1/witness.proto\"\xef\x03\n" +
 	"\rArbiterRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1e\n" +
 	"\n" +
@@ -494,7 +556,8 @@ const file_internal_base_wire_arbiter_proto_rawDesc = "" +
 	"\x12cancelled_handover\x18\t \x01(\x04R\x11cancelledHandover\x125\n" +
 	"\awitness\x18\n" +
 	" \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitness\x12'\n" +
-	"\x0fwitness_session\x18\v \x01(\x06R\x0ewitnessSession\"\xff\x02\n" +
+	"\x0fwitness_session\x18\v \x01(\x06R\x0ewitnessSession\x12,\n" +
+	"\x12ended_promotion_id\x18\f \x01(\x04R\x10endedPromotionId\"\xff\x02\n" +
 	"\vArbitration\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\x128\n" +
 	"\bproposal\x18\x02 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\bproposal\x12\x19\n" +
@@ -506,15 +569,18 @@ const file_internal_base_wire_arbiter_proto_rawDesc = "" +
 	"\vArbiterVote\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\x128\n" +
 	"\bproposal\x18\x02 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\bproposal\x12\x19\n" +
-	"\bclaim_id\x18\x03 \x01(\x06R\aclaimId\"\xb4\x01\n" +
+	"\bclaim_id\x18\x03 \x01(\x06R\aclaimId\"\xa9\x02\n" +
 	"\x0eArbiterRequest\x12.\n" +
 	"\x04vote\x18\x01 \x01(\v2\x1a.plimsoll.wire.ArbiterVoteR\x04vote\x12\x1f\n" +
 	"\vleader_term\x18\x02 \x01(\x04R\n" +
 	"leaderTerm\x12\x1b\n" +
 	"\tsend_time\x18\x03 \x01(\x03R\bsendTime\x12$\n" +
 	"\vlease_epoch\x18\x04 \x01(\x04H\x00R\n" +
-	"leaseEpoch\x88\x01\x01B\x0e\n" +
-	"\f_lease_epoch\"\x85\x02\n" +
+	"leaseEpoch\x88\x01\x01\x12\x12\n" +
+	"\x04site\x18\x05 \x01(\tR\x04site\x12,\n" +
+	"\x12known_witness_time\x18\x06 \x01(\x03R\x10knownWitnessTime\x121\n" +
+	"\x14awaits_reinstatement\x18\a \x01(\bR\x13awaitsReinstatementB\x0e\n" +
+	"\f_lease_epoch\"\x83\x03\n" +
 	"\fArbiterReply\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\x12\x1f\n" +
 	"\vleader_term\x18\x02 \x01(\x04R\n" +
@@ -523,7 +589,10 @@ const file_internal_base_wire_arbiter_proto_rawDesc = "" +
 	"\vlease_epoch\x18\x04 \x01(\x04H\x00R\n" +
 	"leaseEpoch\x88\x01\x01\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x06R\asession\x121\n" +
-	"\x15replaced_grant_age_ms\x18\x06 \x01(\x04R\x12replacedGrantAgeMsB\x0e\n" +
+	"\x15replaced_grant_age_ms\x18\x06 \x01(\x04R\x12replacedGrantAgeMs\x12!\n" +
+	"\fwitness_time\x18\a \x01(\x03R\vwitnessTime\x121\n" +
+	"\x15other_site_silence_ms\x18\b \x01(\x04R\x12otherSiteSilenceMs\x12&\n" +
+	"\x0ffenced_claim_id\x18\t \x01(\x06R\rfencedClaimIdB\x0e\n" +
 	"\f_lease_epochB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (

@@ -37,6 +37,7 @@ func (m *ArbiterRecord) CloneVT() *ArbiterRecord {
 	r.IsLimitLifted = m.IsLimitLifted
 	r.CancelledHandover = m.CancelledHandover
 	r.WitnessSession = m.WitnessSession
+	r.EndedPromotionId = m.EndedPromotionId
 	if rhs := m.Witness; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *plimsollv1.WitnessAddress
@@ -115,6 +116,9 @@ func (m *ArbiterRequest) CloneVT() *ArbiterRequest {
 	r.Vote = m.Vote.CloneVT()
 	r.LeaderTerm = m.LeaderTerm
 	r.SendTime = m.SendTime
+	r.Site = m.Site
+	r.KnownWitnessTime = m.KnownWitnessTime
+	r.AwaitsReinstatement = m.AwaitsReinstatement
 	if rhs := m.LeaseEpoch; rhs != nil {
 		tmpVal := *rhs
 		r.LeaseEpoch = &tmpVal
@@ -140,6 +144,9 @@ func (m *ArbiterReply) CloneVT() *ArbiterReply {
 	r.SendTime = m.SendTime
 	r.Session = m.Session
 	r.ReplacedGrantAgeMs = m.ReplacedGrantAgeMs
+	r.WitnessTime = m.WitnessTime
+	r.OtherSiteSilenceMs = m.OtherSiteSilenceMs
+	r.FencedClaimId = m.FencedClaimId
 	if rhs := m.LeaseEpoch; rhs != nil {
 		tmpVal := *rhs
 		r.LeaseEpoch = &tmpVal
@@ -184,6 +191,11 @@ func (m *ArbiterRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndedPromotionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedPromotionId))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.WitnessSession != 0 {
 		i -= 8
@@ -454,6 +466,28 @@ func (m *ArbiterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsReinstatement {
+		i--
+		if m.AwaitsReinstatement {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.KnownWitnessTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownWitnessTime))
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.Site) > 0 {
+		i -= len(m.Site)
+		copy(dAtA[i:], m.Site)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Site)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.LeaseEpoch != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LeaseEpoch))
 		i--
@@ -511,6 +545,22 @@ func (m *ArbiterReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FencedClaimId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FencedClaimId))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.OtherSiteSilenceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherSiteSilenceMs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.WitnessTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessTime))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.ReplacedGrantAgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedGrantAgeMs))
@@ -598,6 +648,9 @@ func (m *ArbiterRecord) SizeVT() (n int) {
 	if m.WitnessSession != 0 {
 		n += 9
 	}
+	if m.EndedPromotionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndedPromotionId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -676,6 +729,16 @@ func (m *ArbiterRequest) SizeVT() (n int) {
 	if m.LeaseEpoch != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LeaseEpoch))
 	}
+	l = len(m.Site)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KnownWitnessTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownWitnessTime))
+	}
+	if m.AwaitsReinstatement {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -704,6 +767,15 @@ func (m *ArbiterReply) SizeVT() (n int) {
 	}
 	if m.ReplacedGrantAgeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedGrantAgeMs))
+	}
+	if m.WitnessTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WitnessTime))
+	}
+	if m.OtherSiteSilenceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OtherSiteSilenceMs))
+	}
+	if m.FencedClaimId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -941,6 +1013,25 @@ func (m *ArbiterRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WitnessSession = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedPromotionId", wireType)
+			}
+			m.EndedPromotionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndedPromotionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1502,6 +1593,77 @@ func (m *ArbiterRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LeaseEpoch = &v
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Site = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownWitnessTime", wireType)
+			}
+			m.KnownWitnessTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownWitnessTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsReinstatement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsReinstatement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1676,6 +1838,54 @@ func (m *ArbiterReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessTime", wireType)
+			}
+			m.WitnessTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherSiteSilenceMs", wireType)
+			}
+			m.OtherSiteSilenceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherSiteSilenceMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedClaimId", wireType)
+			}
+			m.FencedClaimId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FencedClaimId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1934,6 +2144,25 @@ func (m *ArbiterRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WitnessSession = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedPromotionId", wireType)
+			}
+			m.EndedPromotionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndedPromotionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2495,6 +2724,81 @@ func (m *ArbiterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LeaseEpoch = &v
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Site", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Site = stringValue
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownWitnessTime", wireType)
+			}
+			m.KnownWitnessTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownWitnessTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsReinstatement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsReinstatement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2669,6 +2973,54 @@ func (m *ArbiterReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessTime", wireType)
+			}
+			m.WitnessTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherSiteSilenceMs", wireType)
+			}
+			m.OtherSiteSilenceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherSiteSilenceMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedClaimId", wireType)
+			}
+			m.FencedClaimId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FencedClaimId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -362,7 +362,7 @@ func (x Fence_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fence_Cause.Descriptor instead.
 func (Fence_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Mode is a site's role and timeline. A shard leader that sees a Mode with a
@@ -488,8 +488,10 @@ type Timeline struct {
 	InheritedUpTo uint64 `protobuf:"varint,401,opt,name=inherited_up_to,json=inheritedUpTo,proto3" json:"inherited_up_to,omitempty"`
 	// The parent's drained primary began it above its last commit. The standby's cut may have passed the fork by empty batches.
 	KeepsAllCommits bool `protobuf:"varint,301,opt,name=keeps_all_commits,json=keepsAllCommits,proto3" json:"keeps_all_commits,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if an automatic failover began it. The parent's primary then rejoins by itself. From deployment version 4.
+	AutoFailover  *plimsollv1.AutoFailover `protobuf:"bytes,320,opt,name=auto_failover,json=autoFailover,proto3" json:"auto_failover,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Timeline) Reset() {
@@ -590,6 +592,13 @@ func (x *Timeline) GetKeepsAllCommits() bool {
 		return x.KeepsAllCommits
 	}
 	return false
+}
+
+func (x *Timeline) GetAutoFailover() *plimsollv1.AutoFailover {
+	if x != nil {
+		return x.AutoFailover
+	}
+	return nil
 }
 
 // Continuation is a timeline that a primary starts without a fork, where it may have lost commits unnoticed. Clients see
@@ -882,6 +891,8 @@ type SiteState struct {
 	RequiredCut uint64 `protobuf:"varint,262,opt,name=required_cut,json=requiredCut,proto3" json:"required_cut,omitempty"`
 	// From deployment version 4, in a deployment with two sites.
 	Arbitration *Arbitration `protobuf:"bytes,301,opt,name=arbitration,proto3" json:"arbitration,omitempty"`
+	// From deployment version 4. Unset unless all nodes of this site have auto_failover_delay.
+	AutoFailover *AutoFailoverPolicy `protobuf:"bytes,320,opt,name=auto_failover,json=autoFailover,proto3" json:"auto_failover,omitempty"`
 	// The nodes that may have the last copy of another majority's commits, in ascending order (H9).
 	ExportHolders []uint32 `protobuf:"varint,430,rep,packed,name=export_holders,json=exportHolders,proto3" json:"export_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1233,11 +1244,73 @@ func (x *SiteState) GetArbitration() *Arbitration {
 	return nil
 }
 
+func (x *SiteState) GetAutoFailover() *AutoFailoverPolicy {
+	if x != nil {
+		return x.AutoFailover
+	}
+	return nil
+}
+
 func (x *SiteState) GetExportHolders() []uint32 {
 	if x != nil {
 		return x.ExportHolders
 	}
 	return nil
+}
+
+// AutoFailoverPolicy combines the settings of one site's nodes.
+type AutoFailoverPolicy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The longest auto_failover_delay.
+	DelayMs uint64 `protobuf:"varint,1,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// All have allow_fewer_replicas.
+	AllowsFewerReplicas bool `protobuf:"varint,2,opt,name=allows_fewer_replicas,json=allowsFewerReplicas,proto3" json:"allows_fewer_replicas,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *AutoFailoverPolicy) Reset() {
+	*x = AutoFailoverPolicy{}
+	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AutoFailoverPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AutoFailoverPolicy) ProtoMessage() {}
+
+func (x *AutoFailoverPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AutoFailoverPolicy.ProtoReflect.Descriptor instead.
+func (*AutoFailoverPolicy) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AutoFailoverPolicy) GetDelayMs() uint64 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *AutoFailoverPolicy) GetAllowsFewerReplicas() bool {
+	if x != nil {
+		return x.AllowsFewerReplicas
+	}
+	return false
 }
 
 // RecoveryHold is a standby's promise to grant no further lease on its timeline, and neither to advance nor to fork above cut.
@@ -1252,7 +1325,7 @@ type RecoveryHold struct {
 
 func (x *RecoveryHold) Reset() {
 	*x = RecoveryHold{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	mi := &file_internal_base_wire_site_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1337,7 @@ func (x *RecoveryHold) String() string {
 func (*RecoveryHold) ProtoMessage() {}
 
 func (x *RecoveryHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	mi := &file_internal_base_wire_site_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1350,7 @@ func (x *RecoveryHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryHold.ProtoReflect.Descriptor instead.
 func (*RecoveryHold) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryHold) GetCut() uint64 {
@@ -1319,7 +1392,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[7]
+	mi := &file_internal_base_wire_site_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1404,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[7]
+	mi := &file_internal_base_wire_site_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1417,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Attachment) GetInstanceId() uint64 {
@@ -1414,7 +1487,7 @@ type Detachment struct {
 
 func (x *Detachment) Reset() {
 	*x = Detachment{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	mi := &file_internal_base_wire_site_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1499,7 @@ func (x *Detachment) String() string {
 func (*Detachment) ProtoMessage() {}
 
 func (x *Detachment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	mi := &file_internal_base_wire_site_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1512,7 @@ func (x *Detachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detachment.ProtoReflect.Descriptor instead.
 func (*Detachment) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Detachment) GetInstanceId() uint64 {
@@ -1461,7 +1534,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[9]
+	mi := &file_internal_base_wire_site_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1546,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[9]
+	mi := &file_internal_base_wire_site_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1559,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Maintenance) GetProcesses() []*Maintenance_Process {
@@ -1521,7 +1594,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[10]
+	mi := &file_internal_base_wire_site_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1606,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[10]
+	mi := &file_internal_base_wire_site_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1619,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Suspension) GetAnnouncementId() uint64 {
@@ -1604,7 +1677,7 @@ type LagLimit struct {
 
 func (x *LagLimit) Reset() {
 	*x = LagLimit{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[11]
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1689,7 @@ func (x *LagLimit) String() string {
 func (*LagLimit) ProtoMessage() {}
 
 func (x *LagLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[11]
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1702,7 @@ func (x *LagLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagLimit.ProtoReflect.Descriptor instead.
 func (*LagLimit) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LagLimit) GetEnforcedMs() uint64 {
@@ -1704,7 +1777,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1789,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1802,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fence) GetCause() Fence_Cause {
@@ -1841,18 +1914,19 @@ type SiteSummary struct {
 	// From deployment version 3: the count that the site has or must grow to. replica_count rises only after the growth.
 	TargetReplicaCount uint32 `protobuf:"varint,190,opt,name=target_replica_count,json=targetReplicaCount,proto3" json:"target_replica_count,omitempty"`
 	// From deployment version 3: SiteState.awaits_redundancy.
-	AwaitsRedundancy bool          `protobuf:"varint,191,opt,name=awaits_redundancy,json=awaitsRedundancy,proto3" json:"awaits_redundancy,omitempty"`
-	Suspension       *Suspension   `protobuf:"bytes,170,opt,name=suspension,proto3" json:"suspension,omitempty"`
-	RecoveryHold     *RecoveryHold `protobuf:"bytes,260,opt,name=recovery_hold,json=recoveryHold,proto3" json:"recovery_hold,omitempty"`
-	Vote             *ArbiterVote  `protobuf:"bytes,301,opt,name=vote,proto3" json:"vote,omitempty"`
-	ExportHolders    []uint32      `protobuf:"varint,430,rep,packed,name=export_holders,json=exportHolders,proto3" json:"export_holders,omitempty"`
+	AwaitsRedundancy bool                `protobuf:"varint,191,opt,name=awaits_redundancy,json=awaitsRedundancy,proto3" json:"awaits_redundancy,omitempty"`
+	Suspension       *Suspension         `protobuf:"bytes,170,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	RecoveryHold     *RecoveryHold       `protobuf:"bytes,260,opt,name=recovery_hold,json=recoveryHold,proto3" json:"recovery_hold,omitempty"`
+	Vote             *ArbiterVote        `protobuf:"bytes,301,opt,name=vote,proto3" json:"vote,omitempty"`
+	AutoFailover     *AutoFailoverPolicy `protobuf:"bytes,320,opt,name=auto_failover,json=autoFailover,proto3" json:"auto_failover,omitempty"`
+	ExportHolders    []uint32            `protobuf:"varint,430,rep,packed,name=export_holders,json=exportHolders,proto3" json:"export_holders,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SiteSummary) Reset() {
 	*x = SiteSummary{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1938,7 @@ func (x *SiteSummary) String() string {
 func (*SiteSummary) ProtoMessage() {}
 
 func (x *SiteSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1951,7 @@ func (x *SiteSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSummary.ProtoReflect.Descriptor instead.
 func (*SiteSummary) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SiteSummary) GetVersion() uint64 {
@@ -2055,6 +2129,13 @@ func (x *SiteSummary) GetVote() *ArbiterVote {
 	return nil
 }
 
+func (x *SiteSummary) GetAutoFailover() *AutoFailoverPolicy {
+	if x != nil {
+		return x.AutoFailover
+	}
+	return nil
+}
+
 func (x *SiteSummary) GetExportHolders() []uint32 {
 	if x != nil {
 		return x.ExportHolders
@@ -2081,7 +2162,7 @@ type MembershipTarget struct {
 
 func (x *MembershipTarget) Reset() {
 	*x = MembershipTarget{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2174,7 @@ func (x *MembershipTarget) String() string {
 func (*MembershipTarget) ProtoMessage() {}
 
 func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2187,7 @@ func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipTarget.ProtoReflect.Descriptor instead.
 func (*MembershipTarget) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MembershipTarget) GetShards() []*Placement {
@@ -2198,7 +2279,7 @@ type SiteProgress struct {
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2291,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2304,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SiteProgress) GetTimeline() uint64 {
@@ -2366,7 +2447,7 @@ type RefillPacing struct {
 
 func (x *RefillPacing) Reset() {
 	*x = RefillPacing{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2459,7 @@ func (x *RefillPacing) String() string {
 func (*RefillPacing) ProtoMessage() {}
 
 func (x *RefillPacing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2472,7 @@ func (x *RefillPacing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillPacing.ProtoReflect.Descriptor instead.
 func (*RefillPacing) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RefillPacing) GetBytesPerSecond() uint64 {
@@ -2428,7 +2509,7 @@ type ShardBacklog struct {
 
 func (x *ShardBacklog) Reset() {
 	*x = ShardBacklog{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2521,7 @@ func (x *ShardBacklog) String() string {
 func (*ShardBacklog) ProtoMessage() {}
 
 func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2534,7 @@ func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBacklog.ProtoReflect.Descriptor instead.
 func (*ShardBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardBacklog) GetShard() uint32 {
@@ -2500,7 +2581,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2593,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2606,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Liveness) GetDead() []uint32 {
@@ -2595,7 +2676,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2688,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2701,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Load) GetPercent() uint32 {
@@ -2668,7 +2749,7 @@ type StateConfirmed struct {
 
 func (x *StateConfirmed) Reset() {
 	*x = StateConfirmed{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2761,7 @@ func (x *StateConfirmed) String() string {
 func (*StateConfirmed) ProtoMessage() {}
 
 func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2774,7 @@ func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateConfirmed.ProtoReflect.Descriptor instead.
 func (*StateConfirmed) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{21}
 }
 
 // ConnectionLost tells the local agent that the transport lost its control
@@ -2709,7 +2790,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2802,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2815,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -2768,7 +2849,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[22]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2861,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[22]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2874,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -2854,13 +2935,15 @@ type EpochResponse struct {
 	Continuation uint64 `protobuf:"fixed64,400,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	// See SiteState.HasShortLease.
 	HasShortLease bool `protobuf:"varint,301,opt,name=has_short_lease,json=hasShortLease,proto3" json:"has_short_lease,omitempty"`
+	// After a switchover, until the new standby confirms a cut: an upper bound on the age of the timeline.
+	HandoverAgeMs *uint64 `protobuf:"varint,320,opt,name=handover_age_ms,json=handoverAgeMs,proto3,oneof" json:"handover_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2955,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2968,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -2979,6 +3062,13 @@ func (x *EpochResponse) GetHasShortLease() bool {
 	return false
 }
 
+func (x *EpochResponse) GetHandoverAgeMs() uint64 {
+	if x != nil && x.HandoverAgeMs != nil {
+		return *x.HandoverAgeMs
+	}
+	return 0
+}
+
 // ShardReport describes a shard as its leader has applied it.
 type ShardReport struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -3045,7 +3135,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[24]
+	mi := &file_internal_base_wire_site_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3147,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[24]
+	mi := &file_internal_base_wire_site_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3160,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -3322,7 +3412,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[25]
+	mi := &file_internal_base_wire_site_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3424,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[25]
+	mi := &file_internal_base_wire_site_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3437,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{25}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -3368,7 +3458,7 @@ type Maintenance_Process struct {
 
 func (x *Maintenance_Process) Reset() {
 	*x = Maintenance_Process{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[26]
+	mi := &file_internal_base_wire_site_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3470,7 @@ func (x *Maintenance_Process) String() string {
 func (*Maintenance_Process) ProtoMessage() {}
 
 func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[26]
+	mi := &file_internal_base_wire_site_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3483,7 @@ func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance_Process.ProtoReflect.Descriptor instead.
 func (*Maintenance_Process) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Maintenance_Process) GetNode() uint32 {
@@ -3414,7 +3504,7 @@ var File_internal_base_wire_site_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/base/wire/site.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1capi/plimsollv1/witness.proto\x1a internal/base/wire/arbiter.proto\x1a internal/base/wire/history.proto\"\x96\x02\n" +
+	"\x1dinternal/base/wire/site.proto\x12\rplimsoll.wire\x1a!api/plimsollv1/autofailover.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1capi/plimsollv1/witness.proto\x1a internal/base/wire/arbiter.proto\x1a internal/base/wire/history.proto\"\x96\x02\n" +
 	"\x04Mode\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x12\x1a\n" +
@@ -3423,7 +3513,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x10exports_prepares\x18\x05 \x01(\bR\x0fexportsPrepares\x12\x1f\n" +
 	"\vis_diverged\x18d \x01(\bR\n" +
 	"isDiverged\x12<\n" +
-	"\x1akeeps_partial_transactions\x18e \x01(\bR\x18keepsPartialTransactions\"\xf3\x03\n" +
+	"\x1akeeps_partial_transactions\x18e \x01(\bR\x18keepsPartialTransactions\"\xb4\x04\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x12\x1a\n" +
@@ -3437,7 +3527,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"isRollback\x12B\n" +
 	"\rcontinuations\x18\x90\x03 \x03(\v2\x1b.plimsoll.wire.ContinuationR\rcontinuations\x12'\n" +
 	"\x0finherited_up_to\x18\x91\x03 \x01(\x04R\rinheritedUpTo\x12+\n" +
-	"\x11keeps_all_commits\x18\xad\x02 \x01(\bR\x0fkeepsAllCommits\"7\n" +
+	"\x11keeps_all_commits\x18\xad\x02 \x01(\bR\x0fkeepsAllCommits\x12?\n" +
+	"\rauto_failover\x18\xc0\x02 \x01(\v2\x19.plimsoll.v1.AutoFailoverR\fautoFailover\"7\n" +
 	"\x0eTombstoneState\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bOBSOLETE\x10\x01\x12\r\n" +
@@ -3455,7 +3546,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\x97\x12\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xe0\x12\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -3510,8 +3601,12 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\rrecovery_hold\x18\x84\x02 \x01(\v2\x1b.plimsoll.wire.RecoveryHoldR\frecoveryHold\x12>\n" +
 	"\x1bhas_recovered_control_group\x18\x85\x02 \x01(\bR\x18hasRecoveredControlGroup\x12\"\n" +
 	"\frequired_cut\x18\x86\x02 \x01(\x04R\vrequiredCut\x12=\n" +
-	"\varbitration\x18\xad\x02 \x01(\v2\x1a.plimsoll.wire.ArbitrationR\varbitration\x12&\n" +
-	"\x0eexport_holders\x18\xae\x03 \x03(\rR\rexportHolders\"C\n" +
+	"\varbitration\x18\xad\x02 \x01(\v2\x1a.plimsoll.wire.ArbitrationR\varbitration\x12G\n" +
+	"\rauto_failover\x18\xc0\x02 \x01(\v2!.plimsoll.wire.AutoFailoverPolicyR\fautoFailover\x12&\n" +
+	"\x0eexport_holders\x18\xae\x03 \x03(\rR\rexportHolders\"c\n" +
+	"\x12AutoFailoverPolicy\x12\x19\n" +
+	"\bdelay_ms\x18\x01 \x01(\x04R\adelayMs\x122\n" +
+	"\x15allows_fewer_replicas\x18\x02 \x01(\bR\x13allowsFewerReplicas\"C\n" +
 	"\fRecoveryHold\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12!\n" +
 	"\fis_unchecked\x18\x02 \x01(\bR\visUnchecked\"\xbb\x02\n" +
@@ -3573,7 +3668,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
 	"\aSIBLING\x10\x05\x12\x10\n" +
-	"\fLOST_HISTORY\x10\x06J\x04\bi\x10jJ\x04\bj\x10k\"\xca\t\n" +
+	"\fLOST_HISTORY\x10\x06J\x04\bi\x10jJ\x04\bj\x10k\"\x93\n" +
+	"\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
@@ -3606,7 +3702,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"suspension\x18\xaa\x01 \x01(\v2\x19.plimsoll.wire.SuspensionR\n" +
 	"suspension\x12A\n" +
 	"\rrecovery_hold\x18\x84\x02 \x01(\v2\x1b.plimsoll.wire.RecoveryHoldR\frecoveryHold\x12/\n" +
-	"\x04vote\x18\xad\x02 \x01(\v2\x1a.plimsoll.wire.ArbiterVoteR\x04vote\x12&\n" +
+	"\x04vote\x18\xad\x02 \x01(\v2\x1a.plimsoll.wire.ArbiterVoteR\x04vote\x12G\n" +
+	"\rauto_failover\x18\xc0\x02 \x01(\v2!.plimsoll.wire.AutoFailoverPolicyR\fautoFailover\x12&\n" +
 	"\x0eexport_holders\x18\xae\x03 \x03(\rR\rexportHolders\"\x98\x02\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
@@ -3671,7 +3768,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0esend_wall_time\x18\x03 \x01(\x10R\fsendWallTime\x12\x1d\n" +
 	"\n" +
 	"used_epoch\x18\x04 \x01(\x04R\tusedEpoch\x12\x1a\n" +
-	"\btimeline\x18\x05 \x01(\x06R\btimeline\"\xb4\x03\n" +
+	"\btimeline\x18\x05 \x01(\x06R\btimeline\"\xf6\x03\n" +
 	"\rEpochResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
@@ -3686,7 +3783,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x13requires_read_lease\x18\xc8\x01 \x01(\bR\x11requiresReadLease\x12\x1c\n" +
 	"\tis_fenced\x18\xc9\x01 \x01(\bR\bisFenced\x12#\n" +
 	"\fcontinuation\x18\x90\x03 \x01(\x06R\fcontinuation\x12'\n" +
-	"\x0fhas_short_lease\x18\xad\x02 \x01(\bR\rhasShortLease\"\xbb\v\n" +
+	"\x0fhas_short_lease\x18\xad\x02 \x01(\bR\rhasShortLease\x12,\n" +
+	"\x0fhandover_age_ms\x18\xc0\x02 \x01(\x04H\x00R\rhandoverAgeMs\x88\x01\x01B\x12\n" +
+	"\x10_handover_age_ms\"\xbb\v\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -3763,7 +3862,7 @@ func file_internal_base_wire_site_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_base_wire_site_proto_goTypes = []any{
 	(Role)(0),                         // 0: plimsoll.wire.Role
 	(ReadOnlyCause)(0),                // 1: plimsoll.wire.ReadOnlyCause
@@ -3777,84 +3876,89 @@ var file_internal_base_wire_site_proto_goTypes = []any{
 	(*Member)(nil),                    // 9: plimsoll.wire.Member
 	(*Placement)(nil),                 // 10: plimsoll.wire.Placement
 	(*SiteState)(nil),                 // 11: plimsoll.wire.SiteState
-	(*RecoveryHold)(nil),              // 12: plimsoll.wire.RecoveryHold
-	(*Attachment)(nil),                // 13: plimsoll.wire.Attachment
-	(*Detachment)(nil),                // 14: plimsoll.wire.Detachment
-	(*Maintenance)(nil),               // 15: plimsoll.wire.Maintenance
-	(*Suspension)(nil),                // 16: plimsoll.wire.Suspension
-	(*LagLimit)(nil),                  // 17: plimsoll.wire.LagLimit
-	(*Fence)(nil),                     // 18: plimsoll.wire.Fence
-	(*SiteSummary)(nil),               // 19: plimsoll.wire.SiteSummary
-	(*MembershipTarget)(nil),          // 20: plimsoll.wire.MembershipTarget
-	(*SiteProgress)(nil),              // 21: plimsoll.wire.SiteProgress
-	(*RefillPacing)(nil),              // 22: plimsoll.wire.RefillPacing
-	(*ShardBacklog)(nil),              // 23: plimsoll.wire.ShardBacklog
-	(*Liveness)(nil),                  // 24: plimsoll.wire.Liveness
-	(*Load)(nil),                      // 25: plimsoll.wire.Load
-	(*StateConfirmed)(nil),            // 26: plimsoll.wire.StateConfirmed
-	(*ConnectionLost)(nil),            // 27: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),              // 28: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),             // 29: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),               // 30: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),              // 31: plimsoll.wire.ShardReports
-	(*Maintenance_Process)(nil),       // 32: plimsoll.wire.Maintenance.Process
-	(*plimsollv1.WitnessAddress)(nil), // 33: plimsoll.v1.WitnessAddress
-	(*plimsollv1.Procedure)(nil),      // 34: plimsoll.v1.Procedure
-	(*Arbitration)(nil),               // 35: plimsoll.wire.Arbitration
-	(*ArbiterVote)(nil),               // 36: plimsoll.wire.ArbiterVote
-	(HistoryCheck)(0),                 // 37: plimsoll.wire.HistoryCheck
-	(*RestoreReport)(nil),             // 38: plimsoll.wire.RestoreReport
+	(*AutoFailoverPolicy)(nil),        // 12: plimsoll.wire.AutoFailoverPolicy
+	(*RecoveryHold)(nil),              // 13: plimsoll.wire.RecoveryHold
+	(*Attachment)(nil),                // 14: plimsoll.wire.Attachment
+	(*Detachment)(nil),                // 15: plimsoll.wire.Detachment
+	(*Maintenance)(nil),               // 16: plimsoll.wire.Maintenance
+	(*Suspension)(nil),                // 17: plimsoll.wire.Suspension
+	(*LagLimit)(nil),                  // 18: plimsoll.wire.LagLimit
+	(*Fence)(nil),                     // 19: plimsoll.wire.Fence
+	(*SiteSummary)(nil),               // 20: plimsoll.wire.SiteSummary
+	(*MembershipTarget)(nil),          // 21: plimsoll.wire.MembershipTarget
+	(*SiteProgress)(nil),              // 22: plimsoll.wire.SiteProgress
+	(*RefillPacing)(nil),              // 23: plimsoll.wire.RefillPacing
+	(*ShardBacklog)(nil),              // 24: plimsoll.wire.ShardBacklog
+	(*Liveness)(nil),                  // 25: plimsoll.wire.Liveness
+	(*Load)(nil),                      // 26: plimsoll.wire.Load
+	(*StateConfirmed)(nil),            // 27: plimsoll.wire.StateConfirmed
+	(*ConnectionLost)(nil),            // 28: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),              // 29: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),             // 30: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),               // 31: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),              // 32: plimsoll.wire.ShardReports
+	(*Maintenance_Process)(nil),       // 33: plimsoll.wire.Maintenance.Process
+	(*plimsollv1.AutoFailover)(nil),   // 34: plimsoll.v1.AutoFailover
+	(*plimsollv1.WitnessAddress)(nil), // 35: plimsoll.v1.WitnessAddress
+	(*plimsollv1.Procedure)(nil),      // 36: plimsoll.v1.Procedure
+	(*Arbitration)(nil),               // 37: plimsoll.wire.Arbitration
+	(*ArbiterVote)(nil),               // 38: plimsoll.wire.ArbiterVote
+	(HistoryCheck)(0),                 // 39: plimsoll.wire.HistoryCheck
+	(*RestoreReport)(nil),             // 40: plimsoll.wire.RestoreReport
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
 	4,  // 1: plimsoll.wire.Timeline.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
 	8,  // 2: plimsoll.wire.Timeline.continuations:type_name -> plimsoll.wire.Continuation
-	6,  // 3: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
-	7,  // 4: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
-	9,  // 5: plimsoll.wire.SiteState.members:type_name -> plimsoll.wire.Member
-	10, // 6: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
-	10, // 7: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
-	2,  // 8: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
-	17, // 9: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
-	1,  // 10: plimsoll.wire.SiteState.read_only_cause:type_name -> plimsoll.wire.ReadOnlyCause
-	33, // 11: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
-	18, // 12: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
-	19, // 13: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
-	7,  // 14: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
-	34, // 15: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	34, // 16: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	34, // 17: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
-	20, // 18: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
-	15, // 19: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
-	13, // 20: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
-	16, // 21: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
-	12, // 22: plimsoll.wire.SiteState.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	35, // 23: plimsoll.wire.SiteState.arbitration:type_name -> plimsoll.wire.Arbitration
-	32, // 24: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
-	5,  // 25: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 26: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	7,  // 27: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	10, // 28: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	2,  // 29: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	18, // 30: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	17, // 31: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
-	14, // 32: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
-	16, // 33: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
-	12, // 34: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	36, // 35: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
-	10, // 36: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	10, // 37: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	23, // 38: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	22, // 39: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
-	3,  // 40: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	37, // 41: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	38, // 42: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
-	30, // 43: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	34, // 3: plimsoll.wire.Timeline.auto_failover:type_name -> plimsoll.v1.AutoFailover
+	6,  // 4: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
+	7,  // 5: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
+	9,  // 6: plimsoll.wire.SiteState.members:type_name -> plimsoll.wire.Member
+	10, // 7: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
+	10, // 8: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
+	2,  // 9: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
+	18, // 10: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
+	1,  // 11: plimsoll.wire.SiteState.read_only_cause:type_name -> plimsoll.wire.ReadOnlyCause
+	35, // 12: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
+	19, // 13: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
+	20, // 14: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
+	7,  // 15: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
+	36, // 16: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	36, // 17: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	36, // 18: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
+	21, // 19: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	16, // 20: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
+	14, // 21: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
+	17, // 22: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
+	13, // 23: plimsoll.wire.SiteState.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
+	37, // 24: plimsoll.wire.SiteState.arbitration:type_name -> plimsoll.wire.Arbitration
+	12, // 25: plimsoll.wire.SiteState.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
+	33, // 26: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	5,  // 27: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 28: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	7,  // 29: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	10, // 30: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	2,  // 31: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	19, // 32: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	18, // 33: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
+	15, // 34: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
+	17, // 35: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
+	13, // 36: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
+	38, // 37: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
+	12, // 38: plimsoll.wire.SiteSummary.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
+	10, // 39: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	10, // 40: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	24, // 41: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	23, // 42: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
+	3,  // 43: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	39, // 44: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	40, // 45: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
+	31, // 46: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }
@@ -3864,15 +3968,16 @@ func file_internal_base_wire_site_proto_init() {
 	}
 	file_internal_base_wire_arbiter_proto_init()
 	file_internal_base_wire_history_proto_init()
-	file_internal_base_wire_site_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_base_wire_site_proto_msgTypes[16].OneofWrappers = []any{}
 	file_internal_base_wire_site_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_base_wire_site_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_site_proto_rawDesc), len(file_internal_base_wire_site_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
