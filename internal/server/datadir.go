@@ -20,6 +20,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/server/node"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
+	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
@@ -200,7 +201,7 @@ func (d *dataDirectory) openLog(options wal.Options) (*wal.FileLog, error) {
 // markRestored keeps the replicas in log from voting until they have caught up.
 func markRestored(log *wal.FileLog, logger *slog.Logger) error {
 	logger.Warn("the data directory is a copy or was restored; its replicas do not vote until their peers have checked them")
-	if err := appendDurably(log, control.MarkRestored(log)); err != nil {
+	if err := appendDurably(log, restorecheck.MarkRestored(log)); err != nil {
 		return err
 	}
 	return log.AcknowledgeRestore()

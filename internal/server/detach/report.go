@@ -10,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
+	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
 )
 
 // Report describes one disk.
@@ -59,7 +60,7 @@ func Inspect(disk Disk, shardCount int) (*Report, error) {
 		if report.State, err = control.LoadState(disk.Log); err != nil {
 			return nil, err
 		}
-		report.LogPosition, report.IsRestored = disk.Log.GetStats().Position, control.HasRestoreMark(disk.Log)
+		report.LogPosition, report.IsRestored = disk.Log.GetStats().Position, restorecheck.HasRestoreMark(disk.Log)
 	}
 	parts := make([]Report, shardCount)
 	var group errgroup.Group

@@ -1,11 +1,10 @@
-// Package control implements a node's control agent: the failure detector, the
-// replica of the site's control group, and the work of that group's leader. The
-// leader issues epochs, turns shard reports into the watermark and the cut,
-// exchanges heartbeats with the other site, and drives operators' procedures.
+// Package control implements a node's control agent: the replica of the site's control
+// group, and the work of that group's leader. The leader turns shard reports into the
+// watermark and the cut, exchanges heartbeats with the other site, and replicates the
+// decisions of the packages failover and membership. The agent also drives the packages
+// detector, restorecheck and sequencer, each of which owns its state.
 //
 // Invariants:
-//   - An epoch is issued only from a range that its leader committed in its own
-//     term, above all earlier ranges.
 //   - The cut is replicated before any node or the other site sees it, and comes
 //     only from reports of the current Mode.
 //   - Within a timeline, no timestamp in a node's SiteProgress decreases.
@@ -25,7 +24,10 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/site/detector"
 	"github.com/jinhai-freight/plimsoll/internal/site/observer"
+	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
+	"github.com/jinhai-freight/plimsoll/internal/site/sequencer"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
@@ -79,7 +81,7 @@ type Agent struct {
 	reporter      reporter
 	witness       witnessProber
 	positions     positionForwarder
-	epochRequests []epochRequest
+	epochRequests sequencer.RequestQueue
 	calls         callQueue
 	isStarted     bool
 	// isStateConfirmed means that wire.StateConfirmed has been sent.
@@ -106,8 +108,9 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 	}
 	a.localNodes, a.progress = a.state.ListLocalNodes(), &wire.SiteProgress{Timeline: a.state.Mode.Timeline}
 	a.changedMember = a.findChangedMember()
-	a.detector = newDetector(env, log, config.Self, a.localNodes)
-	a.loadRestoreMark()
+	a.detector = detector.New(env, log, config.Self)
+	a.restore = restorecheck.NewChecker(log, a.detector, config.Self, a.settings.ProcessId, !a.hasState)
+	a.detector.UpdateLiveness(a.restore.GetStatus())
 	a.updatePeers()
 	a.reporter.reports = make([]localReport, len(a.state.Shards))
 	a.host.SetSiteState(a.state)
@@ -125,7 +128,7 @@ func (a *Agent) ensureStarted() {
 		if a.hasState {
 			a.env.Send(a.config.Self, a.state)
 		}
-		a.env.Send(a.config.Self, a.detector.liveness)
+		a.env.Send(a.config.Self, a.detector.GetLiveness())
 	}
 }
 
@@ -146,15 +149,15 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 		a.queueEpochRequest(from, message)
 	case *wire.QuorumRecoveryTermRequest:
 		if a.leader != nil {
-			a.leader.queueTermRequest(from, message)
+			a.leader.sequencer.QueueTermRequest(a.state, from, message)
 		}
 	case *wire.Heartbeat:
 		a.receiveHeartbeat(from, message)
 	case *wire.ConnectionLost:
 		if message.IsDataStall {
-			a.detector.recordDataStall(kv.NodeID(message.Node))
+			a.detector.RecordDataStall(kv.NodeID(message.Node))
 		} else {
-			a.detector.recordConnectionLoss(kv.NodeID(message.Node))
+			a.detector.RecordConnectionLoss(kv.NodeID(message.Node))
 		}
 		a.publishLiveness()
 	case *wire.ShardReports:
@@ -214,7 +217,7 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 // Tick implements actor.Actor.
 func (a *Agent) Tick() {
 	a.ensureStarted()
-	if a.detector.tick() {
+	if a.detector.Tick() {
 		a.sendHeartbeats(false)
 		a.maybeProbeStandbyNodes()
 	}
@@ -225,7 +228,7 @@ func (a *Agent) Tick() {
 	a.maybeConfirmState()
 	a.maybeProbeWitness()
 	a.maybeLogAwaitedNodes()
-	a.maybeClearRestoreMark()
+	a.updateRestoreCheck()
 	a.maybeSendOutageNotice()
 	a.lifecycle.followPlacement()
 	a.maybeRecoverQuorum()
@@ -252,7 +255,7 @@ func (a *Agent) Flush() {
 
 // StartDraining makes the node hand over its leaderships, because it is about to stop.
 func (a *Agent) StartDraining() {
-	a.detector.isStopping = true
+	a.detector.StartDraining()
 	a.publishLiveness()
 }
 
@@ -260,7 +263,7 @@ func (a *Agent) StartDraining() {
 func (a *Agent) IsDrained() bool {
 	self := uint32(a.config.Self)
 	hasSuccessor := func(nodes []uint32) bool {
-		return slices.ContainsFunc(nodes, func(node uint32) bool { return node != self && a.detector.canLead(kv.NodeID(node)) })
+		return slices.ContainsFunc(nodes, func(node uint32) bool { return node != self && a.detector.CanLead(kv.NodeID(node)) })
 	}
 	if a.leader != nil && hasSuccessor(a.state.Control.Nodes) {
 		return false

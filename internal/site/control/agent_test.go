@@ -23,7 +23,10 @@ func TestEpochsIncreaseAcrossFailures(t *testing.T) {
 		run  func()
 	}{
 		{"nothing", func() {}},
-		{"the end of a range", func() { l := s.getLeader().agent.leader; l.sequencer.next = l.sequencer.limit }},
+		{"the end of a range", func() {
+			l := s.getLeader().agent.leader
+			l.sequencer.RaiseFloor(kv.Epoch(l.group.machine.EpochCeiling) - 1)
+		}},
 		{"a paused leader", func() { s.getLeader().isPaused = true }},
 		{"a restart of all nodes", func() {
 			for _, n := range s.nodes {

@@ -9,7 +9,7 @@ func (l *leader) findFullArchiveNode() kv.NodeID {
 		return 0
 	}
 	for _, node := range l.localNodes {
-		if p := l.detector.findPeer(node); p != nil && !l.detector.isDead(node) && p.last.GetAdmission().GetCommitArchive().IsFull() {
+		if !l.detector.IsDead(node) && l.detector.GetHeartbeat(node).GetAdmission().GetCommitArchive().IsFull() {
 			return node
 		}
 	}

@@ -25,7 +25,7 @@ func (a *Agent) admitCrossSiteHeartbeat(from kv.NodeID, heartbeat *wire.CrossSit
 	if heartbeat = a.link.restoreSummary(heartbeat); heartbeat == nil {
 		return nil
 	}
-	isForwarded := a.detector.findPeer(from) != nil
+	isForwarded := a.detector.IsPeer(from)
 	if !isForwarded && heartbeat.Sender.GetId() != uint32(from) {
 		// An earlier release names no sender.
 		heartbeat = heartbeat.CloneVT()

@@ -13,6 +13,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/site/sequencer"
 )
 
 // remoteSite plays another site with one node.
@@ -165,17 +166,18 @@ func TestReplacedStandbyIsGrantedNoTerm(t *testing.T) {
 	leader := s.getLeader().agent
 	for node, expectedCount := range map[kv.NodeID]int{100: 0, 101: 1} {
 		leader.Receive(node, &wire.QuorumRecoveryTermRequest{Nonce: 1})
-		if count := len(leader.leader.termRequests); count != expectedCount {
-			t.Errorf("%d requests of node %d await a term, expected %d", count, node, expectedCount)
-		}
 		s.advance(100 * time.Millisecond)
+		if s.termGrantCount != expectedCount {
+			t.Errorf("node %d was granted %d terms, expected %d", node, s.termGrantCount, expectedCount)
+		}
+		s.termGrantCount = 0
 	}
 }
 
 func TestRemovedStandbyNodeConfirmsNothing(t *testing.T) {
 	s, removed := newPrimaryWithStandby(t)
 	remaining := s.newRemoteStandby("remote", 101, "old", removed.summary.InstanceId)
-	remaining.summary.Version, remaining.summary.RemovedNodes = minGrantedTerm, []uint32{100}
+	remaining.summary.Version, remaining.summary.RemovedNodes = sequencer.MinGrantedTerm, []uint32{100}
 	s.sendHeartbeats(remaining, 20)
 	s.sendHeartbeats(removed, 30)
 	s.requireAttached(remaining, 20)

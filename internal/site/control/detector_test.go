@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/site/detector"
 )
 
 func TestConnectionLossCountsAtOnce(t *testing.T) {
@@ -24,9 +25,9 @@ func TestPausedNodeIsSuspectedButSuspectsNobody(t *testing.T) {
 	s := newSite(t, config.Primary, 3)
 	paused := s.nodes[2]
 	paused.isPaused, paused.received = true, nil
-	s.advance(timing.NodeSilenceTimeout - timing.NodeHeartbeatInterval - maxTickDelay - timing.TickInterval)
+	s.advance(timing.NodeSilenceTimeout - timing.NodeHeartbeatInterval - detector.MaxTickDelay - timing.TickInterval)
 	s.requireDead(s.nodes[0])
-	s.advance(timing.NodeHeartbeatInterval + maxTickDelay + timing.TickInterval)
+	s.advance(timing.NodeHeartbeatInterval + detector.MaxTickDelay + timing.TickInterval)
 	s.requireDead(s.nodes[0], 3)
 	s.advance(5 * time.Second)
 	// The first tick comes before the queued heartbeats, which say that the node is not heard.

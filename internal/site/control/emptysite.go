@@ -8,6 +8,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+	"github.com/jinhai-freight/plimsoll/internal/site/membership"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
@@ -33,9 +34,11 @@ func (a *Agent) maybeRestartAsStandby(from kv.NodeID, heartbeat *wire.CrossSiteH
 	// An earlier release sends neither a sender nor a record.
 	awaitsRecord := a.siteRecord == nil && heartbeat.Sender != nil
 	members, removedNodes := a.getKnownMembership()
-	mayHaveState := func(p *peer) bool { return p.last == nil || p.last.StateVersion != 0 || a.detector.isDead(p.node) }
-	if awaitsRecord || uint32(a.config.Self) != slices.Min(listMemberIDs(members)) || a.detector.clock < timing.EmptySiteDelay ||
-		slices.ContainsFunc(a.detector.peers, mayHaveState) {
+	mayHaveState := func(node kv.NodeID, last *wire.Heartbeat) bool {
+		return last == nil || last.StateVersion != 0 || a.detector.IsDead(node)
+	}
+	if awaitsRecord || uint32(a.config.Self) != slices.Min(placement.ListMemberIDs(members)) || a.detector.GetClock() < timing.EmptySiteDelay ||
+		a.detector.HasMatchingPeer(mayHaveState) {
 		return
 	}
 	// The lost state versions are unknown. Each was close to a term that the primary had granted, or to zero.
@@ -54,13 +57,6 @@ func (a *Agent) maybeRestartAsStandby(from kv.NodeID, heartbeat *wire.CrossSiteH
 		Members: slices.Concat(members, heartbeat.Details.Members), RemovedNodes: removedNodes,
 		ReplicaCount: min(cmp.Or(a.siteRecord.GetReplicaCount(), a.state.ReplicaCount), uint32(len(members))),
 	}
-	placeGroups(state, len(a.state.Shards))
+	membership.PlaceGroups(state, len(a.state.Shards))
 	a.adoptState(state)
-}
-
-// placeGroups gives state, which has its members and replica count, the placement of a new site.
-func placeGroups(state *wire.SiteState, shardCount int) {
-	nodes, domains := state.ListLocalNodes(), getFailureDomains(state)
-	state.Shards = placement.PlaceShards(shardCount, nodes, domains, int(state.ReplicaCount))
-	state.Control = placement.PlaceControlGroup(nil, nodes, domains, placement.InitialControlReplicaCount)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/site/detector"
 )
 
 func (s *testSite) reportDataStall(from, to kv.NodeID) {
@@ -57,7 +58,7 @@ func (s *testSite) receiveInBursts(burstCount int) {
 
 func TestNodeThatReceivesInBurstsCountsAsDead(t *testing.T) {
 	s := newSite(t, config.Primary, 5)
-	s.receiveInBursts(flappingSilenceCount + 1)
+	s.receiveInBursts(detector.FlappingSilenceCount + 1)
 	for range 10 {
 		s.receiveInBursts(1)
 		s.requireDead(s.nodes[0], 2)
@@ -109,9 +110,9 @@ func TestFlappingLinkIsExcludedUnlessGroupNeedsIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, config.Primary, 5)
 			s.nodes[4].isPaused = true
-			for range 2 * flappingSilenceCount {
+			for range 2 * detector.FlappingSilenceCount {
 				for _, n := range s.nodes {
-					n.agent.detector.markNeighbors(&wire.SiteState{Shards: []*wire.Placement{test.shard}, Control: test.control})
+					n.agent.detector.SetPeers(n.agent.localNodes, &wire.SiteState{Shards: []*wire.Placement{test.shard}, Control: test.control})
 				}
 				s.drops = func(from, to kv.NodeID) bool { return min(from, to) == 3 && max(from, to) == 4 }
 				s.advance(timing.NodeSilenceTimeout + timing.NodeHeartbeatInterval)
@@ -129,7 +130,7 @@ func TestPausingNodeStaysIfMajorityNeedsIt(t *testing.T) {
 	dead, pausing := s.nodes[shard[0]-1], s.nodes[shard[1]-1]
 	dead.isPaused = true
 	s.advance(2 * timing.NodeSilenceTimeout)
-	for range 2 * flappingSilenceCount {
+	for range 2 * detector.FlappingSilenceCount {
 		pausing.isPaused = true
 		s.advance(timing.NodeSilenceTimeout + timing.NodeHeartbeatInterval)
 		pausing.isPaused = false

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
@@ -50,7 +51,7 @@ func Bootstrap(self kv.NodeID, state *wire.SiteState) wal.Batch {
 	var batch wal.Batch
 	snapshot := &wire.ControlSnapshot{State: state}
 	if slices.Contains(state.Control.Nodes, uint32(self)) {
-		batch = multiraft.Bootstrap(kv.ControlGroup, self, toNodeIDs(state.Control.Nodes))
+		batch = multiraft.Bootstrap(kv.ControlGroup, self, placement.ToNodeIDs(state.Control.Nodes))
 		batch.Metadata = append(batch.Metadata, encodeSnapshot(snapshotKey, snapshot))
 	}
 	batch.Metadata = append(batch.Metadata, encodeSnapshot(knownStateKey, snapshot))

@@ -30,6 +30,8 @@ type testSite struct {
 	seed  uint64
 	// crossSiteHeartbeats holds those that were sent to the other site.
 	crossSiteHeartbeats []*wire.CrossSiteHeartbeat
+	// termGrantCount counts the sent wire.QuorumRecoveryTerm messages.
+	termGrantCount int
 }
 
 type testNode struct {
@@ -149,6 +151,9 @@ func (s *testSite) settle() {
 func (s *testSite) route(from, to kv.NodeID, message wire.Message) {
 	if heartbeat, isHeartbeat := message.(*wire.CrossSiteHeartbeat); isHeartbeat && int(to) > len(s.nodes) {
 		s.crossSiteHeartbeats = append(s.crossSiteHeartbeats, heartbeat)
+	}
+	if _, isGrant := message.(*wire.QuorumRecoveryTerm); isGrant {
+		s.termGrantCount++
 	}
 	if int(to) > len(s.nodes) || from != to && s.drops != nil && s.drops(from, to) {
 		return

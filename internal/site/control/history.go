@@ -7,6 +7,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+	"github.com/jinhai-freight/plimsoll/internal/site/sequencer"
 )
 
 // lostStateVersionGap exceeds the state versions that a primary can have lost with its history.
@@ -16,17 +17,14 @@ const lostStateVersionGap = 1 << 20
 // rollback, the other site and the nodes that were not rolled back would ignore a fence below the versions that they know.
 // The promotion of a split site must also pass the Modes of its second control group.
 func getMinStateVersion(current, next *wire.SiteState) uint64 {
-	endsSplit := isSplit(next) && next.SiteProcedure.GetId() != current.SiteProcedure.GetId()
+	endsSplit := next.IsSplit() && next.SiteProcedure.GetId() != current.SiteProcedure.GetId()
 	// A site that is superseded fences itself before any shard could find that it has been rolled back.
 	cause := next.Fence.GetCause()
 	if (cause == wire.Fence_LOST_HISTORY || cause == wire.Fence_SUPERSEDED) && cause != current.Fence.GetCause() || endsSplit {
 		return next.Version + lostStateVersionGap
 	}
-	return getPromotionTerm(next)
+	return sequencer.GetPromotionTerm(next)
 }
-
-// isSplit reports whether the site is fenced because some groups have two majorities.
-func isSplit(state *wire.SiteState) bool { return len(state.Fence.GetSplitShards()) > 0 }
 
 // adoptStandbyProgress copies the standby's cuts into a primary's progress. The cut of another history confirms
 // nothing, so a primary that has just started acknowledges no write until all shards have checked theirs.
@@ -54,7 +52,7 @@ func (m *shardMonitor) renewHistoryChallenge() {
 
 // hasUncheckedProcess reports whether a new leader needs a challenge. Every switchover has an election, and would pause for one.
 func (n *nodeView) hasUncheckedProcess() bool {
-	return !n.isProcessChecked || slices.ContainsFunc(n.detector.peers, func(p *peer) bool { return p.last.GetIsProcessUnchecked() })
+	return !n.isProcessChecked || n.detector.HasMatchingPeer(func(_ kv.NodeID, last *wire.Heartbeat) bool { return last.GetIsProcessUnchecked() })
 }
 
 // hasCommonHistory reports whether, since the last challenge, the standby was reachable and every shard has accepted its history.
@@ -68,15 +66,15 @@ func (m *shardMonitor) hasCommonHistory() bool {
 
 // mayClearProcesses reports whether the site's started processes count as checked. Restored ones first need a timeline of their own.
 func (l *leader) mayClearProcesses() bool {
-	return l.monitor.hasCommonHistory() && !failover.AwaitsContinuation(l.state, l.monitor.shards, l.listRestoredProcessIDs())
+	return l.monitor.hasCommonHistory() && !failover.AwaitsContinuation(l.state, l.monitor.shards, l.restore.ListRestoredProcessIDs())
 }
 
-// getCheckedProcessID returns wire.Heartbeat.CheckedProcessId for p.
-func (a *Agent) getCheckedProcessID(p *peer) uint64 {
+// getCheckedProcessID returns wire.Heartbeat.CheckedProcessId for node.
+func (a *Agent) getCheckedProcessID(node kv.NodeID) uint64 {
 	if a.leader == nil || !a.leader.mayClearProcesses() {
 		return 0
 	}
-	return p.last.GetSettings().GetProcessId()
+	return a.detector.GetHeartbeat(node).GetSettings().GetProcessId()
 }
 
 // isCheckedByLeader reports whether a started node may ship. Its shards may have been rolled back
@@ -85,8 +83,8 @@ func (a *Agent) isCheckedByLeader() bool {
 	if a.leader != nil {
 		return a.leader.mayClearProcesses()
 	}
-	p := a.detector.findPeer(a.view.leader)
-	return p != nil && p.last != nil && p.last.CheckedProcessId == a.settings.ProcessId
+	last := a.detector.GetHeartbeat(a.view.leader)
+	return last != nil && last.CheckedProcessId == a.settings.ProcessId
 }
 
 // updateUncheckedMajority stops a node that has kept running from shipping while a shard's majority may have been
@@ -95,7 +93,7 @@ func (a *Agent) updateUncheckedMajority() {
 	isUncheckedMajority := func(voters []uint32) bool {
 		uncheckedCount := 0
 		for _, node := range voters {
-			if p := a.detector.findPeer(kv.NodeID(node)); p != nil && p.last.GetIsProcessUnchecked() {
+			if a.detector.GetHeartbeat(kv.NodeID(node)).GetIsProcessUnchecked() {
 				uncheckedCount++
 			}
 		}
@@ -113,7 +111,7 @@ func (a *Agent) updateUncheckedMajority() {
 // Only that shows that the primary has accepted the commits up to the fork.
 func (n *nodeView) mayHoldOtherHistory(applied kv.Timestamp) bool {
 	procedure := n.state.SiteProcedure
-	return isRunning(procedure) && procedure.Kind == pb.ProcedureKind_REJOIN && uint64(applied) <= n.state.Mode.ForkTimestamp
+	return wire.IsRunning(procedure) && procedure.Kind == pb.ProcedureKind_REJOIN && uint64(applied) <= n.state.Mode.ForkTimestamp
 }
 
 // listDivergedShards returns the shards in which the standby has commits that the primary lacks.

@@ -3,9 +3,9 @@ package control
 import (
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/site/membership"
 )
 
 // NewInitialState returns the state with which site starts. It depends only on
@@ -37,7 +37,7 @@ func NewInitialState(deployment *config.Config, site string) *wire.SiteState {
 	} else if state.Mode.Role == wire.Role_ROLE_PRIMARY {
 		state.LimitState = wire.LimitState_LIMIT_AWAITING_STANDBY
 	}
-	placeGroups(state, deployment.ShardCount)
+	membership.PlaceGroups(state, deployment.ShardCount)
 	return state
 }
 
@@ -51,12 +51,4 @@ func NewMember(node config.Node) *wire.Member {
 		ClientAddress:     node.ClientAddress,
 		FailureDomain:     node.FailureDomain,
 	}
-}
-
-func toNodeIDs(nodes []uint32) []kv.NodeID {
-	ids := make([]kv.NodeID, len(nodes))
-	for index, node := range nodes {
-		ids[index] = kv.NodeID(node)
-	}
-	return ids
 }

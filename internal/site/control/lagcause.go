@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 const outageNoticeInterval = timing.LinkTimeout / 4
@@ -21,12 +22,12 @@ type outageNotices struct {
 }
 
 func (a *Agent) maybeSendOutageNotice() {
-	now, dead := a.env.Now(), a.detector.liveness.Dead
+	now, dead := a.env.Now(), a.detector.GetLiveness().Dead
 	if len(dead) == 0 || now < a.outages.nextSend || !isStandby(a.state) || a.getControlLeader() != 0 {
 		return
 	}
 	a.outages.nextSend = now + outageNoticeInterval
-	for _, node := range toNodeIDs(a.state.Remote.GetControl().GetNodes()) {
+	for _, node := range placement.ToNodeIDs(a.state.Remote.GetControl().GetNodes()) {
 		a.env.Send(node, &wire.StandbyOutage{DeadNodes: dead})
 	}
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+	"github.com/jinhai-freight/plimsoll/internal/site/membership"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
+	"github.com/jinhai-freight/plimsoll/internal/site/sequencer"
 )
 
 const (
@@ -21,12 +24,11 @@ const (
 // most one state, one cut and one epoch range in flight.
 type leader struct {
 	*nodeView
-	group     *group
-	term      uint64
-	startedAt time.Duration
-	sequencer sequencer
-	// termRequests are in the order of their rounds.
-	termRequests []termRequest
+	group      *group
+	term       uint64
+	startedAt  time.Duration
+	sequencer  *sequencer.Sequencer
+	membership membership.Planner
 	// versionGrant is for maybeRaiseStateVersion.
 	versionGrant     multiraft.TermGrant
 	nextGrantRequest time.Duration
@@ -56,9 +58,6 @@ type leader struct {
 	announcementSeenAt time.Duration
 	continuity         continuity
 
-	rereplicator rereplicator
-	growthPlan   growthPlan
-
 	refillMeter   refillMeter
 	streamMonitor streamMonitor
 	refillPacing  *wire.RefillPacing
@@ -70,10 +69,11 @@ type leader struct {
 
 func newLeader(node *nodeView, g *group) *leader {
 	l := &leader{nodeView: node, group: g, term: g.replica.Term(), startedAt: node.env.Now(), isStale: true}
+	l.sequencer = sequencer.New(node.env, g.replica, g.propose)
 	l.continuity = node.takeContinuity(l.term)
 	l.monitor = shardMonitor{nodeView: node, group: g, table: make(shardTable, len(node.state.Shards))}
 	l.merges = mergeSupervisor{nodeView: node, monitor: &l.monitor, term: l.term}
-	l.sequencer.raiseFloor(kv.Epoch(max(g.machine.EpochCeiling, l.state.EpochFloor, l.state.RestoredEpoch)))
+	l.sequencer.RaiseFloor(kv.Epoch(max(g.machine.EpochCeiling, l.state.EpochFloor, l.state.RestoredEpoch)))
 	l.lag.timeline, l.nodes = l.state.Mode.Timeline, l.surveyNodes()
 	if l.hasUncheckedProcess() {
 		l.monitor.renewHistoryChallenge()
@@ -101,14 +101,7 @@ func (l *leader) tick() {
 		l.superviseRefills()
 		l.lagCause, l.fullArchiveNode = l.describeLagCause(), l.findFullArchiveNode()
 	}
-	l.maybeUpdateExportHolders()
-	if !l.isProposingState {
-		l.advanceMembership()
-	}
-	l.maybeUpdateMembers()
-	l.maybeGrowAfterPromotion()
-	l.maybeGrowControlGroup()
-	l.maybeRereplicate()
+	l.superviseMembership()
 	l.maybeRaiseStateVersion()
 	l.maybeRequestLease()
 	l.sendStatus()
@@ -118,12 +111,12 @@ func (l *leader) tick() {
 func (l *leader) flush() {
 	l.sendConfirmedGrants()
 	if l.state.Mode.Role.IsPrimary() {
-		l.grantTerms()
+		l.sequencer.GrantTerms()
 		if l.state.Fence != nil {
 			// A shard can have kept commits of epochs that the control group has lost. They must become resolved.
-			l.sequencer.raiseFloor(l.monitor.shards.LastCommit.Epoch())
+			l.sequencer.RaiseFloor(l.monitor.shards.LastCommit.Epoch())
 		}
-		l.sequencer.maybeReserve(l.group)
+		l.sequencer.MaybeReserve()
 	}
 	if now := l.env.Now(); l.isStale && now-l.lastEvaluation >= evaluationInterval {
 		l.isStale, l.lastEvaluation = false, now
@@ -144,7 +137,7 @@ func (l *leader) flush() {
 	l.maybeSendDigestVector()
 	l.maybeSendCrossSiteHeartbeat()
 	l.maybeAskWitness()
-	l.group.replica.RaiseTerm(getPromotionTerm(l.group.machine.State))
+	l.group.replica.RaiseTerm(sequencer.GetPromotionTerm(l.group.machine.State))
 }
 
 func (l *leader) maybeProposeCut() {
@@ -179,7 +172,7 @@ func (l *leader) updateProgress() {
 	if l.adoptProgress(progress, l.monitor.hasCommonHistory()) {
 		l.updates.hasUnsentChanges, l.crossSiteHeartbeats.hasUnsentChanges = true, l.state.Mode.Role.IsStandby()
 	}
-	l.lag.update(kv.Timestamp(l.progress.VisibleCut), l.sequencer.next, l.env.Now())
+	l.lag.update(kv.Timestamp(l.progress.VisibleCut), l.sequencer.GetNextEpoch(), l.env.Now())
 }
 
 func (l *leader) observe() failover.Observation {
@@ -192,7 +185,7 @@ func (l *leader) observe() failover.Observation {
 	}
 	remote, remoteMembers := l.link.getCurrentSummary(l.state, now)
 	return failover.Observation{
-		Shards: l.monitor.shards, Redundancy: l.monitor.redundancy, GrowthObstacle: l.growthPlan.obstacle,
+		Shards: l.monitor.shards, Redundancy: l.monitor.redundancy, GrowthObstacle: l.membership.GetGrowthObstacle(),
 		PrimaryCut: kv.Timestamp(l.getPrimaryProgress().GetCut()), PrimaryWatermark: l.getPrimaryWatermark(),
 		RecoveryOrder: l.describeRecoveryOrder(), IsProposingCut: l.isProposingCut,
 		Rollback: l.monitor.assessRollback(), Cut: kv.Timestamp(l.progress.Cut),
@@ -206,7 +199,7 @@ func (l *leader) observe() failover.Observation {
 		ProcedureTime: now - l.procedureSeenAt, LeadershipTime: now - l.startedAt,
 		LeadershipID: l.continuity.getID(l.env), AnnouncementTime: now - l.announcementSeenAt,
 		Arbiters: l.observeArbiters(), LeaseGrantAge: l.getLeaseGrantAge(), LeaseWaitTime: now - l.leaseTimes.waitStart,
-		NextEpoch: l.sequencer.next, EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),
+		NextEpoch: l.sequencer.GetNextEpoch(), EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),
 		WallTime: l.env.WallTime(), Random: l.env.Random, FinishedTombstones: l.merges.getFinishedTombstones(),
 	}
 }
@@ -219,11 +212,11 @@ func (l *leader) proposeState(next *wire.SiteState) {
 	if next.InstanceId == 0 {
 		next.InstanceId = l.env.Random() | 1
 	}
-	next.RemovedNodes = l.listRemovedNodes(next.ListMembers(true), l.state.RemovedNodes, listMemberIDs(l.state.ListMembers(true)))
+	next.RemovedNodes = l.listRemovedNodes(next.ListMembers(true), l.state.RemovedNodes, placement.ListMemberIDs(l.state.ListMembers(true)))
 	if next.Mode.Timeline == l.state.Mode.Timeline && !slices.Equal(next.WaivedProcessIds, l.state.WaivedProcessIds) {
 		l.skipRestoredEpochs()
 	}
-	next.ExportHolders = l.listExportHolders(next)
+	next.ExportHolders = l.getMembershipView().ListExportHolders(next)
 	recordReplacedProcedures(l.state, next)
 	failover.StampSummary(l.state, next)
 	l.isProposingState = l.group.propose(&wire.ControlRecord{State: next, MinStateVersion: getMinStateVersion(l.state, next)})
@@ -235,7 +228,7 @@ func (l *leader) completeProposal(record *wire.ControlRecord) {
 	switch {
 	case record.State != nil:
 		l.isProposingState, l.nodes = false, l.surveyNodes()
-		l.sequencer.raiseFloor(kv.Epoch(max(l.state.EpochFloor, l.state.RestoredEpoch)))
+		l.sequencer.RaiseFloor(kv.Epoch(max(l.state.EpochFloor, l.state.RestoredEpoch)))
 		if l.lag.timeline != l.state.Mode.Timeline || l.state.Remote == nil {
 			l.lag, l.monitor.frontiers, l.monitor.backlogs = lagProbe{timeline: l.state.Mode.Timeline}, frontierHistory{}, nil
 			l.leases.grantedEpoch = 0
@@ -244,7 +237,7 @@ func (l *leader) completeProposal(record *wire.ControlRecord) {
 		l.announceState()
 		l.sendDeferredReply()
 	case record.EpochCeiling != 0:
-		l.sequencer.limit, l.sequencer.isReserving = kv.Epoch(record.EpochCeiling), false
+		l.sequencer.CompleteReservation(kv.Epoch(record.EpochCeiling))
 	default:
 		l.isProposingCut = false
 	}

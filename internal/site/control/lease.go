@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 // A read lease is granted only by a node that every promotion involves, so that the promoting leader can bound the time of
@@ -79,7 +80,7 @@ func (l *leader) receiveLeaseGrant(from kv.NodeID, grant *wire.LeaseGrant) {
 }
 
 // getLeaseEpoch returns wire.LeaseRequest.Epoch.
-func (l *leader) getLeaseEpoch() uint64 { return uint64(l.sequencer.next - 1) }
+func (l *leader) getLeaseEpoch() uint64 { return uint64(l.sequencer.GetNextEpoch() - 1) }
 
 func (l *leader) recordGrant(epoch uint64) {
 	l.leases.grantRecentUntil = l.env.Now() + timing.LinkTimeout
@@ -101,7 +102,7 @@ func (a *Agent) receiveLeaseRequest(from kv.NodeID, request *wire.LeaseRequest) 
 // isNeededForPromotion reports whether this node has the only replica of a shard, or one of two of the control group.
 // It then adopts the state of any promotion before that starts a timeline.
 func (a *Agent) isNeededForPromotion() bool {
-	if a.detector.restore.isMarked {
+	if a.restore.IsMarked() {
 		return false
 	}
 	self := uint32(a.config.Self)
@@ -146,7 +147,7 @@ func (l *leader) recordGrantAge(milliseconds uint64) {
 // getLeaseGrantAge returns failover.Observation.LeaseGrantAge. An earlier leader's requests precede this leadership.
 func (l *leader) getLeaseGrantAge() time.Duration {
 	if nodes := l.state.Control.Nodes; len(nodes) <= 2 {
-		for _, node := range toNodeIDs(nodes) {
+		for _, node := range placement.ToNodeIDs(nodes) {
 			if node != l.config.Self && !slices.ContainsFunc(l.monitor.table, func(entry shardEntry) bool { return entry.leader == node }) {
 				// That node grants by itself, and sends no reports.
 				return 0

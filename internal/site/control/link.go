@@ -10,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 // link is what a node has heard from the other site. Every control replica keeps
@@ -134,7 +135,7 @@ func (a *Agent) receiveCrossSiteHeartbeat(from kv.NodeID, heartbeat *wire.CrossS
 		a.link.reset()
 		a.link.isReset = true
 	}
-	isFromOtherSite := a.detector.findPeer(from) == nil
+	isFromOtherSite := !a.detector.IsPeer(from)
 	if isFromOtherSite {
 		a.checkContact(from)
 		// A control group without a majority cannot record new members, and needs a term from one.
@@ -158,7 +159,7 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 	}
 	schedule.hasUnsentChanges, schedule.lastSend, schedule.nextHeartbeat = false, now, now.Truncate(timing.MaxUpdateInterval)+timing.MaxUpdateInterval
 	isSilent := l.link.getSilence(now) >= timing.LinkTimeout
-	if !isSilent && (isRunning(l.state.SiteProcedure) || l.state.Fence != nil) {
+	if !isSilent && (wire.IsRunning(l.state.SiteProcedure) || l.state.Fence != nil) {
 		// A lost cross-site heartbeat would prolong the pause in writes. A link that is cut would only queue them.
 		schedule.nextHeartbeat = now + timing.MaxUpdateInterval/4
 	}
@@ -178,7 +179,7 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 		heartbeat.UnreadyGroupCount = l.countUnreadyRefillSources()
 		heartbeat.StandbyBehind = !l.state.IsLimitEnforced() && !failover.IsLagCaughtUp(l.lag.getLag(now), l.lag.isMeasured, l.getLagLimit())
 	}
-	recipients := toNodeIDs(l.state.Remote.GetControl().GetNodes())
+	recipients := placement.ToNodeIDs(l.state.Remote.GetControl().GetNodes())
 	// The primary must know of lost batches before it sees this site catch up.
 	if now >= schedule.nextDetails || l.monitor.shards.LostBatchCount > schedule.lostBatchCount {
 		heartbeat.Details = l.takeCrossSiteDetails()

@@ -31,9 +31,9 @@ func (a *Agent) maybeProbeStandbyNodes() {
 
 func (a *Agent) receiveLinkProbe(from kv.NodeID, probe *wire.LinkProbe) {
 	if probe.IsReply {
-		a.detector.recordOtherSite()
+		a.detector.RecordOtherSite()
 		if !a.state.GetMode().GetRole().IsStandby() {
-			a.detector.recordStandbyNode(from)
+			a.detector.RecordStandbyNode(from)
 		}
 	} else {
 		a.env.Send(from, &wire.LinkProbe{IsReply: true})

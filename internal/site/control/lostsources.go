@@ -33,7 +33,7 @@ func (m *shardMonitor) listLocalLostSources() []*wire.LostSource {
 // countUnreportedShards returns how many shards of this site may hold lost commits that its table lacks.
 func (m *shardMonitor) countUnreportedShards() (count uint32) {
 	for index := range m.table {
-		if !m.table[index].hasApplied(m.state.Mode) && !m.state.IsDestroyed(kv.ShardID(index)) {
+		if !m.table[index].HasApplied(m.state.Mode) && !m.state.IsDestroyed(kv.ShardID(index)) {
 			count++
 		}
 	}

@@ -32,7 +32,7 @@ func (l *leader) maybeOutrankLostState() {
 		// The group has also lost the epoch ranges that were reserved since.
 		ceiling := max(kv.Epoch(max(l.group.machine.EpochCeiling, record.State.EpochFloor)), kv.Timestamp(l.progress.Watermark).Epoch()) + quorumRecoveryEpochGap
 		record.EpochCeiling = uint64(ceiling)
-		l.sequencer.raiseFloor(ceiling)
+		l.sequencer.RaiseFloor(ceiling)
 	}
 	l.env.Logger().Warn("the control group lacks a committed state", "group_version", known.Version, "state_version", lost.Version, "keeps_group_state", keepsKnown)
 	l.isProposingState = l.group.propose(record)

@@ -30,7 +30,7 @@ type shardMonitor struct {
 }
 
 func (m *shardMonitor) aggregateShards() {
-	m.shards = m.table.aggregate(m.state, m.detector, m.env.Now())
+	m.shards = m.table.aggregate(m.state, m.detector, m.restore.CountRestoredShards(m.state), m.env.Now())
 	m.limitToProvenTimestamp()
 	if m.group.replica.IsSplit() {
 		m.shards.Histories.AddVerdict(uint32(kv.ControlGroup), wire.HistoryCheck_HISTORY_SPLIT)

@@ -31,21 +31,3 @@ func TestRestoredShardMovesOnlyOnceChecked(t *testing.T) {
 		t.Errorf("shard %d has not moved, although its check is waived", shard)
 	}
 }
-
-func TestShardRestoredDuringMoveStaysRestored(t *testing.T) {
-	d := newSite(t, config.Primary, 3).nodes[0].agent.detector
-	d.restore.isMarked = true
-	move := groupMove{current: &wire.Placement{Nodes: []uint32{1, 2}, PreviousVoters: []uint32{1}}, voters: []uint32{1, 2}}
-	if move.awaitsRestoreCheck = d.isRestoredShard(move.current); !move.awaitsRestoreCheck || move.isSettled() {
-		t.Errorf("a shard copied from a restored node has awaitsRestoreCheck %t, and is settled: %t", move.awaitsRestoreCheck, move.isSettled())
-	}
-}
-
-func TestRemovalKeepsDiskOfNodeThatAnswersTheCaller(t *testing.T) {
-	state := newSite(t, config.Standby, 5).initial
-	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_REMOVE_NODES, Nodes: []*pb.NodeDescription{{Id: 4}, {Id: 5}}, RunningNodes: []uint32{5}}
-	next, _, err := startMembershipChange(state, request, []uint32{4, 5})
-	if lost := next.GetMembershipTarget().GetLost(); err != nil || !slices.Equal(lost, []uint32{4}) {
-		t.Errorf("error %v, and the lost nodes %v, expected [4]", err, lost)
-	}
-}

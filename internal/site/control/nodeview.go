@@ -11,6 +11,8 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/detector"
+	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
 )
 
 // nodeView is what a node knows about itself, its site and the other site. It
@@ -39,7 +41,8 @@ type nodeView struct {
 	// isProcessChecked and hasUncheckedMajority determine wire.SiteProgress.IsProcessUnchecked.
 	isProcessChecked, hasUncheckedMajority bool
 
-	detector *detector
+	detector *detector.Detector
+	restore  *restorecheck.Checker
 	view     leaderView
 	link     link
 	outages  outageNotices

@@ -8,13 +8,14 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/detector"
 )
 
 // newTestView returns the view of a node of a primary on timeline 1.
 func newTestView() (*nodeView, *actortest.Env) {
 	env := actortest.NewEnv(1)
 	state := &wire.SiteState{Mode: &wire.Mode{Role: wire.Role_ROLE_PRIMARY, Timeline: 1}}
-	return &nodeView{env: env, state: state, progress: &wire.SiteProgress{Timeline: 1}, detector: &detector{}}, env
+	return &nodeView{env: env, state: state, progress: &wire.SiteProgress{Timeline: 1}, detector: &detector.Detector{}}, env
 }
 
 func TestNodeViewRaisesProgressOnlyWithinItsTimeline(t *testing.T) {

@@ -37,14 +37,14 @@ func addPastProcedure(next *wire.SiteState, procedure *pb.Procedure) {
 // recordReplacedProcedures adds to next the procedures of current that it replaces.
 func recordReplacedProcedures(current, next *wire.SiteState) {
 	if replaced := current.SiteProcedure; replaced != nil && replaced.Id != next.SiteProcedure.GetId() {
-		if isRunning(replaced) {
+		if wire.IsRunning(replaced) {
 			// One transition can finish a procedure and begin the next.
 			replaced = withUnknownResult(replaced)
 		}
 		addPastProcedure(next, replaced)
 	}
 	if replaced, later := current.MembershipProcedure, next.MembershipProcedure; replaced != nil && replaced.Id != later.GetId() {
-		if isRunning(replaced) {
+		if wire.IsRunning(replaced) {
 			replaced = withMessage(replaced, "a later procedure has replaced this one; see `plimsoll status`")
 			if replaced.State = pb.Procedure_FAILED; later.GetKind() == pb.ProcedureKind_REREPLICATE {
 				replaced.Message = "an automatic move has replaced this procedure: " + later.Message

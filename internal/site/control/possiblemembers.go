@@ -10,23 +10,11 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
-func mergeNodes(lists ...[]uint32) []uint32 {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
-}
-
-func listMemberIDs(members []*wire.Member) []uint32 {
-	ids := make([]uint32, len(members))
-	for index, member := range members {
-		ids[index] = member.Id
-	}
-	return ids
-}
-
 // listRemovedNodes returns the nodes that have provably left a site with members. known are former or
 // current ones. The initial members are added, because earlier releases have recorded no removal.
 func (n *nodeView) listRemovedNodes(members []*wire.Member, known ...[]uint32) []uint32 {
-	initial := listMemberIDs(n.config.InitialState.ListMembers(true))
-	return placement.Subtract(mergeNodes(append(known, initial)...), listMemberIDs(members))
+	initial := placement.ListMemberIDs(n.config.InitialState.ListMembers(true))
+	return placement.Subtract(placement.Merge(append(known, initial)...), placement.ListMemberIDs(members))
 }
 
 // getKnownMembership returns the site's members and former members as the node's state has them or, on an empty disk, the other site.
@@ -47,17 +35,17 @@ func (n *nodeView) getKnownMembership() (members []*wire.Member, removedNodes []
 // and all configured nodes that have not provably left. Those may have joined since the membership was recorded.
 func (n *nodeView) listPossibleMembers() []kv.NodeID {
 	members, removedNodes := n.getKnownMembership()
-	if n.detector.restore.isMarked {
+	if n.restore.IsMarked() {
 		// A removal on a restored disk proves nothing, because `node add` accepts a removed ID.
 		removedNodes = nil
 	}
-	nodes := listMemberIDs(members)
+	nodes := placement.ListMemberIDs(members)
 	for _, node := range n.config.ConfiguredNodes {
 		if !slices.Contains(removedNodes, uint32(node)) {
 			nodes = append(nodes, uint32(node))
 		}
 	}
-	return toNodeIDs(mergeNodes(nodes))
+	return placement.ToNodeIDs(placement.Merge(nodes))
 }
 
 // listUnlistedNodes returns the possible members that the state lacks. There are none once a control leader has confirmed it.
@@ -71,11 +59,10 @@ func (a *Agent) listUnlistedNodes() []kv.NodeID {
 // updatePeers tells the failure detector and the control replica whom to ask.
 func (a *Agent) updatePeers() {
 	if a.hasState {
-		a.detector.setPeers(a.localNodes)
+		a.detector.SetPeers(a.localNodes, a.state)
 	} else {
-		a.detector.setPeers(a.listPossibleMembers())
+		a.detector.SetPeers(a.listPossibleMembers(), a.state)
 	}
-	a.detector.markNeighbors(a.state)
 	a.host.SetUnlistedNodes(a.listUnlistedNodes())
 }
 
@@ -83,9 +70,9 @@ func (a *Agent) updatePeers() {
 func (a *Agent) describeAwaitedNodes() string {
 	var nodes []kv.NodeID
 	switch g := a.lifecycle.group; {
-	case a.detector.clock < timing.EmptySiteDelay:
+	case a.detector.GetClock() < timing.EmptySiteDelay:
 	case !a.hasState:
-		nodes = toNodeIDs(a.detector.liveness.Dead)
+		nodes = placement.ToNodeIDs(a.detector.GetLiveness().Dead)
 	case g != nil:
 		nodes = g.replica.ListAwaitedNodes()
 	}

@@ -9,6 +9,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/site/membership"
+	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
+	"github.com/jinhai-freight/plimsoll/internal/site/sequencer"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal/memlog"
 )
 
@@ -18,7 +21,7 @@ func newGrownSite(t *testing.T, role config.Role) *testSite {
 	s.initial, s.configuredNodes = s.initial.CloneVT(), []kv.NodeID{1, 2, 3}
 	s.initial.Members = []*wire.Member{s.initial.FindMember(1), s.initial.FindMember(100)}
 	s.initial.ReplicaCount = 1
-	placeGroups(s.initial, testShardCount)
+	membership.PlaceGroups(s.initial, testShardCount)
 	for _, n := range s.nodes {
 		n.isPaused = true
 	}
@@ -38,7 +41,7 @@ func (s *testSite) offerRestart(record *wire.SiteRecord) {
 			})
 			for _, sent := range n.env.Sent {
 				if request, isRequest := sent.Message.(*wire.QuorumRecoveryTermRequest); isRequest {
-					s.route(100, n.id, &wire.QuorumRecoveryTerm{Shard: request.Shard, Nonce: request.Nonce, Term: minGrantedTerm})
+					s.route(100, n.id, &wire.QuorumRecoveryTerm{Shard: request.Shard, Nonce: request.Nonce, Term: sequencer.MinGrantedTerm})
 				}
 			}
 		}
@@ -110,7 +113,7 @@ func TestRestoredFirstNodeWaitsForConfiguredNodes(t *testing.T) {
 	first.log = memlog.New()
 	first.log.Append(Bootstrap(first.id, s.initial), nil)
 	first.log.Sync()
-	first.log.Append(MarkRestored(first.log), nil)
+	first.log.Append(restorecheck.MarkRestored(first.log), nil)
 	first.log.Sync()
 	s.restart(first)
 	s.advance(5 * time.Second)
@@ -186,8 +189,8 @@ func TestMovingShardKeepsItsPreviousVotersUntilItHasSettled(t *testing.T) {
 func TestUncheckedMajorityIsCountedAmongVoters(t *testing.T) {
 	s := newSite(t, config.Primary, 5)
 	agent := s.nodes[0].agent
-	for _, p := range agent.detector.peers {
-		p.last = &wire.Heartbeat{IsProcessUnchecked: p.node >= 4}
+	for node := range agent.detector.ListPeers {
+		agent.detector.RecordHeartbeat(node, &wire.Heartbeat{IsProcessUnchecked: node >= 4})
 	}
 	for _, step := range []struct {
 		previousVoters []uint32
@@ -205,10 +208,10 @@ func TestRemovedStandbyNodesDoNotTakeOverThePromotedSite(t *testing.T) {
 	s := newSite(t, config.Standby, 3)
 	member := s.nodes[0]
 	promoted := member.agent.state.CloneVT()
-	promoted.Version, promoted.EpochFloor, promoted.RemovedNodes, promoted.ReplicaCount = minGrantedTerm, 1<<34, []uint32{2, 3}, 1
+	promoted.Version, promoted.EpochFloor, promoted.RemovedNodes, promoted.ReplicaCount = sequencer.MinGrantedTerm, 1<<34, []uint32{2, 3}, 1
 	promoted.Members, promoted.Timelines = []*wire.Member{promoted.FindMember(1), promoted.FindMember(100)}, append(promoted.Timelines, &wire.Timeline{Id: 2})
 	promoted.Mode = &wire.Mode{Version: promoted.Version, Role: wire.Role_ROLE_PRIMARY, Timeline: 2}
-	placeGroups(promoted, testShardCount)
+	membership.PlaceGroups(promoted, testShardCount)
 	member.isPaused = true
 	s.advance(5 * time.Second)
 
@@ -244,7 +247,7 @@ func TestRestoredNodeWaitsForConfiguredNodesThatItsStateHasRemoved(t *testing.T)
 		first.log.Append(Bootstrap(first.id, state), nil)
 		first.log.Sync()
 		if isRestored {
-			first.log.Append(MarkRestored(first.log), nil)
+			first.log.Append(restorecheck.MarkRestored(first.log), nil)
 			first.log.Sync()
 		}
 		s.restart(first)

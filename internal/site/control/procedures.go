@@ -35,8 +35,6 @@ type deferredReply struct {
 	message *wire.ProcedureReply
 }
 
-func isRunning(procedure *pb.Procedure) bool { return procedure.GetState() == pb.Procedure_RUNNING }
-
 // StartProcedure passes request to the control leader. done runs once, on the
 // loop, when the procedure has been refused, planned or replicated. Follow a
 // running procedure with GetProcedure. After cancel, which must run on the loop,
@@ -54,7 +52,7 @@ func (a *Agent) StartProcedure(request *pb.ProcedureRequest, done func(*pb.Proce
 		request = request.CloneVT()
 		request.RequestId = max(a.env.Random(), 1)
 	}
-	call := &pendingCall{request: request, done: done, deadline: a.env.Now() + timing.ProcedureCallTimeout, waitUntil: a.detector.clock + timing.ProcedureReadinessTimeout}
+	call := &pendingCall{request: request, done: done, deadline: a.env.Now() + timing.ProcedureCallTimeout, waitUntil: a.detector.GetClock() + timing.ProcedureReadinessTimeout}
 	a.calls.pending = append(a.calls.pending, call)
 	a.calls.retryCalls(a.getControlLeader())
 	return func() { call.isCanceled = true }
@@ -65,10 +63,10 @@ func (a *Agent) StartProcedure(request *pb.ProcedureRequest, done func(*pb.Proce
 // running and the node has been out of contact for long.
 func (a *Agent) GetProcedure(started *pb.Procedure) (*pb.Procedure, error) {
 	procedure := started
-	if isRunning(started) && a.state.Version >= started.Id {
+	if wire.IsRunning(started) && a.state.Version >= started.Id {
 		procedure = a.findProcedure(started)
 	}
-	if isRunning(procedure) && a.env.Now()-a.view.heardAt >= timing.ProcedureCallTimeout {
+	if wire.IsRunning(procedure) && a.env.Now()-a.view.heardAt >= timing.ProcedureCallTimeout {
 		return nil, ErrNoControlLeader
 	}
 	return procedure, nil
@@ -102,7 +100,7 @@ func (q *callQueue) retryCalls(leader kv.NodeID) {
 	for _, call := range q.pending {
 		if leader != 0 && !call.isCanceled && now >= call.nextSend {
 			call.nextSend = now + timing.ProcedureCallRetryInterval
-			q.env.Send(leader, &wire.ProcedureCall{Request: call.request, ModeVersion: q.state.Mode.Version, MayWait: q.detector.clock < call.waitUntil})
+			q.env.Send(leader, &wire.ProcedureCall{Request: call.request, ModeVersion: q.state.Mode.Version, MayWait: q.detector.GetClock() < call.waitUntil})
 		}
 	}
 }
@@ -187,7 +185,7 @@ func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wi
 		}
 	}
 	if isMembershipChange(request.Kind) {
-		next, procedure, err := l.startCheckedMembershipChange(request, mayWait)
+		next, procedure, err := l.getMembershipView().StartChange(request, mayWait)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -11,10 +11,11 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
+	"github.com/jinhai-freight/plimsoll/internal/site/sequencer"
 )
 
 // quorumRecoveryEpochGap skips the ranges that the lost replicas may have reserved: 256 of them.
-const quorumRecoveryEpochGap = 256 * epochRangeSize
+const quorumRecoveryEpochGap = 256 * sequencer.RangeSize
 
 // ReformGroups reports the groups that have no majority without request.LostNodes
 // and, unless this is a dry run, lets the node's replicas recover them.
@@ -23,7 +24,7 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 		return nil, fmt.Errorf("node %d has an empty disk and has not heard from its site", a.config.Self)
 	}
 	for _, node := range request.LostNodes {
-		if a.detector.findPeer(kv.NodeID(node)) == nil && !slices.Contains(a.listUnlistedNodes(), kv.NodeID(node)) {
+		if !a.detector.IsPeer(kv.NodeID(node)) && !slices.Contains(a.listUnlistedNodes(), kv.NodeID(node)) {
 			return nil, fmt.Errorf("lost node %d is not one of the other nodes of site %q", node, a.state.Site)
 		}
 	}
@@ -32,7 +33,7 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 		response.Replicas = a.listSurvivingReplicas()
 	}
 	// A node that is held, or has just started, has heard nobody. The command repeats its order.
-	isStarting := a.isHeld() || a.detector.clock < timing.ControlWarmUpTime
+	isStarting := a.isHeld() || a.detector.GetClock() < timing.ControlWarmUpTime
 	switch err := a.checkPrimaryRecovery(request, response); {
 	case err != nil && !isStarting:
 		return nil, err
@@ -105,7 +106,7 @@ func isStandby(state *wire.SiteState) bool { return state.Mode.Role.IsStandby() 
 // mayGroupAdopt reports whether a control group at the state known may continue from newer, which it has not committed.
 // A primary's group lacks the epochs that were reserved since, but a split site serves again only on a new timeline.
 func mayGroupAdopt(known, newer *wire.SiteState) bool {
-	return isStandby(known) && isStandby(newer) || isSplit(newer) && newer.Mode.Timeline == known.Mode.Timeline || differsOnlyInRemote(known, newer)
+	return isStandby(known) && isStandby(newer) || newer.IsSplit() && newer.Mode.Timeline == known.Mode.Timeline || differsOnlyInRemote(known, newer)
 }
 
 // maybeProposeAdoptedState brings a group from an old disk up to the state that the site's other nodes have.

@@ -16,7 +16,7 @@ import (
 // startRecoveryOrder starts or renews the order of request.
 func (a *Agent) startRecoveryOrder(request *pb.ReformGroupsRequest) {
 	// A running node answers surveys itself, and may host voters. If it counted as lost, a partition would let the minority recover their groups.
-	lostNodes := slices.DeleteFunc(slices.Clone(request.LostNodes), func(node uint32) bool { return !a.detector.isSilent(kv.NodeID(node)) })
+	lostNodes := slices.DeleteFunc(slices.Clone(request.LostNodes), func(node uint32) bool { return a.detector.HasAnswered(kv.NodeID(node)) })
 	a.env.Logger().Warn("an operator has declared nodes lost", "nodes", request.LostNodes, "silent_nodes", lostNodes)
 	if a.lifecycle.orderExpiry = a.env.Now() + timing.QuorumRecoveryOrderLifetime; request.AllowUnreportedLoss {
 		a.recoveryOverrideExpiry = a.lifecycle.orderExpiry
@@ -32,20 +32,10 @@ func (a *Agent) startRecoveryOrder(request *pb.ReformGroupsRequest) {
 	}
 }
 
-func (d *detector) isSilent(node kv.NodeID) bool {
-	p := d.findPeer(node)
-	return node != d.self && (p == nil || p.last == nil || d.isDead(node))
-}
-
-// hasSilentMajority reports whether nodes that may only be cut off from this one could form a majority of some group.
-func (d *detector) hasSilentMajority() bool {
-	return slices.ContainsFunc(d.groups, func(group *wire.Placement) bool { return isMajority(group, d.isSilent) })
-}
-
 // describeRecoveryOrder returns failover.Observation.RecoveryOrder.
 func (n *nodeView) describeRecoveryOrder() failover.RecoveryOrder {
 	return failover.RecoveryOrder{
-		HasSilentMajority:    n.state.Fence.FollowsRecovery() && n.detector.hasSilentMajority(),
+		HasSilentMajority:    n.state.Fence.FollowsRecovery() && n.detector.HasSilentMajority(),
 		AllowsUnreportedLoss: n.env.Now() < n.recoveryOverrideExpiry,
 	}
 }
@@ -53,7 +43,7 @@ func (n *nodeView) describeRecoveryOrder() failover.RecoveryOrder {
 // checkPrimaryRecovery refuses an order that would re-form groups of a primary which could not serve afterwards.
 func (a *Agent) checkPrimaryRecovery(request *pb.ReformGroupsRequest, plan *pb.ReformGroupsResponse) error {
 	order := failover.RecoveryOrder{
-		HasSilentMajority: a.detector.hasSilentMajority(), AllowsUnreportedLoss: request.AllowUnreportedLoss,
+		HasSilentMajority: a.detector.HasSilentMajority(), AllowsUnreportedLoss: request.AllowUnreportedLoss,
 	}
 	var remote *wire.SiteSummary
 	if a.link.getSilence(a.env.Now()) < timing.LinkTimeout {

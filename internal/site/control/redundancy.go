@@ -33,7 +33,7 @@ func (m *shardMonitor) assessRedundancy() (redundancy failover.Redundancy) {
 	replicaCount = max(replicaCount, int(m.state.RequiredReplicaCount))
 	for shard, group := range shards {
 		entry := &m.table[shard]
-		if m.state.IsDestroyed(kv.ShardID(shard)) || !entry.hasApplied(m.state.Mode) {
+		if m.state.IsDestroyed(kv.ShardID(shard)) || !entry.HasApplied(m.state.Mode) {
 			continue
 		}
 		// With fewer voters, a commit would be on fewer disks than a majority of replicaCount.
@@ -56,6 +56,6 @@ func (n *nodeView) listMissingVoters(group *wire.Placement, voters []uint32, exp
 		return nil
 	}
 	return slices.DeleteFunc(placement.Subtract(group.Nodes, voters), func(node uint32) bool {
-		return n.detector.hasFailed(kv.NodeID(node)) || n.detector.isInRestartLoop(kv.NodeID(node))
+		return n.detector.HasFailed(kv.NodeID(node)) || n.detector.IsInRestartLoop(kv.NodeID(node))
 	})
 }

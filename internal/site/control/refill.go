@@ -96,7 +96,7 @@ func (l *leader) planRefills(progress *wire.SiteProgress) {
 		return
 	}
 	// A promotion would cancel the diffs that are not installed yet, and leave neither cut.
-	isPromoting := l.isProposingState || isRunning(l.state.SiteProcedure) && l.state.SiteProcedure.Kind == pb.ProcedureKind_PROMOTE
+	isPromoting := l.isProposingState || wire.IsRunning(l.state.SiteProcedure) && l.state.SiteProcedure.Kind == pb.ProcedureKind_PROMOTE
 	mayBegin := !isPromoting && l.state.RecoveryHold == nil && len(l.monitor.shards.Leaderless) == 0 && timestamp <= l.monitor.getReplicatedProof()
 	progress.RefillsStaged = timestamp != 0 && l.monitor.table.canReach(timestamp) && (mayBegin || l.progress.RefillsStaged)
 }

@@ -33,7 +33,7 @@ func (l *leader) checkRefillSource(next *wire.SiteState, request *pb.ProcedureRe
 	// The disks that `rejoin --lost` has named are given up already.
 	intactNodes := placement.Subtract(lostNodes, l.state.LostNodes)
 	for shard := range l.state.Shards {
-		if !l.mayNeedNodesForMajority(shard, intactNodes) {
+		if !l.getMembershipView().MayNeedNodesForMajority(shard, intactNodes) {
 			continue
 		}
 		err := fmt.Errorf("nodes %v are down and may hold the only copy of commits of shard %d, and the primary cannot refill it: "+

@@ -77,8 +77,8 @@ func TestRemovalDuringRejoinExemptsOnlyShardsOfLostNodes(t *testing.T) {
 	l.state.SiteProcedure = &pb.Procedure{Kind: pb.ProcedureKind_REJOIN, State: pb.Procedure_RUNNING}
 	l.state.Shards = []*wire.Placement{{Nodes: []uint32{3}}, {Nodes: []uint32{4}}}
 	l.state.LostNodes = []uint32{4}
-	require.Empty(t, l.listShardsWithUnexportedCommits([]uint32{4}))
-	require.Equal(t, []uint32{0}, l.listShardsWithUnexportedCommits([]uint32{3, 4}))
+	require.Empty(t, l.getMembershipView().ListShardsWithUnexportedCommits([]uint32{4}))
+	require.Equal(t, []uint32{0}, l.getMembershipView().ListShardsWithUnexportedCommits([]uint32{3, 4}))
 }
 
 func TestRemovalTrustsOnlySurvivorsWithALeader(t *testing.T) {
@@ -87,10 +87,10 @@ func TestRemovalTrustsOnlySurvivorsWithALeader(t *testing.T) {
 	l := s.getLeader().agent.leader
 	entry := &l.monitor.table[0]
 	follower := []uint32{uint32(entry.leader)%3 + 1}
-	require.Empty(t, l.listShardsWithUnexportedCommits(follower))
+	require.Empty(t, l.getMembershipView().ListShardsWithUnexportedCommits(follower))
 	// Of the other two voters, one may be outdated and one may have an empty disk.
 	entry.receivedAt -= timing.ShardReportTimeout
-	require.Equal(t, []uint32{0}, l.listShardsWithUnexportedCommits(follower))
+	require.Equal(t, []uint32{0}, l.getMembershipView().ListShardsWithUnexportedCommits(follower))
 }
 
 func TestRemovalDistrustsReportsFromBeforeAnAwaitedFork(t *testing.T) {
@@ -99,7 +99,11 @@ func TestRemovalDistrustsReportsFromBeforeAnAwaitedFork(t *testing.T) {
 	l, nodes := s.getLeader().agent.leader, []uint32{uint32(host.id)}
 	l.state = l.state.CloneVT()
 	l.state.Remote = &wire.SiteSummary{Timelines: l.state.CloneVT().Timelines}
-	require.Empty(t, l.listShardsWithUnexportedCommits(nodes))
+	require.Empty(t, l.getMembershipView().ListShardsWithUnexportedCommits(nodes))
 	l.state.Remote.Timelines = append(l.state.Remote.Timelines, &wire.Timeline{Id: l.state.Mode.Timeline + 1, ForkTimestamp: 5})
-	require.Contains(t, l.listShardsWithUnexportedCommits(nodes), uint32(0))
+	require.Contains(t, l.getMembershipView().ListShardsWithUnexportedCommits(nodes), uint32(0))
+}
+
+func newRemovalRequest(node uint32) *pb.ProcedureRequest {
+	return &pb.ProcedureRequest{Kind: pb.ProcedureKind_REMOVE_NODES, Nodes: []*pb.NodeDescription{{Id: node}}}
 }

@@ -70,5 +70,5 @@ func (a *Agent) forwardReports() {
 
 // isSteadyPrimary reports whether the site accepts writes and is not changing roles.
 func isSteadyPrimary(state *wire.SiteState) bool {
-	return state.Mode.Role == wire.Role_ROLE_PRIMARY && !isRunning(state.SiteProcedure)
+	return state.Mode.Role == wire.Role_ROLE_PRIMARY && !wire.IsRunning(state.SiteProcedure)
 }

@@ -10,11 +10,12 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
 )
 
 func (s *testSite) restartRestored(nodes ...*testNode) {
 	for _, n := range nodes {
-		n.log.Append(MarkRestored(n.log), nil)
+		n.log.Append(restorecheck.MarkRestored(n.log), nil)
 		n.log.Sync()
 		s.restart(n)
 	}
@@ -59,7 +60,7 @@ func (s *testSite) checkReplacementOfRestoredDisks() error {
 	for _, n := range s.nodes[1:] {
 		s.wipe(n)
 		for range 5 * time.Second / timing.TickInterval {
-			if s.advance(timing.TickInterval); !s.nodes[0].agent.detector.liveness.HasUncheckedRestore {
+			if s.advance(timing.TickInterval); !s.nodes[0].agent.detector.GetLiveness().HasUncheckedRestore {
 				return fmt.Errorf("node 1 serves clients after the disk of node %d was replaced", n.id)
 			}
 		}

@@ -64,7 +64,7 @@ func (m *shardMonitor) assessRollback() failover.Rollback {
 		for _, node := range slices.Concat(entry.GetSynchronized(), []uint32{uint32(entry.leader)}) {
 			switch floor := m.floors[replicaKey{node, uint32(index)}]; {
 			case floor.fenceID != fence.Id:
-				rollback.IsFloorUnknown = rollback.IsFloorUnknown || !m.detector.isDead(kv.NodeID(node))
+				rollback.IsFloorUnknown = rollback.IsFloorUnknown || !m.detector.IsDead(kv.NodeID(node))
 			case kv.Timestamp(floor.Floor) > rollback.Floor:
 				rollback.Floor, rollback.FloorShard = kv.Timestamp(floor.Floor), kv.ShardID(index)
 			}

@@ -26,9 +26,9 @@ func newNodeSettings(config Config, processID uint64) *wire.NodeSettings {
 // listLocalSettings returns the settings of the site's live nodes, this node's first.
 func (n *nodeView) listLocalSettings() []*wire.NodeSettings {
 	settings := []*wire.NodeSettings{n.settings}
-	for _, p := range n.detector.peers {
-		if p.last != nil && !n.detector.isDead(p.node) {
-			settings = append(settings, p.last.Settings)
+	for node, last := range n.detector.ListPeers {
+		if last != nil && !n.detector.IsDead(node) {
+			settings = append(settings, last.Settings)
 		}
 	}
 	return settings
@@ -46,10 +46,10 @@ func (n *nodeView) listSettings() []*wire.NodeSettings {
 func (n *nodeView) surveyNodes() failover.Nodes {
 	nodes := failover.Nodes{
 		LowestVersion: version.Deployment(n.settings.BinaryVersion), Oldest: n.config.Self, LowestLagLimit: n.config.LagLimit,
-		HaveCurrentState: !slices.ContainsFunc(n.detector.peers, func(p *peer) bool { return p.last.GetStateVersion() < n.state.Version }),
+		HaveCurrentState: !n.detector.HasMatchingPeer(func(_ kv.NodeID, last *wire.Heartbeat) bool { return last.GetStateVersion() < n.state.Version }),
 	}
 	all := n.listSettings()
-	nodes.RestoredProcessIDs, nodes.MayHaveMissedAttachment = n.listRestoredProcessIDs(), n.mayHaveMissedAttachment()
+	nodes.RestoredProcessIDs, nodes.MayHaveMissedAttachment = n.restore.ListRestoredProcessIDs(), n.mayHaveMissedAttachment()
 	nodes.Live, nodes.AutoSuspendDelay = all, findSafestDelay(all, (*wire.NodeSettings).GetAutoSuspendDelayMs)
 	for _, settings := range all {
 		supported := version.Deployment(settings.BinaryVersion)
@@ -141,9 +141,9 @@ func (n *nodeView) findChangedMember() *wire.Member {
 // maybeUpdateMembers replicates the addresses that a node has been restarted with. Its own file is their source.
 func (l *leader) maybeUpdateMembers() {
 	changed := l.changedMember
-	for _, p := range l.detector.peers {
-		if p.last.GetStateVersion() == l.state.Version && !l.detector.isDead(p.node) {
-			changed = cmp.Or(changed, p.last.ChangedMember)
+	for node, last := range l.detector.ListPeers {
+		if last.GetStateVersion() == l.state.Version && !l.detector.IsDead(node) {
+			changed = cmp.Or(changed, last.ChangedMember)
 		}
 	}
 	if changed == nil || l.isProposingState {

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/detector"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
@@ -69,22 +70,18 @@ func (entry *shardEntry) getHistoryVerdict() wire.HistoryCheck {
 }
 
 // getLeader returns zero unless the shard has recently reported from a live node.
-func (entry *shardEntry) getLeader(d *detector, now time.Duration) kv.NodeID {
-	if !entry.isRecent(now) || d.isDead(entry.leader) {
+func (entry *shardEntry) getLeader(d *detector.Detector, now time.Duration) kv.NodeID {
+	if !entry.isRecent(now) || d.IsDead(entry.leader) {
 		return 0
 	}
 	return entry.leader
 }
 
-func (entry *shardEntry) hasApplied(mode *wire.Mode) bool {
-	return entry.GetModeVersion() == mode.Version && entry.Timeline == mode.Timeline
-}
-
 // aggregate summarizes the reports under the Mode of state.
-func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.Duration) failover.Shards {
+func (table shardTable) aggregate(state *wire.SiteState, d *detector.Detector, restoredCount int, now time.Duration) failover.Shards {
 	mode := state.Mode
 	shards := failover.Shards{ResolvedTimestamp: kv.MaxTimestamp, Applied: kv.MaxTimestamp}
-	if shards.RestoredCount = d.countRestoredShards(state); shards.RestoredCount > 0 && failover.NeedsRestoreComparison(state) {
+	if shards.RestoredCount = restoredCount; restoredCount > 0 && failover.NeedsRestoreComparison(state) {
 		shards.Restore = table.compareRestoredShards(mode)
 	}
 	for index := range table {
@@ -95,7 +92,7 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.D
 		if state.IsDestroyed(shard) {
 			continue
 		}
-		if !entry.hasApplied(mode) {
+		if !entry.HasApplied(mode) {
 			if shards.PendingCount++; shards.PendingCount == 1 {
 				shards.FirstPending = shard
 			}

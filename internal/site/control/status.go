@@ -31,7 +31,7 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	if state.IsAwaitingStandby() && state.Fence == nil {
 		status.Available, status.FenceReason = false, wire.AwaitingStandbyReason
 	}
-	if a.detector.hasUncheckedRestore && state.Mode.Role == wire.Role_ROLE_PRIMARY {
+	if a.restore.GetStatus().IsUnchecked && state.Mode.Role == wire.Role_ROLE_PRIMARY {
 		status.Available, status.FenceReason = false, fmt.Sprintf("node %d refuses clients: %s", a.config.Self, wire.UncheckedRestoreReason)
 	}
 	if !a.hasState {
@@ -50,10 +50,10 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 		status.PromotionObstacle, status.RedundancyWait = "", ""
 	}
 	status.PrimaryAwaitsRedundancy = state.Mode.Role.IsStandby() && state.Remote.GetAwaitsRedundancy()
-	status.NodeWithdrawn, status.Witness = a.detector.liveness.Withdrawn, a.getWitnessStatus()
+	status.NodeWithdrawn, status.Witness = a.detector.GetLiveness().Withdrawn, a.getWitnessStatus()
 	status.Available = status.Available && isCurrent && !status.NodeWithdrawn && status.ControlLeader != 0 && slices.Contains(a.localNodes, a.config.Self)
 	// The control leader's table is outdated if it has died too.
-	isDead := func(node uint32) bool { return a.detector.isDead(kv.NodeID(node)) }
+	isDead := func(node uint32) bool { return a.detector.IsDead(kv.NodeID(node)) }
 	for _, shard := range status.Shards {
 		shard.Synchronized = slices.DeleteFunc(slices.Clone(shard.Synchronized), isDead)
 		liveVoterCount := len(slices.DeleteFunc(slices.Clone(shard.Voters), isDead))
@@ -105,7 +105,7 @@ func newShardStatus(shard int, leader kv.NodeID, report *wire.ShardReport) *pb.S
 
 // mergeProcedure returns the replicated procedure with the step that the leader has described.
 func mergeProcedure(replicated, described *pb.Procedure) *pb.Procedure {
-	if isRunning(replicated) && isRunning(described) && described.Id == replicated.Id {
+	if wire.IsRunning(replicated) && wire.IsRunning(described) && described.Id == replicated.Id {
 		return described
 	}
 	return replicated
@@ -120,25 +120,26 @@ func withMessage(procedure *pb.Procedure, message string) *pb.Procedure {
 func (n *nodeView) listNodeStatuses(own Counters) []*pb.NodeStatus {
 	var nodes []*pb.NodeStatus
 	for _, node := range n.localNodes {
-		counters, hasSlowDisk := own, n.detector.disk.isSlow(n.detector.clock)
-		hasSlowNetwork := n.detector.network.isSlow(n.detector.clock)
+		counters, hasSlowDisk := own, n.detector.HasSlowDisk()
+		hasSlowNetwork := n.detector.HasSlowNetwork()
 		settings, build, uptime := n.settings, n.config.Build, uint64(n.env.Now().Milliseconds())
-		certificates, hasLostOtherSite := n.expiringCertificates, n.detector.otherSite.isLostAlone
+		certificates, hasLostOtherSite := n.expiringCertificates, n.detector.HasLostOtherSite()
 		invalidFiles := n.invalidCredentialsFiles
-		if p := n.detector.findPeer(node); p != nil {
-			settings, build, uptime = p.last.GetSettings(), p.last.GetBuild(), p.last.GetUptimeMs()
+		if n.detector.IsPeer(node) {
+			last := n.detector.GetHeartbeat(node)
+			settings, build, uptime = last.GetSettings(), last.GetBuild(), last.GetUptimeMs()
 			certificates, invalidFiles = nil, nil
-			counters = Counters{p.last.GetCommitCount(), p.last.GetElectionCount(), p.last.GetCatchUpBytes(), p.last.GetHistoryStartUnixMs(), nil, 0, false}
-			if !n.detector.isDead(node) {
-				counters.Admission, certificates = p.last.GetAdmission(), p.last.GetExpiringCertificates()
-				invalidFiles = p.last.GetInvalidCredentialsFiles()
+			counters = Counters{last.GetCommitCount(), last.GetElectionCount(), last.GetCatchUpBytes(), last.GetHistoryStartUnixMs(), nil, 0, false}
+			if !n.detector.IsDead(node) {
+				counters.Admission, certificates = last.GetAdmission(), last.GetExpiringCertificates()
+				invalidFiles = last.GetInvalidCredentialsFiles()
 			}
-			hasSlowNetwork = p.last.GetSlowNetwork() && !n.detector.isDead(node)
-			hasLostOtherSite = p.last.GetHasLostOtherSite() && !n.detector.isDead(node)
-			hasSlowDisk = p.last.GetSlowDisk() && !n.detector.isDead(node)
+			hasSlowNetwork = last.GetSlowNetwork() && !n.detector.IsDead(node)
+			hasLostOtherSite = last.GetHasLostOtherSite() && !n.detector.IsDead(node)
+			hasSlowDisk = last.GetSlowDisk() && !n.detector.IsDead(node)
 		}
 		nodes = append(nodes, &pb.NodeStatus{
-			Id: uint32(node), Alive: !n.detector.isDead(node), SlowDisk: hasSlowDisk, SlowNetwork: hasSlowNetwork,
+			Id: uint32(node), Alive: !n.detector.IsDead(node), SlowDisk: hasSlowDisk, SlowNetwork: hasSlowNetwork,
 			LostOtherSite: hasLostOtherSite, Leaving: slices.Contains(n.state.MembershipTarget.GetLeaving(), uint32(node)),
 			Admission: counters.Admission, UptimeMs: uptime, ExpiringCertificates: certificates, InvalidCredentialsFiles: invalidFiles,
 			CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes, HistoryStartUnixMs: counters.HistoryStartUnixMs,
@@ -156,7 +157,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 		Shards:    make([]*pb.ShardStatus, len(l.monitor.table)),
 	}
 	status.Standby.NodesWithoutAutoSuspension = listNodesWithoutAutoSuspension(l.nodes.Live)
-	status.RereplicationObstacle, status.DifferingSettings = l.rereplicator.obstacle, l.listDifferingSettings()
+	status.RereplicationObstacle, status.DifferingSettings = l.membership.GetRereplicationObstacle(), l.listDifferingSettings()
 	status.PromotionObstacle = failover.DescribePromotionObstacle(l.state, l.observe())
 	status.RedundancyWait = failover.DescribeRedundancyWait(l.state, l.observe())
 	status.AwaitsRecoveryCut = failover.AwaitsRecoveryCut(l.state, l.monitor.shards)
@@ -169,12 +170,12 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 	status.LostBatchCount, status.UnmergedLostBatchCount = l.merges.countLostBatches()
 	status.UnreportedShardCount = l.monitor.countAllUnreportedShards()
 	status.PendingLostTransactionCount, status.LinkSilent = l.merges.getPendingEntryCount(), l.isLinkSilent()
-	if isRunning(l.state.SiteProcedure) {
+	if wire.IsRunning(l.state.SiteProcedure) {
 		status.SiteProcedure = withMessage(l.state.SiteProcedure, failover.DescribeStep(l.state, l.observe()))
 		status.SiteProcedure.AwaitsOperator = l.state.SiteProcedure.Kind == pb.ProcedureKind_PROMOTE && failover.AwaitsOperator(l.state, l.observe())
 	}
-	if isRunning(l.state.MembershipProcedure) {
-		status.MembershipProcedure = l.describeMembershipProcedure()
+	if wire.IsRunning(l.state.MembershipProcedure) {
+		status.MembershipProcedure = l.membership.DescribeProcedure(l.getMembershipView())
 	}
 	return status
 }

@@ -50,8 +50,8 @@ func TestStatusNamesDifferingSettings(t *testing.T) {
 func TestStatusNamesNodeThatAloneHasLostOtherSite(t *testing.T) {
 	s := newSite(t, config.Primary, 3)
 	for range 30 {
-		s.nodes[0].agent.detector.recordOtherSite()
-		s.nodes[1].agent.detector.recordOtherSite()
+		s.nodes[0].agent.detector.RecordOtherSite()
+		s.nodes[1].agent.detector.RecordOtherSite()
 		s.advance(100 * time.Millisecond)
 	}
 	for _, n := range s.nodes {

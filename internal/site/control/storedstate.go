@@ -10,6 +10,3 @@ func LoadState(log wal.Log) (*wire.SiteState, error) {
 	snapshot, err := loadSnapshot(log, knownStateKey)
 	return snapshot.GetState(), err
 }
-
-// HasRestoreMark reports whether log has the batch of MarkRestored, and has not been checked since.
-func HasRestoreMark(log wal.Log) bool { return log.GetMetadata(uncheckedRestoreKey) != nil }

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -34,7 +33,7 @@ type updateSchedule struct {
 
 // getControlLeader returns zero unless a live leader has been heard from recently.
 func (a *Agent) getControlLeader() kv.NodeID {
-	if a.env.Now()-a.view.heardAt >= timing.ControlLeaderTimeout || a.detector.isDead(a.view.leader) || a.view.leader == a.config.Self && a.leader == nil {
+	if a.env.Now()-a.view.heardAt >= timing.ControlLeaderTimeout || a.detector.IsDead(a.view.leader) || a.view.leader == a.config.Self && a.leader == nil {
 		return 0
 	}
 	return a.view.leader
@@ -52,7 +51,7 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 			a.leader.unadoptedState = state
 		}
 	}
-	if a.detector.findPeer(from) == nil {
+	if !a.detector.IsPeer(from) {
 		a.requestState(from, update.StateVersion)
 	}
 	// A removed node can lead the group that it remembers. One that has been added again has a newer state.
@@ -72,10 +71,10 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 }
 
 func (a *Agent) maybeConfirmState() {
-	mayHaveNewerState := func(p *peer) bool {
-		return !a.detector.isDead(p.node) && (p.last == nil || p.last.StateVersion > a.state.Version)
+	mayHaveNewerState := func(node kv.NodeID, last *wire.Heartbeat) bool {
+		return !a.detector.IsDead(node) && (last == nil || last.StateVersion > a.state.Version)
 	}
-	if !a.isStateConfirmed && a.getControlLeader() != 0 && !slices.ContainsFunc(a.detector.peers, mayHaveNewerState) {
+	if !a.isStateConfirmed && a.getControlLeader() != 0 && !a.detector.HasMatchingPeer(mayHaveNewerState) {
 		a.isStateConfirmed = true
 		a.updatePeers()
 		a.env.Send(a.config.Self, &wire.StateConfirmed{})

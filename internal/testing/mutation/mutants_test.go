@@ -19,7 +19,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "H9 a restarted site forgets a dead node's spooled commits", test: "TestRestartedSiteRemembersDeadSpoolHolder",
-		original:    `(isComplete || !slices.Contains(n.state.ExportHolders, node))`,
+		original:    `(isComplete || !slices.Contains(v.State.ExportHolders, node))`,
 		replacement: `(isComplete || true)`,
 	},
 	{
@@ -195,7 +195,7 @@ var mutants = []mutant{
 	{
 		name: "P10 a node that cannot send to the other site keeps its leaderships", test: "TestNodeThatCannotSendToOtherSiteHandsOver",
 		original:    `a.checkContact(from)`,
-		replacement: `a.detector.recordOtherSite()`,
+		replacement: `a.detector.RecordOtherSite()`,
 	},
 	{
 		name: "P4 the bypass ignores the read lease", test: "TestLeaseIsComparedWithArrivalTime",
@@ -327,7 +327,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 an empty node asks only the initial members", test: "TestEmptyNodeWaitsForEveryPossibleMember",
-		original:    `a.detector.setPeers(a.listPossibleMembers())`,
+		original:    `a.detector.SetPeers(a.listPossibleMembers(), a.state)`,
 		replacement: ``,
 	},
 	{
@@ -572,7 +572,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "T7 the sequencer ignores the epochs of the shards", test: "TestRolledBackSequencerSkipsTimestampsOfShards",
-		original:    `s.raiseFloor(request.used.Epoch)`,
+		original:    `s.RaiseFloor(request.used.Epoch)`,
 		replacement: ``,
 	},
 	{
@@ -672,8 +672,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "H7 an order gives up running nodes", test: "TestOrderOmitsRunningVoters",
-		original:    `return !a.detector.isSilent(kv.NodeID(node))`,
-		replacement: `return false`,
+		original:    `return a.detector.HasAnswered(kv.NodeID(node))`,
+		replacement: `return false && a.detector.HasAnswered(kv.NodeID(node))`,
 	},
 	{
 		name: "H7 the shards fork below their tables", test: "TestRecoveryRefusesToKeepPartialTransaction",
@@ -1037,8 +1037,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 a lifted limit waives the check of restored disks", test: "TestRestoredDisksWithLiftedLimitServeOnlyAfterNewSuspension",
-		original:    `(!failover.NeedsRestoreWaiver(a.state) || failover.IsRestoreWaived(`,
-		replacement: `(failover.NeedsRestoreWaiver(a.state) || failover.IsRestoreWaived(`,
+		original:    `(!failover.NeedsRestoreWaiver(state) || failover.IsRestoreWaived(`,
+		replacement: `(failover.NeedsRestoreWaiver(state) || failover.IsRestoreWaived(`,
 	},
 	{
 		name: "S5 a stale replica deletes its archive", test: "TestArchivedCommitsAreExportedWhole",

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/site/control"
 	"github.com/jinhai-freight/plimsoll/internal/site/observer"
+	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal/memlog"
 )
@@ -55,7 +55,7 @@ func (l diskLoss) replaceDisk() {
 	case diskLogLost:
 		m.disk.Log = memlog.New()
 	case diskRestored:
-		l.backup.appendDurably(control.MarkRestored(l.backup))
+		l.backup.appendDurably(restorecheck.MarkRestored(l.backup))
 		m.disk = l.backup
 	case diskRolledBack:
 		l.backup.appendDurably(wal.Batch{Metadata: observer.MarkRestored()})

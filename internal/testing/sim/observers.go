@@ -6,8 +6,8 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/site/control"
 	"github.com/jinhai-freight/plimsoll/internal/site/observer"
+	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
 )
 
 // startObservation is what the simulator has seen of the start of one process.
@@ -96,7 +96,7 @@ func (i *instance) maybeRestartAsRestored() {
 	m.crash(true)
 	if errors.Is(i.start.restartCause, observer.ErrReverted) {
 		m.sim.counts["noticed revert"]++
-		m.disk.appendDurably(control.MarkRestored(m.disk))
+		m.disk.appendDurably(restorecheck.MarkRestored(m.disk))
 	}
 	m.start()
 }

@@ -1,4 +1,4 @@
-package control
+package detector
 
 import (
 	"slices"
@@ -16,13 +16,15 @@ func listWithdrawnNodes(groups ...[]uint32) (withdrawn []uint32) {
 	listDeadNodes := func(node kv.NodeID) []uint32 { return []uint32{(uint32(node)+2)%6 + 1} }
 	nodes := []kv.NodeID{1, 2, 3, 4, 5, 6}
 	for _, self := range nodes {
-		d := newDetector(nil, nil, self, nodes)
+		d := New(nil, nil, self)
+		d.SetPeers(nodes, &wire.SiteState{})
+		d.groups = nil
 		d.liveness.Dead, d.clock = listDeadNodes(self), timing.PartitionTimeout
 		for _, group := range groups {
 			d.groups = append(d.groups, &wire.Placement{Nodes: group})
 		}
 		for _, p := range d.peers {
-			if p.last = (&wire.Heartbeat{}); !d.isDead(p.node) {
+			if p.last = (&wire.Heartbeat{}); !d.IsDead(p.node) {
 				p.last.Dead = listDeadNodes(p.node)
 			}
 		}

@@ -1,4 +1,4 @@
-package control
+package detector
 
 import (
 	"slices"
@@ -71,7 +71,7 @@ func (h *diskHealth) getReportedLatency() time.Duration {
 }
 
 // updateDiskHealth runs once per heartbeat interval.
-func (d *detector) updateDiskHealth(stats wal.Stats) {
+func (d *Detector) updateDiskHealth(stats wal.Stats) {
 	d.disk.endInterval(stats)
 	latencies := make([]time.Duration, 0, len(d.peers))
 	for p := range d.listLiveNeighbors {

@@ -1,4 +1,4 @@
-package control
+package membership
 
 import (
 	"fmt"
@@ -6,32 +6,25 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 // A move does not copy pinned snapshots, and gateways ask only members for them.
 // A leaving node therefore stays a member while it has the last copy of a part of a readable snapshot,
 // unless the operator has given up its disk.
 
-// listHeldSnapshots returns this node's snapshots, or nil unless nodes are leaving.
-func (n *nodeView) listHeldSnapshots() []*wire.HeldSnapshot {
-	if len(n.state.MembershipTarget.GetLeaving()) == 0 || n.config.ListHeldSnapshots == nil {
-		return nil
-	}
-	return n.config.ListHeldSnapshots()
-}
-
 // getHeldSnapshots returns the snapshots that a member last reported. A lost one has none.
 // isKnown is false for one that has not reported since it heard of the running membership change.
-func (n *nodeView) getHeldSnapshots(node kv.NodeID) (snapshots []*wire.HeldSnapshot, isKnown bool) {
-	switch p := n.detector.findPeer(node); {
-	case node == n.config.Self:
-		return n.listHeldSnapshots(), true
-	case !n.hasAnswered(node) && slices.Contains(n.state.MembershipTarget.GetLost(), uint32(node)):
+func (v View) getHeldSnapshots(node kv.NodeID) (snapshots []*wire.HeldSnapshot, isKnown bool) {
+	switch last := v.Detector.GetHeartbeat(node); {
+	case node == v.Self:
+		return v.Reports.ListOwnSnapshots(), true
+	case !v.Detector.HasAnswered(node) && slices.Contains(v.State.MembershipTarget.GetLost(), uint32(node)):
 		return nil, true
-	case p == nil || p.last == nil:
+	case last == nil:
 		return nil, false
 	default:
-		return p.last.HeldSnapshots, p.last.StateVersion >= n.state.MembershipProcedure.GetId()
+		return last.HeldSnapshots, last.StateVersion >= v.State.MembershipProcedure.GetId()
 	}
 }
 
@@ -44,14 +37,14 @@ type snapshotCopies struct {
 }
 
 // collectSnapshotCopies returns the copies by timestamp, and the members whose snapshots are unknown.
-func (n *nodeView) collectSnapshotCopies() (byTimestamp map[uint64]snapshotCopies, unreportedNodes []kv.NodeID) {
+func (v View) collectSnapshotCopies() (byTimestamp map[uint64]snapshotCopies, unreportedNodes []kv.NodeID) {
 	byTimestamp = map[uint64]snapshotCopies{}
-	for _, node := range n.localNodes {
-		snapshots, isKnown := n.getHeldSnapshots(node)
+	for _, node := range v.LocalNodes {
+		snapshots, isKnown := v.getHeldSnapshots(node)
 		if !isKnown {
 			unreportedNodes = append(unreportedNodes, node)
 		}
-		isRemaining := n.hasAnswered(node) && !slices.Contains(n.state.MembershipTarget.GetLeaving(), uint32(node))
+		isRemaining := v.Detector.HasAnswered(node) && !slices.Contains(v.State.MembershipTarget.GetLeaving(), uint32(node))
 		for _, snapshot := range snapshots {
 			copies, isFound := byTimestamp[snapshot.Timestamp]
 			if !isFound {
@@ -84,15 +77,15 @@ func (c snapshotCopies) dependsOn(node kv.NodeID, shardCount int, unreportedNode
 }
 
 // findLastSnapshotHolder returns a leaving node whose removal may end a readable snapshot, or zero.
-func (n *nodeView) findLastSnapshotHolder() kv.NodeID {
-	byTimestamp, unreportedNodes := n.collectSnapshotCopies()
-	for _, node := range toNodeIDs(n.state.MembershipTarget.GetLeaving()) {
+func (v View) findLastSnapshotHolder() kv.NodeID {
+	byTimestamp, unreportedNodes := v.collectSnapshotCopies()
+	for _, node := range placement.ToNodeIDs(v.State.MembershipTarget.GetLeaving()) {
 		// A live node reports soon, and may be the only one that has a pin.
-		if n.hasAnswered(node) && slices.Contains(unreportedNodes, node) {
+		if v.Detector.HasAnswered(node) && slices.Contains(unreportedNodes, node) {
 			return node
 		}
 		for _, copies := range byTimestamp {
-			if copies.dependsOn(node, len(n.state.Shards), unreportedNodes) {
+			if copies.dependsOn(node, len(v.State.Shards), unreportedNodes) {
 				return node
 			}
 		}
@@ -101,9 +94,9 @@ func (n *nodeView) findLastSnapshotHolder() kv.NodeID {
 }
 
 // describeSnapshotWait returns the end of a removal's message while findLastSnapshotHolder returns node.
-func (n *nodeView) describeSnapshotWait(node kv.NodeID) string {
-	switch _, isKnown := n.getHeldSnapshots(node); {
-	case !n.hasAnswered(node):
+func (v View) describeSnapshotWait(node kv.NodeID) string {
+	switch _, isKnown := v.getHeldSnapshots(node); {
+	case !v.Detector.HasAnswered(node):
 		return fmt.Sprintf("; waiting for node %d, which does not answer and may have the last copy of a pinned snapshot: "+
 			"start it, or repeat `plimsoll node remove %[1]d` to give up its disk", node)
 	case !isKnown:

@@ -1,4 +1,4 @@
-package control
+package membership
 
 import (
 	"fmt"
@@ -10,27 +10,27 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
-// maybeGrowControlGroup gives the control group as many replicas as the site's replica count
-// calls for. A new site starts with at most three, and earlier releases never added any.
-func (l *leader) maybeGrowControlGroup() {
-	state, count := l.state, placement.CountControlReplicas(l.state.ReplicaCount)
+// PlanControlGroupGrowth returns the state that gives the control group as many replicas as the site's replica count
+// calls for, or nil. A new site starts with at most three, and earlier releases never added any.
+func (v View) PlanControlGroupGrowth() *wire.SiteState {
+	state, count := v.State, placement.CountControlReplicas(v.State.ReplicaCount)
 	isTooSmall := count > max(len(state.Control.Nodes), placement.InitialControlReplicaCount)
-	if !isTooSmall || l.isProposingState || state.MembershipTarget != nil || isRunning(state.SiteProcedure) {
-		return
+	if !isTooSmall || v.IsProposing || state.MembershipTarget != nil || wire.IsRunning(state.SiteProcedure) {
+		return nil
 	}
 	nodes := slices.DeleteFunc(state.ListLocalNodes(), func(node kv.NodeID) bool {
-		return !l.hasAnswered(node) && !slices.Contains(state.Control.Nodes, uint32(node))
+		return !v.Detector.HasAnswered(node) && !slices.Contains(state.Control.Nodes, uint32(node))
 	})
 	if len(nodes) < count {
-		return
+		return nil
 	}
 	next := state.CloneSuccessor()
 	next.MembershipTarget = &wire.MembershipTarget{
-		Shards: next.Shards, Control: placement.PlaceControlGroup(state.Control, nodes, getFailureDomains(state), count), EffectiveReplicaCount: state.ReplicaCount,
+		Shards: next.Shards, Control: placement.PlaceControlGroup(state.Control, nodes, placement.GetFailureDomains(state), count), EffectiveReplicaCount: state.ReplicaCount,
 	}
 	next.MembershipProcedure = &pb.Procedure{
 		Id: next.Version, Kind: pb.ProcedureKind_REREPLICATE, State: pb.Procedure_RUNNING,
 		Message: fmt.Sprintf("site %q grows its control group to nodes %v", state.Site, next.MembershipTarget.Control.Nodes),
 	}
-	l.proposeState(next)
+	return next
 }

@@ -1,4 +1,4 @@
-package control
+package detector
 
 import (
 	"cmp"
@@ -14,9 +14,9 @@ const maxSearchedLinkCount = 8
 type failedLink [2]uint32
 
 // listFailedLinks returns, in ascending order, those that this node can tell from deaths.
-func (d *detector) listFailedLinks() (links []failedLink) {
+func (d *Detector) listFailedLinks() (links []failedLink) {
 	for _, p := range d.peers {
-		if d.isDead(p.node) {
+		if d.IsDead(p.node) {
 			if d.isReachedByPeer(p.node) {
 				links = append(links, failedLink{uint32(min(d.self, p.node)), uint32(max(d.self, p.node))})
 			}
@@ -33,24 +33,24 @@ func (d *detector) listFailedLinks() (links []failedLink) {
 }
 
 // findOtherEnd returns the peer node, which p counts as dead, if it is alive and reports p in turn. Otherwise it returns nil.
-func (d *detector) findOtherEnd(p *peer, node uint32) *peer {
+func (d *Detector) findOtherEnd(p *peer, node uint32) *peer {
 	other := d.findPeer(kv.NodeID(node))
-	if other == nil || d.isDead(other.node) || !slices.Contains(other.last.GetDead(), uint32(p.node)) {
+	if other == nil || d.IsDead(other.node) || !slices.Contains(other.last.GetDead(), uint32(p.node)) {
 		return nil
 	}
 	return other
 }
 
-func (d *detector) isReachedByPeer(node kv.NodeID) bool {
+func (d *Detector) isReachedByPeer(node kv.NodeID) bool {
 	return slices.ContainsFunc(d.peers, func(p *peer) bool {
-		return p.last != nil && !d.isDead(p.node) && !slices.Contains(p.last.Dead, uint32(node))
+		return p.last != nil && !d.IsDead(p.node) && !slices.Contains(p.last.Dead, uint32(node))
 	})
 }
 
 // selectWithdrawingNodes returns one end of each failed link, such that the fewest groups have only withdrawn or dead nodes.
 // The leader of such a group is unreachable from some remaining node. Nodes that see the same links return the same ends.
 // The result is nil if nothing is better than the default, which findPartitionRole applies to each link by itself.
-func (d *detector) selectWithdrawingNodes() (best []uint32) {
+func (d *Detector) selectWithdrawingNodes() (best []uint32) {
 	links := d.listFailedLinks()
 	if len(links) < 2 || len(links) > maxSearchedLinkCount {
 		return nil
@@ -69,7 +69,7 @@ func (d *detector) selectWithdrawingNodes() (best []uint32) {
 			withdrawing[index] = link[defaultEnd^(reversedLinks>>index&1)]
 		}
 		canLead := func(node uint32) bool {
-			return !slices.Contains(withdrawing, node) && (linkCounts[node] > 0 || !d.isDead(kv.NodeID(node)))
+			return !slices.Contains(withdrawing, node) && (linkCounts[node] > 0 || !d.IsDead(kv.NodeID(node)))
 		}
 		leaderlessCount := 0
 		for _, group := range d.groups {

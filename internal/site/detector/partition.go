@@ -1,4 +1,4 @@
-package control
+package detector
 
 import (
 	"cmp"
@@ -17,7 +17,7 @@ import (
 // has lost more peers withdraws, and among equals the one with the higher ID,
 // unless other ends leave more groups a node that can lead.
 // The control group, which must reach both ends, leaves both.
-func (d *detector) assignPartitionRoles() {
+func (d *Detector) assignPartitionRoles() {
 	withdrawing := d.selectWithdrawingNodes()
 	for _, p := range d.peers {
 		if p.partitionRole = d.findPartitionRole(p, withdrawing); p.partitionRole == wire.PartitionRole_PARTITION_ROLE_NONE {
@@ -29,8 +29,8 @@ func (d *detector) assignPartitionRoles() {
 }
 
 // findPartitionRole takes the result of selectWithdrawingNodes.
-func (d *detector) findPartitionRole(p *peer, withdrawing []uint32) (role wire.PartitionRole) {
-	if d.isDead(p.node) {
+func (d *Detector) findPartitionRole(p *peer, withdrawing []uint32) (role wire.PartitionRole) {
+	if d.IsDead(p.node) {
 		return role
 	}
 	for _, node := range p.last.GetDead() {

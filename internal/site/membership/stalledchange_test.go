@@ -1,4 +1,4 @@
-package control
+package membership
 
 import (
 	"fmt"
@@ -65,7 +65,7 @@ func TestStalledChangeWithoutOtherNodeReportsObstacle(t *testing.T) {
 func TestTwoReplicasSpreadOnlyWhileTheirNodesWork(t *testing.T) {
 	test := newRereplicationTest(t, 6)
 	test.state.ReplicaCount, test.disk.SpareBytes = 2, 1e13
-	placeGroups(test.state, len(test.state.Shards))
+	PlaceGroups(test.state, len(test.state.Shards))
 	test.expectPlan(false, time.Hour, 1)
 	for index, member := range test.state.Members {
 		member.FailureDomain = fmt.Sprint("rack-", index/2)

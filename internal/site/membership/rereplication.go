@@ -1,4 +1,4 @@
-package control
+package membership
 
 import (
 	"fmt"
@@ -60,21 +60,21 @@ func (r *rereplicator) recordConditions(conditions map[kv.NodeID]nodeCondition, 
 // planChange returns the state that starts or redirects a move, or nil.
 func (r *rereplicator) planChange(state *wire.SiteState, delay, now time.Duration) *wire.SiteState {
 	r.obstacle = ""
-	if delay == 0 || state.ReplicaCount == 1 || isRunning(state.SiteProcedure) && !state.AwaitsRedundancy {
+	if delay == 0 || state.ReplicaCount == 1 || wire.IsRunning(state.SiteProcedure) && !state.AwaitsRedundancy {
 		return nil
 	}
 	shards, control := state.Shards, []*wire.Placement{state.Control}
 	if target := state.MembershipTarget; target != nil {
 		shards, control[0] = target.Shards, target.Control
 	}
-	replicaCounts, domains := countReplicas(slices.Concat(shards, control)), getFailureDomains(state)
+	replicaCounts, domains := countReplicas(slices.Concat(shards, control)), placement.GetFailureDomains(state)
 	nodes := r.listUsableNodes(replicaCounts, delay, now)
 	// A group of two moves only apart, and only while both of its nodes work.
 	isMovingApartOnly := state.ReplicaCount < minRereplicatedCount
-	if isMovingApartOnly && (isRunning(state.MembershipProcedure) || r.hasDeadHost(replicaCounts)) {
+	if isMovingApartOnly && (wire.IsRunning(state.MembershipProcedure) || r.hasDeadHost(replicaCounts)) {
 		return nil
 	}
-	if isRunning(state.MembershipProcedure) && state.MembershipProcedure.Kind != pb.ProcedureKind_REREPLICATE {
+	if wire.IsRunning(state.MembershipProcedure) && state.MembershipProcedure.Kind != pb.ProcedureKind_REREPLICATE {
 		return r.redirectProcedure(state, replicaCounts, nodes)
 	}
 	if len(nodes) < int(state.ReplicaCount) {
@@ -171,49 +171,35 @@ func countReplicas(groups []*wire.Placement) map[kv.NodeID]int {
 	return counts
 }
 
-// getFailureDomains returns nil unless every node has a domain, so that a rolling restart that adds them causes one move.
-func getFailureDomains(state *wire.SiteState) placement.Domains {
-	domains := placement.Domains{}
-	for _, member := range state.ListMembers(true) {
-		if member.FailureDomain == "" {
-			return nil
-		}
-		domains[kv.NodeID(member.Id)] = member.FailureDomain
-	}
-	return domains
-}
-
-func (n *nodeView) listNodeConditions() map[kv.NodeID]nodeCondition {
+func (v View) listNodeConditions() map[kv.NodeID]nodeCondition {
 	conditions := map[kv.NodeID]nodeCondition{}
-	for _, node := range n.localNodes {
-		conditions[node] = nodeCondition{disk: n.diskUsage}
-		if p := n.detector.findPeer(node); p != nil {
-			conditions[node] = nodeCondition{n.detector.isDead(node), p.last.GetDiskUsage()}
+	for _, node := range v.LocalNodes {
+		conditions[node] = nodeCondition{disk: v.OwnDiskUsage}
+		if v.Detector.IsPeer(node) {
+			conditions[node] = nodeCondition{v.Detector.IsDead(node), v.Detector.GetHeartbeat(node).GetDiskUsage()}
 		}
 	}
 	return conditions
 }
 
-func (l *leader) maybeRereplicate() {
-	r, now := &l.rereplicator, l.detector.clock
-	if now < r.nextCheck || l.isProposingState {
-		return
+// PlanRereplication returns the state that starts or redirects an automatic move, or nil.
+func (p *Planner) PlanRereplication(v View) *wire.SiteState {
+	r, now := &p.rereplicator, v.Detector.GetClock()
+	if now < r.nextCheck || v.IsProposing {
+		return nil
 	}
 	r.nextCheck = now + timing.RereplicationInterval
 	// A group without a majority needs its dead nodes back, so they must keep their replicas.
-	if r.recordConditions(l.listNodeConditions(), now); len(l.monitor.shards.Leaderless) > 0 {
-		return
+	if r.recordConditions(v.listNodeConditions(), now); v.LeaderlessCount > 0 {
+		return nil
 	}
-	delay := findSafestDelay(l.listLocalSettings(), (*wire.NodeSettings).GetRereplicationDelayMs)
-	next := r.planChange(l.state, delay, now)
-	if r.obstructedProcedureID = 0; l.state.MembershipTarget != nil {
-		r.obstructedProcedureID = l.state.MembershipProcedure.Id
-		if delay == 0 || l.state.ReplicaCount < minRereplicatedCount {
-			next = r.redirectCopies(l.state, l.monitor.listMoves(), now)
+	delay := v.Reports.GetRereplicationDelay()
+	next := r.planChange(v.State, delay, now)
+	if r.obstructedProcedureID = 0; v.State.MembershipTarget != nil {
+		r.obstructedProcedureID = v.State.MembershipProcedure.Id
+		if delay == 0 || v.State.ReplicaCount < minRereplicatedCount {
+			next = r.redirectCopies(v.State, v.listMoves(), now)
 		}
 	}
-	if next != nil {
-		l.env.Logger().Warn("moving replicas automatically", "dead", l.detector.liveness.Dead, "plan", next.MembershipProcedure.Message)
-		l.proposeState(next)
-	}
+	return next
 }

@@ -1,4 +1,4 @@
-package control
+package detector
 
 import (
 	"slices"
@@ -9,8 +9,8 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// flappingSilenceCount is the number of silences, each within timing.FlappingInterval of the previous one, that exclude a peer.
-const flappingSilenceCount = 3
+// FlappingSilenceCount is the number of silences, each within timing.FlappingInterval of the previous one, that exclude a peer.
+const FlappingSilenceCount = 3
 
 // minStalledLinkCount is the number of stalled links that show which of their ends is faulty.
 const minStalledLinkCount = 2
@@ -28,10 +28,10 @@ type exclusion struct {
 	silenceEndTime time.Duration
 }
 
-func (d *detector) isExcluded(p *peer) bool { return d.clock < p.exclusion.endTime }
+func (d *Detector) isExcluded(p *peer) bool { return d.clock < p.exclusion.endTime }
 
 // excludePeer starts or extends the exclusion of p, unless a majority needs p. It logs warning at the start.
-func (d *detector) excludePeer(p *peer, duration time.Duration, warning string) {
+func (d *Detector) excludePeer(p *peer, duration time.Duration, warning string) {
 	if d.isNeededForMajority(p) {
 		return
 	}
@@ -42,7 +42,7 @@ func (d *detector) excludePeer(p *peer, duration time.Duration, warning string) 
 }
 
 // maybeEndExclusion ends the exclusion of p if a later failure or placement has made a majority depend on p.
-func (d *detector) maybeEndExclusion(p *peer) {
+func (d *Detector) maybeEndExclusion(p *peer) {
 	if d.isExcluded(p) && d.isNeededForMajority(p) {
 		p.exclusion.endTime = 0
 	}
@@ -52,7 +52,7 @@ func (d *detector) maybeEndExclusion(p *peer) {
 //
 // Either end of the link may be the faulty one, and that end counts healthy nodes as dead.
 // So p is needed only if the group lacks the majority according to both ends.
-func (d *detector) isNeededForMajority(p *peer) bool {
+func (d *Detector) isNeededForMajority(p *peer) bool {
 	needsPeer := func(voters []uint32) bool {
 		return slices.Contains(voters, uint32(p.node)) && !d.hasMajorityWithoutPeer(voters, p, d.liveness.Dead) &&
 			(p.last == nil || !d.hasMajorityWithoutPeer(voters, p, p.last.Dead))
@@ -64,7 +64,7 @@ func (d *detector) isNeededForMajority(p *peer) bool {
 
 // hasMajorityWithoutPeer reports whether a majority of voters is neither p nor in dead. This node
 // always counts: if both ends are voters, a majority can include either one.
-func (d *detector) hasMajorityWithoutPeer(voters []uint32, p *peer, dead []uint32) bool {
+func (d *Detector) hasMajorityWithoutPeer(voters []uint32, p *peer, dead []uint32) bool {
 	liveCount := 0
 	for _, node := range voters {
 		if node == uint32(d.self) || node != uint32(p.node) && !slices.Contains(dead, node) {
@@ -76,37 +76,37 @@ func (d *detector) hasMajorityWithoutPeer(voters []uint32, p *peer, dead []uint3
 
 // recordSilence is called when a silence of p ends. Each one costs this node's leaders their
 // state, but may be too short for p to notice, so that nobody would take their shards over.
-func (d *detector) recordSilence(p *peer) {
+func (d *Detector) recordSilence(p *peer) {
 	e := &p.exclusion
 	if d.clock-e.silenceEndTime > timing.FlappingInterval {
 		e.silenceCount = 0
 	}
 	e.silenceCount, e.silenceEndTime = e.silenceCount+1, d.clock
-	if e.silenceCount >= flappingSilenceCount {
+	if e.silenceCount >= FlappingSilenceCount {
 		d.excludePeer(p, timing.FlappingInterval, "a peer keeps falling silent, and counts as dead")
 	}
 }
 
-// recordDataStall is called when data for node has stayed unacknowledged. Heartbeats are small and have
+// RecordDataStall is called when data for node has stayed unacknowledged. Heartbeats are small and have
 // their own connection, so they pass an MTU black hole. A stall that a pause or a partition explains does not count.
-func (d *detector) recordDataStall(node kv.NodeID) {
+func (d *Detector) RecordDataStall(node kv.NodeID) {
 	p := d.findPeer(node)
 	if p == nil || d.clock >= p.heardUntil {
 		return
 	}
-	if d.isExcluded(p) || !d.isDead(node) && d.clock-p.exclusion.deadAt >= timing.SameSiteAckTimeout {
+	if d.isExcluded(p) || !d.IsDead(node) && d.clock-p.exclusion.deadAt >= timing.SameSiteAckTimeout {
 		p.exclusion.stallEndTime = d.clock + timing.DataStallHoldTime
 		d.excludePeer(p, timing.DataStallHoldTime, "a peer sends heartbeats but acknowledges no data, and counts as dead; check the MTU of the path")
 	}
 }
 
-func (d *detector) hasDataStall(p *peer) bool { return d.clock < p.exclusion.stallEndTime }
+func (d *Detector) hasDataStall(p *peer) bool { return d.clock < p.exclusion.stallEndTime }
 
-func (d *detector) isLinkStalled(p *peer) bool { return d.hasDataStall(p) || p.last.GetHasDataStall() }
+func (d *Detector) isLinkStalled(p *peer) bool { return d.hasDataStall(p) || p.last.GetHasDataStall() }
 
 // hasStalledLinks reports whether data stalls, in either direction, between this node and several peers that count as alive.
 // A majority then needs this node, so nobody excludes it, and it must hand over the groups that do not.
-func (d *detector) hasStalledLinks() bool {
+func (d *Detector) hasStalledLinks() bool {
 	linkCount := 0
 	for _, p := range d.peers {
 		if d.clock < p.aliveUntil && d.isLinkStalled(p) {

@@ -1,4 +1,4 @@
-package control
+package membership
 
 import (
 	"fmt"
@@ -34,7 +34,7 @@ func (r *rereplicator) redirectCopies(state *wire.SiteState, moves []groupMove, 
 	for index, move := range moves {
 		voters[index] = move.voters
 	}
-	target, domains, controlIndex := state.MembershipTarget, getFailureDomains(state), len(state.Shards)
+	target, domains, controlIndex := state.MembershipTarget, placement.GetFailureDomains(state), len(state.Shards)
 	shards := placement.ReplaceUnavailable(target.Shards, voters, nodes, dead, domains)
 	control := placement.ReplaceUnavailable([]*wire.Placement{target.Control}, voters[controlIndex:], nodes, dead, domains)
 	// Without its new node, an addition would report success and have done nothing.
@@ -57,11 +57,12 @@ func needsCopyOn(moves []groupMove, node uint32) bool {
 	})
 }
 
-// describeMembershipProcedure returns the running membership change with its current step.
-func (l *leader) describeMembershipProcedure() *pb.Procedure {
-	procedure := withMessage(l.state.MembershipProcedure, l.monitor.describeMembershipStep())
-	isAwaited := func(node uint32) bool { return needsCopyOn(l.monitor.listMoves(), node) }
-	if r := &l.rereplicator; r.obstacle != "" && r.obstructedProcedureID == procedure.Id && slices.ContainsFunc(l.detector.liveness.Dead, isAwaited) {
+// DescribeProcedure returns the running membership change with its current step.
+func (p *Planner) DescribeProcedure(v View) *pb.Procedure {
+	procedure := v.State.MembershipProcedure.CloneVT()
+	procedure.Message = v.describeMembershipStep()
+	isAwaited := func(node uint32) bool { return needsCopyOn(v.listMoves(), node) }
+	if r := &p.rereplicator; r.obstacle != "" && r.obstructedProcedureID == procedure.Id && slices.ContainsFunc(v.Detector.GetLiveness().Dead, isAwaited) {
 		procedure.AwaitsOperator = true
 		procedure.Message += fmt.Sprintf("; %s: the change continues once you start, add or remove nodes", r.obstacle)
 	}

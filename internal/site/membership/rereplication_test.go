@@ -1,4 +1,4 @@
-package control
+package membership
 
 import (
 	"fmt"
@@ -11,7 +11,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/config"
 )
 
 const testDelay = 10 * time.Minute
@@ -24,13 +23,17 @@ type rereplicationTest struct {
 	disk       *wire.DiskUsage
 }
 
-func newRereplicationTest(t *testing.T, nodeCount kv.NodeID) *rereplicationTest {
-	deployment := config.New()
-	deployment.Sites = []config.Site{{Name: "east", Role: config.Primary, ReplicaCount: 3}}
-	for node := range nodeCount {
-		deployment.Nodes = append(deployment.Nodes, config.Node{ID: node + 1, Site: "east"})
+func newSiteState(nodeCount kv.NodeID) *wire.SiteState {
+	state := &wire.SiteState{Version: 1, Site: "east", ReplicaCount: 3, Mode: &wire.Mode{Role: wire.Role_ROLE_PRIMARY}}
+	for index := range uint32(nodeCount) {
+		state.Members = append(state.Members, &wire.Member{Id: index + 1, Site: state.Site})
 	}
-	return &rereplicationTest{T: t, state: NewInitialState(deployment, "east"), delay: testDelay, disk: &wire.DiskUsage{DataBytes: 3e12, SpareBytes: 1e12}}
+	PlaceGroups(state, 64)
+	return state
+}
+
+func newRereplicationTest(t *testing.T, nodeCount kv.NodeID) *rereplicationTest {
+	return &rereplicationTest{T: t, state: newSiteState(nodeCount), delay: testDelay, disk: &wire.DiskUsage{DataBytes: 3e12, SpareBytes: 1e12}}
 }
 
 // expectPlan lets duration pass with the given dead nodes, and checks whether a move starts.

@@ -1,4 +1,4 @@
-package control
+package detector
 
 import (
 	"slices"
@@ -65,7 +65,7 @@ func (h *networkHealth) recordRoundTrips(roundTrips []time.Duration) {
 }
 
 // updateNetworkHealth runs once per heartbeat interval.
-func (d *detector) updateNetworkHealth() {
+func (d *Detector) updateNetworkHealth() {
 	var own, reported []time.Duration
 	for p := range d.listLiveNeighbors {
 		if p.timer.roundTrip != 0 {

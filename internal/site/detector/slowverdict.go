@@ -1,4 +1,4 @@
-package control
+package detector
 
 import (
 	"slices"

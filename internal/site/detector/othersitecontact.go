@@ -1,4 +1,4 @@
-package control
+package detector
 
 import (
 	"maps"
@@ -21,18 +21,20 @@ type otherSiteContact struct {
 	isLostAlone   bool
 }
 
-func (d *detector) recordOtherSite() { d.otherSite.heardUntil = d.clock + timing.OtherSiteTimeout }
+// RecordOtherSite notes that the other site has replied to this node.
+func (d *Detector) RecordOtherSite() { d.otherSite.heardUntil = d.clock + timing.OtherSiteTimeout }
 
-func (d *detector) recordStandbyNode(node kv.NodeID) {
+// RecordStandbyNode notes that node, a member of the standby, has replied to this node.
+func (d *Detector) RecordStandbyNode(node kv.NodeID) {
 	if d.otherSite.standbyHeardUntil == nil {
 		d.otherSite.standbyHeardUntil = map[uint32]time.Duration{}
 	}
 	d.otherSite.standbyHeardUntil[uint32(node)] = d.clock + timing.OtherSiteTimeout
 }
 
-func (d *detector) hearsOtherSite() bool { return d.clock < d.otherSite.heardUntil }
+func (d *Detector) hearsOtherSite() bool { return d.clock < d.otherSite.heardUntil }
 
-func (d *detector) updateOtherSiteContact() {
+func (d *Detector) updateOtherSiteContact() {
 	contact := &d.otherSite
 	maps.DeleteFunc(contact.standbyHeardUntil, func(_ uint32, heardUntil time.Duration) bool { return d.clock >= heardUntil })
 	contact.reachableNodes = slices.Sorted(maps.Keys(contact.standbyHeardUntil))
@@ -44,8 +46,8 @@ func (d *detector) updateOtherSiteContact() {
 
 // hasBetterContact reports whether p reaches everything in the other site that this node does, and more.
 // That is a strict order, so some node never drains.
-func (d *detector) hasBetterContact(p *peer) bool {
-	if !p.isNeighbor || d.isDead(p.node) || !p.last.GetHearsOtherSite() {
+func (d *Detector) hasBetterContact(p *peer) bool {
+	if !p.isNeighbor || d.IsDead(p.node) || !p.last.GetHearsOtherSite() {
 		return false
 	}
 	own, peerNodes := d.otherSite.reachableNodes, p.last.ReachableStandbyNodes

@@ -1,4 +1,4 @@
-package control
+package membership
 
 import (
 	"cmp"
@@ -25,33 +25,33 @@ type growthPlan struct {
 	obstacle string
 }
 
-// maybeGrowAfterPromotion starts the membership change for which a promoted primary waits.
-func (l *leader) maybeGrowAfterPromotion() {
-	state, plan := l.state, &l.growthPlan
+// PlanGrowthAfterPromotion returns the state that starts the membership change for which a promoted primary waits, or nil.
+func (p *Planner) PlanGrowthAfterPromotion(v View) *wire.SiteState {
+	state, plan := v.State, &p.growthPlan
 	count := failover.FindRequiredReplicaCount(state)
 	if count <= state.ReplicaCount {
 		*plan = growthPlan{}
-		return
+		return nil
 	}
 	if plan.stateVersion != state.Version {
-		*plan = planGrowth(state, count, l.detector.liveness.Dead)
+		*plan = planGrowth(state, count, v.Detector.GetLiveness().Dead)
 	}
-	if plan.next == nil || l.isProposingState || l.detector.clock < plan.nextCheck {
-		return
+	if plan.next == nil || v.IsProposing || v.Detector.GetClock() < plan.nextCheck {
+		return nil
 	}
-	plan.nextCheck = l.detector.clock + timing.RereplicationInterval
-	conditions := l.listNodeConditions()
+	plan.nextCheck = v.Detector.GetClock() + timing.RereplicationInterval
+	conditions := v.listNodeConditions()
 	plan.obstacle = findDiskShortage(state.Shards, plan.next.MembershipTarget.Shards, func(node kv.NodeID) *wire.DiskUsage {
 		return cmp.Or(conditions[node].disk, &wire.DiskUsage{SpareBytes: math.MaxUint64})
 	})
 	if plan.obstacle == "" && state.Mode.Role == wire.Role_ROLE_PRIMARY {
-		l.env.Logger().Warn("growing to the old primary's replica count", "plan", plan.next.MembershipProcedure.Message)
-		l.proposeState(plan.next.CloneVT())
+		return plan.next.CloneVT()
 	}
+	return nil
 }
 
 func planGrowth(state *wire.SiteState, replicaCount uint32, deadNodes []uint32) growthPlan {
-	remainingNodes := placement.Subtract(listMemberIDs(state.ListMembers(true)), state.MembershipTarget.GetLeaving())
+	remainingNodes := placement.Subtract(placement.ListMemberIDs(state.ListMembers(true)), state.MembershipTarget.GetLeaving())
 	if len(remainingNodes) < int(replicaCount) {
 		return growthPlan{stateVersion: state.Version, obstacle: fmt.Sprintf("it has only nodes %v", remainingNodes)}
 	}
@@ -59,7 +59,7 @@ func planGrowth(state *wire.SiteState, replicaCount uint32, deadNodes []uint32) 
 	if err != nil {
 		return growthPlan{stateVersion: state.Version, obstacle: err.Error()}
 	}
-	if running := state.MembershipProcedure; isRunning(running) && running.Kind != pb.ProcedureKind_REREPLICATE {
+	if running := state.MembershipProcedure; wire.IsRunning(running) && running.Kind != pb.ProcedureKind_REREPLICATE {
 		// The new target includes the operator's change, whose command goes on following it.
 		procedure.Id, procedure.Kind, procedure.RequestId = running.Id, running.Kind, running.RequestId
 	}
@@ -68,8 +68,8 @@ func planGrowth(state *wire.SiteState, replicaCount uint32, deadNodes []uint32) 
 
 // skipUnavailableNodes returns the target toward which a growing group of a promoted primary steps next.
 // While a working node lacks its replica, that omits the new nodes that could hold up the group, and with it all writes.
-func (n *nodeView) skipUnavailableNodes(move groupMove) *wire.Placement {
-	if !n.state.AwaitsRedundancy || len(placement.Subtract(move.voters, move.target.Nodes)) > 0 {
+func (v View) skipUnavailableNodes(move groupMove) *wire.Placement {
+	if !v.State.AwaitsRedundancy || len(placement.Subtract(move.voters, move.target.Nodes)) > 0 {
 		return move.target
 	}
 	nodes := slices.DeleteFunc(slices.Clone(move.target.Nodes), func(node uint32) bool {
@@ -78,9 +78,9 @@ func (n *nodeView) skipUnavailableNodes(move groupMove) *wire.Placement {
 		case slices.Contains(move.voters, node):
 			return false
 		case slices.Contains(move.current.Nodes, node):
-			return n.detector.isDead(id) && n.detector.hasFailed(id) || n.detector.isInRestartLoop(id)
+			return v.Detector.IsDead(id) && v.Detector.HasFailed(id) || v.Detector.IsInRestartLoop(id)
 		default:
-			return !n.hasAnswered(id) || n.detector.isInRestartLoop(id)
+			return !v.Detector.HasAnswered(id) || v.Detector.IsInRestartLoop(id)
 		}
 	})
 	if len(placement.Subtract(nodes, move.current.Nodes)) == 0 {

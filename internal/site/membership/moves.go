@@ -1,0 +1,196 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
+)
+
+// maxCopiesPerNode bounds the replicas that are being copied to one node.
+const maxCopiesPerNode = 8
+
+// groupMove compares one group's replicas with its placement and its target.
+type groupMove struct {
+	group           kv.ShardID
+	current, target *wire.Placement
+	voters          []uint32
+	hasLearners     bool
+	// hasLeader means that voters is current, and that a new placement would be carried out.
+	hasLeader bool
+	// awaitsRestoreCheck means that the leader's data is from unchecked restored disks. The mark
+	// belongs to their nodes, so a copy on another node would count as trusted.
+	awaitsRestoreCheck bool
+}
+
+// isSettled reports whether the group's replicas match its current placement.
+func (m groupMove) isSettled() bool {
+	if m.awaitsRestoreCheck && len(m.current.PreviousVoters) > 0 {
+		// Only PreviousVoters shows where the new replicas were copied from.
+		return false
+	}
+	return !m.hasLearners && len(m.voters) == len(m.current.Nodes) && len(m.listJoiningNodes()) == 0
+}
+
+func (m groupMove) isDone() bool {
+	return m.isSettled() && slices.Equal(m.current.Nodes, m.target.Nodes)
+}
+
+// withPreviousVoters returns the placement step, with the nodes that may remain voters until the group has carried it out.
+func (m groupMove) withPreviousVoters(step *wire.Placement) *wire.Placement {
+	if m.hasLeader {
+		return &wire.Placement{Nodes: step.Nodes, PreviousVoters: m.voters}
+	}
+	return &wire.Placement{Nodes: step.Nodes, PreviousVoters: placement.Merge(m.current.ListPossibleHosts())}
+}
+
+func (m groupMove) listJoiningNodes() []uint32 { return placement.Subtract(m.current.Nodes, m.voters) }
+
+// listMoves returns one element per shard, and a last one for the control group.
+func (v View) listMoves() []groupMove {
+	target := v.State.MembershipTarget
+	moves := make([]groupMove, 0, len(v.State.Shards)+1)
+	for shard := range v.State.Shards {
+		report, hasLeader := v.Reports.GetShardReport(shard)
+		awaitsRestoreCheck := hasLeader && v.Restore.IsRestoredShard(v.State.Shards[shard])
+		moves = append(moves, groupMove{kv.ShardID(shard), v.State.Shards[shard], target.Shards[shard], report.GetVoters(), len(report.GetLearners()) > 0, hasLeader, awaitsRestoreCheck})
+	}
+	voters, learners := v.Reports.ListControlMembers()
+	return append(moves, groupMove{kv.ControlGroup, v.State.Control, target.Control, voters, len(learners) > 0, true, false})
+}
+
+// AdvanceChange returns the state that changes one replica in the placement of each group that has
+// caught up with its placement, or nil. The groups' leaders carry the changes out.
+func (v View) AdvanceChange() *wire.SiteState {
+	if v.State.MembershipTarget == nil || v.IsProposing {
+		return nil
+	}
+	hasReturned := func(node uint32) bool { return v.Detector.HasAnswered(kv.NodeID(node)) }
+	if slices.ContainsFunc(v.State.MembershipTarget.Lost, hasReturned) {
+		next := v.State.CloneSuccessor()
+		next.MembershipTarget.Lost = slices.DeleteFunc(next.MembershipTarget.Lost, hasReturned)
+		return next
+	}
+	moves := v.listMoves()
+	if !slices.ContainsFunc(moves, func(move groupMove) bool { return !move.isDone() }) {
+		if v.findLastSnapshotHolder() == 0 && v.findLeavingSpoolHolder() == 0 {
+			next := finishMembershipChange(v.State)
+			next.MembershipProcedure.Message += v.describeSkippedNodes(next)
+			return next
+		}
+		return nil
+	}
+	copyCounts := map[uint32]int{}
+	for _, move := range moves {
+		for _, node := range move.listJoiningNodes() {
+			copyCounts[node]++
+		}
+	}
+	var next *wire.SiteState
+	for _, move := range moves {
+		step := v.planStep(move, copyCounts)
+		switch {
+		case step != nil && move.group != kv.ControlGroup:
+			step = move.withPreviousVoters(step)
+		case step == nil && len(move.current.PreviousVoters) > 0 && move.isSettled():
+			step = &wire.Placement{Nodes: move.current.Nodes}
+		case step == nil:
+			continue
+		}
+		if next == nil {
+			next = v.State.CloneSuccessor()
+		}
+		if move.group == kv.ControlGroup {
+			next.Control = step
+		} else {
+			next.Shards[move.group] = step
+		}
+	}
+	return next
+}
+
+// planStep returns the group's next placement, or nil if it has to wait.
+func (v View) planStep(move groupMove, copyCounts map[uint32]int) *wire.Placement {
+	move.target = v.skipUnavailableNodes(move)
+	isDead := func(node uint32) bool { return v.Detector.IsDead(kv.NodeID(node)) }
+	isAbandoned := func(node uint32) bool {
+		return !slices.Contains(move.target.Nodes, node) && (isDead(node) || !slices.Contains(move.voters, node) && len(move.voters) > 0)
+	}
+	if move.awaitsRestoreCheck {
+		return nil
+	}
+	// A primary's group cannot move without a leader, and its placement must tell an operator where its replicas are.
+	// A standby's is recovered on its new nodes.
+	if !move.hasLeader && !v.State.Mode.Role.IsStandby() {
+		return nil
+	}
+	if slices.Equal(move.current.Nodes, move.target.Nodes) || !move.isSettled() && !slices.ContainsFunc(move.current.Nodes, isAbandoned) {
+		return nil
+	}
+	step := placement.StepToward(move.current, move.target, isAbandoned)
+	for _, node := range placement.Subtract(step.Nodes, move.current.Nodes) {
+		if !v.Detector.HasAnswered(kv.NodeID(node)) || copyCounts[node] >= maxCopiesPerNode {
+			return nil
+		}
+		copyCounts[node]++
+	}
+	return step
+}
+
+func finishMembershipChange(state *wire.SiteState) *wire.SiteState {
+	next := state.CloneSuccessor()
+	next.Members = slices.DeleteFunc(next.Members, func(member *wire.Member) bool {
+		return slices.Contains(state.MembershipTarget.Leaving, member.Id)
+	})
+	for _, group := range next.Shards {
+		group.PreviousVoters = nil
+	}
+	next.MembershipTarget, next.MembershipProcedure.State = nil, pb.Procedure_SUCCEEDED
+	next.MembershipProcedure.Message = fmt.Sprintf("site %q has %d replicas per shard on nodes %v", next.Site, next.ReplicaCount, next.ListLocalNodes())
+	return next
+}
+
+// describeSkippedNodes names the dead members that the finished change in state has left without replicas, or returns "".
+func (v View) describeSkippedNodes(state *wire.SiteState) string {
+	replicaCounts := countReplicas(state.Shards)
+	skipped := slices.DeleteFunc(state.ListLocalNodes(), func(node kv.NodeID) bool { return replicaCounts[node] > 0 || !v.Detector.IsDead(node) })
+	if len(skipped) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", except on nodes %v, which do not answer", skipped)
+}
+
+func (v View) describeMembershipStep() string {
+	moves := v.listMoves()
+	doneCount, waiting := 0, ""
+	for _, move := range moves {
+		if move.isDone() {
+			doneCount++
+		} else if move.awaitsRestoreCheck {
+			waiting = fmt.Sprintf("; waiting for the other site to check shard %d, which is on copied or restored disks", move.group)
+		}
+		for _, node := range placement.Subtract(move.target.Nodes, move.voters) {
+			if !v.Detector.HasAnswered(kv.NodeID(node)) {
+				waiting = fmt.Sprintf("; waiting for node %d, which does not answer", node)
+			}
+		}
+	}
+	for _, node := range placement.Subtract(v.State.MembershipTarget.Leaving, v.State.MembershipTarget.Lost) {
+		if v.State.Mode.Role.IsStandby() && v.LeaderlessCount > 0 && !v.Detector.HasAnswered(kv.NodeID(node)) {
+			waiting = fmt.Sprintf("; waiting for node %d, which does not answer: start it, or repeat `plimsoll node remove %[1]d` while it is stopped to give up its disk", node)
+		}
+	}
+	if target := v.State.MembershipTarget; waiting == "" && target.RequiresStagedRefills && len(target.Lost) > 0 && v.LeaderlessCount > 0 {
+		waiting = fmt.Sprintf("; %d shards need their rows from the primary before the disks of nodes %v are given up", v.LeaderlessCount, target.Lost)
+	}
+	if node := v.findLastSnapshotHolder(); node != 0 && doneCount == len(moves) {
+		waiting = v.describeSnapshotWait(node)
+	}
+	if node := v.findLeavingSpoolHolder(); node != 0 && doneCount == len(moves) {
+		waiting = v.describeSpoolWait(node)
+	}
+	return fmt.Sprintf("%d of %d groups have their final replicas%s", doneCount, len(moves), waiting)
+}

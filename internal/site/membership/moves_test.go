@@ -1,0 +1,32 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/detector"
+	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal/memlog"
+)
+
+func TestRemovalKeepsDiskOfNodeThatAnswersTheCaller(t *testing.T) {
+	state := newSiteState(5)
+	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_REMOVE_NODES, Nodes: []*pb.NodeDescription{{Id: 4}, {Id: 5}}, RunningNodes: []uint32{5}}
+	next, _, err := startMembershipChange(state, request, []uint32{4, 5})
+	if lost := next.GetMembershipTarget().GetLost(); err != nil || !slices.Equal(lost, []uint32{4}) {
+		t.Errorf("error %v, and the lost nodes %v, expected [4]", err, lost)
+	}
+}
+
+func TestShardRestoredDuringMoveStaysRestored(t *testing.T) {
+	log := memlog.New()
+	log.Append(restorecheck.MarkRestored(log), nil)
+	log.Sync()
+	checker := restorecheck.NewChecker(log, detector.New(nil, log, 1), 1, 1, false)
+	move := groupMove{current: &wire.Placement{Nodes: []uint32{1, 2}, PreviousVoters: []uint32{1}}, voters: []uint32{1, 2}}
+	if move.awaitsRestoreCheck = checker.IsRestoredShard(move.current); !move.awaitsRestoreCheck || move.isSettled() {
+		t.Errorf("a shard copied from a restored node has awaitsRestoreCheck %t, and is settled: %t", move.awaitsRestoreCheck, move.isSettled())
+	}
+}
