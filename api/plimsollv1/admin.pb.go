@@ -1219,8 +1219,10 @@ type StandbyStatus struct {
 	NodesWithoutAutoSuspension []uint32 `protobuf:"varint,62,rep,packed,name=nodes_without_auto_suspension,json=nodesWithoutAutoSuspension,proto3" json:"nodes_without_auto_suspension,omitempty"`
 	// On a primary: DISCARD_COMMIT_ARCHIVE has run since the lag limit was lifted.
 	CommitArchiveDiscarded bool `protobuf:"varint,220,opt,name=commit_archive_discarded,json=commitArchiveDiscarded,proto3" json:"commit_archive_discarded,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Set while the standby logs some shards without their rows. It cannot be promoted meanwhile.
+	OutageLogs    *OutageLogStatus `protobuf:"bytes,470,opt,name=outage_logs,json=outageLogs,proto3" json:"outage_logs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StandbyStatus) Reset() {
@@ -1351,6 +1353,101 @@ func (x *StandbyStatus) GetCommitArchiveDiscarded() bool {
 	return false
 }
 
+func (x *StandbyStatus) GetOutageLogs() *OutageLogStatus {
+	if x != nil {
+		return x.OutageLogs
+	}
+	return nil
+}
+
+// OutageLogStatus describes the logs that standby nodes keep for the shards of a dead one. A primary sets only shard_count.
+type OutageLogStatus struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ShardCount uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The dead nodes with the rows of those shards. The other shards are catching up.
+	DeadNodes []uint32 `protobuf:"varint,2,rep,packed,name=dead_nodes,json=deadNodes,proto3" json:"dead_nodes,omitempty"`
+	// The holder that has used the largest share of its budget.
+	FullestNode uint32 `protobuf:"varint,3,opt,name=fullest_node,json=fullestNode,proto3" json:"fullest_node,omitempty"`
+	UsedBytes   uint64 `protobuf:"varint,4,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	BudgetBytes uint64 `protobuf:"varint,5,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	// Some holder has no room, so the cut stands still.
+	Full          bool `protobuf:"varint,6,opt,name=full,proto3" json:"full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutageLogStatus) Reset() {
+	*x = OutageLogStatus{}
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutageLogStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutageLogStatus) ProtoMessage() {}
+
+func (x *OutageLogStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutageLogStatus.ProtoReflect.Descriptor instead.
+func (*OutageLogStatus) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *OutageLogStatus) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *OutageLogStatus) GetDeadNodes() []uint32 {
+	if x != nil {
+		return x.DeadNodes
+	}
+	return nil
+}
+
+func (x *OutageLogStatus) GetFullestNode() uint32 {
+	if x != nil {
+		return x.FullestNode
+	}
+	return 0
+}
+
+func (x *OutageLogStatus) GetUsedBytes() uint64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *OutageLogStatus) GetBudgetBytes() uint64 {
+	if x != nil {
+		return x.BudgetBytes
+	}
+	return 0
+}
+
+func (x *OutageLogStatus) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
 type RefillStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shards that have not finished, and their leaders.
@@ -1367,7 +1464,7 @@ type RefillStatus struct {
 
 func (x *RefillStatus) Reset() {
 	*x = RefillStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1476,7 @@ func (x *RefillStatus) String() string {
 func (*RefillStatus) ProtoMessage() {}
 
 func (x *RefillStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1489,7 @@ func (x *RefillStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillStatus.ProtoReflect.Descriptor instead.
 func (*RefillStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RefillStatus) GetShardCount() uint32 {
@@ -1456,7 +1553,7 @@ type ReformGroupsRequest struct {
 
 func (x *ReformGroupsRequest) Reset() {
 	*x = ReformGroupsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1565,7 @@ func (x *ReformGroupsRequest) String() string {
 func (*ReformGroupsRequest) ProtoMessage() {}
 
 func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1578,7 @@ func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ReformGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReformGroupsRequest) GetLostNodes() []uint32 {
@@ -1541,7 +1638,7 @@ type ReformGroupsResponse struct {
 
 func (x *ReformGroupsResponse) Reset() {
 	*x = ReformGroupsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1650,7 @@ func (x *ReformGroupsResponse) String() string {
 func (*ReformGroupsResponse) ProtoMessage() {}
 
 func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1663,7 @@ func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ReformGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReformGroupsResponse) GetMinorityShards() []uint32 {
@@ -1613,7 +1710,7 @@ type SurvivingReplica struct {
 
 func (x *SurvivingReplica) Reset() {
 	*x = SurvivingReplica{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1722,7 @@ func (x *SurvivingReplica) String() string {
 func (*SurvivingReplica) ProtoMessage() {}
 
 func (x *SurvivingReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[14]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1735,7 @@ func (x *SurvivingReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurvivingReplica.ProtoReflect.Descriptor instead.
 func (*SurvivingReplica) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SurvivingReplica) GetShard() uint32 {
@@ -1686,7 +1783,7 @@ type CollectDigestsRequest struct {
 
 func (x *CollectDigestsRequest) Reset() {
 	*x = CollectDigestsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[15]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1795,7 @@ func (x *CollectDigestsRequest) String() string {
 func (*CollectDigestsRequest) ProtoMessage() {}
 
 func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[15]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1808,7 @@ func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsRequest.ProtoReflect.Descriptor instead.
 func (*CollectDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CollectDigestsRequest) GetTimestamp() uint64 {
@@ -1731,7 +1828,7 @@ type CollectDigestsResponse struct {
 
 func (x *CollectDigestsResponse) Reset() {
 	*x = CollectDigestsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[16]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1840,7 @@ func (x *CollectDigestsResponse) String() string {
 func (*CollectDigestsResponse) ProtoMessage() {}
 
 func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[16]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1853,7 @@ func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsResponse.ProtoReflect.Descriptor instead.
 func (*CollectDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CollectDigestsResponse) GetDigests() []*ReplicaDigest {
@@ -1780,7 +1877,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[17]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1889,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[17]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1902,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaDigest) GetShard() uint32 {
@@ -1963,7 +2060,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\blearners\x18\x05 \x03(\rR\blearners\x12\"\n" +
 	"\fsynchronized\x18\x06 \x03(\rR\fsynchronized\x12-\n" +
 	"\x12complete_timestamp\x18\a \x01(\x04R\x11completeTimestamp\x12$\n" +
-	"\x0ein_doubt_count\x18\b \x01(\rR\finDoubtCount\"\xce\x04\n" +
+	"\x0ein_doubt_count\x18\b \x01(\rR\finDoubtCount\"\x8e\x05\n" +
 	"\rStandbyStatus\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x1f\n" +
 	"\vvisible_cut\x18\x02 \x01(\x04R\n" +
@@ -1980,7 +2077,19 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x06refill\x18< \x01(\v2\x19.plimsoll.v1.RefillStatusR\x06refill\x126\n" +
 	"\x17auto_suspension_enabled\x18= \x01(\bR\x15autoSuspensionEnabled\x12A\n" +
 	"\x1dnodes_without_auto_suspension\x18> \x03(\rR\x1anodesWithoutAutoSuspension\x129\n" +
-	"\x18commit_archive_discarded\x18\xdc\x01 \x01(\bR\x16commitArchiveDiscarded\"\xe2\x01\n" +
+	"\x18commit_archive_discarded\x18\xdc\x01 \x01(\bR\x16commitArchiveDiscarded\x12>\n" +
+	"\voutage_logs\x18\xd6\x03 \x01(\v2\x1c.plimsoll.v1.OutageLogStatusR\n" +
+	"outageLogs\"\xca\x01\n" +
+	"\x0fOutageLogStatus\x12\x1f\n" +
+	"\vshard_count\x18\x01 \x01(\rR\n" +
+	"shardCount\x12\x1d\n" +
+	"\n" +
+	"dead_nodes\x18\x02 \x03(\rR\tdeadNodes\x12!\n" +
+	"\ffullest_node\x18\x03 \x01(\rR\vfullestNode\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x04 \x01(\x04R\tusedBytes\x12!\n" +
+	"\fbudget_bytes\x18\x05 \x01(\x04R\vbudgetBytes\x12\x12\n" +
+	"\x04full\x18\x06 \x01(\bR\x04full\"\xe2\x01\n" +
 	"\fRefillStatus\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\x14\n" +
@@ -2050,7 +2159,7 @@ func file_api_plimsollv1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_plimsollv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(ExpiringCertificate_Kind)(0),            // 0: plimsoll.v1.ExpiringCertificate.Kind
 	(*GetStatusRequest)(nil),                 // 1: plimsoll.v1.GetStatusRequest
@@ -2064,93 +2173,95 @@ var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(*CommitArchiveStatus)(nil),              // 9: plimsoll.v1.CommitArchiveStatus
 	(*ShardStatus)(nil),                      // 10: plimsoll.v1.ShardStatus
 	(*StandbyStatus)(nil),                    // 11: plimsoll.v1.StandbyStatus
-	(*RefillStatus)(nil),                     // 12: plimsoll.v1.RefillStatus
-	(*ReformGroupsRequest)(nil),              // 13: plimsoll.v1.ReformGroupsRequest
-	(*ReformGroupsResponse)(nil),             // 14: plimsoll.v1.ReformGroupsResponse
-	(*SurvivingReplica)(nil),                 // 15: plimsoll.v1.SurvivingReplica
-	(*CollectDigestsRequest)(nil),            // 16: plimsoll.v1.CollectDigestsRequest
-	(*CollectDigestsResponse)(nil),           // 17: plimsoll.v1.CollectDigestsResponse
-	(*ReplicaDigest)(nil),                    // 18: plimsoll.v1.ReplicaDigest
-	(SiteRole)(0),                            // 19: plimsoll.v1.SiteRole
-	(*Procedure)(nil),                        // 20: plimsoll.v1.Procedure
-	(*WitnessStatus)(nil),                    // 21: plimsoll.v1.WitnessStatus
-	(*AutoFailoverStatus)(nil),               // 22: plimsoll.v1.AutoFailoverStatus
-	(*AutoFailover)(nil),                     // 23: plimsoll.v1.AutoFailover
-	(*ProcedureRequest)(nil),                 // 24: plimsoll.v1.ProcedureRequest
-	(*ListSnapshotsRequest)(nil),             // 25: plimsoll.v1.ListSnapshotsRequest
-	(*ReleaseSnapshotsRequest)(nil),          // 26: plimsoll.v1.ReleaseSnapshotsRequest
-	(*ListLostTransactionsRequest)(nil),      // 27: plimsoll.v1.ListLostTransactionsRequest
-	(*FindLostTransactionsRequest)(nil),      // 28: plimsoll.v1.FindLostTransactionsRequest
-	(*SummarizeLostTransactionsRequest)(nil), // 29: plimsoll.v1.SummarizeLostTransactionsRequest
-	(*SettleLostTransactionsRequest)(nil),    // 30: plimsoll.v1.SettleLostTransactionsRequest
-	(*RestoreLostTransactionsRequest)(nil),   // 31: plimsoll.v1.RestoreLostTransactionsRequest
-	(*PurgeLostTransactionsRequest)(nil),     // 32: plimsoll.v1.PurgeLostTransactionsRequest
-	(*ListAuditRecordsRequest)(nil),          // 33: plimsoll.v1.ListAuditRecordsRequest
-	(*RecordCommandRequest)(nil),             // 34: plimsoll.v1.RecordCommandRequest
-	(*ListSnapshotsResponse)(nil),            // 35: plimsoll.v1.ListSnapshotsResponse
-	(*ReleaseSnapshotsResponse)(nil),         // 36: plimsoll.v1.ReleaseSnapshotsResponse
-	(*ListLostTransactionsResponse)(nil),     // 37: plimsoll.v1.ListLostTransactionsResponse
-	(*FindLostTransactionsResponse)(nil),     // 38: plimsoll.v1.FindLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 39: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 40: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 41: plimsoll.v1.RestoreLostTransactionsResponse
-	(*PurgeLostTransactionsResponse)(nil),    // 42: plimsoll.v1.PurgeLostTransactionsResponse
-	(*ListAuditRecordsResponse)(nil),         // 43: plimsoll.v1.ListAuditRecordsResponse
-	(*RecordCommandResponse)(nil),            // 44: plimsoll.v1.RecordCommandResponse
+	(*OutageLogStatus)(nil),                  // 12: plimsoll.v1.OutageLogStatus
+	(*RefillStatus)(nil),                     // 13: plimsoll.v1.RefillStatus
+	(*ReformGroupsRequest)(nil),              // 14: plimsoll.v1.ReformGroupsRequest
+	(*ReformGroupsResponse)(nil),             // 15: plimsoll.v1.ReformGroupsResponse
+	(*SurvivingReplica)(nil),                 // 16: plimsoll.v1.SurvivingReplica
+	(*CollectDigestsRequest)(nil),            // 17: plimsoll.v1.CollectDigestsRequest
+	(*CollectDigestsResponse)(nil),           // 18: plimsoll.v1.CollectDigestsResponse
+	(*ReplicaDigest)(nil),                    // 19: plimsoll.v1.ReplicaDigest
+	(SiteRole)(0),                            // 20: plimsoll.v1.SiteRole
+	(*Procedure)(nil),                        // 21: plimsoll.v1.Procedure
+	(*WitnessStatus)(nil),                    // 22: plimsoll.v1.WitnessStatus
+	(*AutoFailoverStatus)(nil),               // 23: plimsoll.v1.AutoFailoverStatus
+	(*AutoFailover)(nil),                     // 24: plimsoll.v1.AutoFailover
+	(*ProcedureRequest)(nil),                 // 25: plimsoll.v1.ProcedureRequest
+	(*ListSnapshotsRequest)(nil),             // 26: plimsoll.v1.ListSnapshotsRequest
+	(*ReleaseSnapshotsRequest)(nil),          // 27: plimsoll.v1.ReleaseSnapshotsRequest
+	(*ListLostTransactionsRequest)(nil),      // 28: plimsoll.v1.ListLostTransactionsRequest
+	(*FindLostTransactionsRequest)(nil),      // 29: plimsoll.v1.FindLostTransactionsRequest
+	(*SummarizeLostTransactionsRequest)(nil), // 30: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*SettleLostTransactionsRequest)(nil),    // 31: plimsoll.v1.SettleLostTransactionsRequest
+	(*RestoreLostTransactionsRequest)(nil),   // 32: plimsoll.v1.RestoreLostTransactionsRequest
+	(*PurgeLostTransactionsRequest)(nil),     // 33: plimsoll.v1.PurgeLostTransactionsRequest
+	(*ListAuditRecordsRequest)(nil),          // 34: plimsoll.v1.ListAuditRecordsRequest
+	(*RecordCommandRequest)(nil),             // 35: plimsoll.v1.RecordCommandRequest
+	(*ListSnapshotsResponse)(nil),            // 36: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 37: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 38: plimsoll.v1.ListLostTransactionsResponse
+	(*FindLostTransactionsResponse)(nil),     // 39: plimsoll.v1.FindLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 40: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 41: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 42: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsResponse)(nil),    // 43: plimsoll.v1.PurgeLostTransactionsResponse
+	(*ListAuditRecordsResponse)(nil),         // 44: plimsoll.v1.ListAuditRecordsResponse
+	(*RecordCommandResponse)(nil),            // 45: plimsoll.v1.RecordCommandResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
-	19, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
+	20, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
 	6,  // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
 	10, // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
 	11, // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
-	20, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
-	20, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
+	21, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
+	21, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
 	5,  // 6: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
 	4,  // 7: plimsoll.v1.SiteStatus.differing_settings:type_name -> plimsoll.v1.DifferingSetting
-	21, // 8: plimsoll.v1.SiteStatus.witness:type_name -> plimsoll.v1.WitnessStatus
-	22, // 9: plimsoll.v1.SiteStatus.auto_failover:type_name -> plimsoll.v1.AutoFailoverStatus
-	23, // 10: plimsoll.v1.SiteStatus.last_auto_failover:type_name -> plimsoll.v1.AutoFailover
+	22, // 8: plimsoll.v1.SiteStatus.witness:type_name -> plimsoll.v1.WitnessStatus
+	23, // 9: plimsoll.v1.SiteStatus.auto_failover:type_name -> plimsoll.v1.AutoFailoverStatus
+	24, // 10: plimsoll.v1.SiteStatus.last_auto_failover:type_name -> plimsoll.v1.AutoFailover
 	3,  // 11: plimsoll.v1.SiteStatus.waiting_nodes:type_name -> plimsoll.v1.WaitingNode
 	8,  // 12: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
 	7,  // 13: plimsoll.v1.NodeStatus.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
 	0,  // 14: plimsoll.v1.ExpiringCertificate.kind:type_name -> plimsoll.v1.ExpiringCertificate.Kind
 	9,  // 15: plimsoll.v1.AdmissionStatus.commit_archive:type_name -> plimsoll.v1.CommitArchiveStatus
-	12, // 16: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
-	15, // 17: plimsoll.v1.ReformGroupsResponse.replicas:type_name -> plimsoll.v1.SurvivingReplica
-	18, // 18: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
-	1,  // 19: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
-	24, // 20: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
-	13, // 21: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
-	16, // 22: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
-	25, // 23: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
-	26, // 24: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
-	27, // 25: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
-	28, // 26: plimsoll.v1.Admin.FindLostTransactions:input_type -> plimsoll.v1.FindLostTransactionsRequest
-	29, // 27: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
-	30, // 28: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	31, // 29: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	32, // 30: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
-	33, // 31: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
-	34, // 32: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
-	2,  // 33: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	20, // 34: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	14, // 35: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	17, // 36: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	35, // 37: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	36, // 38: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	37, // 39: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	38, // 40: plimsoll.v1.Admin.FindLostTransactions:output_type -> plimsoll.v1.FindLostTransactionsResponse
-	39, // 41: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	40, // 42: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	41, // 43: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	42, // 44: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
-	43, // 45: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
-	44, // 46: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
-	33, // [33:47] is the sub-list for method output_type
-	19, // [19:33] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 16: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
+	12, // 17: plimsoll.v1.StandbyStatus.outage_logs:type_name -> plimsoll.v1.OutageLogStatus
+	16, // 18: plimsoll.v1.ReformGroupsResponse.replicas:type_name -> plimsoll.v1.SurvivingReplica
+	19, // 19: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
+	1,  // 20: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
+	25, // 21: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
+	14, // 22: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
+	17, // 23: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
+	26, // 24: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
+	27, // 25: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
+	28, // 26: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
+	29, // 27: plimsoll.v1.Admin.FindLostTransactions:input_type -> plimsoll.v1.FindLostTransactionsRequest
+	30, // 28: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	31, // 29: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	32, // 30: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	33, // 31: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
+	34, // 32: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
+	35, // 33: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
+	2,  // 34: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	21, // 35: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	15, // 36: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	18, // 37: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	36, // 38: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	37, // 39: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	38, // 40: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	39, // 41: plimsoll.v1.Admin.FindLostTransactions:output_type -> plimsoll.v1.FindLostTransactionsResponse
+	40, // 42: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	41, // 43: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	42, // 44: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	43, // 45: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
+	44, // 46: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
+	45, // 47: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
+	34, // [34:48] is the sub-list for method output_type
+	20, // [20:34] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_admin_proto_init() }
@@ -2171,7 +2282,7 @@ func file_api_plimsollv1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_admin_proto_rawDesc), len(file_api_plimsollv1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

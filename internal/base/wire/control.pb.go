@@ -696,8 +696,10 @@ type NodeSettings struct {
 	// Zero means never.
 	AutoFailoverDelayMs uint64 `protobuf:"varint,320,opt,name=auto_failover_delay_ms,json=autoFailoverDelayMs,proto3" json:"auto_failover_delay_ms,omitempty"`
 	AllowsFewerReplicas bool   `protobuf:"varint,321,opt,name=allows_fewer_replicas,json=allowsFewerReplicas,proto3" json:"allows_fewer_replicas,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The node's disk budget for outage logs.
+	OutageLogBytes uint64 `protobuf:"varint,470,opt,name=outage_log_bytes,json=outageLogBytes,proto3" json:"outage_log_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeSettings) Reset() {
@@ -791,6 +793,13 @@ func (x *NodeSettings) GetAllowsFewerReplicas() bool {
 		return x.AllowsFewerReplicas
 	}
 	return false
+}
+
+func (x *NodeSettings) GetOutageLogBytes() uint64 {
+	if x != nil {
+		return x.OutageLogBytes
+	}
+	return 0
 }
 
 // HeldSnapshot names shards whose state at a pinned timestamp a node has.
@@ -2127,7 +2136,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x15expiring_certificates\x18n \x03(\v2 .plimsoll.v1.ExpiringCertificateR\x14expiringCertificates\x12;\n" +
 	"\x19invalid_credentials_files\x18\xd2\x01 \x03(\tR\x17invalidCredentialsFiles\x12%\n" +
 	"\x0ehas_data_stall\x18\xb6\x02 \x01(\bR\fhasDataStall\x127\n" +
-	"\x17has_uncompared_replicas\x18\xae\x03 \x01(\bR\x15hasUncomparedReplicasJ\x04\b\x14\x10\x15\"\x9d\x03\n" +
+	"\x17has_uncompared_replicas\x18\xae\x03 \x01(\bR\x15hasUncomparedReplicasJ\x04\b\x14\x10\x15\"\xc8\x03\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +
@@ -2140,7 +2149,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18> \x01(\x06R\tprocessId\x124\n" +
 	"\x16auto_failover_delay_ms\x18\xc0\x02 \x01(\x04R\x13autoFailoverDelayMs\x123\n" +
-	"\x15allows_fewer_replicas\x18\xc1\x02 \x01(\bR\x13allowsFewerReplicasJ\x06\b\xc8\x01\x10\xc9\x01\"k\n" +
+	"\x15allows_fewer_replicas\x18\xc1\x02 \x01(\bR\x13allowsFewerReplicas\x12)\n" +
+	"\x10outage_log_bytes\x18\xd6\x03 \x01(\x04R\x0eoutageLogBytesJ\x06\b\xc8\x01\x10\xc9\x01\"k\n" +
 	"\fHeldSnapshot\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12%\n" +

@@ -190,6 +190,7 @@ func (m *NodeSettings) CloneVT() *NodeSettings {
 	r.ProcessId = m.ProcessId
 	r.AutoFailoverDelayMs = m.AutoFailoverDelayMs
 	r.AllowsFewerReplicas = m.AllowsFewerReplicas
+	r.OutageLogBytes = m.OutageLogBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1293,6 +1294,13 @@ func (m *NodeSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutageLogBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageLogBytes))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.AllowsFewerReplicas {
 		i--
@@ -2817,6 +2825,9 @@ func (m *NodeSettings) SizeVT() (n int) {
 	}
 	if m.AllowsFewerReplicas {
 		n += 3
+	}
+	if m.OutageLogBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutageLogBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4981,6 +4992,25 @@ func (m *NodeSettings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowsFewerReplicas = bool(v != 0)
+		case 470:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageLogBytes", wireType)
+			}
+			m.OutageLogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageLogBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9580,6 +9610,25 @@ func (m *NodeSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowsFewerReplicas = bool(v != 0)
+		case 470:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageLogBytes", wireType)
+			}
+			m.OutageLogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageLogBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -362,7 +362,7 @@ func (x Fence_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fence_Cause.Descriptor instead.
 func (Fence_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Mode is a site's role and timeline. A shard leader that sees a Mode with a
@@ -895,6 +895,8 @@ type SiteState struct {
 	AutoFailover *AutoFailoverPolicy `protobuf:"bytes,320,opt,name=auto_failover,json=autoFailover,proto3" json:"auto_failover,omitempty"`
 	// The nodes that may have the last copy of another majority's commits, in ascending order (H9).
 	ExportHolders []uint32 `protobuf:"varint,430,rep,packed,name=export_holders,json=exportHolders,proto3" json:"export_holders,omitempty"`
+	// On a standby, ascending by shard and start. They end with the timeline, and need deployment version 4.
+	OutageLogs    []*OutageLog `protobuf:"bytes,470,rep,name=outage_logs,json=outageLogs,proto3" json:"outage_logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1258,6 +1260,13 @@ func (x *SiteState) GetExportHolders() []uint32 {
 	return nil
 }
 
+func (x *SiteState) GetOutageLogs() []*OutageLog {
+	if x != nil {
+		return x.OutageLogs
+	}
+	return nil
+}
+
 // AutoFailoverPolicy combines the settings of one site's nodes.
 type AutoFailoverPolicy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1313,6 +1322,78 @@ func (x *AutoFailoverPolicy) GetAllowsFewerReplicas() bool {
 	return false
 }
 
+// OutageLog holds a shard's change batches on another node, while its only replica is down or catching up.
+// It defines the shard's history above start, up to the start of the shard's next log or else the cut.
+type OutageLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random.
+	Id     uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Shard  uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Holder uint32 `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The cut when the log was opened.
+	Start         uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutageLog) Reset() {
+	*x = OutageLog{}
+	mi := &file_internal_base_wire_site_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutageLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutageLog) ProtoMessage() {}
+
+func (x *OutageLog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_site_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutageLog.ProtoReflect.Descriptor instead.
+func (*OutageLog) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *OutageLog) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *OutageLog) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *OutageLog) GetHolder() uint32 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *OutageLog) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
 // RecoveryHold is a standby's promise to grant no further lease on its timeline, and neither to advance nor to fork above cut.
 type RecoveryHold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1325,7 +1406,7 @@ type RecoveryHold struct {
 
 func (x *RecoveryHold) Reset() {
 	*x = RecoveryHold{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[7]
+	mi := &file_internal_base_wire_site_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1418,7 @@ func (x *RecoveryHold) String() string {
 func (*RecoveryHold) ProtoMessage() {}
 
 func (x *RecoveryHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[7]
+	mi := &file_internal_base_wire_site_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1431,7 @@ func (x *RecoveryHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryHold.ProtoReflect.Descriptor instead.
 func (*RecoveryHold) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryHold) GetCut() uint64 {
@@ -1392,7 +1473,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	mi := &file_internal_base_wire_site_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1485,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	mi := &file_internal_base_wire_site_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1498,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attachment) GetInstanceId() uint64 {
@@ -1487,7 +1568,7 @@ type Detachment struct {
 
 func (x *Detachment) Reset() {
 	*x = Detachment{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[9]
+	mi := &file_internal_base_wire_site_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1580,7 @@ func (x *Detachment) String() string {
 func (*Detachment) ProtoMessage() {}
 
 func (x *Detachment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[9]
+	mi := &file_internal_base_wire_site_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1593,7 @@ func (x *Detachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detachment.ProtoReflect.Descriptor instead.
 func (*Detachment) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Detachment) GetInstanceId() uint64 {
@@ -1534,7 +1615,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[10]
+	mi := &file_internal_base_wire_site_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1627,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[10]
+	mi := &file_internal_base_wire_site_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1640,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Maintenance) GetProcesses() []*Maintenance_Process {
@@ -1594,7 +1675,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[11]
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1687,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[11]
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1700,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Suspension) GetAnnouncementId() uint64 {
@@ -1677,7 +1758,7 @@ type LagLimit struct {
 
 func (x *LagLimit) Reset() {
 	*x = LagLimit{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1770,7 @@ func (x *LagLimit) String() string {
 func (*LagLimit) ProtoMessage() {}
 
 func (x *LagLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1783,7 @@ func (x *LagLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagLimit.ProtoReflect.Descriptor instead.
 func (*LagLimit) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LagLimit) GetEnforcedMs() uint64 {
@@ -1777,7 +1858,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1870,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1883,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fence) GetCause() Fence_Cause {
@@ -1920,13 +2001,17 @@ type SiteSummary struct {
 	Vote             *ArbiterVote        `protobuf:"bytes,301,opt,name=vote,proto3" json:"vote,omitempty"`
 	AutoFailover     *AutoFailoverPolicy `protobuf:"bytes,320,opt,name=auto_failover,json=autoFailover,proto3" json:"auto_failover,omitempty"`
 	ExportHolders    []uint32            `protobuf:"varint,430,rep,packed,name=export_holders,json=exportHolders,proto3" json:"export_holders,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The number of shards with an OutageLog.
+	OutageLogShardCount uint32 `protobuf:"varint,470,opt,name=outage_log_shard_count,json=outageLogShardCount,proto3" json:"outage_log_shard_count,omitempty"`
+	// The dead members whose shards a standby refills on other nodes. It needs deployment version 4.
+	EvacuatedNodes []uint32 `protobuf:"varint,471,rep,packed,name=evacuated_nodes,json=evacuatedNodes,proto3" json:"evacuated_nodes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SiteSummary) Reset() {
 	*x = SiteSummary{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2023,7 @@ func (x *SiteSummary) String() string {
 func (*SiteSummary) ProtoMessage() {}
 
 func (x *SiteSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2036,7 @@ func (x *SiteSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSummary.ProtoReflect.Descriptor instead.
 func (*SiteSummary) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SiteSummary) GetVersion() uint64 {
@@ -2143,6 +2228,20 @@ func (x *SiteSummary) GetExportHolders() []uint32 {
 	return nil
 }
 
+func (x *SiteSummary) GetOutageLogShardCount() uint32 {
+	if x != nil {
+		return x.OutageLogShardCount
+	}
+	return 0
+}
+
+func (x *SiteSummary) GetEvacuatedNodes() []uint32 {
+	if x != nil {
+		return x.EvacuatedNodes
+	}
+	return nil
+}
+
 // MembershipTarget is where a membership procedure ends.
 type MembershipTarget struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2162,7 +2261,7 @@ type MembershipTarget struct {
 
 func (x *MembershipTarget) Reset() {
 	*x = MembershipTarget{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2273,7 @@ func (x *MembershipTarget) String() string {
 func (*MembershipTarget) ProtoMessage() {}
 
 func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2286,7 @@ func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipTarget.ProtoReflect.Descriptor instead.
 func (*MembershipTarget) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MembershipTarget) GetShards() []*Placement {
@@ -2279,7 +2378,7 @@ type SiteProgress struct {
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2390,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2403,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SiteProgress) GetTimeline() uint64 {
@@ -2447,7 +2546,7 @@ type RefillPacing struct {
 
 func (x *RefillPacing) Reset() {
 	*x = RefillPacing{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2558,7 @@ func (x *RefillPacing) String() string {
 func (*RefillPacing) ProtoMessage() {}
 
 func (x *RefillPacing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2571,7 @@ func (x *RefillPacing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillPacing.ProtoReflect.Descriptor instead.
 func (*RefillPacing) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RefillPacing) GetBytesPerSecond() uint64 {
@@ -2509,7 +2608,7 @@ type ShardBacklog struct {
 
 func (x *ShardBacklog) Reset() {
 	*x = ShardBacklog{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2620,7 @@ func (x *ShardBacklog) String() string {
 func (*ShardBacklog) ProtoMessage() {}
 
 func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2633,7 @@ func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBacklog.ProtoReflect.Descriptor instead.
 func (*ShardBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardBacklog) GetShard() uint32 {
@@ -2581,7 +2680,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2692,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2705,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Liveness) GetDead() []uint32 {
@@ -2676,7 +2775,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2787,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2800,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Load) GetPercent() uint32 {
@@ -2749,7 +2848,7 @@ type StateConfirmed struct {
 
 func (x *StateConfirmed) Reset() {
 	*x = StateConfirmed{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2860,7 @@ func (x *StateConfirmed) String() string {
 func (*StateConfirmed) ProtoMessage() {}
 
 func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2873,7 @@ func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateConfirmed.ProtoReflect.Descriptor instead.
 func (*StateConfirmed) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
 }
 
 // ConnectionLost tells the local agent that the transport lost its control
@@ -2790,7 +2889,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[22]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2901,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[22]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2914,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -2849,7 +2948,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +2960,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +2973,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -2943,7 +3042,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[24]
+	mi := &file_internal_base_wire_site_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3054,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[24]
+	mi := &file_internal_base_wire_site_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3067,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -3129,13 +3228,17 @@ type ShardReport struct {
 	AwaitsLostBatches bool `protobuf:"varint,141,opt,name=awaits_lost_batches,json=awaitsLostBatches,proto3" json:"awaits_lost_batches,omitempty"`
 	// With recovered_up_to: the shard does not get the commits up to RecoveryHold.cut from the standby.
 	HasFetchFailed bool `protobuf:"varint,260,opt,name=has_fetch_failed,json=hasFetchFailed,proto3" json:"has_fetch_failed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With an OutageLog: how far the replica is known to have the history of the cut.
+	CheckedTimestamp uint64 `protobuf:"varint,470,opt,name=checked_timestamp,json=checkedTimestamp,proto3" json:"checked_timestamp,omitempty"`
+	// With an OutageLog: the replica is catching up from it, and needs no refill.
+	IsReadingOutageLog bool `protobuf:"varint,471,opt,name=is_reading_outage_log,json=isReadingOutageLog,proto3" json:"is_reading_outage_log,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[25]
+	mi := &file_internal_base_wire_site_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3250,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[25]
+	mi := &file_internal_base_wire_site_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3263,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{25}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -3401,6 +3504,20 @@ func (x *ShardReport) GetHasFetchFailed() bool {
 	return false
 }
 
+func (x *ShardReport) GetCheckedTimestamp() uint64 {
+	if x != nil {
+		return x.CheckedTimestamp
+	}
+	return 0
+}
+
+func (x *ShardReport) GetIsReadingOutageLog() bool {
+	if x != nil {
+		return x.IsReadingOutageLog
+	}
+	return false
+}
+
 // ShardReports goes from a worker to the local agent, with the shards that it
 // leads and whose report changed or is due again.
 type ShardReports struct {
@@ -3412,7 +3529,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[26]
+	mi := &file_internal_base_wire_site_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3541,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[26]
+	mi := &file_internal_base_wire_site_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3554,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{26}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -3458,7 +3575,7 @@ type Maintenance_Process struct {
 
 func (x *Maintenance_Process) Reset() {
 	*x = Maintenance_Process{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[27]
+	mi := &file_internal_base_wire_site_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3587,7 @@ func (x *Maintenance_Process) String() string {
 func (*Maintenance_Process) ProtoMessage() {}
 
 func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[27]
+	mi := &file_internal_base_wire_site_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3600,7 @@ func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance_Process.ProtoReflect.Descriptor instead.
 func (*Maintenance_Process) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Maintenance_Process) GetNode() uint32 {
@@ -3546,7 +3663,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xe0\x12\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\x9c\x13\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -3603,10 +3720,17 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\frequired_cut\x18\x86\x02 \x01(\x04R\vrequiredCut\x12=\n" +
 	"\varbitration\x18\xad\x02 \x01(\v2\x1a.plimsoll.wire.ArbitrationR\varbitration\x12G\n" +
 	"\rauto_failover\x18\xc0\x02 \x01(\v2!.plimsoll.wire.AutoFailoverPolicyR\fautoFailover\x12&\n" +
-	"\x0eexport_holders\x18\xae\x03 \x03(\rR\rexportHolders\"c\n" +
+	"\x0eexport_holders\x18\xae\x03 \x03(\rR\rexportHolders\x12:\n" +
+	"\voutage_logs\x18\xd6\x03 \x03(\v2\x18.plimsoll.wire.OutageLogR\n" +
+	"outageLogs\"c\n" +
 	"\x12AutoFailoverPolicy\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\x04R\adelayMs\x122\n" +
-	"\x15allows_fewer_replicas\x18\x02 \x01(\bR\x13allowsFewerReplicas\"C\n" +
+	"\x15allows_fewer_replicas\x18\x02 \x01(\bR\x13allowsFewerReplicas\"_\n" +
+	"\tOutageLog\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\rR\x06holder\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"C\n" +
 	"\fRecoveryHold\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12!\n" +
 	"\fis_unchecked\x18\x02 \x01(\bR\visUnchecked\"\xbb\x02\n" +
@@ -3668,7 +3792,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
 	"\aSIBLING\x10\x05\x12\x10\n" +
-	"\fLOST_HISTORY\x10\x06J\x04\bi\x10jJ\x04\bj\x10k\"\x93\n" +
+	"\fLOST_HISTORY\x10\x06J\x04\bi\x10jJ\x04\bj\x10k\"\xf3\n" +
 	"\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
@@ -3704,7 +3828,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\rrecovery_hold\x18\x84\x02 \x01(\v2\x1b.plimsoll.wire.RecoveryHoldR\frecoveryHold\x12/\n" +
 	"\x04vote\x18\xad\x02 \x01(\v2\x1a.plimsoll.wire.ArbiterVoteR\x04vote\x12G\n" +
 	"\rauto_failover\x18\xc0\x02 \x01(\v2!.plimsoll.wire.AutoFailoverPolicyR\fautoFailover\x12&\n" +
-	"\x0eexport_holders\x18\xae\x03 \x03(\rR\rexportHolders\"\x98\x02\n" +
+	"\x0eexport_holders\x18\xae\x03 \x03(\rR\rexportHolders\x124\n" +
+	"\x16outage_log_shard_count\x18\xd6\x03 \x01(\rR\x13outageLogShardCount\x12(\n" +
+	"\x0fevacuated_nodes\x18\xd7\x03 \x03(\rR\x0eevacuatedNodes\"\x98\x02\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
@@ -3785,7 +3911,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fcontinuation\x18\x90\x03 \x01(\x06R\fcontinuation\x12'\n" +
 	"\x0fhas_short_lease\x18\xad\x02 \x01(\bR\rhasShortLease\x12,\n" +
 	"\x0fhandover_age_ms\x18\xc0\x02 \x01(\x04H\x00R\rhandoverAgeMs\x88\x01\x01B\x12\n" +
-	"\x10_handover_age_ms\"\xbb\v\n" +
+	"\x10_handover_age_ms\"\x9d\f\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -3822,7 +3948,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x11challenge_request\x18i \x01(\x06R\x10challengeRequest\x126\n" +
 	"\arestore\x18n \x01(\v2\x1c.plimsoll.wire.RestoreReportR\arestore\x12/\n" +
 	"\x13awaits_lost_batches\x18\x8d\x01 \x01(\bR\x11awaitsLostBatches\x12)\n" +
-	"\x10has_fetch_failed\x18\x84\x02 \x01(\bR\x0ehasFetchFailedB\x12\n" +
+	"\x10has_fetch_failed\x18\x84\x02 \x01(\bR\x0ehasFetchFailed\x12,\n" +
+	"\x11checked_timestamp\x18\xd6\x03 \x01(\x04R\x10checkedTimestamp\x122\n" +
+	"\x15is_reading_outage_log\x18\xd7\x03 \x01(\bR\x12isReadingOutageLogB\x12\n" +
 	"\x10_recovered_up_toJ\x04\bh\x10i\"D\n" +
 	"\fShardReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports*r\n" +
@@ -3862,7 +3990,7 @@ func file_internal_base_wire_site_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_base_wire_site_proto_goTypes = []any{
 	(Role)(0),                         // 0: plimsoll.wire.Role
 	(ReadOnlyCause)(0),                // 1: plimsoll.wire.ReadOnlyCause
@@ -3877,88 +4005,90 @@ var file_internal_base_wire_site_proto_goTypes = []any{
 	(*Placement)(nil),                 // 10: plimsoll.wire.Placement
 	(*SiteState)(nil),                 // 11: plimsoll.wire.SiteState
 	(*AutoFailoverPolicy)(nil),        // 12: plimsoll.wire.AutoFailoverPolicy
-	(*RecoveryHold)(nil),              // 13: plimsoll.wire.RecoveryHold
-	(*Attachment)(nil),                // 14: plimsoll.wire.Attachment
-	(*Detachment)(nil),                // 15: plimsoll.wire.Detachment
-	(*Maintenance)(nil),               // 16: plimsoll.wire.Maintenance
-	(*Suspension)(nil),                // 17: plimsoll.wire.Suspension
-	(*LagLimit)(nil),                  // 18: plimsoll.wire.LagLimit
-	(*Fence)(nil),                     // 19: plimsoll.wire.Fence
-	(*SiteSummary)(nil),               // 20: plimsoll.wire.SiteSummary
-	(*MembershipTarget)(nil),          // 21: plimsoll.wire.MembershipTarget
-	(*SiteProgress)(nil),              // 22: plimsoll.wire.SiteProgress
-	(*RefillPacing)(nil),              // 23: plimsoll.wire.RefillPacing
-	(*ShardBacklog)(nil),              // 24: plimsoll.wire.ShardBacklog
-	(*Liveness)(nil),                  // 25: plimsoll.wire.Liveness
-	(*Load)(nil),                      // 26: plimsoll.wire.Load
-	(*StateConfirmed)(nil),            // 27: plimsoll.wire.StateConfirmed
-	(*ConnectionLost)(nil),            // 28: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),              // 29: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),             // 30: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),               // 31: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),              // 32: plimsoll.wire.ShardReports
-	(*Maintenance_Process)(nil),       // 33: plimsoll.wire.Maintenance.Process
-	(*plimsollv1.AutoFailover)(nil),   // 34: plimsoll.v1.AutoFailover
-	(*plimsollv1.WitnessAddress)(nil), // 35: plimsoll.v1.WitnessAddress
-	(*plimsollv1.Procedure)(nil),      // 36: plimsoll.v1.Procedure
-	(*Arbitration)(nil),               // 37: plimsoll.wire.Arbitration
-	(*ArbiterVote)(nil),               // 38: plimsoll.wire.ArbiterVote
-	(HistoryCheck)(0),                 // 39: plimsoll.wire.HistoryCheck
-	(*RestoreReport)(nil),             // 40: plimsoll.wire.RestoreReport
+	(*OutageLog)(nil),                 // 13: plimsoll.wire.OutageLog
+	(*RecoveryHold)(nil),              // 14: plimsoll.wire.RecoveryHold
+	(*Attachment)(nil),                // 15: plimsoll.wire.Attachment
+	(*Detachment)(nil),                // 16: plimsoll.wire.Detachment
+	(*Maintenance)(nil),               // 17: plimsoll.wire.Maintenance
+	(*Suspension)(nil),                // 18: plimsoll.wire.Suspension
+	(*LagLimit)(nil),                  // 19: plimsoll.wire.LagLimit
+	(*Fence)(nil),                     // 20: plimsoll.wire.Fence
+	(*SiteSummary)(nil),               // 21: plimsoll.wire.SiteSummary
+	(*MembershipTarget)(nil),          // 22: plimsoll.wire.MembershipTarget
+	(*SiteProgress)(nil),              // 23: plimsoll.wire.SiteProgress
+	(*RefillPacing)(nil),              // 24: plimsoll.wire.RefillPacing
+	(*ShardBacklog)(nil),              // 25: plimsoll.wire.ShardBacklog
+	(*Liveness)(nil),                  // 26: plimsoll.wire.Liveness
+	(*Load)(nil),                      // 27: plimsoll.wire.Load
+	(*StateConfirmed)(nil),            // 28: plimsoll.wire.StateConfirmed
+	(*ConnectionLost)(nil),            // 29: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),              // 30: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),             // 31: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),               // 32: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),              // 33: plimsoll.wire.ShardReports
+	(*Maintenance_Process)(nil),       // 34: plimsoll.wire.Maintenance.Process
+	(*plimsollv1.AutoFailover)(nil),   // 35: plimsoll.v1.AutoFailover
+	(*plimsollv1.WitnessAddress)(nil), // 36: plimsoll.v1.WitnessAddress
+	(*plimsollv1.Procedure)(nil),      // 37: plimsoll.v1.Procedure
+	(*Arbitration)(nil),               // 38: plimsoll.wire.Arbitration
+	(*ArbiterVote)(nil),               // 39: plimsoll.wire.ArbiterVote
+	(HistoryCheck)(0),                 // 40: plimsoll.wire.HistoryCheck
+	(*RestoreReport)(nil),             // 41: plimsoll.wire.RestoreReport
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
 	4,  // 1: plimsoll.wire.Timeline.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
 	8,  // 2: plimsoll.wire.Timeline.continuations:type_name -> plimsoll.wire.Continuation
-	34, // 3: plimsoll.wire.Timeline.auto_failover:type_name -> plimsoll.v1.AutoFailover
+	35, // 3: plimsoll.wire.Timeline.auto_failover:type_name -> plimsoll.v1.AutoFailover
 	6,  // 4: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
 	7,  // 5: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
 	9,  // 6: plimsoll.wire.SiteState.members:type_name -> plimsoll.wire.Member
 	10, // 7: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
 	10, // 8: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
 	2,  // 9: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
-	18, // 10: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
+	19, // 10: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
 	1,  // 11: plimsoll.wire.SiteState.read_only_cause:type_name -> plimsoll.wire.ReadOnlyCause
-	35, // 12: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
-	19, // 13: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
-	20, // 14: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
+	36, // 12: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
+	20, // 13: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
+	21, // 14: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
 	7,  // 15: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
-	36, // 16: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	36, // 17: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	36, // 18: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
-	21, // 19: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
-	16, // 20: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
-	14, // 21: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
-	17, // 22: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
-	13, // 23: plimsoll.wire.SiteState.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	37, // 24: plimsoll.wire.SiteState.arbitration:type_name -> plimsoll.wire.Arbitration
+	37, // 16: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	37, // 17: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	37, // 18: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
+	22, // 19: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	17, // 20: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
+	15, // 21: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
+	18, // 22: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
+	14, // 23: plimsoll.wire.SiteState.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
+	38, // 24: plimsoll.wire.SiteState.arbitration:type_name -> plimsoll.wire.Arbitration
 	12, // 25: plimsoll.wire.SiteState.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
-	33, // 26: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
-	5,  // 27: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 28: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	7,  // 29: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	10, // 30: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	2,  // 31: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	19, // 32: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	18, // 33: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
-	15, // 34: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
-	17, // 35: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
-	13, // 36: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	38, // 37: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
-	12, // 38: plimsoll.wire.SiteSummary.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
-	10, // 39: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	10, // 40: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	24, // 41: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	23, // 42: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
-	3,  // 43: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	39, // 44: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	40, // 45: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
-	31, // 46: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	13, // 26: plimsoll.wire.SiteState.outage_logs:type_name -> plimsoll.wire.OutageLog
+	34, // 27: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	5,  // 28: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 29: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	7,  // 30: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	10, // 31: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	2,  // 32: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	20, // 33: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	19, // 34: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
+	16, // 35: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
+	18, // 36: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
+	14, // 37: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
+	39, // 38: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
+	12, // 39: plimsoll.wire.SiteSummary.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
+	10, // 40: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	10, // 41: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	25, // 42: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	24, // 43: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
+	3,  // 44: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	40, // 45: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	41, // 46: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
+	32, // 47: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }
@@ -3968,16 +4098,16 @@ func file_internal_base_wire_site_proto_init() {
 	}
 	file_internal_base_wire_arbiter_proto_init()
 	file_internal_base_wire_history_proto_init()
-	file_internal_base_wire_site_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_base_wire_site_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_base_wire_site_proto_msgTypes[17].OneofWrappers = []any{}
 	file_internal_base_wire_site_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_base_wire_site_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_site_proto_rawDesc), len(file_internal_base_wire_site_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,8 +57,10 @@ type ChangeBatch struct {
 	// In a record of the commit archive: the commits that it leaves out, as their timestamps and their terms of the digest.
 	OmittedTimestamps  []uint64 `protobuf:"varint,120,rep,packed,name=omitted_timestamps,json=omittedTimestamps,proto3" json:"omitted_timestamps,omitempty"`
 	OmittedDigestTerms []uint64 `protobuf:"fixed64,121,rep,packed,name=omitted_digest_terms,json=omittedDigestTerms,proto3" json:"omitted_digest_terms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In a standby's log: the batch is from an OutageLog that defines the history up to this timestamp. It needs deployment version 4.
+	CheckedUpTo   uint64 `protobuf:"varint,470,opt,name=checked_up_to,json=checkedUpTo,proto3" json:"checked_up_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeBatch) Reset() {
@@ -231,6 +233,13 @@ func (x *ChangeBatch) GetOmittedDigestTerms() []uint64 {
 	return nil
 }
 
+func (x *ChangeBatch) GetCheckedUpTo() uint64 {
+	if x != nil {
+		return x.CheckedUpTo
+	}
+	return 0
+}
+
 // StreamAck goes from a standby shard's leader to the primary. It subscribes
 // the sender to the shard's change batches and grants a window.
 type StreamAck struct {
@@ -255,7 +264,13 @@ type StreamAck struct {
 	// The token that batches must have. The first release does not send it.
 	FencingToken uint64 `protobuf:"fixed64,101,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	// Set if history has no incarnation.
-	LastCommits   *LastCommits `protobuf:"bytes,103,opt,name=last_commits,json=lastCommits,proto3" json:"last_commits,omitempty"`
+	LastCommits *LastCommits `protobuf:"bytes,103,opt,name=last_commits,json=lastCommits,proto3" json:"last_commits,omitempty"`
+	// The sender's SiteState.version. This field and the next two need deployment version 4.
+	StateVersion uint64 `protobuf:"varint,14,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	// The sender holds an empty OutageLog that starts at received, and so has no history.
+	StartsOutageLog bool `protobuf:"varint,470,opt,name=starts_outage_log,json=startsOutageLog,proto3" json:"starts_outage_log,omitempty"`
+	// The sender does not subscribe. It only has its history checked, and learns where to fetch a refill.
+	IsPassive     bool `protobuf:"varint,471,opt,name=is_passive,json=isPassive,proto3" json:"is_passive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +387,27 @@ func (x *StreamAck) GetLastCommits() *LastCommits {
 		return x.LastCommits
 	}
 	return nil
+}
+
+func (x *StreamAck) GetStateVersion() uint64 {
+	if x != nil {
+		return x.StateVersion
+	}
+	return 0
+}
+
+func (x *StreamAck) GetStartsOutageLog() bool {
+	if x != nil {
+		return x.StartsOutageLog
+	}
+	return false
+}
+
+func (x *StreamAck) GetIsPassive() bool {
+	if x != nil {
+		return x.IsPassive
+	}
+	return false
 }
 
 // LastCommits identifies a history without incarnations, by its commits above a timestamp.
@@ -841,7 +877,7 @@ var File_internal_base_wire_standby_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\xf2\x05\n" +
+	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\x97\x06\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x14\n" +
@@ -864,7 +900,8 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\fup_to_digest\x18\r \x01(\x06R\n" +
 	"upToDigest\x12-\n" +
 	"\x12omitted_timestamps\x18x \x03(\x04R\x11omittedTimestamps\x120\n" +
-	"\x14omitted_digest_terms\x18y \x03(\x06R\x12omittedDigestTerms\"\xca\x03\n" +
+	"\x14omitted_digest_terms\x18y \x03(\x06R\x12omittedDigestTerms\x12#\n" +
+	"\rchecked_up_to\x18\xd6\x03 \x01(\x04R\vcheckedUpTo\"\xbc\x04\n" +
 	"\tStreamAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x1a\n" +
@@ -880,7 +917,11 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"missingCut\x120\n" +
 	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12#\n" +
 	"\rfencing_token\x18e \x01(\x06R\ffencingToken\x12=\n" +
-	"\flast_commits\x18g \x01(\v2\x1a.plimsoll.wire.LastCommitsR\vlastCommitsJ\x04\bf\x10g\">\n" +
+	"\flast_commits\x18g \x01(\v2\x1a.plimsoll.wire.LastCommitsR\vlastCommits\x12#\n" +
+	"\rstate_version\x18\x0e \x01(\x04R\fstateVersion\x12+\n" +
+	"\x11starts_outage_log\x18\xd6\x03 \x01(\bR\x0fstartsOutageLog\x12\x1e\n" +
+	"\n" +
+	"is_passive\x18\xd7\x03 \x01(\bR\tisPassiveJ\x04\bf\x10g\">\n" +
 	"\vLastCommits\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
 	"\bhash_sum\x18\x02 \x01(\x06R\ahashSum\"\x93\x02\n" +

@@ -1,0 +1,62 @@
+# Outage logs: a dead standby node must not stop the writes
+
+## Problem
+
+The standby has one copy. With one of its machines down, the cut stood still, and the primary refused all writes after 8 s until an operator
+[lifted the limit](standby-machines.md). The customer wants one copy, and at most 10 s of acknowledged commits that the standby site lacks.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Lift the limit automatically | Gives up the 10 s. |
+| Permanent log-only voters | An estimated 21% more CPU and disk bytes without any fault. |
+| Recover the shard's Raft group on another node, without rows | The returning disk then belongs to a dead group, and its rows would have to be joined to another log. Forks, refills and feeds would all meet a replica without rows. |
+| Keep the batches in the node's write-ahead log | It deletes segments oldest first, so hours of one shard would pin the entries of all. |
+| **A second receiver of the change stream, with files of its own** | Chosen. The Raft group is untouched. A replica that is below the cut is an existing state, and the log is one more source for it. |
+
+## Design
+
+The only new replicated state is a list of **outage logs** in the standby's `SiteState`, each with a shard, a holder and the cut at which it starts.
+A shard's last log receives the stream. An earlier one ends where the next starts.
+
+| Cut | Definition | Used by |
+|---|---|---|
+| Logged (the cut) | The lowest received timestamp, with the holder in place of the replica | Confirmation, the primary's checkpoints and feeds |
+| Readable (the visible cut) | The lowest applied timestamp of the other shards, at most the cut | Standby reads and checkpoints, admission |
+| Promotable | The cut, once every replica has it and no log is left | Promotion and switchover |
+
+1. A shard has had no leader for a twentieth of the lag limit, and its node is dead. The control leader opens a log at the cut, with no cut in flight.
+2. The holder subscribes there. Its batch ends are matched against the digest vectors like a replica's.
+3. The returning replica reads the logs. If they do not reach it, it refills from the primary as of the cut while the holder goes on.
+4. When it is close, the cut waits for it. Once it has the cut, the logs are dropped and it subscribes again.
+
+### Fencing the old receiver
+
+It may only be cut off from its site, and in any case has batches above the log's start that no vector has matched.
+
+- Acknowledgments carry the version of the standby's state, and a primary ignores older ones while a newer subscriber is live. That only keeps the stream steady.
+- Safety needs no help from the primary. The cut ignores the replica's reports. The replica applies nothing above the start until it has compared its digests
+  with the log, and a node takes no cut without the state that it came from. Batches that differ are of a history that the primary has lost, and are rolled back and exported.
+
+### Cases
+
+| Event | Result |
+|---|---|
+| The holder restarts | It continues its log if that reaches the cut. |
+| The holder dies, or loses the log | A new log starts at the cut. The replica refills across the gap, or reads the old log if that returns. With two of three nodes down there is no control majority, and writes stop. |
+| The budget is used up | The holder closes its window, so writes are refused at the lag limit. |
+| `rereplication_delay` passes | The shards move as in `node remove`: the new replica stages its rows before it gives up the old disk. |
+| Switchover, forced or automatic promotion | Refused while a log exists. Catching up needs no primary, so a disk that returns after the primary's loss makes the site promotable at the cut. |
+| `node recover` on the primary, or a rejoin | A replica reads its logs before it follows a new Mode. Logs end with their timeline. The fetch for a recovered shard needs that shard's standby replica, as before. |
+| A restored replica | It is below the start, and refills. |
+| A restored holder | Its log is below the cut, and is replaced. |
+| The lag limit is lifted | The same, until the primary's checkpoint passes the log. The cut then stands still, as before. |
+| Feeds | The primary's are not affected. The standby's wait for the missing shards (F1). |
+| Rolling upgrade | Logs need deployment version 4. |
+
+### What the first batch proves
+
+A holder has no digest of the shard at the start, and a new control leader has none either. Replicating a position per shard with every cut would tax the main job.
+So the primary vouches: only a leader whose process has been checked against the standby (H3) serves a log's first batch. If that leader's node has restarted since the standby node died,
+and before the log began, writes stop as before. The replica compares the digests when it returns.
