@@ -698,6 +698,8 @@ type NodeStatus struct {
 	SlowNetwork bool `protobuf:"varint,50,opt,name=slow_network,json=slowNetwork,proto3" json:"slow_network,omitempty"`
 	// The node hears nothing from the other site although its peers do, so it hands over its leaderships.
 	LostOtherSite bool `protobuf:"varint,180,opt,name=lost_other_site,json=lostOtherSite,proto3" json:"lost_other_site,omitempty"`
+	// The nodes of its site that the node reaches only through a third one.
+	ForwardedPeers []uint32 `protobuf:"varint,520,rep,packed,name=forwarded_peers,json=forwardedPeers,proto3" json:"forwarded_peers,omitempty"`
 	// A `node remove` that names the node is running.
 	Leaving bool `protobuf:"varint,181,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The remaining fields are unset for a node that has not been heard from. The first release has only binary_version.
@@ -810,6 +812,13 @@ func (x *NodeStatus) GetLostOtherSite() bool {
 		return x.LostOtherSite
 	}
 	return false
+}
+
+func (x *NodeStatus) GetForwardedPeers() []uint32 {
+	if x != nil {
+		return x.ForwardedPeers
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetLeaving() bool {
@@ -2002,7 +2011,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"9\n" +
 	"\vPeerRefusal\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa5\x05\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xcf\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -2013,7 +2022,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x15history_start_unix_ms\x18x \x01(\x03R\x12historyStartUnixMs\x12\x1b\n" +
 	"\tslow_disk\x18\x06 \x01(\bR\bslowDisk\x12!\n" +
 	"\fslow_network\x182 \x01(\bR\vslowNetwork\x12'\n" +
-	"\x0flost_other_site\x18\xb4\x01 \x01(\bR\rlostOtherSite\x12\x19\n" +
+	"\x0flost_other_site\x18\xb4\x01 \x01(\bR\rlostOtherSite\x12(\n" +
+	"\x0fforwarded_peers\x18\x88\x04 \x03(\rR\x0eforwardedPeers\x12\x19\n" +
 	"\aleaving\x18\xb5\x01 \x01(\bR\aleaving\x12%\n" +
 	"\x0ebinary_version\x18\n" +
 	" \x01(\rR\rbinaryVersion\x12\x14\n" +

@@ -385,8 +385,14 @@ type Heartbeat struct {
 	HasDataStall bool `protobuf:"varint,310,opt,name=has_data_stall,json=hasDataStall,proto3" json:"has_data_stall,omitempty"`
 	// A replica has not been compared with its group since the sender started, so spooled_page_count may omit it.
 	HasUncomparedReplicas bool `protobuf:"varint,430,opt,name=has_uncompared_replicas,json=hasUncomparedReplicas,proto3" json:"has_uncompared_replicas,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The peers whose direct link to the sender has failed or is about to, in ascending order. This and the next two need deployment version 4.
+	SuspectedLinks []uint32 `protobuf:"varint,520,rep,packed,name=suspected_links,json=suspectedLinks,proto3" json:"suspected_links,omitempty"`
+	// The heartbeat has passed an intermediate node, and hears_receiver is about such heartbeats.
+	IsForwarded bool `protobuf:"varint,521,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
+	// As in plimsoll.v1.NodeStatus.
+	ForwardedPeers []uint32 `protobuf:"varint,522,rep,packed,name=forwarded_peers,json=forwardedPeers,proto3" json:"forwarded_peers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -676,6 +682,27 @@ func (x *Heartbeat) GetHasUncomparedReplicas() bool {
 		return x.HasUncomparedReplicas
 	}
 	return false
+}
+
+func (x *Heartbeat) GetSuspectedLinks() []uint32 {
+	if x != nil {
+		return x.SuspectedLinks
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetIsForwarded() bool {
+	if x != nil {
+		return x.IsForwarded
+	}
+	return false
+}
+
+func (x *Heartbeat) GetForwardedPeers() []uint32 {
+	if x != nil {
+		return x.ForwardedPeers
+	}
+	return nil
 }
 
 // NodeSettings is what a node's binary and configuration file say about matters that concern all nodes.
@@ -2094,7 +2121,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\x12)\n" +
 	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xb3\r\n" +
+	"\x16ControlSnapshotRequest\"\xab\x0e\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -2136,7 +2163,10 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x15expiring_certificates\x18n \x03(\v2 .plimsoll.v1.ExpiringCertificateR\x14expiringCertificates\x12;\n" +
 	"\x19invalid_credentials_files\x18\xd2\x01 \x03(\tR\x17invalidCredentialsFiles\x12%\n" +
 	"\x0ehas_data_stall\x18\xb6\x02 \x01(\bR\fhasDataStall\x127\n" +
-	"\x17has_uncompared_replicas\x18\xae\x03 \x01(\bR\x15hasUncomparedReplicasJ\x04\b\x14\x10\x15\"\xc8\x03\n" +
+	"\x17has_uncompared_replicas\x18\xae\x03 \x01(\bR\x15hasUncomparedReplicas\x12(\n" +
+	"\x0fsuspected_links\x18\x88\x04 \x03(\rR\x0esuspectedLinks\x12\"\n" +
+	"\fis_forwarded\x18\x89\x04 \x01(\bR\visForwarded\x12(\n" +
+	"\x0fforwarded_peers\x18\x8a\x04 \x03(\rR\x0eforwardedPeersJ\x04\b\x14\x10\x15\"\xc8\x03\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +
