@@ -36,6 +36,9 @@ type countPass struct {
 func (pass *countPass) addRows(rows []*pb.Row) {
 	pass.rowCount += len(rows)
 	for _, row := range rows {
+		if isKeptVote(row) {
+			continue
+		}
 		if !isSameEntry(pass.lastKey, row.Key) {
 			pass.count++
 		}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -19,18 +20,32 @@ import (
 // The rows must not end within an entry. ChangedKeys is left empty.
 func DecodeEntries(rows []*pb.Row) ([]*pb.LostTransaction, error) {
 	var entries []*pb.LostTransaction
-	for len(rows) > 0 {
-		count := 1
-		for count < len(rows) && isSameEntry(rows[0].Key, rows[count].Key) {
-			count++
+	for group := range groupRowsByID(rows) {
+		if !isEntry(group) {
+			continue
 		}
-		entry, err := decodeEntry(rows[:count])
+		entry, err := decodeEntry(group)
 		if err != nil {
 			return nil, err
 		}
-		entries, rows = append(entries, entry), rows[count:]
+		entries = append(entries, entry)
 	}
 	return entries, nil
+}
+
+// groupRowsByID iterates over the runs of rows that share an entry ID.
+func groupRowsByID(rows []*pb.Row) iter.Seq[[]*pb.Row] {
+	return func(yield func([]*pb.Row) bool) {
+		for start, end := 0, 1; start < len(rows); end++ {
+			if end < len(rows) && isSameEntry(rows[start].Key, rows[end].Key) {
+				continue
+			}
+			if !yield(rows[start:end]) {
+				return
+			}
+			start = end
+		}
+	}
 }
 
 func isSameEntry(left, right []byte) bool {

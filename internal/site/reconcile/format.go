@@ -10,7 +10,7 @@
 //     and the shard, so merging a commit again, or the other site's copy of it, changes nothing.
 //     Undecided prepares lack that timestamp, so Summarize moves them to their commit's entry.
 //   - A commit that the current timeline contains is never merged. One vote of a cross-shard
-//     transaction does not prove that, so its part is merged as possibly live until another part is lost.
+//     transaction does not prove that, so its part is merged, but is no entry unless another part is lost.
 //   - A shard discards a lost batch only after both sites hold its rows. It replaces
 //     a base with lost rows only by one that makes its site's next cut include them.
 //   - An entry's mutations and its mark are written in one transaction, on the
@@ -140,10 +140,13 @@ func isCrossShard(participants kv.ShardList) bool {
 	return len(slices.Collect(participants.All())) > 1
 }
 
+// hasKeptVote reports whether chunk is possibly live because the history contains its vote. Chunks that are marked for other reasons store no vote.
+func hasKeptVote(chunk *wire.LostChunk) bool { return mayBeLive(chunk) && chunk.VoteTimestamp != 0 }
+
 // unmarkKeptVote undoes markPossiblyLive if its reason was that the history contains chunk's vote.
-// The caller must have another part of the transaction that is lost. Chunks that are marked for other reasons store no vote.
+// The caller must have another part of the transaction that is lost.
 func unmarkKeptVote(chunk *wire.LostChunk) {
-	if mayBeLive(chunk) && chunk.VoteTimestamp != 0 {
+	if hasKeptVote(chunk) {
 		chunk.Participants = bytes.TrimPrefix(chunk.Participants, markPossiblyLive(nil))
 	}
 }

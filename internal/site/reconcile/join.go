@@ -29,8 +29,6 @@ type splitFinder struct {
 	// requestStates has the marks of request IDs, and unmarked the pending entries that they cover.
 	requestStates map[entryID]pb.LostTransaction_State
 	unmarked      []entryID
-	// unproven has the pending entries that have all of their parts, and yet an unknown outcome.
-	unproven []entryID
 }
 
 func newSplitFinder() *splitFinder {
@@ -44,9 +42,6 @@ func (f *splitFinder) addEntry(entry *pb.LostTransaction) {
 	isPending, isSettled := entry.State == pb.LostTransaction_PENDING, f.isSettled(id)
 	if isPending && isSettled {
 		f.unmarked = append(f.unmarked, id)
-	}
-	if isPending && entry.OutcomeUnknown && len(entry.MissingShards) == 0 {
-		f.unproven = append(f.unproven, id)
 	}
 	switch {
 	case entry.Purged:

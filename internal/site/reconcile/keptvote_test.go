@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // `node recover` has exported both parts at firstFork, and the other site is promoted at keptFork.
@@ -36,8 +36,8 @@ func TestKeptVoteStaysUntilAnotherPartProvesTheLoss(t *testing.T) {
 					return s.mergeBatch(0, &wire.LostBatch{ForkTimestamp: firstFork}, 2, merge)
 				}
 				id := mergePart(test.keptShard, true, newWrite(keptFork-5, "add a 1"))
-				s.requirePendingCount(1, 1)
-				s.requireApply("incomplete", true, id)
+				s.requirePendingCount(0, 0)
+				s.requireApply(ErrNoSuchEntry.Error(), true, id)
 
 				id = mergePart(1-test.keptShard, test.isOtherUndecided, newWrite(test.otherTimestamp, "add b 1"))
 				if test.otherTimestamp <= keptFork {
@@ -62,7 +62,64 @@ func TestKeptCommitOfUndecidedPreparesHasNoEntry(t *testing.T) {
 
 // The other vote was only on lost disks, and may have been above the fork.
 func TestKeptCommitOfLonePrepareHasNoEntry(t *testing.T) {
-	knownissue.RequireFailure(t, `PendingCount is 1 and IncompleteCount is 1,`, checkKeptCommit(t, 1))
+	require.NoError(t, checkKeptCommit(t, 1))
+}
+
+// newSiteWithKeptVotes returns a site with loneCount kept votes that write the key "a", and then the entry id, which has a kept and a lost vote.
+func newSiteWithKeptVotes(t *testing.T, loneCount int) (s *memorySite, id string) {
+	const keptFork = 155
+	s = newMemorySite(t)
+	s.timelines = []*wire.Timeline{{Id: 1}, {Id: 4, ForkTimestamp: keptFork, Tombstones: wire.Timeline_RECORDING}}
+	for index := range loneCount {
+		part := newWrite(keptFork-kv.Timestamp(index), "put a 1")
+		part.Participants = kv.ShardList(nil).Append(0).Append(1)
+		s.mergeBatch(0, &wire.LostBatch{ForkTimestamp: firstFork, OutcomeUnknown: true, Uncertain: index%2 == 1}, 1, part)
+	}
+	s.mergePart(0, true, newWrite(keptFork, "put a 2"))
+	return s, s.mergePart(1, true, newWrite(keptFork+1, "put b 2"))
+}
+
+func TestKeptVotesAreNeitherListedNorCountedNorBlocking(t *testing.T) {
+	s, id := newSiteWithKeptVotes(t, 8)
+	require.Equal(t, id, s.getFirstEntry().Id)
+	found, err := s.log.Find(t.Context(), &pb.FindLostTransactionsRequest{TransactionIds: [][]byte{newWrite(150, "put a 1").ID.Append(nil)}})
+	require.NoError(t, err)
+	require.Empty(t, found.Transactions)
+	counter := &pendingCounter{}
+	for scan := counter.getNextScan(0); scan != nil; scan = counter.getNextScan(0) {
+		counter.handleScan(s.scanRows(kv.Range{Start: scan.Range.Start, End: scan.Range.End}), 0)
+	}
+	require.EqualValues(t, 1, counter.count)
+	s.requireApply("", true, id)
+	s.requireValue("a", "2")
+}
+
+func TestSweepSelectsOnlyKeptVotesWithoutEntry(t *testing.T) {
+	for loneCount := range 6 {
+		s, id := newSiteWithKeptVotes(t, loneCount)
+		sweep, transactionID := &sweeper{remaining: KeyRange()}, s.getFirstEntry().TransactionId
+		sweepUntilPending := func() {
+			for len(sweep.remaining.Start) > 0 {
+				page := s.scanRows(sweep.remaining)
+				if !sweep.skipSettledEntries(page) {
+					return
+				}
+				sweep.remaining.Start = page.NextKey
+			}
+		}
+		sweepUntilPending()
+		require.NotEmpty(t, sweep.remaining.Start, "the sweep has passed a pending entry")
+		s.requireApply("", true, id)
+		sweepUntilPending()
+		require.Empty(t, sweep.remaining.Start)
+		require.Len(t, sweep.keptVoteKeys, loneCount)
+		for _, key := range sweep.keptVoteKeys {
+			delete(s.rows, string(key))
+		}
+		found, err := s.log.Find(t.Context(), &pb.FindLostTransactionsRequest{TransactionIds: [][]byte{transactionID}})
+		require.NoError(t, err)
+		require.Len(t, found.Transactions[0].Mutations, 2)
+	}
 }
 
 // checkKeptCommit merges the prepares of exportedCount of a live transaction's two shards.

@@ -1,39 +1,24 @@
 package reconcile
 
 import (
-	"context"
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
-// A recovered shard that rejoins without the commits up to the fork exports the prepares of transactions that may be live.
-// Each is merged by itself, and one vote proves nothing. If the history has the votes of all participants, it has the commit (T3).
+// A kept vote is an undecided prepare whose vote is in the current history. No cut passes an undecided vote, so its shard
+// had decided it, and only an outdated survivor of `node recover` exports it. The transaction is then live, has aborted, or has
+// committed above the fork. So a kept vote is no entry by itself: its rows only complete the entry of a part that is lost.
 
-// hasOnlyKeptVotes takes the rows of entry.
-func hasOnlyKeptVotes(entry *pb.LostTransaction, rows []*pb.Row) bool {
-	return entry.OutcomeUnknown && len(entry.MissingShards) == 0 && !slices.ContainsFunc(rows, func(row *pb.Row) bool {
-		if isMark(row) {
-			return true
-		}
-		chunk, err := decodeChunk(row)
-		return err != nil || !mayBeLive(chunk) || chunk.VoteTimestamp == 0 || chunk.Uncertain
-	})
+func isKeptVote(row *pb.Row) bool {
+	if isMark(row) {
+		return false
+	}
+	chunk, err := decodeChunk(row)
+	return err == nil && hasKeptVote(chunk)
 }
 
-// removeIfKept deletes the entry of id if its transaction is live.
-func (log Log) removeIfKept(ctx context.Context, id entryID) error {
-	rows, _, err := log.readEntryRows(ctx, kv.PrefixRange(id.getPrefix()), 1)
-	if err != nil || len(rows) == 0 {
-		return err
-	}
-	if entry, err := decodeEntry(rows); err != nil || !hasOnlyKeptVotes(entry, rows) {
-		return err
-	}
-	commit := &pb.CommitRequest{Conditions: []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: id.getMarkKey()}}}
-	for _, row := range rows {
-		commit.Mutations = append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_DELETE, Key: row.Key})
-	}
-	return log.commitWithRetries(ctx, commit)
+// isEntry reports whether rows, which share an entry ID, have more than kept votes.
+func isEntry(rows []*pb.Row) bool {
+	return slices.ContainsFunc(rows, func(row *pb.Row) bool { return !isKeptVote(row) })
 }

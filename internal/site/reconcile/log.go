@@ -101,33 +101,41 @@ func (log Log) Summarize(ctx context.Context) (*pb.LostTransactionSummary, error
 	if !log.MayLackDismissals {
 		splits = finder.listSplits()
 	}
-	if err != nil || len(splits)+len(finder.unmarked)+len(finder.unproven) == 0 {
+	if err != nil || len(splits)+len(finder.unmarked) == 0 {
 		return summary, err
 	}
 	// The log stays readable on a primary that refuses writes, and the next call repeats the repair.
 	if repairAll(ctx, log, finder.unmarked, func(ctx context.Context, id entryID) error {
 		return log.copyRequestMark(ctx, id, finder.requestStates[id.getRequestID()])
-	}) == nil && repairAll(ctx, log, splits, log.joinEntry) == nil {
-		_ = repairAll(ctx, log, finder.unproven, log.removeIfKept)
+	}) == nil {
+		_ = repairAll(ctx, log, splits, log.joinEntry)
 	}
 	return log.countEntries(ctx, func(*pb.LostTransaction) {})
 }
 
-// countEntries also passes each entry to visit, even a purged one.
+// countEntries also passes each entry to visit, even a purged one or a kept vote.
 func (log Log) countEntries(ctx context.Context, visit func(*pb.LostTransaction)) (*pb.LostTransactionSummary, error) {
 	summary := &pb.LostTransactionSummary{IncompleteReason: log.getIncompleteReason()}
 	var previous *pb.LostTransaction
-	err := log.scanEntries(ctx, KeyRange(), func(page []*pb.LostTransaction) error {
-		for _, entry := range page {
-			if visit(entry); !entry.Purged {
+	for keys, hasMore := KeyRange(), true; hasMore; {
+		var rows []*pb.Row
+		var err error
+		if rows, hasMore, err = log.readEntryRows(ctx, keys, defaultPageSize); err != nil {
+			return nil, err
+		}
+		for group := range groupRowsByID(rows) {
+			entry, err := decodeEntry(group)
+			if err != nil {
+				return nil, err
+			}
+			if visit(entry); !entry.Purged && isEntry(group) {
 				addToSummary(summary, entry)
 				summary.NeedsSorting, previous = summary.NeedsSorting || previous != nil && getPosition(entry).isBefore(getPosition(previous)), entry
 			}
 		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
+		if hasMore {
+			keys.Start = getKeyAfterEntries(rows)
+		}
 	}
 	return summary, nil
 }
@@ -168,12 +176,22 @@ func (log Log) scanEntries(ctx context.Context, keys kv.Range, visit func(page [
 // readEntries returns up to limit whole entries from the start of keys, and at
 // least one if there is any. Their size is about that of one scan page.
 func (log Log) readEntries(ctx context.Context, keys kv.Range, limit int) (entries []*pb.LostTransaction, hasMore bool, err error) {
-	rows, hasMore, err := log.readEntryRows(ctx, keys, limit)
-	if err != nil {
-		return nil, false, err
+	for {
+		rows, hasMoreRows, err := log.readEntryRows(ctx, keys, limit)
+		if err != nil {
+			return nil, false, err
+		}
+		if entries, err = DecodeEntries(rows); err != nil || len(entries) > 0 || !hasMoreRows {
+			return entries[:min(len(entries), limit)], hasMoreRows || len(entries) > limit, err
+		}
+		// The page has only kept votes.
+		keys.Start = getKeyAfterEntries(rows)
 	}
-	entries, err = DecodeEntries(rows)
-	return entries[:min(len(entries), limit)], hasMore || len(entries) > limit, err
+}
+
+// getKeyAfterEntries returns the end of the last entry ID in rows, which must have been decoded.
+func getKeyAfterEntries(rows []*pb.Row) []byte {
+	return kv.PrefixRange(rows[len(rows)-1].Key[:entryPrefixBytes]).End
 }
 
 // readEntryRows returns the rows of about limit whole entries from the start of keys.

@@ -1,6 +1,9 @@
 package reconcile
 
 import (
+	"bytes"
+	"slices"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
@@ -10,8 +13,8 @@ import (
 const sweepPageRows = 1000
 
 // sweeper is the collector's position in the task that ends a tombstone state.
-// While deletions are recorded, that is to find that no entry is pending. Once
-// the tombstones are obsolete, it is to delete them.
+// While deletions are recorded, that is to find that no entry is pending, and then to delete the kept votes
+// that no entry has needed. Once the tombstones are obsolete, it is to delete them.
 type sweeper struct {
 	task
 	state wire.Timeline_TombstoneState
@@ -19,7 +22,10 @@ type sweeper struct {
 	remaining kv.Range
 	// lastRow is the row of the log before remaining, or nil.
 	lastRow *pb.Row
-	// finishedAt is the timestamp at which remaining became empty, or zero.
+	// keptVoteKeys has the ascending keys of the kept votes before remaining, except those in settled entries.
+	// It is bounded by the prepares that were in doubt at a fork.
+	keptVoteKeys [][]byte
+	// finishedAt is zero until remaining is empty, and then the timestamp of the task's last step.
 	finishedAt kv.Timestamp
 }
 
@@ -33,7 +39,7 @@ func (c *Collector) assignSweep(state wire.Timeline_TombstoneState) wire.Timelin
 		if state == wire.Timeline_OBSOLETE {
 			c.sweeper.remaining = kv.TombstoneRange()
 		}
-	case s.finishedAt != 0 && s.finishedAt <= c.visibleCut:
+	case s.finishedAt != 0 && len(s.keptVoteKeys) == 0 && s.finishedAt <= c.visibleCut:
 		return state
 	}
 	return wire.Timeline_NONE
@@ -41,7 +47,11 @@ func (c *Collector) assignSweep(state wire.Timeline_TombstoneState) wire.Timelin
 
 func (c *Collector) advanceSweep() {
 	s := c.sweeper
-	if s == nil || s.isBusy || s.finishedAt != 0 || c.env.Now() < s.nextStep {
+	if s == nil || s.isBusy || c.env.Now() < s.nextStep {
+		return
+	}
+	if s.finishedAt != 0 {
+		c.deleteKeptVotes(s)
 		return
 	}
 	c.callGateway(&s.task, &pb.Request{Scan: &pb.ScanRequest{
@@ -66,16 +76,44 @@ func (s *sweeper) skipSettledEntries(page *pb.ScanResponse) bool {
 	isOpen := func() bool { return s.lastRow != nil && !isMark(s.lastRow) }
 	hasPending := false
 	for _, row := range page.Rows {
+		if isKeptVote(row) {
+			s.keptVoteKeys = append(s.keptVoteKeys, bytes.Clone(row.Key))
+			continue
+		}
 		if hasPending = isOpen() && !isSameEntry(s.lastRow.Key, row.Key); hasPending {
 			break
 		}
-		s.lastRow = row
+		if s.lastRow = row; isMark(row) {
+			s.forgetKeptVotesFrom(bytes.TrimSuffix(row.Key, []byte(markSuffix)))
+		}
 	}
 	if hasPending || isOpen() && len(page.NextKey) == 0 {
 		s.remaining.Start, s.lastRow = s.lastRow.Key, nil
+		s.forgetKeptVotesFrom(s.remaining.Start)
 		return false
 	}
 	return true
+}
+
+func (s *sweeper) forgetKeptVotesFrom(start []byte) {
+	count, _ := slices.BinarySearchFunc(s.keptVoteKeys, start, bytes.Compare)
+	s.keptVoteKeys = s.keptVoteKeys[:count]
+}
+
+// deleteKeptVotes deletes the next page of s.keptVoteKeys. Every lost part has been merged and settled by then.
+func (c *Collector) deleteKeptVotes(s *sweeper) {
+	deletions := make([]*pb.Mutation, min(len(s.keptVoteKeys), sweepPageRows))
+	if len(deletions) == 0 {
+		return
+	}
+	for index := range deletions {
+		deletions[index] = &pb.Mutation{Kind: pb.Mutation_DELETE, Key: s.keptVoteKeys[index]}
+	}
+	c.callGateway(&s.task, c.newCommitRequest(deletions), func(response *pb.Response) {
+		if response.Error == nil {
+			s.keptVoteKeys, s.finishedAt = s.keptVoteKeys[len(deletions):], kv.Timestamp(response.Commit.CommitTimestamp)
+		}
+	})
 }
 
 func (s *sweeper) finishPage(page *pb.ScanResponse) {
