@@ -146,7 +146,7 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction 
 		c.decide(t, outcome{commitTimestamp: kv.Timestamp(vote.Timestamp)})
 	case wire.TxnState_TXN_STATE_ABORTED:
 		c.receiveRefusal(t, p, vote)
-	case wire.TxnState_TXN_STATE_PREPARED, wire.TxnState_TXN_STATE_FORGOTTEN:
+	case wire.TxnState_TXN_STATE_PREPARED, wire.TxnState_TXN_STATE_FORGOTTEN, wire.TxnState_TXN_STATE_LOST:
 		p.state, p.vote = vote.State, kv.Timestamp(vote.Timestamp)
 		c.stopParticipant(t, p)
 		c.countVotes(t)
@@ -168,7 +168,7 @@ func (c *coordinator) mayBeAbortOfSecondMajority(from kv.NodeID, t *transaction,
 		!slices.Contains(c.site.Shards[vote.Shard].ListPossibleHosts(), uint32(from))
 }
 
-// countVotes acts once every participant is prepared or has forgotten the ID.
+// countVotes acts once every participant is prepared, has forgotten the ID or has lost its vote.
 func (c *coordinator) countVotes(t *transaction) {
 	highestVote, counts := t.summarizeVotes()
 	switch {
@@ -182,12 +182,14 @@ func (c *coordinator) countVotes(t *transaction) {
 		// A commit is forgotten only after every participant has decided, so one
 		// that is still undecided aborts. The client cannot be told which it was (C4).
 		c.decide(t, outcome{err: newPermanentlyUnknownError("the transaction ID is older than the shards' record of outcomes")})
+	case counts[wire.TxnState_TXN_STATE_LOST] > 0:
+		c.maybeReportUnresolvable(t)
 	default:
 		c.decide(t, outcome{commitTimestamp: highestVote})
 	}
 }
 
-// maybeReportUnresolvable tells the participants if only destroyed shards could decide t.
+// maybeReportUnresolvable tells the participants if only lost replicas could decide t.
 // They stay prepared, so that every gateway reaches the same result.
 func (c *coordinator) maybeReportUnresolvable(t *transaction) {
 	mayAnswer := func(p participant) bool {
@@ -197,11 +199,16 @@ func (c *coordinator) maybeReportUnresolvable(t *transaction) {
 		return
 	}
 	for index := range t.participants {
-		if p := &t.participants[index]; p.state == wire.TxnState_TXN_STATE_PREPARED {
+		if p := &t.participants[index]; p.mayHavePrepare() {
 			c.sendDecision(t, p.shard, &wire.Decide{Unresolvable: true})
 		}
 	}
-	c.finishTransaction(t, outcome{err: newError(pb.Error_OUTCOME_UNKNOWN, "a shard of the transaction has been destroyed")})
+	c.finishTransaction(t, outcome{err: newError(pb.Error_OUTCOME_UNKNOWN, "a shard of the transaction has lost the replicas that had its vote")})
+}
+
+// mayHavePrepare reports whether p has answered, and may hold the transaction's locks. A recovered shard can have an uncertain vote.
+func (p *participant) mayHavePrepare() bool {
+	return p.state == wire.TxnState_TXN_STATE_PREPARED || p.state == wire.TxnState_TXN_STATE_LOST
 }
 
 // handleMissingVote handles an answer that says nothing about the transaction.
@@ -230,7 +237,7 @@ func (c *coordinator) decide(t *transaction, result outcome) {
 		decisions := make([]wire.Decide, len(t.participants))
 		for index := range t.participants {
 			p, decision := &t.participants[index], &decisions[index]
-			if p.state == wire.TxnState_TXN_STATE_UNKNOWN || p.state == wire.TxnState_TXN_STATE_PREPARED {
+			if p.state == wire.TxnState_TXN_STATE_UNKNOWN || p.mayHavePrepare() {
 				decision.CommitTimestamp, decision.RefusalTimestamp = uint64(result.commitTimestamp), uint64(t.refusalTimestamp)
 				c.sendDecision(t, p.shard, decision)
 			}

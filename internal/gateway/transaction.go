@@ -102,7 +102,7 @@ func (t *transaction) addWaiter(call *Call) {
 }
 
 // summarizeVotes returns the highest vote, and how many participants are in each state.
-func (t *transaction) summarizeVotes() (highestVote kv.Timestamp, counts [wire.TxnState_TXN_STATE_FORGOTTEN + 1]int) {
+func (t *transaction) summarizeVotes() (highestVote kv.Timestamp, counts [wire.TxnState_TXN_STATE_LOST + 1]int) {
 	for index := range t.participants {
 		highestVote = max(highestVote, t.participants[index].vote)
 		counts[t.participants[index].state]++

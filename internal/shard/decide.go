@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
@@ -52,13 +53,16 @@ func (l *primaryLeader) receiveQuery(from kv.NodeID, request *wire.Query) {
 		return
 	}
 	id, fingerprint := request.TxnID(), kv.Fingerprint(request.Fingerprint)
-	if status := l.state.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
-		if !l.mayHaveLostVotes() || !l.state.IsUncertain(status) {
-			l.repeatVote(from, id, fingerprint, status)
+	status := l.state.GetStatus(id)
+	isUnknown := status.State == wire.TxnState_TXN_STATE_UNKNOWN
+	switch {
+	case l.mayHaveLostVotes() && (isUnknown || l.state.IsUncertain(status)):
+		if l.site.Allows(version.V4) {
+			l.env.Send(from, l.transactions.newVote(id, fingerprint, shardstate.Status{State: wire.TxnState_TXN_STATE_LOST, Fingerprint: fingerprint}))
 		}
-		return
-	}
-	if !l.transactions.isLogSaturated() && !l.mayHaveLostVotes() {
+	case !isUnknown:
+		l.repeatVote(from, id, fingerprint, status)
+	case !l.transactions.isLogSaturated():
 		l.forceVote(id, fingerprint).addInquirer(from, fingerprint)
 	}
 }

@@ -65,7 +65,7 @@ type transaction struct {
 	stageStart time.Duration
 	// inDoubt is in use during phasePrepared.
 	inDoubt inDoubtEntry
-	// isUnresolvable means that every other participant is prepared or destroyed.
+	// isUnresolvable means that every participant is prepared, is destroyed or has lost its vote.
 	isUnresolvable bool
 	// waiters are resumed when commitTimestamp is set, and when the locks are released.
 	waiters waitList

@@ -116,6 +116,8 @@ const (
 	// No record, and the ID is at or below the GC threshold. Undecided
 	// participants must abort; a client is told that the outcome is unknown (C4).
 	TxnState_TXN_STATE_FORGOTTEN TxnState = 4
+	// `node recover` has continued the shard, and its lost replicas may have given any answer (H7). From deployment version 4.
+	TxnState_TXN_STATE_LOST TxnState = 5
 )
 
 // Enum value maps for TxnState.
@@ -126,6 +128,7 @@ var (
 		2: "TXN_STATE_COMMITTED",
 		3: "TXN_STATE_ABORTED",
 		4: "TXN_STATE_FORGOTTEN",
+		5: "TXN_STATE_LOST",
 	}
 	TxnState_value = map[string]int32{
 		"TXN_STATE_UNKNOWN":   0,
@@ -133,6 +136,7 @@ var (
 		"TXN_STATE_COMMITTED": 2,
 		"TXN_STATE_ABORTED":   3,
 		"TXN_STATE_FORGOTTEN": 4,
+		"TXN_STATE_LOST":      5,
 	}
 )
 
@@ -1559,7 +1563,7 @@ type Decide struct {
 	IdLow  uint64                 `protobuf:"fixed64,3,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
 	// Zero means abort.
 	CommitTimestamp uint64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	// In place of a decision: every participant is prepared or destroyed.
+	// In place of a decision: every participant is prepared, is destroyed or has lost its vote.
 	Unresolvable bool   `protobuf:"varint,5,opt,name=unresolvable,proto3" json:"unresolvable,omitempty"`
 	Fingerprint  uint64 `protobuf:"fixed64,6,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Timeline     uint64 `protobuf:"fixed64,7,opt,name=timeline,proto3" json:"timeline,omitempty"`
@@ -2223,13 +2227,14 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x16FAILURE_LOW_DISK_SPACE\x10\n" +
 	"\x12\x1b\n" +
 	"\x17FAILURE_LOCK_QUEUE_FULL\x10\v\x12\x15\n" +
-	"\x11FAILURE_ID_IN_USE\x10\f*\x82\x01\n" +
+	"\x11FAILURE_ID_IN_USE\x10\f*\x96\x01\n" +
 	"\bTxnState\x12\x15\n" +
 	"\x11TXN_STATE_UNKNOWN\x10\x00\x12\x16\n" +
 	"\x12TXN_STATE_PREPARED\x10\x01\x12\x17\n" +
 	"\x13TXN_STATE_COMMITTED\x10\x02\x12\x15\n" +
 	"\x11TXN_STATE_ABORTED\x10\x03\x12\x17\n" +
-	"\x13TXN_STATE_FORGOTTEN\x10\x04B7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
+	"\x13TXN_STATE_FORGOTTEN\x10\x04\x12\x12\n" +
+	"\x0eTXN_STATE_LOST\x10\x05B7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_txn_proto_rawDescOnce sync.Once

@@ -8,6 +8,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // The shards that `node recover` has continued may lack parts of transactions that the others have. They fetch the commits
@@ -129,11 +130,12 @@ func (t *transition) advanceRollback() bool {
 		return true
 	}
 	fork, err := t.findRecoveryFork()
-	_, isTransient := errors.AsType[TransientError](err)
-	// Resolution raises the fork, and saves the export of transactions that abort.
-	isResolving := t.Shards.InDoubtCount > 0 && t.ProcedureTime < timing.RollbackResolutionTimeout
-	switch {
-	case isResolving, errors.Is(err, errFetchingCommits), isTransient && t.ProcedureTime < timing.RoleChangeTimeout:
+	if t.hasResolvablePrepares() && !errors.Is(err, errFetchingCommits) {
+		// Resolution also raises the fork, so no refusal is final yet.
+		err = TransientError{fmt.Errorf("%d prepares in doubt lack the answer of a participant", t.Shards.InDoubtCount)}
+	}
+	switch _, isTransient := errors.AsType[TransientError](err); {
+	case errors.Is(err, errFetchingCommits), isTransient && t.ProcedureTime < timing.RoleChangeTimeout:
 	case err == nil:
 		t.completeRollback(fork)
 	default:
@@ -176,9 +178,16 @@ func (t *transition) describePromotionLoss() string {
 	}
 }
 
-// mayRejoinUndrained reports whether a former primary has waited long enough for the transactions that only its recovered shards could decide.
+// hasResolvablePrepares reports whether a participant may still decide a prepare that a fork would export. No timeout may end
+// that wait: if the queries to an intact shard that has never voted are lost, a transaction that never committed would get an entry.
+func (t *transition) hasResolvablePrepares() bool {
+	return t.Shards.InDoubtCount > 0 && (t.state.Allows(version.V4) || t.ProcedureTime < timing.RollbackResolutionTimeout)
+}
+
+// mayRejoinUndrained reports whether a former primary has only prepares left that its recovered shards alone could have decided.
 func (t *transition) mayRejoinUndrained() bool {
-	return t.state.Fence.GetHasRecoveredShards() && t.Shards.PendingCount == 0 && t.ProcedureTime >= timing.RollbackResolutionTimeout
+	hasWaited := t.ProcedureTime >= timing.RollbackResolutionTimeout && !t.hasResolvablePrepares()
+	return t.state.Fence.GetHasRecoveredShards() && t.Shards.PendingCount == 0 && hasWaited
 }
 
 // isFetchingCommits reports whether the recovered shards lack commits that the other site can still supply.

@@ -592,8 +592,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "H7 a recovered shard aborts a vote that it has lost", test: "TestRecoveredShardAnswersNothingUntilAForkBelowItsLoss",
-		original:    `&& !l.mayHaveLostVotes()`,
-		replacement: ``,
+		original:    `l.mayHaveLostVotes() && (isUnknown`,
+		replacement: `l.mayHaveLostVotes() && (false`,
 	},
 	{
 		name: "H7 any fork ends a recovery", test: "TestRecoveredShardAnswersNothingUntilAForkBelowItsLoss",
@@ -942,8 +942,23 @@ var mutants = []mutant{
 	},
 	{
 		name: "H7 a survivor answers with its unreplicated votes", test: "TestRecoveryExportsNoAbortedTransactionAsCommitted",
-		original:    `!l.mayHaveLostVotes() || !l.state.IsUncertain(status)`,
-		replacement: `true`,
+		original:    ` || l.state.IsUncertain(status)`,
+		replacement: ``,
+	},
+	{
+		name: "H7 a timeout exports a resolvable prepare", test: "TestRecoveryExportsNoPrepareThatAnIntactShardLacks",
+		original:    `t.Shards.InDoubtCount > 0 && (t.state.Allows(version.V4) ||`,
+		replacement: `t.Shards.InDoubtCount > 0 && (!t.state.Allows(version.V4) ||`,
+	},
+	{
+		name: "H7 a rejoin exports a resolvable prepare", test: "TestRejoinExportsNoPrepareThatAnIntactShardLacks",
+		original:    ` && !t.hasResolvablePrepares()`,
+		replacement: ``,
+	},
+	{
+		name: "P8 a kept vote is an entry", test: "TestRejoinExportsNoLonePrepareOfLiveTransaction",
+		original:    `return err == nil && hasKeptVote(chunk)`,
+		replacement: `return err != nil && hasKeptVote(chunk)`,
 	},
 	{
 		name: "P8 rejoin --lost drops undecided prepares", test: "TestRejoinWithDestroyedShards",

@@ -161,7 +161,7 @@ func (s *simulation) checkAmbiguousOutcome(t *transaction, final *timeline, live
 			s.checkExportedMutations(t, marker.entry)
 		}
 		switch {
-		case isLive && isExported && !s.isUndecidablePrepare(marker.entry):
+		case isLive && isExported:
 			s.fail("P8 export", "the marker %q is live at %v, and in the entry {%v}", key, version, marker.entry)
 		case isLive && version > limit:
 			s.fail("P7 fork", "the marker %q is live at %v, above the fork at %v", key, version, limit)

@@ -45,9 +45,7 @@ func (s *simulation) indexExportedMarkers(final finalState) map[string]exportedM
 			s.fail("P9 rollback", "the entry {%v} is incomplete, although the lag limit or the commit archive protected it", entry)
 		}
 		for _, mutation := range entry.Mutations {
-			if !isMarker(mutation.Key) || s.isUndecidablePrepare(entry) && slices.ContainsFunc(final.rows, func(row *pb.Row) bool {
-				return bytes.Equal(row.Key, mutation.Key)
-			}) {
+			if !isMarker(mutation.Key) {
 				continue
 			}
 			// The standby can hold the whole transaction of a row that the old primary exports.

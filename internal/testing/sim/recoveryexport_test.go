@@ -2,17 +2,21 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // checkExportOfUnsentPrepare recovers a shard that has prepared a transaction whose other prepare has never reached an intact shard.
-func checkExportOfUnsentPrepare(dropsQueries bool) error {
-	return checkScriptAlone(findOptionsWithDistantKeys(siteShape{}), func(s *simulation, p *process) {
+func checkExportOfUnsentPrepare(dropsQueries, rejoins bool) error {
+	var standby siteShape
+	if rejoins {
+		standby = siteShape{1, 1}
+	}
+	return checkScriptAlone(findOptionsWithDistantKeys(standby), func(s *simulation, p *process) {
 		keys, shards := s.findDistantKeys()
 		replicas := s.monitor.siteStates[east].Shards[shards[0]].Nodes
 		isRecovering := false
@@ -32,8 +36,29 @@ func checkExportOfUnsentPrepare(dropsQueries bool) error {
 		order, survivors := s.wipeMachines([]*machine{s.machines[replicas[0]-1], s.machines[replicas[1]-1]})
 		s.recordHistoryLoss(&historyLoss{survivor: east})
 		isRecovering = true
-		s.requireRecovery(p, survivors, order)
-		heal()
+		if rejoins {
+			s.waitForEast(p, "the recovery", func(state *wire.SiteState) bool {
+				s.orderRecovery(survivors, order)
+				return state.Fence.GetHasRecoveredShards()
+			})
+			s.faults.historyLoss.survivor = west
+			s.promoteSurvivor(p)
+			s.startProcess(func(p *process) {
+				p.sleep(10 * time.Second)
+				heal()
+			})
+			s.rejoinEast(p)
+		} else {
+			// The queries are lost for as long as the first attempt runs.
+			s.startProcess(func(p *process) {
+				for s.monitor.siteStates[east].SiteProcedure.GetState() != pb.Procedure_FAILED {
+					p.sleep(pollInterval)
+				}
+				dropsQueries = false
+			})
+			s.requireRecovery(p, survivors, order)
+			heal()
+		}
 		s.startLostNodes(order)
 		if entries := s.listEntriesOfKeys(s.readConvergedState(p), keys...); len(entries) > 0 {
 			s.fail("P8 export", "a transaction on which an intact shard has never voted has an entry with outcome_unknown %t", entries[0].OutcomeUnknown)
@@ -41,9 +66,17 @@ func checkExportOfUnsentPrepare(dropsQueries bool) error {
 	})
 }
 
+func (s *simulation) rejoinEast(p *process) {
+	s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REJOIN}, func(state *wire.SiteState) bool { return state.Mode.Role.IsStandby() })
+}
+
 func TestRecoveryExportsNoPrepareThatAnIntactShardLacks(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkExportOfUnsentPrepare(false))
-	knownissue.RequireFailure(t, `^P8 export at .*: a transaction on which an intact shard has never voted has an entry with outcome_unknown true`,
-		checkExportOfUnsentPrepare(true))
+	require.NoError(t, checkExportOfUnsentPrepare(false, false))
+	require.NoError(t, checkExportOfUnsentPrepare(true, false))
+}
+
+func TestRejoinExportsNoPrepareThatAnIntactShardLacks(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkExportOfUnsentPrepare(true, true))
 }

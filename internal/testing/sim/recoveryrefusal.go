@@ -59,8 +59,3 @@ func (s *simulation) readBaseTimestamp(m *machine, shard kv.ShardID) kv.Timestam
 	defer view.Close()
 	return view.Timestamp()
 }
-
-// isUndecidablePrepare reports whether entry has only a survivor's prepares, whose other parts and whose outcome no log has any more.
-func (s *simulation) isUndecidablePrepare(entry *pb.LostTransaction) bool {
-	return s.faults.hasRefusedRecoveryFetch && entry.OutcomeUnknown && len(entry.MissingShards) > 0
-}

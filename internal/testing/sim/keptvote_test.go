@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// The only survivor has one shard's prepare, and neither the other vote nor a decision. It can fetch no commit.
+func TestRejoinExportsNoLonePrepareOfLiveTransaction(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
+		keys := [][]byte{s.findKeyOfFirstShard(paddingPrefix)}
+		for tag := 0; len(keys) == 1; tag++ {
+			if key := formatKey(paddingPrefix, tag); kv.ShardOfKey(key, s.scenario.deployment.ShardCount) == 1 {
+				keys = append(keys, key)
+			}
+		}
+		survivor := s.machines[2]
+		lost := slices.DeleteFunc(s.listMembers(east), func(m *machine) bool { return m == survivor })
+		isDecided, isWiped, isExported := false, false, false
+		s.dropMessages(func(_, to *machine, message wire.Message) bool {
+			switch message := message.(type) {
+			case *wire.Decide:
+				isDecided = true
+			case *wire.Raft:
+				return to == survivor && !isWiped && (message.Shard == 1 || isDecided)
+			case *wire.RecoveryChanges:
+				return true
+			case *wire.FetchLostResult:
+				for _, batch := range message.Lost {
+					isExported = isExported || batch.OutcomeUnknown
+				}
+			}
+			return false
+		})
+		s.requirePut(p, lost[0], keys...)
+		survivor.crash(true)
+		p.sleep(2 * time.Second)
+		order, survivors := s.wipeMachines(lost)
+		s.recordHistoryLoss(&historyLoss{survivor: east})
+		survivor.start()
+		isWiped, s.faults.hasRefusedRecoveryFetch = true, true
+		if procedure := s.runRecovery(p, survivors, order); !s.checkRecoveryRefusal(procedure) {
+			s.fail("setup", "the recovery ended as {%v}, expected a refusal", procedure)
+		}
+		s.startLostNodes(order)
+		s.faults.historyLoss.survivor = west
+		s.promoteSurvivor(p)
+		s.rejoinEast(p)
+		p.sleep(15 * time.Second)
+		final := s.readConvergedState(p)
+		if s.requireLiveWithoutEntry(final, keys); !isExported {
+			s.fail("setup", "the survivor has exported no prepare")
+		}
+		if rows := final.reconciliationRows; len(rows) > 0 {
+			s.fail("P8 export", "the sweep has left %d rows of kept votes", len(rows))
+		}
+	}))
+}
