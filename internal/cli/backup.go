@@ -81,7 +81,7 @@ func (a *app) backUpContinuously(ctx context.Context, store objectstore.Store, o
 	if metrics.certificatePath != "" && metrics.address == "" {
 		return errors.New("--metrics-cert needs --metrics-address")
 	}
-	a.detachStderr()
+	a.enterServiceMode()
 	options.Logger = a.newLogger(slog.LevelInfo)
 	if metrics.address != "" {
 		registry := prometheus.NewRegistry()

@@ -147,6 +147,8 @@ func newLocalRunLinkCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			// RunLink takes SIGHUP as a request, which must not cancel the command.
+			ignoreHangups()
 			return cluster.RunLink(command.Context())
 		},
 	}

@@ -30,7 +30,11 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	defer a.flushStderr()
 	root := newRootCommand(a)
 	root.SetArgs(append([]string{}, arguments...)) // With nil, cobra reads os.Args.
-	if err := root.ExecuteContext(ctx); err != nil {
+	err := root.ExecuteContext(ctx)
+	if isStdoutClosed(ctx) {
+		return exitCodeBrokenPipe
+	}
+	if err != nil {
 		a.printError(err)
 		return 1
 	}

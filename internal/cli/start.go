@@ -2,16 +2,13 @@ package cli
 
 import (
 	"log/slog"
-	"os/signal"
 	"runtime"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/server"
-	"github.com/jinhai-freight/plimsoll/internal/sys/logqueue"
 	"github.com/jinhai-freight/plimsoll/internal/sys/scheduling"
 )
 
@@ -23,8 +20,9 @@ func newStartCommand(a *app) *cobra.Command {
 		Short: "Run one node in the foreground",
 		Long: `Run one node in the foreground, with its log on stderr (as JSON with --output json).
 
-On SIGTERM or SIGINT the node hands over its leaderships and exits. A node whose
-data directory is empty is treated as having lost its disk, and refills from its peers.`,
+On SIGTERM or SIGINT the node hands over its leaderships and exits. It ignores
+SIGHUP. A node whose data directory is empty is treated as having lost its disk,
+and refills from its peers.`,
 		Example: "  plimsoll start --config /etc/plimsoll/plimsoll.toml --node 1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -32,7 +30,7 @@ data directory is empty is treated as having lost its disk, and refills from its
 			if err != nil {
 				return err
 			}
-			a.detachStderr()
+			a.enterServiceMode()
 			slog.SetDefault(a.newLogger(cfg.LogLevel))
 			if !cfg.Debug.Profiling {
 				// Nothing could read the samples, and taking them costs 0.5% of the CPU.
@@ -65,19 +63,4 @@ func (a *app) newLogger(level slog.Level) *slog.Logger {
 		return slog.New(slog.NewJSONHandler(a.stderr, options))
 	}
 	return slog.New(slog.NewTextHandler(a.stderr, options))
-}
-
-// detachStderr lets a long-running command outlast a reader of its log that stalls or exits.
-func (a *app) detachStderr() {
-	// Go ends a process whose write to stderr gets EPIPE, unless it ignores the signal.
-	signal.Ignore(syscall.SIGPIPE)
-	a.stderr = logqueue.NewWriter(a.stderr, func(recordCount int64) {
-		a.newLogger(slog.LevelWarn).Warn("log records were dropped, because the reader of stderr had stalled", "record_count", recordCount)
-	})
-}
-
-func (a *app) flushStderr() {
-	if queue, isDetached := a.stderr.(*logqueue.Writer); isDetached {
-		queue.Flush()
-	}
 }

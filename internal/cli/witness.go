@@ -3,9 +3,7 @@ package cli
 import (
 	"context"
 	"log/slog"
-	"os/signal"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -78,12 +76,11 @@ initialization and no backup. It exits on SIGTERM or SIGINT, and ignores SIGHUP.
 		Example: "  plimsoll witness start --config /etc/plimsoll/plimsoll.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			signal.Ignore(syscall.SIGHUP)
 			cfg, err := a.loadConfig()
 			if err != nil {
 				return err
 			}
-			a.detachStderr()
+			a.enterServiceMode()
 			slog.SetDefault(a.newLogger(cfg.LogLevel))
 			return witnessserver.Run(command.Context(), cfg)
 		},
