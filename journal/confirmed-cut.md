@@ -58,7 +58,7 @@ The primary cannot keep only what a copy might lack, because it never learns tha
 ## Wrong guesses
 
 - I took the entries of live prepares for unreachable once no promotion forks above a recovery. A sweep found the other way: the recovery refuses, the standby is promoted, and the survivor rejoins with its old prepares.
-  A rejoin now fetches up to the fork too. If that fails, a reader of the log deletes an entry whose votes are all in the history. With a missing or uncertain vote, no log has the outcome, and the entry says that it is unknown. That remains a known issue: dropping the prepare could drop the last part of a lost commit.
+  A rejoin now fetches up to the fork too. If that fails, [its votes below the fork get no entry](undecided-prepares.md).
 - Capping the standby's timestamp at the hold left the loss window's start at the uncapped one, 170 ms too late in one seed of 60.
 - An order first omitted every node that had been heard since its start. A heartbeat that was in flight at the loss then blocked the recovery for good.
 - A seek point of the log index could follow the recovery record. A feed that replayed from there missed the fetched commits.
@@ -68,4 +68,4 @@ The primary cannot keep only what a copy might lack, because it never learns tha
   Seed 20115 of `TestRecoveryKeepsTransactionsWhole/large` at 0d07ee6d thus forked below every checkpoint of an intact shard, which then served nothing. The floors now count as unknown until they are reported.
 - A rejoin that never ended (`TestChangeFeedsAfterLostHistory`, seed 14) had nothing to do with the fetch. A standby without a cut kept a round of refills until its digests were proven, and a shard that had reached
   the round started no further refill until then. Such a round now ends once every shard has reached it.
-- A recovery waits 2 s for transactions in doubt. If all queries are lost meanwhile, it also exports a prepare that an intact shard would have aborted (seed 20280). That remains a known issue.
+- A recovery waited 2 s for transactions in doubt. If all queries were lost meanwhile, it also exported a prepare that an intact shard would have aborted (seed 20280). It now [waits for answers](undecided-prepares.md).

@@ -11,7 +11,8 @@ import (
 // participant can still be waiting for (C4).
 func (l *leader) maybeRaiseGCThreshold(history *timestampHistory) {
 	now := l.env.Now()
-	if now < l.nextGCThreshold || l.isForking() {
+	// A recovered shard would report a vote that it has lost as forgotten, and the other participants would abort a commit.
+	if now < l.nextGCThreshold || l.isForking() || l.mayHaveLostVotes() {
 		return
 	}
 	l.nextGCThreshold = now + timing.GCThresholdInterval

@@ -16,4 +16,4 @@ Removing them needs all votes, or the kept history's outcome, and the collector 
 
 **Two failing seeds.** At 098df42e, `TestRecoveryKeepsTransactionsWhole -seeds 500` fails twice, as it does without this fix. In seed 82 of `small`, a site without a standby was recovered with `--allow-partial-transactions`, and a cross-shard commit's only writes were lost, while `Resolve` still reports it as committed. The checker waives that only if another write is live. In seed 500 of `large`, the simulator suspends the whole deployment for 76 s during the recovery, which times out and names its cause. Neither check was changed.
 
-**Since then.** [No fork lies below a confirmed cut](../confirmed-cut.md), so only a rejoin exports kept votes, and the log deletes an entry that has them from all participants. `TestKeptCommitOfUndecidedPreparesHasNoEntry` passes.
+**Since then.** [No fork lies below a confirmed cut](../confirmed-cut.md), so only a rejoin exports kept votes, which [are no entry by themselves](../undecided-prepares.md). `TestKeptCommitOfUndecidedPreparesHasNoEntry` passes.

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -79,4 +81,44 @@ func TestRecoveryExportsNoPrepareThatAnIntactShardLacks(t *testing.T) {
 func TestRejoinExportsNoPrepareThatAnIntactShardLacks(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkExportOfUnsentPrepare(true, true))
+}
+
+// Only lost replicas have one of the votes, and the recovery takes longer than timing.OutcomeRetention.
+func TestSlowRecoveryExportsPrepareOfIntactShard(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkScriptAlone(findOptionsWithDistantKeys(siteShape{}), func(s *simulation, p *process) {
+		keys, shards := s.findDistantKeys()
+		replicas := s.monitor.siteStates[east].Shards[shards[0]].Nodes
+		lost, survivor := []*machine{s.machines[replicas[0]-1], s.machines[replicas[1]-1]}, s.machines[replicas[2]-1]
+		call := func(request *pb.Request) *pb.Response {
+			return awaitResult(p, time.Second, func(complete func(*pb.Response)) { s.submitUnrecorded(lost[0], request, complete) })
+		}
+		point := call(&pb.Request{Begin: &pb.BeginRequest{}}).GetBegin().GetReadPoint()
+		// The watermark passes the epoch of the ID.
+		p.sleep(time.Second)
+		heal := s.dropMessages(func(_, to *machine, message wire.Message) bool {
+			_, isDecision := message.(*wire.Decide)
+			raft, isRaft := message.(*wire.Raft)
+			return isDecision || isRaft && raft.Shard == shards[0] && to == survivor
+		})
+		if response := call(&pb.Request{Commit: &pb.CommitRequest{
+			TransactionId: kv.NewTxnID(kv.Timestamp(point.Timestamp).Epoch(), 0, 1).Append(nil), ReadPoint: point,
+			Mutations: []*pb.Mutation{newPut(keys[0], nil), newPut(keys[1], nil)},
+		}}); response.GetCommit() == nil {
+			s.fail("setup", "the commit returned {%v}", response)
+		}
+		order, survivors := s.wipeMachines(lost)
+		s.recordHistoryLoss(&historyLoss{survivor: east})
+		heal()
+		earliestFork := s.now + timing.OutcomeRetention + 3*timing.GCThresholdInterval
+		s.dropMessages(func(_, _ *machine, message wire.Message) bool {
+			_, isFloors := message.(*wire.RollbackFloors)
+			return isFloors && s.now < earliestFork
+		})
+		s.requireRecovery(p, survivors, order)
+		s.startLostNodes(order)
+		if entries := s.listEntriesOfKeys(s.readConvergedState(p), keys[1]); len(entries) != 1 {
+			s.fail("P8 export", "the intact shard's part of an acknowledged commit has %d entries, expected 1", len(entries))
+		}
+	}))
 }
