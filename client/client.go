@@ -123,7 +123,7 @@ func (c *Client) GetMany(ctx context.Context, keys [][]byte) (values []Value, er
 	return values, err
 }
 
-// Scan iterates over keyRange in ascending key order at one read point. An error
+// Scan iterates over keyRange in key order at one read point. An error
 // is the last element. The read point expires after about 5 seconds: use a
 // Snapshot for longer scans.
 func (c *Client) Scan(ctx context.Context, keyRange Range) iter.Seq2[Row, error] {

@@ -28,18 +28,20 @@ func TestAgainstCluster(t *testing.T) {
 	db := localclustertest.OpenClient(t, cluster)
 	t.Run("concurrent", func(t *testing.T) {
 		for name, test := range map[string]func(*testing.T, *client.Client){
-			"conditions":      testConditions,
-			"add":             testAddTypeOverflowAndBounds,
-			"concurrent adds": testConcurrentAddsRespectBounds,
-			"phantoms":        testScanPreventsPhantoms,
-			"hot row":         testHotRowLosesNoUpdate,
-			"lock sets":       testLockSetsAreNotStarved,
-			"slow scans":      testSlowScanIsNotStarved,
-			"many keys":       testReaderOfManyKeysIsNotStarved,
-			"many ranges":     testReaderOfManyRangesIsNotStarved,
-			"standby":         testStandbyShowsWholeTransactions,
-			"snapshots":       testSnapshotOutlivesOrdinaryReadPoint,
-			"reserved keys":   testReservedKeysAreRefused,
+			"conditions":       testConditions,
+			"add":              testAddTypeOverflowAndBounds,
+			"concurrent adds":  testConcurrentAddsRespectBounds,
+			"phantoms":         testScanPreventsPhantoms,
+			"reverse phantoms": testReverseScanPreventsPhantoms,
+			"reverse scans":    testReverseScanReadsEverySource,
+			"hot row":          testHotRowLosesNoUpdate,
+			"lock sets":        testLockSetsAreNotStarved,
+			"slow scans":       testSlowScanIsNotStarved,
+			"many keys":        testReaderOfManyKeysIsNotStarved,
+			"many ranges":      testReaderOfManyRangesIsNotStarved,
+			"standby":          testStandbyShowsWholeTransactions,
+			"snapshots":        testSnapshotOutlivesOrdinaryReadPoint,
+			"reserved keys":    testReservedKeysAreRefused,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

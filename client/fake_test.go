@@ -222,13 +222,17 @@ func (node *fakeNode) answer(request *pb.Request) *pb.Response {
 }
 
 func (cluster *fakeCluster) scanPage(request *pb.ScanRequest, point *pb.ReadPoint) *pb.ScanResponse {
-	response := &pb.ScanResponse{ReadPoint: point}
-	for _, key := range slices.Sorted(maps.Keys(cluster.rows)) {
+	response := &pb.ScanResponse{ReadPoint: point, Reverse: request.Reverse}
+	keys := slices.Sorted(maps.Keys(cluster.rows))
+	if request.Reverse {
+		slices.Reverse(keys)
+	}
+	for _, key := range keys {
 		if !(kv.Range{Start: request.Range.Start, End: request.Range.End}).Contains([]byte(key)) {
 			continue
 		}
 		if len(response.Rows) == min(int(request.Limit), fakePageRowCount) {
-			response.NextKey = []byte(key)
+			response.NextKey = kv.Direction(request.Reverse).GetBoundAfter(response.Rows[len(response.Rows)-1].Key)
 			break
 		}
 		response.Rows = append(response.Rows, &pb.Row{Key: []byte(key), Value: []byte(cluster.rows[key])})

@@ -152,7 +152,7 @@ func (locks *advisoryLocks) addRange(scanned *scannedRange) {
 		return bytes.Equal(other.Start, added.Start) && other.GetShard() == added.GetShard()
 	}
 	if locks.conflictCount >= wideningConflictCount {
-		added.End = scanned.requestedEnd
+		added.Start, added.End = scanned.requested.Start, scanned.requested.End
 		// A merged range with the same start also covers other scans.
 		if index := slices.IndexFunc(locks.ranges, hasSameStart); index >= 0 {
 			added = mergeRanges(added, locks.ranges[index])

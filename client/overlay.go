@@ -38,7 +38,7 @@ func (index *writeIndex) isOverwritten(key []byte) bool {
 	return len(mutations) > 0 && mutations[0].Kind != pb.Mutation_ADD
 }
 
-// listRange returns the mutations of each written key in keyRange, in key order.
+// listRange returns the mutations of each written key in keyRange, in the order of its scan.
 func (index *writeIndex) listRange(keyRange Range, c *Client) [][]*pb.Mutation {
 	bounds := kv.Range{Start: keyRange.Start, End: keyRange.End}
 	var writes [][]*pb.Mutation
@@ -48,7 +48,9 @@ func (index *writeIndex) listRange(keyRange Range, c *Client) [][]*pb.Mutation {
 			writes = append(writes, mutations)
 		}
 	}
-	slices.SortFunc(writes, func(left, right []*pb.Mutation) int { return bytes.Compare(left[0].Key, right[0].Key) })
+	slices.SortFunc(writes, func(left, right []*pb.Mutation) int {
+		return keyRange.getDirection().Compare(left[0].Key, right[0].Key)
+	})
 	return writes
 }
 
@@ -77,7 +79,7 @@ func applyMutations(value Value, mutations []*pb.Mutation) (Value, error) {
 }
 
 // mergeWrites applies writes, a result of listRange, to stored rows.
-func mergeWrites(stored iter.Seq2[Row, error], writes [][]*pb.Mutation) iter.Seq2[Row, error] {
+func mergeWrites(stored iter.Seq2[Row, error], writes [][]*pb.Mutation, direction kv.Direction) iter.Seq2[Row, error] {
 	if len(writes) == 0 {
 		return stored
 	}
@@ -99,7 +101,7 @@ func mergeWrites(stored iter.Seq2[Row, error], writes [][]*pb.Mutation) iter.Seq
 				yield(Row{}, err)
 				return
 			}
-			for len(remaining) > 0 && bytes.Compare(remaining[0][0].Key, row.Key) < 0 {
+			for len(remaining) > 0 && direction.Compare(remaining[0][0].Key, row.Key) < 0 {
 				if !yieldWrite(Value{}) {
 					return
 				}

@@ -298,13 +298,16 @@ func (r *reader) scan(ctx context.Context, keyRange Range) iter.Seq2[Row, error]
 			return
 		}
 		shard := r.client.findShardOfRange(keyRange)
-		request := &pb.ScanRequest{Range: keyRange.toProto(), ReadPoint: &pb.ReadPoint{}, BindToLeader: r.mayBind}
+		request := &pb.ScanRequest{Range: keyRange.toProto(), ReadPoint: &pb.ReadPoint{}, BindToLeader: r.mayBind, Reverse: keyRange.Reverse}
 		for pageRowCount, rowCount := firstPageRowCount, 0; ; pageRowCount = min(pageRowCount*pageGrowthFactor, maxPageRowCount) {
 			request.Limit = uint32(pageRowCount)
 			if rowCount < keyRange.Limit {
 				request.Limit = uint32(min(keyRange.Limit-rowCount, maxPageRowCount))
 			}
 			response, failure := r.send(ctx, shard, &pb.Request{Scan: request}, request.ReadPoint)
+			if failure == nil && response.Scan.Reverse != request.Reverse {
+				failure = newError(ErrInvalidArgument, "the node's release has no reverse scans: upgrade all nodes, and run `plimsoll upgrade finalize`")
+			}
 			if failure != nil {
 				yield(Row{}, failure)
 				return
@@ -314,7 +317,7 @@ func (r *reader) scan(ctx context.Context, keyRange Range) iter.Seq2[Row, error]
 				return
 			}
 			rowCount += len(response.Scan.Rows)
-			request.Range.Start = response.Scan.NextKey
+			_, request.Range = splitKeyRange(request.Range, keyRange.getDirection(), response.Scan.NextKey)
 		}
 	}
 }

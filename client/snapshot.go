@@ -169,7 +169,7 @@ func (s *Snapshot) GetMany(ctx context.Context, keys [][]byte) ([]Value, error) 
 	return s.reader.get(ctx, keys, lockRequest{})
 }
 
-// Scan iterates over keyRange in ascending key order. An error is the last element.
+// Scan iterates over keyRange in key order. An error is the last element.
 func (s *Snapshot) Scan(ctx context.Context, keyRange Range) iter.Seq2[Row, error] {
 	if s.closed.Load() {
 		return func(yield func(Row, error) bool) { yield(Row{}, newSnapshotClosedError()) }

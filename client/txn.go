@@ -48,9 +48,9 @@ type attempt struct {
 
 // scannedRange is the part of a scan's range that the caller has observed.
 type scannedRange struct {
-	bounds       *pb.KeyRange
-	requestedEnd []byte
-	// lastKey is the last key returned. It ends the range unless the scan is complete.
+	bounds, requested *pb.KeyRange
+	direction         kv.Direction
+	// lastKey is the last key returned. It bounds the range unless the scan is complete.
 	lastKey  []byte
 	complete bool
 }
@@ -211,7 +211,7 @@ func (t *Txn) fetch(keys [][]byte, lock bool) ([]Value, error) {
 	return values, nil
 }
 
-// Scan iterates over keyRange in ascending key order. An error is the last element.
+// Scan iterates over keyRange in key order. An error is the last element.
 // The rows include the writes made before the iteration started.
 //
 // The commit fails, and is retried, if another transaction has inserted, changed
@@ -230,7 +230,7 @@ func (t *Txn) Scan(keyRange Range) iter.Seq2[Row, error] {
 		t.writeIndex.update(t.writes.mutations)
 		writes := t.writeIndex.listRange(keyRange, t.reader.client)
 		rowCount := 0
-		for row, err := range mergeWrites(t.reader.scan(t.ctx, keyRange), writes) {
+		for row, err := range mergeWrites(t.reader.scan(t.ctx, keyRange), writes, keyRange.getDirection()) {
 			if err != nil {
 				yield(Row{}, t.fail(err))
 				return
@@ -261,7 +261,7 @@ func (t *Txn) trackScan(keyRange Range) *scannedRange {
 	scanned := &scannedRange{}
 	if t.locks != nil && !keyRange.isEmpty() {
 		scanned.bounds = keyRange.toProto()
-		scanned.requestedEnd = scanned.bounds.End
+		scanned.requested, scanned.direction = scanned.bounds, keyRange.getDirection()
 		t.readRanges = append(t.readRanges, scanned)
 	}
 	return scanned
@@ -277,7 +277,7 @@ func (a *attempt) buildCommitRequest(request *pb.CommitRequest) (int, *Error) {
 	}
 	for _, scanned := range a.readRanges {
 		if !scanned.complete {
-			scanned.bounds.End = kv.GetSuccessor(scanned.lastKey)
+			scanned.bounds, _ = splitKeyRange(scanned.requested, scanned.direction, scanned.direction.GetBoundAfter(scanned.lastKey))
 		}
 		request.ReadRanges = append(request.ReadRanges, scanned.bounds)
 		byteCount += len(scanned.bounds.Start) + len(scanned.bounds.End)

@@ -42,7 +42,7 @@ func TestReadsObserveOwnWrites(t *testing.T) {
 				},
 				"get": func(r *rapid.T) { compareGet(r, txn, model, keys.Draw(r, "key"), keys.Draw(r, "key")) },
 				"scan": func(r *rapid.T) {
-					compareScan(r, txn, model, keys.Draw(r, "start"), rapid.IntRange(0, 5).Draw(r, "limit"))
+					compareScan(r, txn, model, keys.Draw(r, "start"), rapid.IntRange(0, 5).Draw(r, "limit"), rapid.Bool().Draw(r, "reverse"))
 				},
 			})
 			return nil
@@ -62,16 +62,20 @@ func compareGet(r *rapid.T, txn *Txn, model map[string]string, first, second str
 	}
 }
 
-func compareScan(r *rapid.T, txn *Txn, model map[string]string, start string, limit int) {
+func compareScan(r *rapid.T, txn *Txn, model map[string]string, start string, limit int, reverse bool) {
 	const end = "l"
 	var actual, expected []string
-	for row, err := range txn.Scan(Range{Start: []byte(start), End: []byte(end), Limit: limit}) {
+	for row, err := range txn.Scan(Range{Start: []byte(start), End: []byte(end), Limit: limit, Reverse: reverse}) {
 		if err != nil {
 			r.Fatal(err)
 		}
 		actual = append(actual, string(row.Key)+"="+string(row.Value))
 	}
-	for _, key := range slices.Sorted(maps.Keys(model)) {
+	keys := slices.Sorted(maps.Keys(model))
+	if reverse {
+		slices.Reverse(keys)
+	}
+	for _, key := range keys {
 		if key >= start && key < end && (limit == 0 || len(expected) < limit) {
 			expected = append(expected, key+"="+model[key])
 		}
@@ -88,7 +92,7 @@ func TestCommitValidatesWhatWasRead(t *testing.T) {
 		txn.Put([]byte("overwritten"), nil)
 		txn.Add([]byte("counter"), 1)
 		_, err := txn.GetMany([][]byte{[]byte("x"), []byte("overwritten"), []byte("counter"), []byte("x")})
-		for _, keyRange := range []Range{{Start: []byte("a"), End: []byte("f")}, {Start: []byte("a"), Limit: 2}} {
+		for _, keyRange := range []Range{{Start: []byte("a"), End: []byte("f")}, {Start: []byte("a"), Limit: 2}, {End: []byte("dd"), Limit: 2, Reverse: true}} {
 			for _, scanErr := range txn.Scan(keyRange) {
 				err = errors.Join(err, scanErr)
 			}
@@ -106,10 +110,25 @@ func TestCommitValidatesWhatWasRead(t *testing.T) {
 	for _, keyRange := range request.ReadRanges {
 		ranges = append(ranges, fmt.Sprintf("[%s, %s)", keyRange.Start, keyRange.End))
 	}
-	requireEqual(t, "read ranges", ranges, []string{"[a, f)", "[a, b\x00)", "[dd, e\x00)"})
+	requireEqual(t, "read ranges", ranges, []string{"[a, f)", "[a, b\x00)", "[counter, dd)", "[dd, e\x00)"})
 	for _, scan := range cluster.listRequests(func(request *pb.Request) bool { return request.Scan != nil }) {
 		requireEqual(t, "scan timestamp", scan.Scan.ReadPoint.Timestamp, fakeReadTimestamp)
 	}
+}
+
+func TestReverseScanFailsOnNodeThatIgnoresIt(t *testing.T) {
+	_, db := startScriptedClient(t, func(_ *fakeNode, request *pb.Request) *pb.Response {
+		if request.Scan == nil {
+			return nil
+		}
+		return &pb.Response{Scan: &pb.ScanResponse{Rows: []*pb.Row{{Key: []byte("first")}}}}
+	})
+	var errs []error
+	for _, err := range db.Scan(newTestContext(t), Range{Reverse: true}) {
+		errs = append(errs, err)
+	}
+	require.Len(t, errs, 1)
+	require.ErrorIs(t, errs[0], ErrInvalidArgument)
 }
 
 func TestPartialGetResponseIsContinuedAtSameReadPoint(t *testing.T) {

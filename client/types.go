@@ -42,6 +42,8 @@ type Range struct {
 	Start, End []byte
 	// Limit is the maximum row count. Zero means no limit.
 	Limit int
+	// Reverse iterates in descending key order, so that Limit selects the last rows. End stays exclusive.
+	Reverse bool
 
 	shard *uint32
 }
@@ -58,11 +60,19 @@ func (r Range) InShard(shard int) Range {
 	return r
 }
 
+func (r Range) getDirection() kv.Direction { return kv.Direction(r.Reverse) }
+
 func (r Range) isEmpty() bool { return len(r.End) > 0 && bytes.Equal(r.Start, r.End) }
 
 // toProto copies the bounds, because the caller may reuse them during a scan.
 func (r Range) toProto() *pb.KeyRange {
 	return &pb.KeyRange{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End), Shard: r.shard}
+}
+
+// splitKeyRange returns the parts of keyRange that a scan in direction reads before and after bound.
+func splitKeyRange(keyRange *pb.KeyRange, direction kv.Direction, bound []byte) (before, after *pb.KeyRange) {
+	first, second := direction.SplitRange(kv.Range{Start: keyRange.Start, End: keyRange.End}, bound)
+	return &pb.KeyRange{Start: first.Start, End: first.End, Shard: keyRange.Shard}, &pb.KeyRange{Start: second.Start, End: second.End, Shard: keyRange.Shard}
 }
 
 // ReadPoint identifies the snapshot that a read observed.

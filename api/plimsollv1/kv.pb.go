@@ -1079,7 +1079,9 @@ type ScanRequest struct {
 	Limit     uint32     `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	ReadPoint *ReadPoint `protobuf:"bytes,3,opt,name=read_point,json=readPoint,proto3" json:"read_point,omitempty"`
 	// As in GetRequest, if the range is on one shard.
-	BindToLeader  bool `protobuf:"varint,20,opt,name=bind_to_leader,json=bindToLeader,proto3" json:"bind_to_leader,omitempty"`
+	BindToLeader bool `protobuf:"varint,20,opt,name=bind_to_leader,json=bindToLeader,proto3" json:"bind_to_leader,omitempty"`
+	// Return the rows in descending key order, from the end of the range. It needs deployment version 4.
+	Reverse       bool `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,6 +1140,13 @@ func (x *ScanRequest) GetReadPoint() *ReadPoint {
 func (x *ScanRequest) GetBindToLeader() bool {
 	if x != nil {
 		return x.BindToLeader
+	}
+	return false
+}
+
+func (x *ScanRequest) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
 	}
 	return false
 }
@@ -1205,9 +1214,11 @@ func (x *Row) GetVersion() uint64 {
 type ScanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
-	// The start of the next page. Empty when the range is exhausted.
-	NextKey       []byte     `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	ReadPoint     *ReadPoint `protobuf:"bytes,3,opt,name=read_point,json=readPoint,proto3" json:"read_point,omitempty"`
+	// The range.start of the next page or, with reverse, its range.end. Empty when the range is exhausted.
+	NextKey   []byte     `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	ReadPoint *ReadPoint `protobuf:"bytes,3,opt,name=read_point,json=readPoint,proto3" json:"read_point,omitempty"`
+	// Echoes ScanRequest.reverse. Check it during a rolling upgrade: an earlier release ignores that field.
+	Reverse       bool `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1261,6 +1272,13 @@ func (x *ScanResponse) GetReadPoint() *ReadPoint {
 		return x.ReadPoint
 	}
 	return nil
+}
+
+func (x *ScanResponse) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
 }
 
 // Mutation is one write. A field that its kind does not use must be unset.
@@ -2719,22 +2737,24 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x19\n" +
 	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
-	"\x06_shard\"\xad\x01\n" +
+	"\x06_shard\"\xc7\x01\n" +
 	"\vScanRequest\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.plimsoll.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x125\n" +
 	"\n" +
 	"read_point\x18\x03 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12$\n" +
-	"\x0ebind_to_leader\x18\x14 \x01(\bR\fbindToLeader\"G\n" +
+	"\x0ebind_to_leader\x18\x14 \x01(\bR\fbindToLeader\x12\x18\n" +
+	"\areverse\x18\x04 \x01(\bR\areverse\"G\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x86\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa0\x01\n" +
 	"\fScanResponse\x12$\n" +
 	"\x04rows\x18\x01 \x03(\v2\x10.plimsoll.v1.RowR\x04rows\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x125\n" +
 	"\n" +
-	"read_point\x18\x03 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\"\x8c\x02\n" +
+	"read_point\x18\x03 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12\x18\n" +
+	"\areverse\x18\x04 \x01(\bR\areverse\"\x8c\x02\n" +
 	"\bMutation\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.plimsoll.v1.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

@@ -43,7 +43,7 @@ type KeyValueClient interface {
 	Begin(ctx context.Context, in *BeginRequest, opts ...grpc.CallOption) (*BeginResponse, error)
 	// Get reads keys at one read point.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
-	// Scan reads one page of a key range in ascending key order.
+	// Scan reads one page of a key range in ascending or descending key order.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// Commit validates reads, evaluates conditions and applies mutations atomically.
 	Commit(ctx context.Context, in *CommitRequest, opts ...grpc.CallOption) (*CommitResponse, error)
@@ -162,7 +162,7 @@ type KeyValueServer interface {
 	Begin(context.Context, *BeginRequest) (*BeginResponse, error)
 	// Get reads keys at one read point.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
-	// Scan reads one page of a key range in ascending key order.
+	// Scan reads one page of a key range in ascending or descending key order.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// Commit validates reads, evaluates conditions and applies mutations atomically.
 	Commit(context.Context, *CommitRequest) (*CommitResponse, error)

@@ -79,6 +79,10 @@ func TestDataCommands(t *testing.T) {
 	if page := d.run("scan", "--limit", "1", "-o", "json"); !strings.HasSuffix(page, `],"next_key":"a/2"}`+"\n") {
 		t.Errorf("the page %q does not end with the next key", page)
 	}
+	if page := d.run("scan", "--reverse", "--limit", "1", "-o", "json"); strings.Contains(page, "a/1") || !strings.HasSuffix(page, `],"next_key":"a/2"}`+"\n") {
+		t.Errorf("the reverse page is %q, expected only a/2, which also ends the next page", page)
+	}
+	d.expectOutput("a/1\tone\n", "scan", "a/", "--reverse", "--end", "a/2")
 	d.run("delete", "a/2", "absent")
 	d.expectError(`key "a/2" not found`, "get", "a/2")
 	d.expectError("limit is 4096", "put", strings.Repeat("k", 4097), "value")

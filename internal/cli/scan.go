@@ -21,7 +21,7 @@ const (
 
 type scanOutput struct {
 	Rows []jsonl.Record `json:"rows"`
-	// The next key is present if the range has more rows.
+	// The next key is present if the range has more rows. It is the next page's --start or, with --reverse, its --end.
 	NextKey       *string `json:"next_key,omitempty"`
 	NextKeyBase64 []byte  `json:"next_key_base64,omitempty"`
 	standbyAge
@@ -33,6 +33,7 @@ type scanCommand struct {
 	start, end string
 	limit      int
 	standby    bool
+	reverse    bool
 }
 
 func newScanCommand(a *app) *cobra.Command {
@@ -42,12 +43,14 @@ func newScanCommand(a *app) *cobra.Command {
 		Short: "List rows in key order",
 		Long:  "List rows in key order, at one timestamp. Use export to list everything.",
 		Example: `  plimsoll scan 'shipment/{42}/'
-  plimsoll scan --start a --end m --limit 10`,
+  plimsoll scan --start a --end m --limit 10
+  plimsoll scan 'event/{42}/' --reverse --limit 20`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	command.Flags().StringVar(&scan.start, "start", "", "first `key`, inclusive")
 	command.Flags().StringVar(&scan.end, "end", "", "last `key`, exclusive")
 	command.Flags().IntVar(&scan.limit, "limit", 1000, "maximum row `count`")
+	command.Flags().BoolVar(&scan.reverse, "reverse", false, "list in descending key order, from the end of the range")
 	command.Flags().BoolVar(&scan.standby, "standby", false, "read from the standby site")
 	return scan.bind(a, command, scan.run)
 }
@@ -61,7 +64,7 @@ func (s *scanCommand) buildRange(prefixes [][]byte) (client.Range, error) {
 	if err != nil {
 		return client.Range{}, err
 	}
-	keyRange := client.Range{Start: bounds[0], End: bounds[1]}
+	keyRange := client.Range{Start: bounds[0], End: bounds[1], Reverse: s.reverse}
 	if len(prefixes) == 0 {
 		return keyRange, nil
 	}
@@ -107,12 +110,16 @@ func (s *scanCommand) run(ctx context.Context, db *client.Client, arguments [][]
 		}
 	})
 	if nextKey != nil && !s.app.isJSON() {
-		s.app.reportProgress("stopped after %d rows; the next key is %s", len(rows), formatField(nextKey))
+		continuation := "the next key is"
+		if s.reverse {
+			continuation = "continue with --end"
+		}
+		s.app.reportProgress("stopped after %d rows; %s %s", len(rows), continuation, formatField(nextKey))
 	}
 	return err
 }
 
-// readPage returns up to limit rows, and the key that follows them, if any.
+// readPage returns up to limit rows, and the bound of the next page, if there is one.
 func readPage(txn *client.Txn, keyRange client.Range, limit int) (rows []client.Row, nextKey []byte, err error) {
 	keyRange.Limit = limit + 1
 	byteCount := 0
@@ -121,6 +128,9 @@ func readPage(txn *client.Txn, keyRange client.Range, limit int) (rows []client.
 			return nil, nil, err
 		}
 		if len(rows) == limit || byteCount >= maxScanBytes {
+			if keyRange.Reverse {
+				return rows, rows[len(rows)-1].Key, nil
+			}
 			return rows, row.Key, nil
 		}
 		rows = append(rows, row)

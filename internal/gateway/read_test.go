@@ -13,6 +13,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -23,7 +24,11 @@ func (h *harness) answerReads(rows []*pb.Row) (rowCount int) {
 		for _, sent := range reads {
 			read := sent.Message
 			result := &wire.ReadResult{Shard: read.Shard, RequestId: read.RequestId}
-			for _, row := range rows {
+			orderedRows := slices.All(rows)
+			if read.Reverse {
+				orderedRows = slices.Backward(rows)
+			}
+			for _, row := range orderedRows {
 				switch {
 				case kv.ShardOfKey(row.Key, testShardCount) != kv.ShardID(read.Shard):
 				case read.Range == nil && bytes.Equal(row.Key, read.Keys[0]):
@@ -68,8 +73,11 @@ func TestScanPagesCoverEveryClientKeyOnce(t *testing.T) {
 		for _, key := range append(slices.Clone(keys), kv.SystemKeyPrefix+"hidden") {
 			rows = append(rows, &pb.Row{Key: []byte(key)})
 		}
-		h := newHarness(t)
-		request := &pb.ScanRequest{Limit: rapid.Uint32Range(1, 30).Draw(generator, "limit")}
+		h := newHarness(t, withDeploymentVersion(version.V4))
+		request := &pb.ScanRequest{Limit: rapid.Uint32Range(1, 30).Draw(generator, "limit"), Reverse: rapid.Bool().Draw(generator, "reverse")}
+		if request.Reverse {
+			slices.Reverse(keys)
+		}
 		var scanned []string
 		for isLastPage := false; !isLastPage; {
 			result := h.submit(&pb.Request{Scan: request})
@@ -78,6 +86,9 @@ func TestScanPagesCoverEveryClientKeyOnce(t *testing.T) {
 				scanned = append(scanned, string(row.Key))
 			}
 			isLastPage, request.Range = len(result.Scan.NextKey) == 0, &pb.KeyRange{Start: result.Scan.NextKey}
+			if result.Scan.Reverse {
+				request.Range = &pb.KeyRange{End: result.Scan.NextKey}
+			}
 			if !isLastPage && len(result.Scan.Rows) != int(request.Limit) {
 				generator.Fatalf("a page before the last has %d rows", len(result.Scan.Rows))
 			}
@@ -86,6 +97,16 @@ func TestScanPagesCoverEveryClientKeyOnce(t *testing.T) {
 			generator.Fatalf("scanned %q, expected %q", scanned, keys)
 		}
 	})
+}
+
+func withDeploymentVersion(deployment version.Deployment) func(*Config, *wire.SiteState) {
+	return func(_ *Config, site *wire.SiteState) { site.DeploymentVersion = uint32(deployment) }
+}
+
+func TestReverseScanNeedsVersion4(t *testing.T) {
+	h := newHarness(t, withDeploymentVersion(version.V3))
+	h.requireError(h.submit(&pb.Request{Scan: &pb.ScanRequest{Reverse: true}}), pb.Error_INVALID_ARGUMENT, "upgrade finalize")
+	takeMessages[*wire.Read](h, 0)
 }
 
 func TestScanReadsFewSurplusRows(t *testing.T) {

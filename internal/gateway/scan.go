@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"container/heap"
 	"math"
@@ -9,6 +8,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -40,8 +40,9 @@ const (
 // The shards whose next keys may belong to the page are asked again, in parallel.
 // A large row exceeds the first byte limit, so it moves only if the page needs it.
 type scanOperation struct {
-	bounds   *pb.KeyRange
-	rowLimit int
+	bounds    *pb.KeyRange
+	direction kv.Direction
+	rowLimit  int
 	// cursors is parallel to Call.requests.
 	cursors []scanCursor
 	// isBound lets the leader of the only shard raise the timestamp, and return binding (T5).
@@ -57,8 +58,9 @@ type scanOperation struct {
 
 // scanCursor holds the rows of one shard that have not been merged yet.
 type scanCursor struct {
-	request *shardRequest
-	rows    []*pb.Row
+	request   *shardRequest
+	direction kv.Direction
+	rows      []*pb.Row
 	// nextKey is the key after rows. It is empty if the shard has no more.
 	nextKey []byte
 	// nextBytes is the size of the row of nextKey, or zero if it is unknown.
@@ -113,7 +115,7 @@ func newCursorHeap(cursors []scanCursor) cursorHeap {
 
 func (h cursorHeap) Len() int { return len(h) }
 func (h cursorHeap) Less(i, j int) bool {
-	return bytes.Compare(h[i].getFirstKey(), h[j].getFirstKey()) < 0
+	return h[i].direction.Compare(h[i].getFirstKey(), h[j].getFirstKey()) < 0
 }
 func (h cursorHeap) Swap(i, j int)    { h[i], h[j] = h[j], h[i] }
 func (h *cursorHeap) Push(cursor any) { *h = append(*h, cursor.(*scanCursor)) }
@@ -123,7 +125,7 @@ func (h *cursorHeap) Pop() any {
 	return last
 }
 
-// takeRow removes the row with the lowest key. It returns nil if only that key is known.
+// takeRow removes the row with the first key. It returns nil if only that key is known.
 func (h *cursorHeap) takeRow() *pb.Row {
 	cursor := (*h)[0]
 	if len(cursor.rows) == 0 {
@@ -146,15 +148,21 @@ func (p planner) planScan(call *Call, request *pb.ScanRequest) *pb.Error {
 	call.allocateRequests(shardSet{}.addRange(scanned.firstShard, scanned.endShard))
 	call.readPoint, call.priority = request.ReadPoint, getReadPriority(request.ReadPoint)
 	call.operation = &scanOperation{
-		bounds:   scanned.bounds,
-		rowLimit: int(min(cmp.Or(request.Limit, defaultPageRowCount), maxPageRowCount)),
-		cursors:  make([]scanCursor, len(call.requests)),
-		isBound:  request.BindToLeader && len(call.requests) == 1 && request.ReadPoint.GetTimestamp() == 0 && !request.ReadPoint.GetStandby(),
+		bounds:    scanned.bounds,
+		direction: kv.Direction(request.Reverse),
+		rowLimit:  int(min(cmp.Or(request.Limit, defaultPageRowCount), maxPageRowCount)),
+		cursors:   make([]scanCursor, len(call.requests)),
+		isBound:   request.BindToLeader && len(call.requests) == 1 && request.ReadPoint.GetTimestamp() == 0 && !request.ReadPoint.GetStandby(),
 	}
 	return nil
 }
 
 func (scan *scanOperation) start(s *services, call *Call) {
+	// A shard of the previous release ignores wire.Read.reverse, and its first rows would be merged as its last.
+	if scan.direction == kv.Descending && !s.site.Allows(version.V4) {
+		s.calls.finishCall(call, newUnfinalizedError("a reverse scan", version.V4))
+		return
+	}
 	if scan.isBound {
 		s.boundReadShards = s.boundReadShards.addShard(call.requests[0].shard)
 	}
@@ -168,8 +176,8 @@ func (scan *scanOperation) resume(s *services, call *Call) {
 	rowShare := min(int(math.Ceil(mean+surplusDeviations*math.Sqrt(mean))), scan.rowLimit)
 	byteShare := s.calls.reads.reserveFirstRound(&call.reservation, len(scan.cursors), rowShare, min(maxRoundBytes/len(scan.cursors), maxPageBytes))
 	for index := range scan.cursors {
-		scan.cursors[index].request = &call.requests[index]
-		read := &wire.Read{Range: scan.bounds, RowLimit: uint32(rowShare), ByteLimit: uint32(byteShare)}
+		scan.cursors[index].request, scan.cursors[index].direction = &call.requests[index], scan.direction
+		read := &wire.Read{Range: scan.bounds, Reverse: bool(scan.direction), RowLimit: uint32(rowShare), ByteLimit: uint32(byteShare)}
 		if scan.isBound {
 			read.FetchSequence = s.epochs.getSequence(call.fetch)
 		}
@@ -215,7 +223,7 @@ func (scan *scanOperation) continuePage(s *services, call *Call) {
 		default:
 			point := s.newReadPoint(call)
 			point.Binding = cmp.Or(scan.binding, point.Binding)
-			call.response.Scan = &pb.ScanResponse{Rows: scan.rows, NextKey: scan.nextKey, ReadPoint: point}
+			call.response.Scan = &pb.ScanResponse{Rows: scan.rows, NextKey: scan.nextKey, ReadPoint: point, Reverse: bool(scan.direction)}
 			s.calls.finishRead(call, false)
 		}
 	}
@@ -256,7 +264,7 @@ func (scan *scanOperation) mergeRows() scanRound {
 		scan.byteCount += measureRow(row)
 	}
 	if len(cursors) > 0 {
-		scan.nextKey = kv.GetSuccessor(scan.rows[len(scan.rows)-1].Key)
+		scan.nextKey = scan.direction.GetBoundAfter(scan.rows[len(scan.rows)-1].Key)
 	}
 	return scanRound{}
 }
@@ -278,8 +286,10 @@ func (scan *scanOperation) planRefill() scanRound {
 		rowLimit := min(2*cursor.receivedCount*remainingCount/max(rowCount, 1)+2, max(refillGrowthFactor*cursor.receivedCount, 1), remainingCount)
 		byteLimit := cursor.estimateBytes(rowLimit, maxPageBytes-byteCount)
 		byteCount, requestedCount, requestedBytes = byteCount+cursor.nextBytes, requestedCount+rowLimit, requestedBytes+byteLimit
+		unread := scan.direction.StartAt(kv.Range{Start: scan.bounds.Start, End: scan.bounds.End}, cursor.nextKey)
 		reads[cursor.request.index] = &wire.Read{
-			Range: &pb.KeyRange{Start: cursor.nextKey, End: scan.bounds.End}, RowLimit: uint32(rowLimit), ByteLimit: uint32(byteLimit),
+			Range: &pb.KeyRange{Start: unread.Start, End: unread.End}, Reverse: bool(scan.direction),
+			RowLimit: uint32(rowLimit), ByteLimit: uint32(byteLimit),
 		}
 	}
 	return scanRound{reads, requestedBytes}

@@ -176,6 +176,7 @@ func (rd *read) admitRow(rowBytes int) bool {
 
 // runScan sets the result from job. It blocks.
 func (rd *read) runScan(job *storage.Scan) error {
+	job.SetDirection(kv.Direction(rd.request.Reverse))
 	rows, nextKey, err := job.Run()
 	rd.recordRowSize(job.GetNextRowBytes())
 	converted := make([]plimsollv1.Row, len(rows))

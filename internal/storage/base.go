@@ -77,6 +77,8 @@ type View interface {
 	PrefetchRecent(keys [][]byte)
 	// Scan visits the rows of r in key order until visit returns false.
 	Scan(r kv.Range, visit func(row kv.Row) bool) error
+	// ScanReverse is Scan in descending key order.
+	ScanReverse(r kv.Range, visit func(row kv.Row) bool) error
 	// OpenKeyLists returns lists whose union includes every key with a change in
 	// (since, Timestamp()], or ErrNoKeyHistory.
 	OpenKeyLists(since kv.Timestamp) ([]KeyList, error)

@@ -31,15 +31,18 @@ func (s *Store) freezeDelta(upTo kv.Timestamp) frozenDelta {
 // It is a tournament tree, which needs half the comparisons of a binary heap.
 type changeCursor struct {
 	after, upTo kv.Timestamp
+	direction   kv.Direction
+	// keyStep is 1, or -1 in a descending cursor.
+	keyStep int
 	// runs is in arrival order.
 	runs []runCursor
-	// losers[0] is the index of the run with the lowest key. Node n > 0 holds the run
+	// losers[0] is the index of the run with the next key. Node n > 0 holds the run
 	// that lost the comparison between its children 2n and 2n+1. Run i is leaf
 	// len(runs)+i.
 	losers []int
 }
 
-// runCursor is the unread keys of a run, [keyIndex, endIndex). key is the first.
+// runCursor is the unread keys of a run, from keyIndex up or down to the exclusive endIndex. key is the first.
 type runCursor struct {
 	run                *sortedRun
 	keyIndex, endIndex int
@@ -49,10 +52,20 @@ type runCursor struct {
 func (cursor *runCursor) isExhausted() bool { return cursor.keyIndex == cursor.endIndex }
 
 func (frozen frozenDelta) newCursor(r kv.Range) *changeCursor {
-	cursor := &changeCursor{after: frozen.after, upTo: frozen.upTo}
+	return frozen.newDirectedCursor(r, kv.Ascending)
+}
+
+func (frozen frozenDelta) newDirectedCursor(r kv.Range, direction kv.Direction) *changeCursor {
+	cursor := &changeCursor{after: frozen.after, upTo: frozen.upTo, direction: direction, keyStep: 1}
+	if direction == kv.Descending {
+		cursor.keyStep = -1
+	}
 	for _, segment := range frozen.segments {
 		for _, run := range segment.keyOrder.getRuns(segment.data) {
 			if first, end := run.findRange(r); first < end {
+				if direction == kv.Descending {
+					first, end = end-1, first-1
+				}
 				cursor.runs = append(cursor.runs, runCursor{run, first, end, run.getKey(first)})
 			}
 		}
@@ -84,7 +97,7 @@ func (cursor *changeCursor) precedes(leftIndex, rightIndex int) bool {
 	if left.isExhausted() || right.isExhausted() {
 		return !left.isExhausted()
 	}
-	order := bytes.Compare(left.key, right.key)
+	order := cursor.direction.Compare(left.key, right.key)
 	return order < 0 || order == 0 && leftIndex < rightIndex
 }
 
@@ -98,7 +111,7 @@ func (cursor *changeCursor) foldWinner(reducer *changeReducer) {
 			reducer.add(head, entry)
 		}
 	}
-	if head.keyIndex++; !head.isExhausted() {
+	if head.keyIndex += cursor.keyStep; !head.isExhausted() {
 		head.key = head.run.getKey(head.keyIndex)
 	}
 	for node := (len(cursor.runs) + winner) / 2; node > 0; node /= 2 {

@@ -253,10 +253,15 @@ func (model *storeModel) beginScan(t *rapid.T) {
 	rowLimit := rapid.IntRange(1, len(modelKeys)).Draw(t, "rowLimit")
 	byteLimit := rapid.SampledFrom([]int{1 << 20, 1, 30}).Draw(t, "byteLimit")
 	all, expectedCount := model.history.scan(r, at), 0
+	direction := kv.Direction(rapid.Bool().Draw(t, "reverse"))
+	if direction == kv.Descending {
+		slices.Reverse(all)
+	}
 	for byteCount := 0; expectedCount < min(rowLimit, len(all)) && byteCount < byteLimit; expectedCount++ {
 		byteCount += len(all[expectedCount].Key) + len(all[expectedCount].Value)
 	}
 	scan, _ := model.store.NewScan(r, at, rowLimit, storage.LimitBytes(byteLimit))
+	scan.SetDirection(direction)
 	model.pendingJobs = append(model.pendingJobs, func(t *rapid.T) {
 		rows, nextKey, err := scan.Run()
 		require.NoError(t, err)

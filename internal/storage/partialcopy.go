@@ -48,6 +48,8 @@ func (emptyView) Get([][]byte, func(int, kv.Row)) error  { return nil }
 func (emptyView) GetRecent([]byte, func(kv.Row)) error   { return nil }
 func (emptyView) Scan(kv.Range, func(kv.Row) bool) error { return nil }
 
+func (emptyView) ScanReverse(kv.Range, func(kv.Row) bool) error { return nil }
+
 func (view emptyView) ReadMeta() ([]Meta, error) {
 	meta, err := view.View.ReadMeta()
 	return slices.DeleteFunc(meta, isPartialCopyMarker), err

@@ -122,16 +122,16 @@ func LimitBytes(byteLimit int) SizeLimit {
 
 // Scan returns the first rows of r, and the key of the next row or nil. A rowLimit of zero and a nil sizeLimit are no limits.
 func (snapshot *Snapshot) Scan(r kv.Range, rowLimit int, sizeLimit SizeLimit) (rows []kv.Row, nextKey []byte, err error) {
-	return snapshot.scanRows(r, rowLimit, sizeLimit, new(int))
+	return snapshot.scanRows(r, kv.Ascending, rowLimit, sizeLimit, new(int))
 }
 
-// scanRows is Scan, and sets nextRowBytes to the size of the row of nextKey.
-func (snapshot *Snapshot) scanRows(r kv.Range, rowLimit int, sizeLimit SizeLimit, nextRowBytes *int) (rows []kv.Row, nextKey []byte, err error) {
+// scanRows is Scan in either direction, and sets nextRowBytes to the size of the row of nextKey.
+func (snapshot *Snapshot) scanRows(r kv.Range, direction kv.Direction, rowLimit int, sizeLimit SizeLimit, nextRowBytes *int) (rows []kv.Row, nextKey []byte, err error) {
 	if rowLimit == 0 || rowLimit > maxForegroundRowCount {
 		snapshot.delta.sortInBackground()
 	}
 	var copier rowCopier
-	err = snapshot.visitRows(r, func(row kv.Row) bool {
+	err = snapshot.visitRowsInDirection(r, direction, func(row kv.Row) bool {
 		if rowLimit > 0 && len(rows) >= rowLimit || sizeLimit != nil && !sizeLimit(len(row.Key)+len(row.Value)) {
 			nextKey, *nextRowBytes = bytes.Clone(row.Key), len(row.Key)+len(row.Value)
 			return false
@@ -154,10 +154,14 @@ func (snapshot *Snapshot) scanRows(r kv.Range, rowLimit int, sizeLimit SizeLimit
 // visitRows merges the base and the delta within r until visit returns false. A
 // row is valid only during the call.
 func (snapshot *Snapshot) visitRows(r kv.Range, visit func(row kv.Row) bool) error {
+	return snapshot.visitRowsInDirection(r, kv.Ascending, visit)
+}
+
+func (snapshot *Snapshot) visitRowsInDirection(r kv.Range, direction kv.Direction, visit func(row kv.Row) bool) error {
 	if len(r.End) > 0 && bytes.Compare(r.Start, r.End) >= 0 {
 		return nil
 	}
-	cursor := snapshot.delta.newCursor(r)
+	cursor := snapshot.delta.newDirectedCursor(r, direction)
 	change, hasChange := cursor.next()
 	visitChange := func(previous []byte) bool {
 		row, exists := change.ApplyTo(previous)
@@ -165,8 +169,12 @@ func (snapshot *Snapshot) visitRows(r kv.Range, visit func(row kv.Row) bool) err
 		return !exists || visit(row)
 	}
 	proceed := true
-	err := snapshot.view.Scan(r, func(row kv.Row) bool {
-		for proceed && hasChange && bytes.Compare(change.Key, row.Key) < 0 {
+	scanBase := snapshot.view.Scan
+	if direction == kv.Descending {
+		scanBase = snapshot.view.ScanReverse
+	}
+	err := scanBase(r, func(row kv.Row) bool {
+		for proceed && hasChange && direction.Compare(change.Key, row.Key) < 0 {
 			proceed = visitChange(nil)
 		}
 		if hasChange && bytes.Equal(change.Key, row.Key) {
@@ -189,6 +197,7 @@ func (snapshot *Snapshot) visitRows(r kv.Range, visit func(row kv.Row) bool) err
 type Scan struct {
 	snapshot  *Snapshot
 	keyRange  kv.Range
+	direction kv.Direction
 	rowLimit  int
 	sizeLimit SizeLimit
 
@@ -216,10 +225,13 @@ func newScan(snapshot *Snapshot, r kv.Range, rowLimit int, sizeLimit SizeLimit) 
 	return &Scan{snapshot: snapshot, keyRange: kv.Range{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}, rowLimit: rowLimit, sizeLimit: sizeLimit}
 }
 
+// SetDirection selects the key order, which is ascending by default. It must precede Run.
+func (scan *Scan) SetDirection(direction kv.Direction) { scan.direction = direction }
+
 // Run reads the rows. It blocks.
 func (scan *Scan) Run() (rows []kv.Row, nextKey []byte, err error) {
 	defer scan.snapshot.Close()
-	return scan.snapshot.scanRows(scan.keyRange, scan.rowLimit, scan.sizeLimit, &scan.nextRowBytes)
+	return scan.snapshot.scanRows(scan.keyRange, scan.direction, scan.rowLimit, scan.sizeLimit, &scan.nextRowBytes)
 }
 
 // GetNextRowBytes returns the size of the row at which Run has stopped, and which it had to read for its key, or zero.

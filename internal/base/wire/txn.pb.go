@@ -197,7 +197,9 @@ type Read struct {
 	StrictByteLimit bool `protobuf:"varint,14,opt,name=strict_byte_limit,json=strictByteLimit,proto3" json:"strict_byte_limit,omitempty"`
 	// In place of keys or a range, from version 3: the leader validates the reads of this prepare, and evaluates
 	// its conditions and Adds, in the state at timestamp (C9). Its mutations are only the Adds, and it has no ID.
-	Check         *Prepare `protobuf:"bytes,210,opt,name=check,proto3" json:"check,omitempty"`
+	Check *Prepare `protobuf:"bytes,210,opt,name=check,proto3" json:"check,omitempty"`
+	// With range, from version 4: the rows and next_key are in descending key order.
+	Reverse       bool `protobuf:"varint,15,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +344,13 @@ func (x *Read) GetCheck() *Prepare {
 		return x.Check
 	}
 	return nil
+}
+
+func (x *Read) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
 }
 
 // ReadNotice announces the bound reads that will follow an epoch fetch, so that
@@ -2025,7 +2034,7 @@ var File_internal_base_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/base/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\x1a\x1cinternal/base/wire/pin.proto\"\x9e\x04\n" +
+	"\x1cinternal/base/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\x1a\x1cinternal/base/wire/pin.proto\"\xb8\x04\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -2045,7 +2054,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\fleader_token\x18\r \x01(\x06R\vleaderToken\x12#\n" +
 	"\rpending_fetch\x18\x1e \x01(\x04R\fpendingFetch\x12*\n" +
 	"\x11strict_byte_limit\x18\x0e \x01(\bR\x0fstrictByteLimit\x12-\n" +
-	"\x05check\x18\xd2\x01 \x01(\v2\x16.plimsoll.wire.PrepareR\x05check\"I\n" +
+	"\x05check\x18\xd2\x01 \x01(\v2\x16.plimsoll.wire.PrepareR\x05check\x12\x18\n" +
+	"\areverse\x18\x0f \x01(\bR\areverse\"I\n" +
 	"\n" +
 	"ReadNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +

@@ -33,7 +33,7 @@ func runInBothFormats(t *testing.T, test func(t *testing.T, gate *version.Gate))
 }
 
 // openTestEngine returns an engine that the caller must close.
-func openTestEngine(t *testing.T, options Options) *Engine {
+func openTestEngine(t testing.TB, options Options) *Engine {
 	t.Helper()
 	options.CacheBytes, options.Logger = 1<<20, slog.New(slog.DiscardHandler)
 	if options.OnFailure == nil {
@@ -45,7 +45,7 @@ func openTestEngine(t *testing.T, options Options) *Engine {
 }
 
 // openTestBase opens shard 0, and closes its engine when the test ends.
-func openTestBase(t *testing.T, options Options) (*Engine, storage.Base) {
+func openTestBase(t testing.TB, options Options) (*Engine, storage.Base) {
 	t.Helper()
 	engine := openTestEngine(t, options)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })

@@ -73,7 +73,7 @@ func (b *base) completeLevelsFilter() error {
 		return nil
 	}
 	var pollErr error
-	err = snapshot.scan(kv.Range{}, func(row kv.Row) bool {
+	err = snapshot.scan(kv.Range{}, kv.Ascending, func(row kv.Row) bool {
 		snapshot.filter.add(row.Key)
 		pollErr = poll()
 		return pollErr == nil

@@ -59,16 +59,20 @@ func (s *levelsSnapshot) getRecent(key []byte, visit func(row kv.Row)) error {
 	return errors.Join(err, closer.Close())
 }
 
-func (s *levelsSnapshot) scan(r kv.Range, visit func(row kv.Row) bool) error {
+func (s *levelsSnapshot) scan(r kv.Range, direction kv.Direction, visit func(row kv.Row) bool) error {
 	start, end := appendRowKey(nil, r.Start), markerKey
 	if len(r.End) > 0 {
 		end = appendRowKey(nil, r.End)
 	}
 	return s.iterators.withIterator(func(iterator *pebble.Iterator) error {
-		// The upper bound stops the iterator from skipping tombstones beyond r.
-		iterator.SetBounds(nil, end)
+		// The bounds stop the iterator from skipping tombstones beyond r.
+		iterator.SetBounds(start, end)
 		defer iterator.SetBounds(nil, nil)
-		for valid := iterator.SeekGE(start); valid; valid = iterator.Next() {
+		seek, advance := iterator.First, iterator.Next
+		if direction == kv.Descending {
+			seek, advance = iterator.Last, iterator.Prev
+		}
+		for valid := seek(); valid; valid = advance() {
 			if row, err := readRow(iterator); err != nil || !visit(row) {
 				return err
 			}

@@ -70,7 +70,7 @@ func (g historyGenerator) drawChanges() (changes []storage.Change) {
 	return changes
 }
 
-// describeReads prints the results of a scan of at most rowLimit rows of r, and of lookups of keys.
+// describeReads prints the results of scans of the first and last rowLimit rows of r, and of lookups of keys.
 func describeReads(t *testing.T, v storage.View, r kv.Range, rowLimit int, keys [][]byte) (lines []string) {
 	addRow := func(label string, row kv.Row) {
 		lines = append(lines, fmt.Sprint(label, string(row.Key), " ", uint64(row.Version), computeChecksum(row.Value)))
@@ -81,6 +81,10 @@ func describeReads(t *testing.T, v storage.View, r kv.Range, rowLimit int, keys 
 	require.NoError(t, v.Scan(r, func(row kv.Row) bool {
 		addRow("scan ", row)
 		return len(lines) < rowLimit
+	}))
+	require.NoError(t, v.ScanReverse(r, func(row kv.Row) bool {
+		addRow("reverse scan ", row)
+		return len(lines) < 2*rowLimit
 	}))
 	require.NoError(t, v.Get(keys, func(keyIndex int, row kv.Row) { addRow(fmt.Sprint("get ", keyIndex, " "), row) }))
 	for _, key := range keys[:len(keys)/4] {

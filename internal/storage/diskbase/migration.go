@@ -97,7 +97,7 @@ func (b *base) moveRows(source *levels, start []byte) error {
 	var end []byte
 	var addErr error
 	snapshot := source.newSnapshot()
-	err := snapshot.scan(kv.Range{Start: start}, func(row kv.Row) bool {
+	err := snapshot.scan(kv.Range{Start: start}, kv.Ascending, func(row kv.Row) bool {
 		if builder.IsTableFull() {
 			end = bytes.Clone(row.Key)
 			return false

@@ -132,17 +132,25 @@ func (v *view) getRows(keys [][]byte, access table.Access, getFromLevels levelsL
 }
 
 func (v *view) Scan(r kv.Range, visit func(row kv.Row) bool) error {
+	return v.scanRows(r, kv.Ascending, visit)
+}
+
+func (v *view) ScanReverse(r kv.Range, visit func(row kv.Row) bool) error {
+	return v.scanRows(r, kv.Descending, visit)
+}
+
+func (v *view) scanRows(r kv.Range, direction kv.Direction, visit func(row kv.Row) bool) error {
 	return v.withRows(func() (err error) {
 		tables := v.tables.AcquireMerged()
 		defer tables.Release()
-		s := scanner{changes: tables.NewIterator(r), poll: v.base.newPoll(), visit: visit}
+		s := scanner{changes: tables.NewIterator(r, direction), direction: direction, poll: v.base.newPoll(), visit: visit}
 		s.change, s.hasChange = s.changes.Next()
 		if v.levels != nil {
 			if !v.isInLevels(r.Start) {
 				r.Start = v.state.LevelsStart
 			}
 			if r.Contains(r.Start) {
-				err = v.levels.scan(r, s.visitLevelsRow)
+				err = v.levels.scan(r, direction, s.visitLevelsRow)
 			}
 		}
 		for err == nil && !s.isStopped && s.hasChange {
@@ -157,11 +165,12 @@ func (v *view) Scan(r kv.Range, visit func(row kv.Row) bool) error {
 
 // scanner merges the changes of the tiers with the rows of the levels.
 type scanner struct {
-	changes *tiers.Iterator
-	poll    func() error
-	visit   func(row kv.Row) bool
+	changes   *tiers.Iterator
+	direction kv.Direction
+	poll      func() error
+	visit     func(row kv.Row) bool
 
-	// change is the lowest that has not been visited, if hasChange is set.
+	// change is the first that has not been visited, if hasChange is set.
 	change    storage.Change
 	hasChange bool
 	isStopped bool
@@ -181,7 +190,7 @@ func (s *scanner) visitChange(previous []byte) {
 }
 
 func (s *scanner) visitLevelsRow(row kv.Row) bool {
-	for !s.isStopped && s.hasChange && bytes.Compare(s.change.Key, row.Key) < 0 {
+	for !s.isStopped && s.hasChange && s.direction.Compare(s.change.Key, row.Key) < 0 {
 		s.visitChange(nil)
 	}
 	switch {

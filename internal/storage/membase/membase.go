@@ -246,6 +246,19 @@ func (s *state) Scan(r kv.Range, visit func(row kv.Row) bool) error {
 	return nil
 }
 
+func (s *state) ScanReverse(r kv.Range, visit func(row kv.Row) bool) error {
+	end := len(s.rows)
+	if len(r.End) > 0 {
+		end, _ = searchRows(s.rows, r.End)
+	}
+	for _, row := range slices.Backward(s.rows[:end]) {
+		if !r.Contains(row.Key) || !visit(row) {
+			break
+		}
+	}
+	return nil
+}
+
 func (s *state) OpenKeyLists(since kv.Timestamp) ([]storage.KeyList, error) {
 	if since < s.historyStart {
 		return nil, storage.ErrNoKeyHistory

@@ -120,6 +120,24 @@ func (x *index) getEntryOffset(groupIndex int) int {
 	return int(binary.LittleEndian.Uint32(x.groups[groupIndex*groupBytes:]))
 }
 
+// getBlockOffset returns where the first block of a group starts.
+func (x *index) getBlockOffset(groupIndex int) int64 {
+	return int64(binary.LittleEndian.Uint32(x.groups[groupIndex*groupBytes+4:])) * frameUnit
+}
+
+// findBlockBefore returns the block that ends at offset, which is the start of any block but the first.
+func (x *index) findBlockBefore(offset int64) extent {
+	groupIndex := sort.Search(len(x.abbreviations)-1, func(previousIndex int) bool { return x.getBlockOffset(previousIndex+1) >= offset })
+	entries, found := x.entries[x.getEntryOffset(groupIndex):], extent{offset: x.getBlockOffset(groupIndex)}
+	for found.getEnd() < offset {
+		var unitCount int
+		_, _, entries = cutSeparator(entries)
+		unitCount, entries = cutUvarint(entries)
+		found = extent{offset: found.getEnd(), byteCount: unitCount * frameUnit}
+	}
+	return found
+}
+
 // findBlock returns the last block whose separator is not above key, or else the first block.
 func (x *index) findBlock(key []byte) extent {
 	if bytes.Compare(key, x.firstKey) < 0 {
@@ -134,7 +152,7 @@ func (x *index) findBlock(key []byte) extent {
 	})
 	entries := x.entries[x.getEntryOffset(groupIndex):x.getEntryOffset(groupIndex+1)]
 	prefetch.Slice(entries)
-	found := extent{offset: int64(binary.LittleEndian.Uint32(x.groups[groupIndex*groupBytes+4:])) * frameUnit}
+	found := extent{offset: x.getBlockOffset(groupIndex)}
 	// The separator of found has separatorBytes, of which matchedBytes are a prefix of key.
 	var separatorBytes, matchedBytes int
 	for len(entries) > 0 {

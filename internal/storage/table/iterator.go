@@ -28,7 +28,7 @@ const (
 	maxCachedScanBlockCount = 64
 )
 
-// Iterator reads a table forwards. It is not safe for concurrent use.
+// Iterator reads a table forwards or, if it is from NewReverseIterator, backwards. It is not safe for concurrent use.
 type Iterator struct {
 	table  *Table
 	access Access
@@ -52,6 +52,7 @@ type Iterator struct {
 	uncached []byte
 	// isValid is set while cursor is at an entry below end.
 	isValid bool
+	reverse reverseState
 	err     error
 }
 
@@ -71,7 +72,7 @@ func (it *Iterator) Close() {
 	if cap(it.decoded) > 2*maxCachedBlockBytes {
 		it.decoded = nil
 	}
-	*it = Iterator{cursor: blockCursor{key: it.cursor.key[:0]}, decoded: it.decoded}
+	*it = Iterator{cursor: blockCursor{key: it.cursor.key[:0]}, decoded: it.decoded, reverse: it.reverse.takeBuffers()}
 	iteratorPool.Put(it)
 }
 
@@ -153,16 +154,25 @@ func (it *Iterator) isBlockInWindow() bool {
 
 // planRead sets window to a read from the current block, which goes further if it closely follows the last read.
 func (it *Iterator) planRead() {
+	if it.reverse.isEnabled {
+		it.planReverseRead()
+		return
+	}
 	length := it.block.byteCount
 	isContinued := len(it.window.Data) > 0 && it.block.offset <= it.getWindowEnd()+minReadAheadBytes
 	if isContinued || length == frameUnit || it.access == SequentialAccess {
-		readAheadBytes := min(max(4*len(it.window.Data), minReadAheadBytes), diskread.MaxPooledLength)
+		readAheadBytes := it.computeReadAheadBytes()
 		if it.access == SequentialAccess {
 			readAheadBytes = diskread.MaxPooledLength
 		}
 		length = max(length, int(min(int64(readAheadBytes), it.getEndOffset()-it.block.offset)))
 	}
 	it.window.File, it.window.Offset, it.window.Length, it.window.Data = it.table.file, it.block.offset, length, nil
+}
+
+// computeReadAheadBytes returns the length of a read that continues the last one.
+func (it *Iterator) computeReadAheadBytes() int {
+	return min(max(4*len(it.window.Data), minReadAheadBytes), diskread.MaxPooledLength)
 }
 
 // openBlock decodes the current block unless it is open. It returns false after an error.

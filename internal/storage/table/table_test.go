@@ -110,6 +110,54 @@ func TestDamageNeverYieldsWrongEntries(t *testing.T) {
 	}
 }
 
+// listKeysInReverse returns the keys that precede an error, too.
+func listKeysInReverse(opened *Table, keys kv.Range) (listed []string, err error) {
+	iterator := opened.NewReverseIterator(keys)
+	defer iterator.Close()
+	var batch Batch
+	batch.AddLast(iterator)
+	if err := batch.Read(); err != nil {
+		return nil, err
+	}
+	for isValid := iterator.SeekLast(); isValid; isValid = iterator.Previous() {
+		listed = append(listed, string(iterator.GetKey()))
+	}
+	return listed, iterator.Err()
+}
+
+func TestReverseIteratorCrossesBlocksAndGroups(t *testing.T) {
+	const rowCount = 2 * blocksPerGroup * maxBlockEntryCount
+	changes := newChanges(rowCount)
+	data := encodeTable(t, changes, minlz.Encode)
+	opened, err := openTable(t, data, NewCache(1<<20))
+	if err != nil {
+		t.Fatal(err)
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		bounds := rapid.Custom(func(t *rapid.T) []byte {
+			key := formatKey(rapid.IntRange(0, rowCount+1).Draw(t, "index"))
+			return key[:len(key)-rapid.IntRange(0, len(key)).Draw(t, "droppedBytes")]
+		})
+		keys := kv.Range{Start: bounds.Draw(t, "start"), End: bounds.Draw(t, "end")}
+		var expected []string
+		for _, change := range slices.Backward(changes) {
+			if keys.Contains(change.Key) {
+				expected = append(expected, string(change.Key))
+			}
+		}
+		if actual, err := listKeysInReverse(opened, keys); err != nil || !slices.Equal(actual, expected) {
+			t.Fatalf("read %d keys of %q with error %v, expected %d", len(actual), keys, err, len(expected))
+		}
+	})
+	data[getFrameBytes(data)] ^= 1
+	if opened, err = openTable(t, data, NewCache(0)); err == nil {
+		_, err = listKeysInReverse(opened, kv.Range{})
+	}
+	if !errors.Is(err, ErrCorrupt) {
+		t.Errorf("with a wrong checksum in the second block, the error is %v, expected ErrCorrupt", err)
+	}
+}
+
 func TestFaultyCompressorLosesNothing(t *testing.T) {
 	changes := newChanges(500)
 	data := encodeTable(t, changes, func(destination, source []byte, level int) ([]byte, error) {

@@ -1,6 +1,7 @@
 package tiers
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -12,9 +13,10 @@ import (
 type Iterator struct {
 	version *Version
 	// unread is the part of the range after the partition that merger reads, unless that is the last.
-	unread kv.Range
-	isLast bool
-	merger merger
+	unread    kv.Range
+	direction kv.Direction
+	isLast    bool
+	merger    merger
 	// readRuns are those of partition that merger has opened.
 	partition *partition
 	readRuns  []run
@@ -23,8 +25,8 @@ type Iterator struct {
 }
 
 // NewIterator returns an Iterator of keys, which the caller must close before it releases version.
-func (version *Version) NewIterator(keys kv.Range) *Iterator {
-	return &Iterator{version: version, unread: keys, isLast: !keys.Contains(keys.Start)}
+func (version *Version) NewIterator(keys kv.Range, direction kv.Direction) *Iterator {
+	return &Iterator{version: version, unread: keys, direction: direction, isLast: !keys.Contains(keys.Start)}
 }
 
 // Next returns the next change, whose slices are valid until the following call. It returns false at the end or after an error.
@@ -39,16 +41,27 @@ func (it *Iterator) Next() (storage.Change, bool) {
 
 func (it *Iterator) openNextPartition() {
 	it.finishPartition()
-	keys := it.unread
-	p, err := it.version.loadPartition(keys.Start)
+	keys, partitionKey := it.unread, it.unread.Start
+	if it.direction == kv.Descending {
+		partitionKey = it.version.findPartitionBefore(keys.End).Start
+	}
+	p, err := it.version.loadPartition(partitionKey)
 	if it.merger.err = err; err != nil {
 		return
 	}
-	if it.isLast = len(p.End) == 0 || !keys.Contains(p.End); !it.isLast {
-		keys.End, it.unread.Start = p.End, p.End
+	bound := p.End
+	if it.direction == kv.Descending {
+		bound = p.Start
+	}
+	if it.isLast = bytes.Compare(bound, keys.Start) <= 0 || !keys.Contains(bound); !it.isLast {
+		keys, it.unread = it.direction.SplitRange(keys, bound)
 	}
 	it.partition, it.readRuns, it.merger.entryCount = p, selectRuns(p.runs, keys), 0
-	it.merger.open(it.readRuns, keys, table.RandomAccess)
+	if it.direction == kv.Descending {
+		it.merger.openReverse(it.readRuns, keys)
+	} else {
+		it.merger.open(it.readRuns, keys, table.RandomAccess)
+	}
 }
 
 // selectRuns returns the runs that may have one of keys.

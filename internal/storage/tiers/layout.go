@@ -82,6 +82,13 @@ func (l *layout) findPartition(key []byte) int {
 	return sort.Search(len(l.partitions)-1, func(index int) bool { return bytes.Compare(l.partitions[index].End, key) > 0 })
 }
 
+// findPartitionBefore returns the last partition that starts below end, which may be empty for no bound.
+func (l *layout) findPartitionBefore(end []byte) *partition {
+	return &l.partitions[sort.Search(len(l.partitions)-1, func(index int) bool {
+		return len(end) > 0 && bytes.Compare(l.partitions[index].End, end) >= 0
+	})]
+}
+
 // findPartitions returns the indexes of the partitions of keys, whose bounds must be those of partitions.
 func (l *layout) findPartitions(keys kv.Range) (start, end int) {
 	if len(keys.End) == 0 {

@@ -11,8 +11,9 @@ import (
 
 // merger yields the net change of each key of some runs.
 type merger struct {
-	// heap has the iterators that are at an entry. The lowest key is first, and of equal keys the newest.
-	heap []mergeSource
+	// heap has the iterators that are at an entry. The next key is first, and of equal keys the newest.
+	heap      []mergeSource
+	direction kv.Direction
 	// key is that of the last change. The first iterator is still at it if isKeyCurrent is set.
 	key          []byte
 	isKeyCurrent bool
@@ -26,8 +27,9 @@ type mergeSource struct {
 	runIndex int
 }
 
-func (source mergeSource) precedes(other mergeSource) bool {
-	order := bytes.Compare(source.GetKey(), other.GetKey())
+// precedes puts the newer of equal keys first in both directions, or an Add would fold onto the Put that replaced it.
+func (source mergeSource) precedes(other mergeSource, direction kv.Direction) bool {
+	order := direction.Compare(source.GetKey(), other.GetKey())
 	return order < 0 || order == 0 && source.runIndex < other.runIndex
 }
 
@@ -40,9 +42,27 @@ func (m *merger) open(runs []run, keys kv.Range, access table.Access) {
 		batch.Add(iterator, keys.Start)
 		sources = append(sources, mergeSource{iterator, runIndex})
 	}
-	m.heap, m.isKeyCurrent, m.err = sources[:0], false, batch.Read()
+	m.direction, m.err = kv.Ascending, batch.Read()
+	m.buildHeap(sources, func(iterator *table.Iterator) bool { return iterator.Seek(keys.Start) })
+}
+
+// openReverse positions m, which must be closed, after the last of keys in runs.
+func (m *merger) openReverse(runs []run, keys kv.Range) {
+	var batch table.Batch
+	sources := make([]mergeSource, len(runs))
+	for runIndex, r := range runs {
+		sources[runIndex] = mergeSource{r.NewReverseIterator(keys), runIndex}
+		batch.AddLast(sources[runIndex].Iterator)
+	}
+	m.direction, m.err = kv.Descending, batch.Read()
+	m.buildHeap(sources, (*table.Iterator).SeekLast)
+}
+
+// buildHeap keeps the sources that seek moves to an entry, and closes the others.
+func (m *merger) buildHeap(sources []mergeSource, seek func(*table.Iterator) bool) {
+	m.heap, m.isKeyCurrent = sources[:0], false
 	for _, source := range sources {
-		if m.err == nil && source.Seek(keys.Start) {
+		if m.err == nil && seek(source.Iterator) {
 			m.heap = append(m.heap, source)
 		} else {
 			m.closeSource(source)
@@ -69,10 +89,10 @@ func (m *merger) close() {
 func (m *merger) siftDown(index int) {
 	heap := m.heap
 	for child := 2*index + 1; child < len(heap); index, child = child, 2*child+1 {
-		if child+1 < len(heap) && heap[child+1].precedes(heap[child]) {
+		if child+1 < len(heap) && heap[child+1].precedes(heap[child], m.direction) {
 			child++
 		}
-		if heap[index].precedes(heap[child]) {
+		if heap[index].precedes(heap[child], m.direction) {
 			return
 		}
 		heap[index], heap[child] = heap[child], heap[index]
@@ -81,7 +101,13 @@ func (m *merger) siftDown(index int) {
 
 // skipEntry moves past the entry of the first iterator.
 func (m *merger) skipEntry() {
-	if m.entryCount++; !m.heap[0].Next() {
+	var hasEntry bool
+	if m.direction == kv.Descending {
+		hasEntry = m.heap[0].Previous()
+	} else {
+		hasEntry = m.heap[0].Next()
+	}
+	if m.entryCount++; !hasEntry {
 		m.closeSource(m.heap[0])
 		m.heap[0], m.heap = m.heap[len(m.heap)-1], m.heap[:len(m.heap)-1]
 	}

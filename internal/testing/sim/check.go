@@ -225,7 +225,9 @@ func (c *call) listReadValues(m *model) (keys [][]byte, values []*pb.Value) {
 
 func (c *call) getScannedRange() kv.Range {
 	scanned := kv.Range{Start: c.request.Scan.Range.Start, End: c.request.Scan.Range.End}
-	if nextKey := c.response.Scan.NextKey; len(nextKey) > 0 {
+	if nextKey := c.response.Scan.NextKey; len(nextKey) > 0 && c.request.Scan.Reverse {
+		scanned.Start = nextKey
+	} else if len(nextKey) > 0 {
 		scanned.End = nextKey
 	}
 	return scanned
@@ -255,6 +257,10 @@ func (s *simulation) checkRead(m *model, c *call, point *pb.ReadPoint) {
 		return
 	}
 	actual, expected := c.response.Scan.Rows, m.scanRows(covered, at)
+	if c.request.Scan.Reverse {
+		s.counts["checked reverse scan"]++
+		slices.Reverse(expected)
+	}
 	for index := range max(len(actual), len(expected)) {
 		a, e := getRow(actual, index), getRow(expected, index)
 		if !bytes.Equal(a.GetKey(), e.GetKey()) || a.GetVersion() != e.GetVersion() || !bytes.Equal(a.GetValue(), e.GetValue()) {

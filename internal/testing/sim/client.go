@@ -10,6 +10,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 )
@@ -46,6 +47,8 @@ type client struct {
 	standbyPoint *pb.ReadPoint
 	// commits holds earlier requests, to be repeated or resolved much later.
 	commits []*pb.CommitRequest
+	// scanCount is the number of the workload's scans.
+	scanCount int
 }
 
 func (s *simulation) startClients() (clients []*client) {
@@ -172,17 +175,29 @@ func (c *client) getKeys(point *pb.ReadPoint, keys ...[]byte) *pb.GetResponse {
 }
 
 // scanRange returns the rows of all pages and their read point, which is nil after an error.
-func (c *client) scanRange(point *pb.ReadPoint, keys kv.Range, pageRowCount uint32) (rows []*pb.Row, _ *pb.ReadPoint) {
+func (c *client) scanRange(point *pb.ReadPoint, keys kv.Range, pageRowCount uint32) ([]*pb.Row, *pb.ReadPoint) {
+	return c.scanInDirection(point, keys, pageRowCount, kv.Ascending)
+}
+
+// selectScanDirection reverses every second scan, once the deployment version permits that.
+func (c *client) selectScanDirection() kv.Direction {
+	c.scanCount++
+	return kv.Direction(c.scanCount%2 == 1 && c.sim.monitor.siteStates[c.primarySite].Allows(version.V4))
+}
+
+func (c *client) scanInDirection(point *pb.ReadPoint, keys kv.Range, pageRowCount uint32, direction kv.Direction) (rows []*pb.Row, _ *pb.ReadPoint) {
 	for {
 		request := &pb.ScanRequest{Range: &pb.KeyRange{Start: keys.Start, End: keys.End}, Limit: pageRowCount, ReadPoint: point, BindToLeader: c.sim.drawChance(0.7)}
+		request.Reverse = bool(direction)
 		page := c.callAt(point, &pb.Request{Scan: request}).GetScan()
 		if page == nil {
 			return nil, nil
 		}
-		rows, point, keys.Start = append(rows, page.Rows...), page.ReadPoint, page.NextKey
+		rows, point = append(rows, page.Rows...), page.ReadPoint
 		if len(page.NextKey) == 0 {
 			return rows, point
 		}
+		_, keys = direction.SplitRange(keys, page.NextKey)
 	}
 }
 

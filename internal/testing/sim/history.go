@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // history records every call at its gateway. That interval lies inside the
@@ -151,6 +152,7 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 	case s.faults.historyLoss.isEarlier(t):
 		s.recordRepeatedCall(c)
 	case s.isRefusedForLostEpoch(c):
+	case code == pb.Error_INVALID_ARGUMENT && c.request.Scan.GetReverse() && !c.machine.instance.gatewayState.Allows(version.V4):
 	case code == pb.Error_INVALID_ARGUMENT && t != nil && s.history.requestCounts[t.id] > 1:
 		s.counts["request refused for a reused ID"]++
 		s.recordAbort(t, response)

@@ -190,7 +190,7 @@ func (c *client) updateRange() {
 		lockOwner = s.random.Uint64()
 		point = c.callPrimary(&pb.Request{Get: &pb.GetRequest{LockRanges: ranges, LockOwner: lockOwner}}).GetGet().GetReadPoint()
 	}
-	rows, point := c.scanRange(point, keys, drawElement[uint32](s, 0, 3))
+	rows, point := c.scanInDirection(point, keys, drawElement[uint32](s, 0, 3), c.selectScanDirection())
 	if point == nil {
 		return
 	}
@@ -205,7 +205,7 @@ func (c *client) updateRange() {
 // readSnapshot reads some keys or everything but the markers, and returns the read point or nil.
 func (c *client) readSnapshot(point *pb.ReadPoint) *pb.ReadPoint {
 	if c.sim.drawChance(0.2) {
-		_, point = c.scanRange(point, kv.Range{End: []byte(markerPrefix)}, 0)
+		_, point = c.scanInDirection(point, kv.Range{End: []byte(markerPrefix)}, 0, c.selectScanDirection())
 		return point
 	}
 	return c.getKeys(point, c.drawKeys(drawElement(c.sim, accountPrefix, flagPrefix, listPrefix), tagCount)...).GetReadPoint()
