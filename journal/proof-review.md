@@ -62,7 +62,7 @@ The page lacked that limit, the witness's restart, the deployment version, the w
 | `TestStalledDiffFreesLogAndSlowDiffJoinsIt` drops 7 of 8 responses. | Equal: seven probes of 1 s replace waits of 1, 2 and 4 s. | Unchanged |
 | `TestFollowerDropsTheUnloggedCommitsThatItsLeaderLacks` waits one more mark. | That only affects its setup. | Unchanged |
 | `TestResolutionDuringMinorityFault` overrides a start in a single site of three nodes. | It follows the weaker P3. | Unchanged |
-| After a failed fetch of `node recover`, `isUndecidablePrepare` lets a live transaction have an entry with an unknown outcome. | Looser. cf0baf1d listed that effect as a bug, and no proof covers it. | Open |
+| After a failed fetch of `node recover`, `isUndecidablePrepare` lets a live transaction have an entry with an unknown outcome. | Looser. cf0baf1d listed that effect as a bug, and no proof covers it. | [Removed](undecided-prepares.md) |
 | A refused recovery of a single site ends its run. | The history before it is no longer replayed. | Open |
 
 The other changes follow a deleted path with a test of its refusal, add the override where the manual requires it, or are stricter.
