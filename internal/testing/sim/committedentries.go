@@ -24,6 +24,8 @@ type siteGroup struct {
 type committedEntry struct {
 	term    uint64
 	holders []*diskLineage
+	// isAbandoned means that all holders were lost when the group committed another entry at a lower index.
+	isAbandoned bool
 }
 
 // diskLineage identifies a disk across crashes, until it is replaced or reverted.
@@ -90,13 +92,20 @@ func (s *simulation) checkCommittedEntry(m *machine, state wal.GroupState, index
 		s.committed.entries[key] = entries
 	}
 	entry := &entries[index]
+	// A backup of an abandoned history can return before the group's log has grown to its length.
+	if isOfLostHistory := entry.isAbandoned || entry.term != term && len(entry.holders) > 0; isFirstSync && isOfLostHistory {
+		return
+	}
 	if entry.term != term {
-		if isFirstSync && len(entry.holders) > 0 {
-			return
-		}
 		if intact := slices.IndexFunc(entry.holders, s.isIntact); intact >= 0 {
 			s.fail("two quorums", "node %d has committed entry %d of group %d in term %d, and node %d in term %d",
 				m.settings.ID, index, state.Group, term, entry.holders[intact].node, entry.term)
+		}
+		if len(entry.holders) > 0 && !entry.isAbandoned {
+			for later := index + 1; later < uint64(len(entries)); later++ {
+				holders := entries[later].holders
+				entries[later].isAbandoned = len(holders) > 0 && !slices.ContainsFunc(holders, s.isIntact)
+			}
 		}
 		*entry = committedEntry{term: term}
 	}
