@@ -68,11 +68,15 @@ func (h *Host) CheckRestoredLog(group kv.ShardID, applied *wire.LogPosition) err
 func (h *Host) HasUncheckedRestore() bool { return h.site.Liveness.HasUncheckedRestore }
 
 func (s *replicaState) getView() recovery.View {
+	var liveLeader uint64
+	if s.hasLiveLeader() {
+		liveLeader = s.status.Lead
+	}
 	return recovery.View{
 		Site: &s.site.Site, Now: s.env.Now(), Group: s.group, ID: s.id, Term: s.Term(),
 		Last: s.last, Log: s.log, LastDurableIndex: s.log.last, HasPendingWrites: len(s.writes) > 0,
 		CommitIndex: s.loggedState.Commit, Applied: s.applied, HasAdvanced: s.applied.Index > s.initialLastIndex,
-		Placement: s.members.placement, IsRaftLeader: s.isRaftLeader(), IsLeading: s.IsLeading(),
+		Placement: s.members.placement, IsRaftLeader: s.isRaftLeader(), IsLeading: s.IsLeading(), LiveLeader: liveLeader,
 	}
 }
 

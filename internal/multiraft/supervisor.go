@@ -34,6 +34,8 @@ type leaderState struct {
 	previousApplied uint64
 	// membershipIndex is the index of the last membership change proposed.
 	membershipIndex uint64
+	// unplacedIndex is the position of selectUnplacedNodes in its rotation.
+	unplacedIndex int
 }
 
 // pollHeartbeat reports whether a heartbeat is due, and if so schedules the next.
@@ -49,9 +51,27 @@ func (s *Supervisor) pollHeartbeat() bool {
 
 // queryMissingNodes asks for the answers that reveal a competing leader.
 func (s *Supervisor) queryMissingNodes() {
-	for _, node := range s.members.listMissingNodes() {
+	for _, node := range append(s.members.listMissingNodes(), s.selectUnplacedNodes()...) {
 		s.env.Send(node, &wire.LogQuery{Shard: uint32(s.group), From: s.id})
 	}
+}
+
+// selectUnplacedNodes returns, for a primary's control group, one live node outside the placement, and each of them in turn.
+//
+// The group moves off all of its voters, which are then rolled back. Each of the two leaders has its
+// own placement, and no node in it has a replica of the other group, so they would never meet.
+func (s *Supervisor) selectUnplacedNodes() []kv.NodeID {
+	if s.group != kv.ControlGroup || s.site.IsStandby {
+		return nil
+	}
+	nodes := slices.DeleteFunc(slices.Clone(s.site.Nodes), func(node kv.NodeID) bool {
+		return node == s.site.Self || s.site.IsDead(node) || slices.Contains(s.members.placement, uint32(node))
+	})
+	if len(nodes) == 0 {
+		return nil
+	}
+	s.leader.unplacedIndex = (s.leader.unplacedIndex + 1) % len(nodes)
+	return nodes[s.leader.unplacedIndex:][:1]
 }
 
 // updateSynchronized counts a follower as caught up if it has what was applied one heartbeat ago.

@@ -3,7 +3,6 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
-- [Two majorities that lead in one term do not fence the site](two-majorities-in-one-term.md)
 - [Six reports were false or silent](false-reports-and-leaks.md)
 - [A merge that had filled the disk kept its deleted output open, so the disk stayed full](abandoned-merge-keeps-disk-full.md)
 - [The snapshots of timed-out `OpenSnapshot` calls took all pins after a short link failure](abandoned-snapshots-block-backup.md)
@@ -303,6 +302,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A snapshot stayed pinned after a switchover, and `Close` succeeded without releasing it](snapshot-outlives-switchover.md)
 - [Concurrent scans of a pinned snapshot took a node to six times its memory budget](snapshot-reads-exceed-memory.md)
 - [The rolled-back majority of a split shard answers clients](split-shard-answers.md)
+- [Two majorities that lead in one term did not fence the site](two-majorities-in-one-term.md)
 - [An old primary that had not heard of a promotion served stale reads without a time limit](stale-reads-on-old-primary.md)
 - [One stalled S3 listing stopped a continuous backup's bases and retention](stalled-listing-stops-bases.md)
 - [A paused `restore` overwrote acknowledged commits after a repeated `restore` had finished](stalled-restore-overwrites-live-data.md)

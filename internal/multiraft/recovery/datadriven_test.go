@@ -162,6 +162,8 @@ func (s *script) applySetting(setting datadriven.CmdArg) {
 		v.StateVersion = numbers[0]
 	case "leader":
 		v.IsRaftLeader, v.IsLeading = true, true
+	case "live-leader":
+		v.LiveLeader = numbers[0]
 	case "standby":
 		v.IsStandby = true
 	case "suspect":

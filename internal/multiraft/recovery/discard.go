@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -28,42 +30,74 @@ type discardPoll struct {
 // MayDiscard reports whether the replica may give up its log and state at the request of
 // the leader on node, which has applied position. That may be nil.
 func (m *Machine) MayDiscard(v *View, node kv.NodeID, position *wire.LogPosition) (isAllowed bool, effects Effects) {
+	return m.mayDiscard(v, node, position, 0)
+}
+
+// mayDiscard is MayDiscard. sharedTerm, unless it is zero, has had one leader in the log of position, and another in the replica's.
+func (m *Machine) mayDiscard(v *View, node kv.NodeID, position *wire.LogPosition, sharedTerm uint64) (isAllowed bool, effects Effects) {
 	entry := v.getLastCommitted()
 	if position == nil {
 		return true, effects
 	}
-	isDivergent := excludesEntry(position, entry) || AreDivergent(position, v.Applied)
+	followsOtherLeader := sharedTerm != 0 && entry.Term >= sharedTerm
+	isDivergent := followsOtherLeader || excludesEntry(position, entry) || AreDivergent(position, v.Applied)
 	if !isDivergent && containsEntry(position, entry) {
 		return true, effects
 	}
 	// A replica in a standby site may have been down since that site was the primary, and then exports its commits too.
-	if m.mayHoldOtherHistory = true; v.IsStandby || !v.isVoter(v.ID) || isRecoveredAfter(position, entry.Term) {
+	if m.mayHoldOtherHistory = true; !v.isPrimaryVoter() || isRecoveredAfter(position, entry.Term) {
 		return true, effects
 	}
+	var rival kv.NodeID
+	if isDivergent {
+		rival = node
+	}
+	// The other history may have an entry with this term and index too.
+	comparesTermEnds := !excludesEntry(position, entry) && haveDifferentTermEnds(position, v.Applied)
+	isAllowed = m.pollHolders(v, rival, comparesTermEnds, &effects)
+	return isAllowed, effects
+}
+
+// pollHolders asks the voters for the replica's last committed entry, and reports whether most have given it up.
+func (m *Machine) pollHolders(v *View, rival kv.NodeID, comparesTermEnds bool, effects *Effects) (isGivenUp bool) {
 	poll := &m.discard
-	if poll.entry != entry {
+	if entry := v.getLastCommitted(); poll.entry != entry {
 		*poll = discardPoll{nonce: m.random(), entry: entry, hasEntry: map[uint64]bool{v.ID: true}}
 	}
-	if poll.rival = 0; isDivergent {
-		poll.rival = node
-	}
+	poll.rival = rival
 	possibleHolders := slices.DeleteFunc(slices.Clone(v.Applied.Voters), func(voter uint64) bool {
 		hasEntry, hasAnswered := poll.hasEntry[voter]
 		return !hasEntry && (hasAnswered || v.isGivenUp(voter) || v.isOnRemovedNode(voter))
 	})
 	if !v.isMajority(possibleHolders) {
-		return true, effects
+		return true
 	}
 	if v.Now >= poll.nextQuery {
 		poll.nextQuery = v.Now + timing.LogQueryInterval
 		query := v.newLogQuery(poll.nonce)
-		if !excludesEntry(position, entry) && haveDifferentTermEnds(position, v.Applied) {
-			// The other history may have an entry with this term and index too.
+		if comparesTermEnds {
 			query.Applied = v.Applied.CloneVT()
 		}
 		effects.addMessage(query, v.ListPeerNodes(possibleHolders, false)...)
 	}
-	return false, effects
+	return false
+}
+
+// refuseSecondLeader reports whether message is from another leader of the term in which the replica has a live one.
+//
+// A group moves off two voters, which are then rolled back. Both majorities learn a term from the voter that they
+// share, and elect a leader in the next. Raft would let that voter mix the entries of both, and acknowledge those
+// of one to the other, so neither leader would see a divergence. The poll tells the second one of the split.
+func (m *Machine) refuseSecondLeader(v *View, message *wire.Raft, effects *Effects) bool {
+	kind := raftpb.MessageType(message.Type)
+	isFromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat
+	if !isFromLeader || message.Term != v.Term || v.LiveLeader == 0 || message.From == v.LiveLeader {
+		return false
+	}
+	if kind == raftpb.MsgHeartbeat && v.isPrimaryVoter() {
+		m.pollHolders(v, kv.NodeOfReplica(message.From), true, effects)
+	}
+	return true
 }
 
 func (m *Machine) recordDiscardReport(v *View, from kv.NodeID, report *wire.LogReport, effects *Effects) {

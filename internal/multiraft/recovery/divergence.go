@@ -23,7 +23,11 @@ func (m *Machine) ReceiveRebuildOrder(v *View, from kv.NodeID, order *wire.Remov
 	if m.hasDiverged || !hasValidEvidence(v, order) {
 		return false, effects
 	}
-	m.hasDiverged, effects = m.MayDiscard(v, from, order.Applied)
+	var sharedTerm uint64
+	if order.CompetingTerm == order.Term {
+		sharedTerm = order.Term
+	}
+	m.hasDiverged, effects = m.mayDiscard(v, from, order.Applied, sharedTerm)
 	return m.hasDiverged, effects
 }
 
@@ -133,6 +137,12 @@ func (m *Machine) ReceiveHigherTerm(v *View, response *wire.Raft) (effects Effec
 func outranksCompetingLeader(v *View, report *wire.LogReport) bool {
 	outranks := v.IsLeading && report.Term < v.Term && v.isSeparateFrom(report) || v.IsRaftLeader && report.Term == v.Term && report.From < v.ID
 	return report.IsLeader && outranks
+}
+
+// isOutrankedByCompetingLeader is outranksCompetingLeader from the side of the sender of report.
+func isOutrankedByCompetingLeader(v *View, report *wire.LogReport) bool {
+	isOutranked := v.IsLeading && report.Term > v.Term && v.isSeparateFrom(report) || v.IsRaftLeader && report.Term == v.Term && report.From > v.ID
+	return report.IsLeader && isOutranked
 }
 
 // isSeparateFrom reports whether the group of report shares no member with this replica's.

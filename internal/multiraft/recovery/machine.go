@@ -95,6 +95,9 @@ func (m *Machine) mayVoteFor(v *View, term uint64, last EntryID) bool {
 
 // FilterIncoming reports whether the Raft library may see message. It may clear the commit index of a heartbeat.
 func (m *Machine) FilterIncoming(v *View, message *wire.Raft) (isAdmitted bool, effects Effects) {
+	if m.refuseSecondLeader(v, message, &effects) {
+		return false, effects
+	}
 	switch kind := raftpb.MessageType(message.Type); kind {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		// A pre-vote for a term that is not new binds nobody. Either answer
@@ -138,7 +141,7 @@ func (m *Machine) ReceiveLogReport(v *View, from kv.NodeID, report *wire.LogRepo
 	m.recordConflictReport(v, from, report, &effects)
 	m.recordDiscardReport(v, from, report, &effects)
 	m.lease.recordReport(v, from, report)
-	if v.IsLeading && report.IsLeader && report.Term > v.Term && v.isSeparateFrom(report) {
+	if isOutrankedByCompetingLeader(v, report) {
 		// That leader has no reason to query this node.
 		effects.addMessage(m.BuildLogReport(v, nil), from)
 	}

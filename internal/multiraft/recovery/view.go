@@ -78,6 +78,8 @@ type View struct {
 	Placement []uint32
 	// IsLeading means that a Raft leader has also applied an entry of its own term.
 	IsRaftLeader, IsLeading bool
+	// LiveLeader is the Raft ID of the leader of Term, which may be ID. It is zero if that leader is unknown or silent.
+	LiveLeader uint64
 }
 
 // ListPeerNodes returns the other nodes that host voters or are in the placement
@@ -102,6 +104,8 @@ func (v *View) isSoleVoter(membership *wire.LogPosition) bool {
 }
 
 func (v *View) isVoter(replicaID uint64) bool { return slices.Contains(v.Applied.Voters, replicaID) }
+
+func (v *View) isPrimaryVoter() bool { return !v.IsStandby && v.isVoter(v.ID) }
 
 // isGivenUp reports whether replicaID is on a dead node that an operator removes, or that an order in force for the group declares lost.
 func (v *View) isGivenUp(replicaID uint64) bool {

@@ -80,6 +80,10 @@ func loadSnapshot(log wal.Log, key string) (*wire.ControlSnapshot, error) {
 }
 
 func (g *group) propose(record *wire.ControlRecord) bool {
+	if next := record.State; next.GetVersion() > g.machine.State.Version+1 && isSplitOnTimelineOf(g.machine.State, next) {
+		// This node adopted the second majority's state before it led. The group would ignore the fence, which follows that state.
+		record.RecoversQuorum = true
+	}
 	record.FormatVersion = formatVersion
 	return g.replica.Propose(wire.Marshal(record))
 }

@@ -106,7 +106,11 @@ func isStandby(state *wire.SiteState) bool { return state.Mode.Role.IsStandby() 
 // mayGroupAdopt reports whether a control group at the state known may continue from newer, which it has not committed.
 // A primary's group lacks the epochs that were reserved since, but a split site serves again only on a new timeline.
 func mayGroupAdopt(known, newer *wire.SiteState) bool {
-	return isStandby(known) && isStandby(newer) || newer.IsSplit() && newer.Mode.Timeline == known.Mode.Timeline || differsOnlyInRemote(known, newer)
+	return isStandby(known) && isStandby(newer) || isSplitOnTimelineOf(known, newer) || differsOnlyInRemote(known, newer)
+}
+
+func isSplitOnTimelineOf(known, newer *wire.SiteState) bool {
+	return newer.IsSplit() && newer.Mode.Timeline == known.Mode.Timeline
 }
 
 // maybeProposeAdoptedState brings a group from an old disk up to the state that the site's other nodes have.

@@ -2,9 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +12,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // Nodes 1 and 2 are rolled back without a trace and commit a key, while node 3 keeps the lost history.
@@ -100,29 +96,7 @@ func TestSiteWithTwoMajoritiesIsFencedAndNotPromoted(t *testing.T) {
 		}
 		return nil
 	})
-	if err != nil && hasControlTermWithTwoLeaders(t, cluster) {
-		knownissue.RequireFailure(t, "the role is PRIMARY", err)
-		return
-	}
 	require.NoError(t, err)
 	s.expectFailure("two majorities", "status", "--check")
 	s.expectFailure("site detach", "promote", "--force", "--site", "east", "--allow-unreported-loss")
-}
-
-var controlLeadershipPattern = regexp.MustCompile(`"leading the control group" node=\d+ term=(\d+)`)
-
-func hasControlTermWithTwoLeaders(t *testing.T, cluster *localcluster.Cluster) bool {
-	t.Helper()
-	leaderByTerm := map[string]kv.NodeID{}
-	for _, node := range cluster.NodeIDsOf("east") {
-		content, err := os.ReadFile(filepath.Join(cluster.Directory(), "logs", fmt.Sprintf("node-%d.log", node)))
-		require.NoError(t, err)
-		for _, match := range controlLeadershipPattern.FindAllStringSubmatch(string(content), -1) {
-			if leader, isKnown := leaderByTerm[match[1]]; isKnown && leader != node {
-				return true
-			}
-			leaderByTerm[match[1]] = node
-		}
-	}
-	return false
 }

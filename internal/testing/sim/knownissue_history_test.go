@@ -168,6 +168,8 @@ func (s *simulation) splitFirstShard(p *process, write func(rollBack func() *mac
 		for _, m := range s.listMachines(east) {
 			m.crash(true)
 		}
+		// A site state that is still in flight would tell the rolled-back nodes of the move.
+		p.sleep(pollInterval)
 		s.recordHistoryLoss(&historyLoss{survivor: east, isSplit: true})
 		startFromBackups(majority, diskRolledBack, backups)
 		p.sleep(3 * time.Second)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -47,6 +48,7 @@ func (s *simulation) createDeployment() {
 	if s.options.hasLargePrimary {
 		primaryShape.nodeCount, deployment.ShardCount = loadmeter.MinSheddingNodeCount+s.random.IntN(3), drawElement(s, 4, 8, 12)
 	}
+	deployment.ShardCount = cmp.Or(s.options.shardCount, deployment.ShardCount)
 	addSite(deployment, east, config.Primary, primaryShape)
 	standbyShapes := s.options.standbyShapes
 	if standbyShapes == nil {

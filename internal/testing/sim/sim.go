@@ -26,6 +26,8 @@ type Options struct {
 	hasWitness bool
 	// hasLargePrimary selects 5 to 7 nodes, enough for leader shedding, and up to 12 shards.
 	hasLargePrimary bool
+	// shardCount, unless zero, replaces the drawn one.
+	shardCount int
 	// rereplicationDelay is that of every node. Zero turns automatic moves off.
 	rereplicationDelay time.Duration
 	// initialBinaryVersion is what all nodes support at the start. Zero means version.Latest.

@@ -44,10 +44,16 @@ func (s *simulation) splitShard(p *process) {
 
 // moveShardOffMajority crashes two nodes of shard 0 in turn, and waits for the moves. It returns them with their earlier disks and replica IDs.
 func (s *simulation) moveShardOffMajority(p *process) (majority []*machine, backups []*disk, replicaIDs []uint64) {
+	return s.moveShardOffReplicas(p, 1, 2)
+}
+
+// moveShardOffReplicas is moveShardOffMajority for the nodes at placementIndexes of shard 0.
+func (s *simulation) moveShardOffReplicas(p *process, placementIndexes ...int) (majority []*machine, backups []*disk, replicaIDs []uint64) {
 	p.sleep(3 * time.Second)
 	s.waitForEast(p, "the placement", func(state *wire.SiteState) bool { return state.MembershipTarget == nil && s.checkReplicas(east) == nil })
-	replicas := s.monitor.siteStates[east].Shards[0].Nodes
-	majority = []*machine{s.machines[replicas[1]-1], s.machines[replicas[2]-1]}
+	for _, index := range placementIndexes {
+		majority = append(majority, s.machines[s.monitor.siteStates[east].Shards[0].Nodes[index]-1])
+	}
 	backups = s.copyDisks(p, majority, false)
 	for _, m := range majority {
 		group, _ := m.disk.GetGroup(0)

@@ -1,0 +1,27 @@
+package mutation
+
+func init() { mutants = append(mutants, splitMutants...) }
+
+// splitMutants each let two histories of one group pass for one.
+var splitMutants = []mutant{
+	{
+		name: "a voter follows two leaders of one term", test: "TestScripts",
+		original:    `if m.refuseSecondLeader(v, message, &effects) {`,
+		replacement: `if false {`,
+	},
+	{
+		name: "equal term ends prove the entries of a term with two leaders", test: "TestScripts",
+		original:    `sharedTerm != 0 && entry.Term >= sharedTerm`,
+		replacement: `false`,
+	},
+	{
+		name: "a control leader queries only its placement", test: "TestTwoMajoritiesInOneTermFenceTheSite",
+		original:    `if s.group != kv.ControlGroup || s.site.IsStandby {`,
+		replacement: `if true {`,
+	},
+	{
+		name: "a rolled-back control group ignores the fence of an adopted state", test: "TestTwoMajoritiesInOneTermFenceTheSite",
+		original:    `record.RecoversQuorum = true`,
+		replacement: ``,
+	},
+}
