@@ -82,7 +82,8 @@ The last check ends for a site at a quorum recovery, and at a rollback that the 
 Two of the first 1,200 seeds of `TestRevertedDisks` failed. In one, the two reverted disks had the only copies of an entry, which P1 excludes, so the script now stops one of them first.
 In the other, a suspect replica crashed after installing a row diff, took that for a copy of a running node, and gave up its vote. That check now runs only at the first start of a marked disk.
 
-With a rollback that is hidden from the observers, the sweeps check more than the failure model promises, and two seeds failed at e778d412. Both are its second case, with the third replica absent and the lag limit lifted:
+With a rollback that is hidden from the observers, the sweeps checked more than the failure model promises, and two seeds failed at e778d412. Both were first taken for its second case, and only one is.
 
 - `TestChangeFeedsAfterLostHistory`, seed 8020. The copies of two disks were taken 1 ms after a prepare was sent. The transaction committed, and only one shard's part was live after the rollback. The standby had a prefix of both histories, so nothing fenced the site.
-- `TestLostHistory/rolled-back_majority`, seed 8033. An intact node kept a snapshot's pin while its replica was rebuilt from the rolled-back majority. After a restart it answered for that snapshot without a commit that the rollback had lost.
+  That is the second case. The check now allows a missing part only if the logs with which most of its shard's replicas started lack that part, and the final timeline continues them.
+- `TestLostHistory/rolled-back_majority`, seed 8033, was [a bug](bugs/restart-revives-invalid-pin.md).

@@ -11,6 +11,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/server/node"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal/memlog"
 )
 
 // maxDetectionTime bounds the time from a working link to the fence of a primary that has lost history.
@@ -57,7 +58,9 @@ type historyLoss struct {
 	// thirdNode keeps its disk while a majority is rolled back. endAbsence is nil unless it is absent.
 	thirdNode  *machine
 	endAbsence func()
-	// thirdInstance is its process, if that has kept running.
+	// rolledBackLogs are the logs with which that majority has started.
+	rolledBackLogs []*memlog.Log
+	// thirdInstance is the process of thirdNode, if that has kept running.
 	thirdInstance *instance
 }
 
@@ -125,12 +128,13 @@ func (s *simulation) copyDisks(p *process, machines []*machine, stopsMachines bo
 
 // rollBackMajority is the rollback that P10 cannot detect: two replicas of shard 0, while the third is absent.
 func (s *simulation) rollBackMajority(_ *process, machines []*machine, backups []*disk) {
-	replicas := s.monitor.siteStates[east].Shards[0].Nodes
+	loss, replicas := s.faults.historyLoss, s.monitor.siteStates[east].Shards[0].Nodes
 	for index, m := range machines {
 		switch slices.Index(replicas, uint32(m.settings.ID)) {
 		case -1:
 			m.start()
 		case 1, 2:
+			loss.rolledBackLogs = append(loss.rolledBackLogs, backups[index].Clone())
 			startFromBackups(machines[index:index+1], diskRolledBack, backups[index:])
 		}
 	}

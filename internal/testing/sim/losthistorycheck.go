@@ -1,14 +1,17 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
 // After a loss, one timeline has two histories with overlapping timestamps. Each is replayed by itself:
@@ -176,7 +179,7 @@ func (s *simulation) checkAmbiguousOutcome(t *transaction, final *timeline, live
 			s.fail("P8 export", "transaction %v committed at %v, and its marker %q is neither live nor exported", t.id, t.commitTimestamp, key)
 		}
 	}
-	if liveCount != 0 && liveCount != len(markers) {
+	if liveCount != 0 && liveCount != len(markers) && !s.hasRollbackRemovedParts(t, live) {
 		s.fail("P2 atomicity", "%d of the %d markers of transaction %v are live", liveCount, len(markers), t.id)
 	}
 	// If the primary's history is kept, the fault has lost the earlier commits, and not the promotion.
@@ -184,6 +187,43 @@ func (s *simulation) checkAmbiguousOutcome(t *transaction, final *timeline, live
 		s.counts["checked loss window"]++
 		s.checkLossWindow(t, s.monitor.timelines[fork.Id])
 	}
+}
+
+// hasRollbackRemovedParts is the failure model's case of a revert that no observer sees. Each part of t that is not live must
+// be on a shard whose majority was rolled back to logs without that part, and the final timeline must continue those logs.
+func (s *simulation) hasRollbackRemovedParts(t *transaction, live map[string]kv.Timestamp) bool {
+	loss := s.faults.historyLoss
+	if !loss.isEarlier(t) || !loss.isSecondHistoryKept() {
+		return false
+	}
+	for _, key := range listMarkers(t) {
+		version, isLive := live[key]
+		// Only a commit up to commonEnd can have left a log for the tables.
+		if isLive && version <= loss.commonEnd || !isLive && s.countRolledBackLogsWithout([]byte(key)) <= safeReplicaCount/2 {
+			return false
+		}
+	}
+	s.counts["transaction that a hidden rollback has split"]++
+	return true
+}
+
+// countRolledBackLogsWithout counts the rolled-back replicas of the shard of marker in which no entry contains it.
+func (s *simulation) countRolledBackLogsWithout(marker []byte) (logCount int) {
+	shard := kv.ShardOfKey(marker, s.scenario.deployment.ShardCount)
+	for _, log := range s.faults.historyLoss.rolledBackLogs {
+		state, hasReplica := log.GetGroup(shard)
+		var entries []wal.Entry
+		if hasReplica && state.FirstIndex <= state.LastIndex {
+			var err error
+			if entries, err = log.ReadEntries(shard, state.FirstIndex, state.LastIndex, math.MaxInt); err != nil {
+				s.fail("setup", "read the rolled-back log of shard %d: %v", shard, err)
+			}
+		}
+		if hasReplica && !slices.ContainsFunc(entries, func(entry wal.Entry) bool { return bytes.Contains(entry.Data, marker) }) {
+			logCount++
+		}
+	}
+	return logCount
 }
 
 // listCommittedParts returns the mutations of t whose markers are in versions, as one transaction for each commit timestamp.
