@@ -136,7 +136,7 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction 
 		return nil
 	}
 	p := t.findParticipant(kv.ShardID(vote.Shard))
-	if p == nil || c.mayBeAbortOfSecondMajority(from, t, vote) {
+	if p == nil || c.mayBeAbortOfSecondMajority(from, vote) {
 		return nil
 	}
 	t.hasUncheckedVote = t.hasUncheckedVote || vote.IsUnchecked
@@ -156,10 +156,11 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction 
 	return t
 }
 
-// mayBeAbortOfSecondMajority reports whether vote denies t, and may be from rolled-back nodes that the shard has left and that
-// lack its votes. The query is then repeated. A split site's placement can be that of either majority, until an operator has chosen.
-func (c *coordinator) mayBeAbortOfSecondMajority(from kv.NodeID, t *transaction, vote *wire.Vote) bool {
-	if t.phase != phaseQuerying || vote.State != wire.TxnState_TXN_STATE_ABORTED && vote.State != wire.TxnState_TXN_STATE_FORGOTTEN {
+// mayBeAbortOfSecondMajority reports whether vote denies a transaction, and may be from rolled-back nodes that the shard has left and that
+// lack its votes. The request is then repeated. That includes a prepare, which the other majority may have accepted before.
+// A split site's placement can be that of either majority, until an operator has chosen.
+func (c *coordinator) mayBeAbortOfSecondMajority(from kv.NodeID, vote *wire.Vote) bool {
+	if vote.State != wire.TxnState_TXN_STATE_ABORTED && vote.State != wire.TxnState_TXN_STATE_FORGOTTEN {
 		return false
 	}
 	fence, procedure := c.site.Fence, c.site.SiteProcedure

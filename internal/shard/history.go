@@ -88,7 +88,7 @@ func (l *standbyLeader) receiveHistoryMismatch(mismatch *wire.HistoryMismatch) {
 
 // removeDivergedPins ends the snapshots that the fork has kept, and that a rollback has just invalidated.
 func (r *replica) removeDivergedPins() {
-	r.shared.pins.removeFunc(func(p *pin) bool {
+	r.shared.pins.invalidatePins(func(p *pin) bool {
 		return kv.Timestamp(p.Timestamp) > r.state.ResolvedTimestamp() && p.Timestamp <= r.state.Mode().ForkTimestamp
 	})
 }

@@ -31,6 +31,6 @@ func (r *replica) mayAnswerFromLostHistory(message wire.Message) bool {
 // removeHeldPins precedes the deletion of a diverged replica. Its successor would pin the other history's rows under the same IDs.
 func (r *replica) removeHeldPins() {
 	_, renewedAt := r.raft.GetHistoryLease()
-	r.shared.pins.removeFunc(func(p *pin) bool { return p.Timeline == r.state.Mode().Timeline && p.receivedAt <= renewedAt })
+	r.shared.pins.invalidatePins(func(p *pin) bool { return p.Timeline == r.state.Mode().Timeline && p.receivedAt <= renewedAt })
 	r.shared.pins.save()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
@@ -29,6 +30,8 @@ type pinStore struct {
 	listRetiredShards func() []uint32
 	// obsoleteKeys are the metadata keys of workers that this node no longer has.
 	obsoleteKeys []string
+	// invalidPins are the latest that invalidatePins has removed, the oldest first.
+	invalidPins []*wire.PinRecord
 	// isWithdrawn is as in wire.Liveness.
 	isWithdrawn bool
 	// checkedAt is the time of the last expirePins.
@@ -36,6 +39,54 @@ type pinStore struct {
 }
 
 func formatPinsKey(worker actor.ID) string { return fmt.Sprintf("pins/%d", worker-actor.FirstWorker) }
+
+func formatInvalidPinsKey(worker actor.ID) string { return formatPinsKey(worker) + "/invalid" }
+
+// invalidatePins removes the pins whose state a replica of this worker no longer has, and records that.
+//
+// Another worker keeps its copy of such a pin. After a restart, this one would take that copy
+// over, and serve the snapshot from the rows that another history has at its timestamp.
+func (s *pinStore) invalidatePins(isInvalid func(*pin) bool) {
+	if !slices.ContainsFunc(s.pins, isInvalid) {
+		return
+	}
+	for _, p := range s.pins {
+		if isInvalid(p) {
+			s.invalidPins = append(s.invalidPins[max(len(s.invalidPins)+1-maxEndedPinCount, 0):], &wire.PinRecord{Id: p.Id, Timestamp: p.Timestamp})
+		}
+	}
+	s.removeFunc(isInvalid)
+	if s.site.Allows(version.V4) {
+		stored := &wire.StoredPins{FormatVersion: storedPinsFormatVersion, Pins: s.invalidPins}
+		s.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: formatInvalidPinsKey(s.worker), Value: wire.Marshal(stored)}}}, nil)
+	}
+}
+
+func (s *pinStore) loadPins(key string) (*wire.StoredPins, error) {
+	stored := &wire.StoredPins{}
+	if err := stored.UnmarshalVT(s.log.GetMetadata(key)); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", key, err)
+	}
+	if stored.FormatVersion > storedPinsFormatVersion {
+		return nil, fmt.Errorf("%s has format version %d, but this binary supports at most %d", key, stored.FormatVersion, storedPinsFormatVersion)
+	}
+	return stored, nil
+}
+
+// restoreInvalidPins returns those of all workers.
+func (s *pinStore) restoreInvalidPins() (records []*wire.PinRecord, err error) {
+	for index := range maxWorkerCount {
+		worker := actor.FirstWorker + actor.ID(index)
+		stored, err := s.loadPins(formatInvalidPinsKey(worker))
+		if err != nil {
+			return nil, err
+		}
+		if records = append(records, stored.Pins...); worker == s.worker {
+			s.invalidPins = stored.Pins
+		}
+	}
+	return records, nil
+}
 
 // save writes the pins to the log's metadata if they have changed. A renewal
 // writes nothing, because a restart gives every pin its whole TTL again.
@@ -55,20 +106,24 @@ func (s *pinStore) save() {
 
 // restore reads the pins of all workers, because their number may have changed.
 func (s *pinStore) restore(workerCount int) (retiredShards []uint32, err error) {
+	invalidPins, err := s.restoreInvalidPins()
+	if err != nil {
+		return nil, err
+	}
 	for index := range maxWorkerCount {
-		key, stored := formatPinsKey(actor.FirstWorker+actor.ID(index)), &wire.StoredPins{}
-		value := s.log.GetMetadata(key)
-		if err := stored.UnmarshalVT(value); err != nil {
-			return nil, fmt.Errorf("decode %s: %w", key, err)
+		key := formatPinsKey(actor.FirstWorker + actor.ID(index))
+		stored, err := s.loadPins(key)
+		if err != nil {
+			return nil, err
 		}
-		if stored.FormatVersion > storedPinsFormatVersion {
-			return nil, fmt.Errorf("%s has format version %d, but this binary supports at most %d", key, stored.FormatVersion, storedPinsFormatVersion)
-		}
-		if value != nil && index >= workerCount {
+		if index >= workerCount && s.log.GetMetadata(key) != nil {
 			s.obsoleteKeys = append(s.obsoleteKeys, key)
 		}
 		for _, record := range stored.Pins {
-			if s.find(record.Id, record.Timestamp) == nil {
+			isInvalid := slices.ContainsFunc(invalidPins, func(invalid *wire.PinRecord) bool {
+				return invalid.Id == record.Id && invalid.Timestamp == record.Timestamp
+			})
+			if !isInvalid && s.find(record.Id, record.Timestamp) == nil {
 				s.add(record, s.env.Now())
 			}
 		}

@@ -239,6 +239,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A node that refused a resent commit unread advised a new attempt](resent-large-commit-is-throttled.md)
 - [A lost commit whose caller-chosen ID started with "reconc" after its epoch got no entry](reserved-transaction-id.md)
 - [A response to a stream that was reset during the send stayed in the send budget](reset-stream-leaks-send-budget.md)
+- [After a restart, a rebuilt replica served an old snapshot from another history](restart-revives-invalid-pin.md)
 - [A node that kept restarting held a promoted site read-only](restarting-node-blocks-writes.md)
 - [`restore` and `--dry-run` accepted a log segment of another backup, and commits were silently missing](restore-accepts-foreign-segment.md)
 - [A disk replacement or a restart ended the check of restored disks](restore-check-ends-early.md)
@@ -278,6 +279,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [An imported or written row with a reserved prefix was taken for an unfinished restore](rows-taken-for-jobs.md)
 - [An S3 location with `;` in a parameter selected the AWS endpoint](s3-location-ignores-endpoint.md)
 - [A rolled-back second majority aborted an acknowledged commit of the majority that was kept](second-majority-aborts-commit.md)
+- [A rolled-back second majority aborted a repeated prepare that the other had accepted](second-majority-refuses-prepare.md)
 - [Only 16 MiB of a given-up majority's commits were exported](second-majority-export-limit.md)
 - [A rolled-back majority can fail to start its export](second-majority-export-never-starts.md)
 - [A second `node recover` soon after the first left the site down](second-recover-is-ignored.md)

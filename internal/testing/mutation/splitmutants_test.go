@@ -15,6 +15,16 @@ var splitMutants = []mutant{
 		replacement: `false`,
 	},
 	{
+		name: "H11 a restart revives the pins of a rebuilt replica", test: "TestInvalidPinDoesNotReturnFromAnotherWorker",
+		original:    `return invalid.Id == record.Id && invalid.Timestamp == record.Timestamp`,
+		replacement: `return false`,
+	},
+	{
+		name: "H8 a second majority refuses a prepare", test: "TestSecondMajorityAbortsNoRepeatedPrepare",
+		original:    `p == nil || c.mayBeAbortOfSecondMajority(from, vote)`,
+		replacement: `p == nil || t.phase == phaseQuerying && c.mayBeAbortOfSecondMajority(from, vote)`,
+	},
+	{
 		name: "a control leader queries only its placement", test: "TestTwoMajoritiesInOneTermFenceTheSite",
 		original:    `if s.group != kv.ControlGroup || s.site.IsStandby {`,
 		replacement: `if true {`,
