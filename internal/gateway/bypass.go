@@ -8,6 +8,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 // The product of these bounds the results that are outside the readBudget.
@@ -75,7 +76,7 @@ func newDirectGet(id uint64, keys [][]byte, point *pb.ReadPoint, readsPendingWri
 // isBypassable reports whether request is a valid direct read of one key, and sets no other field.
 func isBypassable(request *pb.Request) bool {
 	get := request.Get
-	if !get.GetDirect() || !get.BindToLeader || len(get.Keys) != 1 || checkKey(get.Keys[0]) != nil {
+	if !get.GetDirect() || !get.BindToLeader || len(get.Keys) != 1 || planning.CheckKey(get.Keys[0]) != nil {
 		return false
 	}
 	return get.ReadPoint.SizeVT() == (&pb.ReadPoint{Timeline: get.ReadPoint.GetTimeline()}).SizeVT() &&

@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 // Sink receives the responses of calls.
@@ -88,7 +89,7 @@ type Call struct {
 func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *Call {
 	call := &Call{sink: sink, byteCount: measureRequest(request), arrivalTime: options.ArrivalTime, ignoresLag: options.IgnoresLag}
 	call.response.Id, call.keyBuckets = request.GetId(), computeKeyBuckets(request)
-	planner := planner{shardCount: g.config.ShardCount, isInternal: options.Internal}
+	planner := planner{planning.Planner{ShardCount: g.config.ShardCount, IsInternal: options.Internal}}
 	switch count := countOperations(request); {
 	case count != 1:
 		call.rejection = newError(pb.Error_INVALID_ARGUMENT, "the request sets %d operation fields, expected 1", count)
@@ -134,8 +135,8 @@ func (p planner) checkReadPoint(point *pb.ReadPoint) *pb.Error {
 	case (point.GetTimestamp() != 0 || point.GetMinTimestamp() != 0) && point.Timeline == 0:
 		// After a forced promotion, the same timestamp names another snapshot.
 		return newError(pb.Error_INVALID_ARGUMENT, "read_point has a timestamp or min_timestamp without read_point.timeline")
-	case int64(shard) >= int64(p.shardCount):
-		return newError(pb.Error_INVALID_ARGUMENT, "read_point.binding.shard is %d, and there are %d shards", shard, p.shardCount)
+	case int64(shard) >= int64(p.ShardCount):
+		return newError(pb.Error_INVALID_ARGUMENT, "read_point.binding.shard is %d, and there are %d shards", shard, p.ShardCount)
 	}
 	return nil
 }

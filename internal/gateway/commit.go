@@ -28,8 +28,6 @@ type commitOperation struct {
 	isEarly bool
 	// isExpired means that the call only resolves the transaction, and sends no prepare.
 	isExpired bool
-	// isBlind means that the commit has neither a condition nor a bound.
-	isBlind bool
 	// prepares is parallel to transaction.participants.
 	prepares   []wire.Prepare
 	voteShards []uint32

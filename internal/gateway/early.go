@@ -1,11 +1,5 @@
 package gateway
 
-import (
-	"slices"
-
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-)
-
 // The commit timestamp is the highest vote, so one vote above a fresh epoch
 // satisfies T1. A cross-shard commit without reads therefore sends most prepares
 // at once, and only the late ones after the fetch. If those go to this node, the
@@ -15,24 +9,6 @@ import (
 //
 // Several gateways may have the same request, and a shard votes on the first prepare
 // that it gets. The late participants must therefore follow from the request alone.
-
-// markLateParticipants marks those whose vote can depend on a value or, if there is
-// none, firstShard. That is the shard of the first mutation, to whose leader clients send a commit.
-func (commit *commitOperation) markLateParticipants(writes []write, shards shardSet, firstShard kv.ShardID) {
-	participants := commit.transaction.participants
-	for index := range commit.prepares {
-		participants[index].isLate = len(commit.prepares[index].Conditions) > 0
-	}
-	for index := range writes {
-		if w := &writes[index]; w.readsValue && w.hasBound {
-			participants[shards.findIndex(w.shard)].isLate = true
-		}
-	}
-	commit.isBlind = !slices.ContainsFunc(participants, func(p participant) bool { return p.isLate })
-	if commit.isBlind && len(writes) > 0 {
-		participants[shards.findIndex(firstShard)].isLate = true
-	}
-}
 
 // canPrepareEarly reports whether call may start at the newest known epoch.
 func (commit *commitOperation) canPrepareEarly(s *services, call *Call) bool {

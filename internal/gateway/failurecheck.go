@@ -6,6 +6,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 // The shards vote at different timestamps, and a no vote holds no lock, so the votes together describe no state.
@@ -15,15 +16,15 @@ import (
 // startFailureCheck follows the abort of the commit for failure, which is not self-contained.
 func (commit *commitOperation) startFailureCheck(s *services, call *Call, failure *valueFailure) {
 	t, start, binding := &commit.transaction, call.timestamp, getBinding(call.readPoint)
-	var shards shardSet
+	var shards planning.ShardSet
 	for _, element := range t.elements[:failure.index] {
-		if element.mayFail {
-			shards = shards.addShard(element.shard)
+		if element.MayFail {
+			shards = shards.AddShard(element.Shard)
 		}
 	}
 	for index := range commit.prepares {
 		if prepare := &commit.prepares[index]; len(prepare.ReadKeys)+len(prepare.ReadRanges) > 0 {
-			shards = shards.addShard(kv.ShardID(prepare.Shard))
+			shards = shards.AddShard(kv.ShardID(prepare.Shard))
 		}
 	}
 	shards = slices.DeleteFunc(shards, func(shard kv.ShardID) bool { return shard == failure.shard })

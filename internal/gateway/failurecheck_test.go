@@ -6,6 +6,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 // refuseAndTakeCheck lets shard 1 refuse key with failure, and returns the only check, which must be for shard 0.
@@ -29,7 +30,7 @@ func TestEarlierConditionIsCheckedAtTimestampOfFailure(t *testing.T) {
 		for shard := range kv.ShardID(3) {
 			request.Commit.Conditions = append(request.Commit.Conditions, &pb.Condition{Kind: pb.Condition_PRESENT, Key: findKey(shard)})
 		}
-		key.fingerprint = computeFingerprint(request.Commit)
+		key.fingerprint = planning.ComputeFingerprint(request.Commit)
 		result := h.submit(request)
 		h.deliverVote(key, 0, prepared, 9)
 		read := h.refuseAndTakeCheck(key, wire.Failure_FAILURE_CONDITION, 2)

@@ -6,6 +6,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 // maxGetResponseBytes ends a GetResponse after a prefix of the keys.
@@ -61,12 +62,12 @@ func (part *getPart) listLockedKeys() [][]byte {
 func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	byteCount := 0
 	for _, key := range request.Keys {
-		if err := checkKey(key); err != nil {
+		if err := planning.CheckKey(key); err != nil {
 			return err
 		}
 		byteCount += len(key)
 	}
-	if err := checkRequestSize(len(request.Keys), byteCount); err != nil {
+	if err := planning.CheckRequestSize(len(request.Keys), byteCount); err != nil {
 		return err
 	}
 	if request.Unlock && request.LockOwner == 0 {
@@ -80,12 +81,12 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	}
 	get := &getOperation{lock: newLockState(request), isUnlock: request.Unlock}
 	get.partOfKey = allocateSlice(get.inline.partOfKey[:], len(request.Keys))
-	shards, ranges, err := p.planLockRanges(make(shardSet, 0, 8), request)
+	shards, ranges, err := p.planLockRanges(make(planning.ShardSet, 0, 8), request)
 	if err != nil {
 		return err
 	}
 	for _, key := range request.Keys {
-		shards = shards.addShard(kv.ShardOfKey(key, p.shardCount))
+		shards = shards.AddShard(kv.ShardOfKey(key, p.ShardCount))
 	}
 	get.parts = allocateSlice(get.inline.parts[:], len(shards))
 	get.addRangeLocks(ranges, shards)
@@ -96,7 +97,7 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 		get.readsPendingWrites, get.isDirect = request.ReadPendingWrites, get.isBound && request.Direct
 	} else {
 		for keyIndex, key := range request.Keys {
-			index := shards.findIndex(kv.ShardOfKey(key, p.shardCount))
+			index := shards.FindIndex(kv.ShardOfKey(key, p.ShardCount))
 			get.partOfKey[keyIndex], get.parts[index].keys = uint16(index), append(get.parts[index].keys, key)
 		}
 	}
@@ -123,7 +124,7 @@ func (get *getOperation) start(s *services, call *Call) {
 	case get.isDirect && s.epochs.allowsDirectReads() && call.arrivalTime < s.admission.getExemptionEnd() && s.router.isLeader(call.requests[0].shard):
 		get.startDirectRead(s, call)
 	case get.isBound:
-		get.isDirect, s.boundReadShards = false, s.boundReadShards.addShard(call.requests[0].shard)
+		get.isDirect, s.boundReadShards = false, s.boundReadShards.AddShard(call.requests[0].shard)
 		s.timestamps.awaitFreshEpoch(call)
 	case get.lock.keyCount > 0:
 		call.fetch = s.epochs.requestFetch()

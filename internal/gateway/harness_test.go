@@ -14,6 +14,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 const (
@@ -176,7 +177,7 @@ func (h *harness) newCommit(shards ...kv.ShardID) (transactionKey, *pb.Request) 
 	for _, shard := range shards {
 		commit.Mutations = append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_PUT, Key: findKey(shard), Value: make([]byte, 256)})
 	}
-	return transactionKey{id, computeFingerprint(commit)}, &pb.Request{Commit: commit}
+	return transactionKey{id, planning.ComputeFingerprint(commit)}, &pb.Request{Commit: commit}
 }
 
 func newResolve(commit *pb.Request) *pb.Request {

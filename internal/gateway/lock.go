@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 // A Get requests all of its advisory locks at once. If a leader refuses one because
@@ -62,7 +63,7 @@ func newLockState(request *pb.GetRequest) lockState {
 }
 
 // planLockRanges adds the shards of request's lock ranges to shards.
-func (p planner) planLockRanges(shards shardSet, request *pb.GetRequest) (shardSet, []shardRange, *pb.Error) {
+func (p planner) planLockRanges(shards planning.ShardSet, request *pb.GetRequest) (planning.ShardSet, []planning.ShardRange, *pb.Error) {
 	switch count := len(request.LockRanges); {
 	case count > maxLockRangeCount:
 		return nil, nil, newError(pb.Error_LIMIT_EXCEEDED, "lock_ranges has %d elements, and the limit is %d", count, maxLockRangeCount)
@@ -77,14 +78,14 @@ func (p planner) planLockRanges(shards shardSet, request *pb.GetRequest) (shardS
 			}
 		}
 	}
-	return p.planRanges(shards, request.LockRanges)
+	return p.PlanRanges(shards, request.LockRanges)
 }
 
-func (get *getOperation) addRangeLocks(ranges []shardRange, shards shardSet) {
+func (get *getOperation) addRangeLocks(ranges []planning.ShardRange, shards planning.ShardSet) {
 	for _, planned := range ranges {
-		name := kv.EncodeRangeLock(kv.Range{Start: planned.bounds.Start, End: planned.bounds.End})
-		for shard := planned.firstShard; shard < planned.endShard; shard++ {
-			part := &get.parts[shards.findIndex(shard)]
+		name := kv.EncodeRangeLock(kv.Range{Start: planned.Bounds.Start, End: planned.Bounds.End})
+		for shard := planned.FirstShard; shard < planned.EndShard; shard++ {
+			part := &get.parts[shards.FindIndex(shard)]
 			part.rangeLocks = append(part.rangeLocks, name)
 			get.lock.keyCount++
 		}

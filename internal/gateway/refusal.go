@@ -9,38 +9,12 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 // A shard evaluates conditions and Adds on its latest rows, and validates only its own reads. Its
 // failure is the transaction's result only if the other shards' reads were valid, and no earlier
 // condition or Add fails there. See startFailureCheck (C9).
-
-// requestElement is a condition or a mutation.
-type requestElement struct {
-	// keyHash stands for the key, which would retain the whole request.
-	keyHash              uint64
-	shard                kv.ShardID
-	isCondition, mayFail bool
-}
-
-// listElements returns the conditions and then the mutations of request, or nil if none of them can fail.
-func (p planner) listElements(request *pb.CommitRequest) []requestElement {
-	isAdd := func(mutation *pb.Mutation) bool { return mutation.Kind == pb.Mutation_ADD }
-	if len(request.Conditions) == 0 && !slices.ContainsFunc(request.Mutations, isAdd) {
-		return nil
-	}
-	elements := make([]requestElement, 0, len(request.Conditions)+len(request.Mutations))
-	addElement := func(key []byte, isCondition, mayFail bool) {
-		elements = append(elements, requestElement{xxhash.Sum64(key), kv.ShardOfKey(key, p.shardCount), isCondition, mayFail})
-	}
-	for _, condition := range request.Conditions {
-		addElement(condition.Key, true, true)
-	}
-	for _, mutation := range request.Mutations {
-		addElement(mutation.Key, false, isAdd(mutation))
-	}
-	return elements
-}
 
 // valueFailure is a no vote for a condition or an Add.
 type valueFailure struct {
@@ -68,7 +42,7 @@ func (t *transaction) recordValueFailure(vote *wire.Vote) {
 func (t *transaction) newValueFailure(shard kv.ShardID, vote *wire.Vote) *valueFailure {
 	index, keyHash, earlierCount := 0, xxhash.Sum64(vote.Key), vote.KeyOccurrence
 	for ; index < len(t.elements); index++ {
-		if element := t.elements[index]; element.keyHash == keyHash && element.isCondition == (vote.Failure == wire.Failure_FAILURE_CONDITION) {
+		if element := t.elements[index]; element.KeyHash == keyHash && element.IsCondition == (vote.Failure == wire.Failure_FAILURE_CONDITION) {
 			if earlierCount == 0 {
 				break
 			}
@@ -81,7 +55,7 @@ func (t *transaction) newValueFailure(shard kv.ShardID, vote *wire.Vote) *valueF
 // isFailureSelfContained reports whether t.failure is the result whatever the other shards vote.
 func (t *transaction) isFailureSelfContained() bool {
 	return !slices.ContainsFunc(t.participants, func(p participant) bool { return p.hasReads && p.shard != t.failure.shard }) &&
-		!slices.ContainsFunc(t.elements[:t.failure.index], func(e requestElement) bool { return e.mayFail && e.shard != t.failure.shard })
+		!slices.ContainsFunc(t.elements[:t.failure.index], func(e planning.Element) bool { return e.MayFail && e.Shard != t.failure.shard })
 }
 
 // receiveRefusal handles the no vote of p.

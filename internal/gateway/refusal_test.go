@@ -6,6 +6,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 // submitPayment submits a commit that has read a key of shard 0, adds to one of shard 1, and overwrites one of shard 2.
@@ -14,7 +15,7 @@ func (h *harness) submitPayment() (transactionKey, *reply) {
 	commit := request.Commit
 	commit.ReadPoint.Timestamp, commit.ReadKeys = uint64(h.epoch.Timestamp()), [][]byte{findKey(0)}
 	commit.Mutations = append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_ADD, Key: findKey(1), Amount: -1, Minimum: new(int64(0))})
-	key.fingerprint = computeFingerprint(commit)
+	key.fingerprint = planning.ComputeFingerprint(commit)
 	return key, h.submit(request)
 }
 
@@ -92,7 +93,7 @@ func TestFirstFailureInRequestOrderIsReported(t *testing.T) {
 			request.Commit.Conditions = append(request.Commit.Conditions, &pb.Condition{Kind: pb.Condition_PRESENT, Key: findKey(shard)})
 			request.Commit.Mutations = append(request.Commit.Mutations, &pb.Mutation{Kind: pb.Mutation_ADD, Key: findKey(shard), Amount: 1})
 		}
-		key.fingerprint = computeFingerprint(request.Commit)
+		key.fingerprint = planning.ComputeFingerprint(request.Commit)
 		result := h.submit(request)
 		newRefusal := func(refused refusal) *wire.Vote {
 			vote := newVote(key, uint32(refused.shard), aborted, uint64(h.epoch.Timestamp())+7)

@@ -3,6 +3,7 @@ package gateway
 import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 // repeatableCommit is the sink of a commit that its caller may have sent before. The
@@ -14,13 +15,6 @@ type repeatableCommit struct {
 	followUps *list[Call]
 	sink      Sink
 	commit    *Call
-}
-
-func checkRepeatable(request *pb.CommitRequest) *pb.Error {
-	if request.Repeatable && (len(request.TransactionId) == 0 || len(request.VoteShards) > 0) {
-		return newError(pb.Error_INVALID_ARGUMENT, "a repeatable commit needs transaction_id, and cannot have vote_shards")
-	}
-	return nil
 }
 
 // Reply implements Sink.
@@ -48,7 +42,7 @@ func (r *repeatableCommit) resolve(t *transaction, failure *pb.Error) {
 	if timeline == 0 && !r.site.site.Allows(version.V4) && r.site.isIDOfCurrentTimeline(t.id) {
 		timeline = r.site.getTimeline()
 	}
-	var shards shardSet
+	var shards planning.ShardSet
 	for index := range t.participants {
 		shards = append(shards, t.participants[index].shard)
 	}

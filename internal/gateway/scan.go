@@ -10,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 const (
@@ -141,14 +142,14 @@ func (h *cursorHeap) takeRow() *pb.Row {
 }
 
 func (p planner) planScan(call *Call, request *pb.ScanRequest) *pb.Error {
-	scanned, err := p.planRange(request.Range)
+	scanned, err := p.PlanRange(request.Range)
 	if err != nil {
 		return err
 	}
-	call.allocateRequests(shardSet{}.addRange(scanned.firstShard, scanned.endShard))
+	call.allocateRequests(planning.ShardSet{}.AddRange(scanned.FirstShard, scanned.EndShard))
 	call.readPoint, call.priority = request.ReadPoint, getReadPriority(request.ReadPoint)
 	call.operation = &scanOperation{
-		bounds:    scanned.bounds,
+		bounds:    scanned.Bounds,
 		direction: kv.Direction(request.Reverse),
 		rowLimit:  int(min(cmp.Or(request.Limit, defaultPageRowCount), maxPageRowCount)),
 		cursors:   make([]scanCursor, len(call.requests)),
@@ -164,7 +165,7 @@ func (scan *scanOperation) start(s *services, call *Call) {
 		return
 	}
 	if scan.isBound {
-		s.boundReadShards = s.boundReadShards.addShard(call.requests[0].shard)
+		s.boundReadShards = s.boundReadShards.AddShard(call.requests[0].shard)
 	}
 	s.timestamps.acquireTimestamp(call)
 }

@@ -6,6 +6,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 // services has the parts of a gateway that operations use. None of them refers to the Gateway.
@@ -24,7 +25,7 @@ type services struct {
 	timestamps  timestampSource
 
 	// boundReadShards has the shards of the bound reads that wait for the next fetch.
-	boundReadShards shardSet
+	boundReadShards planning.ShardSet
 	// lagWaiters has the commits that wait for the lag to fall, and the snapshots that wait for the standby.
 	lagWaiters list[Call]
 	// beginCount makes the IDs from Begin unique.

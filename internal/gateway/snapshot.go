@@ -8,6 +8,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 const (
@@ -39,7 +40,7 @@ func (p planner) planPin(call *Call, request *pb.PinSnapshotRequest) *pb.Error {
 	if request.TtlMs == 0 && request.ReadPoint.GetTimestamp() == 0 {
 		return newError(pb.Error_INVALID_ARGUMENT, "ttl_ms is 0, which releases a snapshot, but read_point.timestamp is not set")
 	}
-	call.allocateRequests(shardSet{}.addRange(0, kv.ShardID(p.shardCount)))
+	call.allocateRequests(planning.ShardSet{}.AddRange(0, kv.ShardID(p.ShardCount)))
 	call.readPoint, call.priority = request.ReadPoint, getReadPriority(request.ReadPoint)
 	call.operation = &pinOperation{pinID: request.ReadPoint.GetPinId(), ttlMilliseconds: request.TtlMs, holder: &wire.PinHolder{
 		Name: request.Holder, Label: request.Label, IsAdministrator: request.HolderIsAdmin,

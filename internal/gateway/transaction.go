@@ -6,6 +6,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 // transactionPhase is a transaction's progress in its coordinator. It only moves forward.
@@ -50,7 +51,7 @@ type transaction struct {
 	// defaultFailure is reported for an abort whose vote names no reason.
 	defaultFailure wire.Failure
 	// elements orders the value failures of a cross-shard commit, and failure is the first one so far.
-	elements []requestElement
+	elements []planning.Element
 	failure  *valueFailure
 	// refusalTimestamp is the highest timestamp of the no votes.
 	refusalTimestamp kv.Timestamp

@@ -13,19 +13,6 @@ import (
 // client's path. Each of those gateways checks, admits and coordinates the whole request as usual,
 // so the transaction depends neither on the client nor on any one of them. See journal/client-prepares.md.
 
-func checkVoteShards(request *pb.CommitRequest, shards shardSet) *pb.Error {
-	if len(request.VoteShards) > 0 && len(request.TransactionId) == 0 {
-		return newError(pb.Error_INVALID_ARGUMENT, "vote_shards is set without transaction_id")
-	}
-	isForeign := func(shard uint32) bool {
-		return !slices.ContainsFunc(shards, func(participant kv.ShardID) bool { return uint32(participant) == shard })
-	}
-	if len(request.VoteShards) > len(shards) || slices.ContainsFunc(request.VoteShards, isForeign) {
-		return newError(pb.Error_INVALID_ARGUMENT, "vote_shards is not a subset of the request's %d shards", len(shards))
-	}
-	return nil
-}
-
 // maybeReportVotes answers the call that has asked for some of t's votes, once they have arrived.
 // That call stays in flight, and counts as load, until the outcome.
 func (g *Gateway) maybeReportVotes(t *transaction) {

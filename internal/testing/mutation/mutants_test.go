@@ -281,7 +281,7 @@ var mutants = []mutant{
 		name: "T1 each gateway chooses its own late participant", test: "TestOnlyLatePreparesWaitForFreshEpoch",
 		original: `call.timestamp = s.epochs.newest.Timestamp()`,
 		replacement: `call.timestamp = s.epochs.newest.Timestamp()
-			for index, all := 0, commit.transaction.participants; commit.isBlind && index < len(all); index++ {
+			for index, all := 0, commit.transaction.participants; len(commit.transaction.elements) == 0 && index < len(all); index++ {
 				all[index].isLate = index == int(s.node)%len(all)
 			}`,
 	},

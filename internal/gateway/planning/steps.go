@@ -1,4 +1,4 @@
-package gateway
+package planning
 
 import (
 	"cmp"
@@ -41,21 +41,21 @@ func needsSteps(writes []write) bool {
 	return false
 }
 
-// packSteps adds the steps of plan to prepares, which is parallel to shards.
-func (plan *writePlan) packSteps(shards shardSet, prepares []wire.Prepare) {
-	for _, step := range plan.steps {
+// packSteps adds the steps to prepares, which is parallel to shards.
+func (coalesced *coalescedWrites) packSteps(shards ShardSet, prepares []wire.Prepare) {
+	for _, step := range coalesced.steps {
 		mutation := kv.Mutation{Kind: step.kind, Key: step.key}
 		if step.isAdd() {
 			mutation.Payload = step.operand.Append(nil)
 		} else if _, isInteger := kv.ParseInteger(step.value); isInteger {
 			mutation.Payload = step.value
 		}
-		prepare := &prepares[shards.findIndex(step.shard)]
+		prepare := &prepares[shards.FindIndex(step.shard)]
 		prepare.Steps = kv.Mutations(prepare.Steps).Append(mutation)
 	}
-	for index := range plan.writes {
-		if w := &plan.writes[index]; w.readsValue && !w.isAdd() {
-			prepare := &prepares[shards.findIndex(w.shard)]
+	for index := range coalesced.writes {
+		if w := &coalesced.writes[index]; w.readsValue && !w.isAdd() {
+			prepare := &prepares[shards.FindIndex(w.shard)]
 			prepare.CheckedKeys = append(prepare.CheckedKeys, w.key)
 		}
 	}

@@ -1,4 +1,4 @@
-package gateway
+package planning
 
 import (
 	"encoding/binary"
@@ -9,10 +9,10 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
-// computeFingerprint hashes the fields of request that determine its participants, its
+// ComputeFingerprint hashes the fields of request that determine its participants, its
 // validation and its writes (C7). Fingerprints are stored and every gateway must compute the
 // same, so this does not hash the protobuf encoding, which may change with the library.
-func computeFingerprint(request *pb.CommitRequest) kv.Fingerprint {
+func ComputeFingerprint(request *pb.CommitRequest) kv.Fingerprint {
 	var hasher fieldHasher
 	hasher.Reset()
 	hasher.writeIntegers(request.ReadPoint.GetTimestamp(), request.ReadPoint.GetBinding().GetLeaderToken(),

@@ -1,4 +1,4 @@
-package gateway
+package planning
 
 import (
 	"bytes"
@@ -28,20 +28,33 @@ func (w write) isAdd() bool { return w.kind == kv.Add }
 
 func hasSameKey(a, b *write) bool { return bytes.Equal(a.key, b.key) }
 
-// writePlan holds the mutations of a request in the form that the shards get.
-type writePlan struct {
+// coalescedWrites holds the mutations of a request in the form that the shards get.
+type coalescedWrites struct {
 	// writes has one element per key, sorted by shard and key.
 	writes []write
 	// steps is the result of listSteps.
 	steps []write
 }
 
-func (p planner) parseMutation(mutation *pb.Mutation) (write, *pb.Error) {
+// parseMutations appends the validated mutations to writes.
+func (p Planner) parseMutations(writes []write, mutations []*pb.Mutation) ([]write, *pb.Error) {
+	for index, mutation := range mutations {
+		parsed, err := p.parseMutation(mutation)
+		if err != nil {
+			return nil, err
+		}
+		parsed.index = int32(index)
+		writes = append(writes, parsed)
+	}
+	return writes, nil
+}
+
+func (p Planner) parseMutation(mutation *pb.Mutation) (write, *pb.Error) {
 	key := mutation.GetKey()
-	if err := cmp.Or(checkKey(key), checkValue(key, mutation.GetValue())); err != nil {
+	if err := cmp.Or(CheckKey(key), checkValue(key, mutation.GetValue())); err != nil {
 		return write{}, err
 	}
-	if kv.IsSystemKey(key) && !p.isInternal && !kv.IsJobKey(key) {
+	if kv.IsSystemKey(key) && !p.IsInternal && !kv.IsJobKey(key) {
 		return write{}, newKeyError(pb.Error_PERMISSION_DENIED, key, "keys that start with %q are reserved", kv.SystemKeyPrefix)
 	}
 	hasOperand := mutation.Amount != 0 || mutation.Minimum != nil || mutation.Maximum != nil
@@ -49,7 +62,7 @@ func (p planner) parseMutation(mutation *pb.Mutation) (write, *pb.Error) {
 		return write{}, newKeyError(pb.Error_INVALID_ARGUMENT, key,
 			"the mutation kind is %v, but only PUT takes value, and only ADD takes amount, minimum and maximum", mutation.Kind)
 	}
-	result := write{shard: kv.ShardOfKey(key, p.shardCount), key: key}
+	result := write{shard: kv.ShardOfKey(key, p.ShardCount), key: key}
 	switch mutation.Kind {
 	case pb.Mutation_PUT:
 		result.kind, result.value = kv.Put, mutation.Value
@@ -75,23 +88,23 @@ func (p planner) parseMutation(mutation *pb.Mutation) (write, *pb.Error) {
 }
 
 // coalesceWrites replaces the writes to each key by one with the same effect as applying them in request order.
-func coalesceWrites(writes []write) (writePlan, *pb.Error) {
+func coalesceWrites(writes []write) (coalescedWrites, *pb.Error) {
 	sortWrites(writes)
-	plan := writePlan{writes: writes[:0], steps: listSteps(writes)}
+	result := coalescedWrites{writes: writes[:0], steps: listSteps(writes)}
 	for keyWrites := range splitRuns(writes, hasSameKey) {
 		combined := keyWrites[0]
 		for _, next := range keyWrites[1:] {
 			if combined.isAdd() && combined.hasBound && !next.isAdd() {
-				return writePlan{}, newKeyError(pb.Error_INVALID_ARGUMENT, next.key, "an ADD with a minimum or maximum is followed by a PUT or DELETE of the same key")
+				return coalescedWrites{}, newKeyError(pb.Error_INVALID_ARGUMENT, next.key, "an ADD with a minimum or maximum is followed by a PUT or DELETE of the same key")
 			}
 			if combined.absorb(next) != wire.Failure_FAILURE_NONE {
 				// The leader either refuses a step, or gives this Put its value.
 				combined.kind, combined.value, combined.hasBound = kv.Put, nil, combined.hasBound || next.hasBound
 			}
 		}
-		plan.writes = append(plan.writes, combined)
+		result.writes = append(result.writes, combined)
 	}
-	return plan, nil
+	return result, nil
 }
 
 // sortWrites sorts by shard, key and request order.

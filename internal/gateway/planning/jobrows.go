@@ -1,4 +1,4 @@
-package gateway
+package planning
 
 import (
 	"slices"
@@ -9,11 +9,11 @@ import (
 
 // checkJobRows keeps an application's rows out of the jobs' prefixes, where they would be taken for an unfinished
 // job. Jobs run in clients with the role write, and each of their writes there depends on one of their rows.
-func (p planner) checkJobRows(request *pb.CommitRequest) *pb.Error {
+func (p Planner) checkJobRows(request *pb.CommitRequest) *pb.Error {
 	index := slices.IndexFunc(request.Mutations, func(mutation *pb.Mutation) bool {
 		return mutation.GetKind() != pb.Mutation_DELETE && kv.IsJobKeyOfAnyRelease(mutation.GetKey())
 	})
-	if index < 0 || p.isInternal || slices.ContainsFunc(request.ReadKeys, kv.IsJobKeyOfAnyRelease) ||
+	if index < 0 || p.IsInternal || slices.ContainsFunc(request.ReadKeys, kv.IsJobKeyOfAnyRelease) ||
 		slices.ContainsFunc(request.Conditions, func(condition *pb.Condition) bool { return kv.IsJobKeyOfAnyRelease(condition.GetKey()) }) {
 		return nil
 	}

@@ -1,0 +1,100 @@
+package planning
+
+import (
+	"maps"
+	"math"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+const testShardCount = 4
+
+var testPlanner = Planner{ShardCount: testShardCount}
+
+func TestCombinedOperandBoundsOnlyIntermediateExtremes(t *testing.T) {
+	for _, test := range []struct {
+		first, second int64
+		expected      kv.Operand
+	}{
+		{1, 2, kv.UnboundedOperand(3)},
+		{-1, -2, kv.UnboundedOperand(-3)},
+		{5, -2, kv.Operand{Amount: 3, Minimum: math.MinInt64, Maximum: math.MaxInt64 - 2}},
+		{-5, 7, kv.Operand{Amount: 2, Minimum: math.MinInt64 + 7, Maximum: math.MaxInt64}},
+	} {
+		combined, _ := combineOperands(kv.UnboundedOperand(test.first), kv.UnboundedOperand(test.second))
+		require.Equal(t, test.expected, combined)
+	}
+}
+
+// applyMutation updates rows, and returns false if the result of an Add is out of bounds.
+func applyMutation(rows map[string]int64, kind kv.MutationKind, key, value []byte, operand kv.Operand) bool {
+	switch kind {
+	case kv.Put:
+		rows[string(key)], _ = kv.ParseInteger(value)
+	case kv.Delete:
+		delete(rows, string(key))
+	case kv.Add:
+		rows[string(key)] += operand.Amount
+		return rows[string(key)] >= operand.Minimum && rows[string(key)] <= operand.Maximum
+	}
+	return true
+}
+
+func TestCoalescedMutationsMatchSequentialApplication(t *testing.T) {
+	integers := rapid.Int64Range(-5, 5)
+	rapid.Check(t, func(generator *rapid.T) {
+		expected := map[string]int64{"a": integers.Draw(generator, "initial value")}
+		actual, expectedSuccess := maps.Clone(expected), true
+		request := &pb.CommitRequest{}
+		for range rapid.IntRange(1, 6).Draw(generator, "mutation count") {
+			mutation := &pb.Mutation{
+				Kind: rapid.SampledFrom([]pb.Mutation_Kind{pb.Mutation_ADD, pb.Mutation_ADD, pb.Mutation_PUT, pb.Mutation_DELETE}).Draw(generator, "kind"),
+				Key:  []byte(rapid.SampledFrom([]string{"a", "a", "b", "c"}).Draw(generator, "key")),
+			}
+			if mutation.Kind == pb.Mutation_PUT {
+				mutation.Value = strconv.AppendInt(nil, integers.Draw(generator, "value"), 10)
+			}
+			if mutation.Kind == pb.Mutation_ADD {
+				mutation.Amount = integers.Draw(generator, "amount")
+			}
+			operand := kv.UnboundedOperand(mutation.Amount)
+			if mutation.Kind == pb.Mutation_ADD && rapid.Bool().Draw(generator, "is bounded") {
+				operand.Minimum, operand.Maximum = integers.Draw(generator, "minimum")-5, integers.Draw(generator, "maximum")+5
+				mutation.Minimum, mutation.Maximum = &operand.Minimum, &operand.Maximum
+			}
+			request.Mutations = append(request.Mutations, mutation)
+			expectedSuccess = applyMutation(expected, kv.MutationKind(mutation.Kind), mutation.Key, mutation.Value, operand) && expectedSuccess
+		}
+		plan, err := testPlanner.PlanCommit(request)
+		if err != nil {
+			if !strings.Contains(err.Message, "followed by a PUT or DELETE") {
+				generator.Fatalf("the request was refused: %v", err)
+			}
+			return
+		}
+		prepares, success, seen := plan.Prepares, true, map[string]bool{}
+		for index := range prepares {
+			stepRows := maps.Clone(actual)
+			for step := range kv.Mutations(prepares[index].Steps).All() {
+				success = applyMutation(stepRows, step.Kind, step.Key, step.Payload, step.Operand()) && success
+			}
+			for mutation := range kv.Mutations(prepares[index].Mutations).All() {
+				if seen[string(mutation.Key)] || kv.ShardOfKey(mutation.Key, testShardCount) != kv.ShardID(prepares[index].Shard) {
+					generator.Fatalf("key %q is repeated or on the wrong shard", mutation.Key)
+				}
+				seen[string(mutation.Key)] = true
+				success = applyMutation(actual, mutation.Kind, mutation.Key, mutation.Payload, mutation.Operand()) && success
+			}
+		}
+		if success != expectedSuccess || success && !maps.Equal(actual, expected) {
+			generator.Fatalf("got %v (success %t), expected %v (success %t)", actual, success, expected, expectedSuccess)
+		}
+	})
+}

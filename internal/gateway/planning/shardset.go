@@ -1,0 +1,39 @@
+package planning
+
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// ShardSet is a set of shards in ascending order.
+type ShardSet []kv.ShardID
+
+// AddShard returns set with shard, in the same memory if it fits.
+func (set ShardSet) AddShard(shard kv.ShardID) ShardSet {
+	if index, isPresent := slices.BinarySearch(set, shard); !isPresent {
+		return slices.Insert(set, index, shard)
+	}
+	return set
+}
+
+// AddRange is AddShard for each of [first, end).
+func (set ShardSet) AddRange(first, end kv.ShardID) ShardSet {
+	for shard := first; shard < end; shard++ {
+		set = set.AddShard(shard)
+	}
+	return set
+}
+
+// FindIndex returns the position of shard, which must be in set.
+func (set ShardSet) FindIndex(shard kv.ShardID) int {
+	index, _ := slices.BinarySearch(set, shard)
+	return index
+}
+
+// shardMask is a set of shards that needs no allocation.
+type shardMask [kv.MaxShardCount / 64]uint64
+
+func (mask *shardMask) add(shard kv.ShardID) { mask[shard/64] |= 1 << (shard % 64) }
+
+func (mask *shardMask) contains(shard kv.ShardID) bool { return mask[shard/64]&(1<<(shard%64)) != 0 }
