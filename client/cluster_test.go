@@ -28,20 +28,21 @@ func TestAgainstCluster(t *testing.T) {
 	db := localclustertest.OpenClient(t, cluster)
 	t.Run("concurrent", func(t *testing.T) {
 		for name, test := range map[string]func(*testing.T, *client.Client){
-			"conditions":       testConditions,
-			"add":              testAddTypeOverflowAndBounds,
-			"concurrent adds":  testConcurrentAddsRespectBounds,
-			"phantoms":         testScanPreventsPhantoms,
-			"reverse phantoms": testReverseScanPreventsPhantoms,
-			"reverse scans":    testReverseScanReadsEverySource,
-			"hot row":          testHotRowLosesNoUpdate,
-			"lock sets":        testLockSetsAreNotStarved,
-			"slow scans":       testSlowScanIsNotStarved,
-			"many keys":        testReaderOfManyKeysIsNotStarved,
-			"many ranges":      testReaderOfManyRangesIsNotStarved,
-			"standby":          testStandbyShowsWholeTransactions,
-			"snapshots":        testSnapshotOutlivesOrdinaryReadPoint,
-			"reserved keys":    testReservedKeysAreRefused,
+			"conditions":        testConditions,
+			"add":               testAddTypeOverflowAndBounds,
+			"concurrent adds":   testConcurrentAddsRespectBounds,
+			"phantoms":          testScanPreventsPhantoms,
+			"reverse phantoms":  testReverseScanPreventsPhantoms,
+			"reverse scans":     testReverseScanReadsEverySource,
+			"busy range delete": testRangeDeleteIsNotStarved,
+			"hot row":           testHotRowLosesNoUpdate,
+			"lock sets":         testLockSetsAreNotStarved,
+			"slow scans":        testSlowScanIsNotStarved,
+			"many keys":         testReaderOfManyKeysIsNotStarved,
+			"many ranges":       testReaderOfManyRangesIsNotStarved,
+			"standby":           testStandbyShowsWholeTransactions,
+			"snapshots":         testSnapshotOutlivesOrdinaryReadPoint,
+			"reserved keys":     testReservedKeysAreRefused,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -51,6 +52,8 @@ func TestAgainstCluster(t *testing.T) {
 	})
 	t.Run("largest keys and values", func(t *testing.T) { testLargestKeysAndValues(t, db) })
 	t.Run("largest key count", func(t *testing.T) { testLargestKeyCount(t, db) })
+	t.Run("largest range delete", func(t *testing.T) { testLargestRangeDelete(t, db) })
+	t.Run("range delete of large values", func(t *testing.T) { testRangeDeleteOfLargeValues(t, db) })
 	t.Run("node failures", func(t *testing.T) { testNodeFailuresApplyEachCommitOnce(t, cluster, db) })
 }
 

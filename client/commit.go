@@ -138,10 +138,13 @@ func fetchRecentPoint(ctx context.Context, selected route) (ReadPoint, *Error) {
 
 // findCoordinatorShard returns a shard of request. Its leader saves one hop.
 func (c *Client) findCoordinatorShard(request *pb.CommitRequest) int {
-	if len(request.Mutations) > 0 {
-		return c.ShardOfKey(request.Mutations[0].Key)
+	if len(request.Mutations) == 0 {
+		return c.ShardOfKey(request.Conditions[0].Key)
 	}
-	return c.ShardOfKey(request.Conditions[0].Key)
+	if deleted := request.Mutations[0].Range; deleted != nil {
+		return c.findShardOfRange(Range{Start: deleted.Start, End: deleted.End})
+	}
+	return c.ShardOfKey(request.Mutations[0].Key)
 }
 
 // resolve determines the outcome of commit, whose call on failed ended with loss. It returns

@@ -43,7 +43,7 @@ type advisoryLocks struct {
 	// contended has the keys that caused conflicts.
 	contended     [][]byte
 	conflictCount int
-	// ranges are the scanned ranges that have caused conflicts. They are locked with lockSet.
+	// ranges are the scanned or deleted ranges that have caused conflicts. They are locked with lockSet.
 	ranges []*pb.KeyRange
 	// holdTime keeps the locks of a slow function from expiring in every attempt.
 	holdTime time.Duration
@@ -122,7 +122,7 @@ func (locks *advisoryLocks) recordConflict(key []byte, failed *attempt, priority
 		locks.priority = min(cmp.Or(locks.priority, priority), priority)
 	}
 	locksAllRanges := locks.conflictCount >= wideningConflictCount && len(locks.ranges) >= wideningKeyCount
-	for _, scanned := range failed.readRanges {
+	for _, scanned := range failed.listValidatedRanges() {
 		if locksAllRanges || len(key) == 0 || (kv.Range{Start: scanned.bounds.Start, End: scanned.bounds.End}).Contains(key) {
 			locks.addRange(scanned)
 			locks.priority = priority

@@ -164,6 +164,9 @@ func (c *Client) Commit(ctx context.Context, transaction *OneShot) (Result, erro
 	if transaction.isEmpty() {
 		return Result{}, nil
 	}
+	if hasRangeDelete(transaction.mutations) {
+		return c.commitAsUpdate(ctx, transaction)
+	}
 	u := c.acquireUpdate(ctx)
 	defer u.release()
 	runInLargeFrame(func() {

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"iter"
+	"maps"
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -13,28 +14,45 @@ import (
 // demand, because most transactions do not read after they write.
 type writeIndex struct {
 	// byKey holds each key's last Put or Delete, if any, and the Adds after it.
-	byKey        map[string][]*pb.Mutation
+	byKey map[string][]*pb.Mutation
+	// deleted has the ranges of DeleteRange. Each precedes the mutations in byKey of the keys that it covers.
+	deleted      deletedRanges
 	indexedCount int
 }
 
 // update indexes the mutations that were appended since the last call.
-func (index *writeIndex) update(mutations []*pb.Mutation) {
+func (index *writeIndex) update(mutations []*pb.Mutation, shardCount int) {
 	for _, mutation := range mutations[index.indexedCount:] {
+		if mutation.Range != nil {
+			added := deletedRanges{[]*pb.KeyRange{mutation.Range}, shardCount}
+			maps.DeleteFunc(index.byKey, func(_ string, earlier []*pb.Mutation) bool { return added.containsKey(earlier[0].Key) })
+			index.deleted = deletedRanges{append(index.deleted.ranges, mutation.Range), shardCount}
+			continue
+		}
 		if index.byKey == nil {
 			index.byKey = make(map[string][]*pb.Mutation)
 		}
 		var earlier []*pb.Mutation
 		if mutation.Kind == pb.Mutation_ADD {
-			earlier = index.byKey[string(mutation.Key)]
+			earlier = index.listMutations(mutation.Key)
 		}
 		index.byKey[string(mutation.Key)] = append(earlier, mutation)
 	}
 	index.indexedCount = len(mutations)
 }
 
+// listMutations returns the mutations that turn the stored value of key into the transaction's.
+func (index *writeIndex) listMutations(key []byte) []*pb.Mutation {
+	mutations := index.byKey[string(key)]
+	if len(mutations) == 0 && index.deleted.containsKey(key) {
+		return []*pb.Mutation{{Kind: pb.Mutation_DELETE, Key: key}}
+	}
+	return mutations
+}
+
 // isOverwritten reports whether the value of key is independent of the stored one.
 func (index *writeIndex) isOverwritten(key []byte) bool {
-	mutations := index.byKey[string(key)]
+	mutations := index.listMutations(key)
 	return len(mutations) > 0 && mutations[0].Kind != pb.Mutation_ADD
 }
 

@@ -61,6 +61,9 @@ func (a *attempt) run(fn func(*Txn) error) (*Error, error) {
 	t := &Txn{attempt: a}
 	defer func() { t.attempt = finishedAttempt }()
 	err := fn(t)
+	if err == nil && t.getFailure() == nil && hasRangeDelete(t.writes.mutations) {
+		t.prepareRangeDeletes()
+	}
 	failure := t.getFailure()
 	if failure != nil && (failure.is(ErrConflict) || failure.is(ErrSnapshotExpired)) {
 		return failure, nil
@@ -176,7 +179,7 @@ func (t *Txn) get(keys [][]byte, lock bool) ([]Value, error) {
 	if len(t.writes.mutations) == 0 {
 		return t.fetch(keys, lock)
 	}
-	t.writeIndex.update(t.writes.mutations)
+	t.writeIndex.update(t.writes.mutations, t.reader.client.shardCount)
 	storedKeys := slices.DeleteFunc(slices.Clone(keys), t.writeIndex.isOverwritten)
 	storedValues, err := t.fetch(storedKeys, lock)
 	if err != nil {
@@ -187,7 +190,7 @@ func (t *Txn) get(keys [][]byte, lock bool) ([]Value, error) {
 		if !t.writeIndex.isOverwritten(key) {
 			values[index], storedValues = storedValues[0], storedValues[1:]
 		}
-		if values[index], err = applyMutations(values[index], t.writeIndex.byKey[string(key)]); err != nil {
+		if values[index], err = applyMutations(values[index], t.writeIndex.listMutations(key)); err != nil {
 			return nil, t.fail(err)
 		}
 	}
@@ -227,10 +230,10 @@ func (t *Txn) Scan(keyRange Range) iter.Seq2[Row, error] {
 			return
 		}
 		scanned := t.trackScan(keyRange)
-		t.writeIndex.update(t.writes.mutations)
+		t.writeIndex.update(t.writes.mutations, t.reader.client.shardCount)
 		writes := t.writeIndex.listRange(keyRange, t.reader.client)
-		rowCount := 0
-		for row, err := range mergeWrites(t.reader.scan(t.ctx, keyRange), writes, keyRange.getDirection()) {
+		stored, rowCount := t.writeIndex.deleted.filterRows(t.reader.scan(t.ctx, keyRange)), 0
+		for row, err := range mergeWrites(stored, writes, keyRange.getDirection()) {
 			if err != nil {
 				yield(Row{}, t.fail(err))
 				return

@@ -34,6 +34,17 @@ func TestReadsObserveOwnWrites(t *testing.T) {
 					txn.Delete([]byte(key))
 					delete(model, key)
 				},
+				"delete range": func(r *rapid.T) {
+					start, end, shard := keys.Draw(r, "start"), keys.Draw(r, "end"), rapid.IntRange(anyShard, 1).Draw(r, "shard")
+					deleted := Range{Start: []byte(start), End: []byte(end)}
+					if shard != anyShard {
+						deleted = deleted.InShard(shard)
+					}
+					txn.DeleteRange(deleted)
+					maps.DeleteFunc(model, func(key, _ string) bool {
+						return key >= start && key < end && (shard == anyShard || shard == db.ShardOfKey([]byte(key)))
+					})
+				},
 				"add": func(r *rapid.T) {
 					key := keys.Draw(r, "key")
 					txn.Add([]byte(key), 3)
@@ -167,6 +178,18 @@ func requireEscalation(t *testing.T, writtenKey string, conflictCount int) {
 		requireEqual(t, "locked keys", read.Get.Keys, [][]byte{[]byte("hot")})
 		requireEqual(t, "lock owner", read.Get.LockOwner, escalatedCommits[index].Commit.LockOwner)
 	}
+}
+
+func TestConflictsOfRangeDeleteEscalateToRangeLock(t *testing.T) {
+	cluster, db := startScriptedClient(t, failCommits(escalationConflictCount, &pb.Error{Code: pb.Error_CONFLICT, Key: []byte("a1")}))
+	var transaction OneShot
+	transaction.DeleteRange(PrefixRange([]byte("a")))
+	_, err := db.Commit(newTestContext(t), &transaction)
+	require.NoError(t, err)
+	locks := cluster.listRequests(func(request *pb.Request) bool { return len(request.Get.GetLockRanges()) > 0 && !request.Get.Unlock })
+	require.Len(t, locks, 1)
+	requireEqual(t, "lock owner", cluster.listRequests(isCommit)[escalationConflictCount].Commit.LockOwner, locks[0].Get.LockOwner)
+	require.ErrorIs(t, db.DeleteRange(newTestContext(t), Range{Start: []byte("a"), Limit: 1}), ErrInvalidArgument)
 }
 
 func TestLocksAreReleasedWithoutCommit(t *testing.T) {

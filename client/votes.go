@@ -15,7 +15,7 @@ const (
 
 // trySendToLeaders returns false, and sends nothing, if one coordinator is the better choice.
 func (c *committer) trySendToLeaders(e *exchange, site *siteRoutes) bool {
-	if c.commit.LockOwner == 0 || len(c.commit.ReadRanges) > 0 || c.byteCount > maxFanOutBytes || c.target.excluded != nil {
+	if c.commit.LockOwner == 0 || c.hasRanges() || c.byteCount > maxFanOutBytes || c.target.excluded != nil {
 		return false
 	}
 	shards := c.appendShards(make([]uint32, 0, maxFanOutShardCount+1))
@@ -41,6 +41,11 @@ func (c *committer) trySendToLeaders(e *exchange, site *siteRoutes) bool {
 		e.send(index, leader, &c.request)
 	}
 	return true
+}
+
+// hasRanges reports whether the commit may have participants that appendShards does not find.
+func (c *committer) hasRanges() bool {
+	return len(c.commit.ReadRanges) > 0 || hasRangeDelete(c.commit.Mutations)
 }
 
 // appendShards appends the distinct shards of the commit's keys, until shards is full.

@@ -82,6 +82,10 @@ const (
 	Mutation_DELETE           Mutation_Kind = 2
 	// Adds amount to a value that is a 64-bit integer in decimal. An absent key counts as 0.
 	Mutation_ADD Mutation_Kind = 3
+	// Deletes the rows that range has at the commit, and those that earlier mutations have written there. It takes no key.
+	// Each row counts as a mutation of its key towards the limits. It needs deployment version 4, and excludes vote_shards.
+	// A write to the range since the read point, or else during the call, is a CONFLICT. GetRequest.lock_ranges prevents that.
+	Mutation_DELETE_RANGE Mutation_Kind = 4
 )
 
 // Enum value maps for Mutation_Kind.
@@ -91,12 +95,14 @@ var (
 		1: "PUT",
 		2: "DELETE",
 		3: "ADD",
+		4: "DELETE_RANGE",
 	}
 	Mutation_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
 		"PUT":              1,
 		"DELETE":           2,
 		"ADD":              3,
+		"DELETE_RANGE":     4,
 	}
 )
 
@@ -1289,8 +1295,10 @@ type Mutation struct {
 	Value  []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	Amount int64                  `protobuf:"zigzag64,4,opt,name=amount,proto3" json:"amount,omitempty"`
 	// Inclusive bounds on the result of an ADD.
-	Minimum       *int64 `protobuf:"zigzag64,5,opt,name=minimum,proto3,oneof" json:"minimum,omitempty"`
-	Maximum       *int64 `protobuf:"zigzag64,6,opt,name=maximum,proto3,oneof" json:"maximum,omitempty"`
+	Minimum *int64 `protobuf:"zigzag64,5,opt,name=minimum,proto3,oneof" json:"minimum,omitempty"`
+	Maximum *int64 `protobuf:"zigzag64,6,opt,name=maximum,proto3,oneof" json:"maximum,omitempty"`
+	// For DELETE_RANGE. It needs a start or an end.
+	Range         *KeyRange `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1365,6 +1373,13 @@ func (x *Mutation) GetMaximum() int64 {
 		return *x.Maximum
 	}
 	return 0
+}
+
+func (x *Mutation) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
 }
 
 // Condition is evaluated on the latest committed state, before the mutations.
@@ -2754,20 +2769,22 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x125\n" +
 	"\n" +
 	"read_point\x18\x03 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12\x18\n" +
-	"\areverse\x18\x04 \x01(\bR\areverse\"\x8c\x02\n" +
+	"\areverse\x18\x04 \x01(\bR\areverse\"\xcb\x02\n" +
 	"\bMutation\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.plimsoll.v1.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x12R\x06amount\x12\x1d\n" +
 	"\aminimum\x18\x05 \x01(\x12H\x00R\aminimum\x88\x01\x01\x12\x1d\n" +
-	"\amaximum\x18\x06 \x01(\x12H\x01R\amaximum\x88\x01\x01\":\n" +
+	"\amaximum\x18\x06 \x01(\x12H\x01R\amaximum\x88\x01\x01\x12+\n" +
+	"\x05range\x18\a \x01(\v2\x15.plimsoll.v1.KeyRangeR\x05range\"L\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x02\x12\a\n" +
-	"\x03ADD\x10\x03B\n" +
+	"\x03ADD\x10\x03\x12\x10\n" +
+	"\fDELETE_RANGE\x10\x04B\n" +
 	"\n" +
 	"\b_minimumB\n" +
 	"\n" +
@@ -2993,56 +3010,57 @@ var file_api_plimsollv1_kv_proto_depIdxs = []int32{
 	15, // 12: plimsoll.v1.ScanResponse.rows:type_name -> plimsoll.v1.Row
 	4,  // 13: plimsoll.v1.ScanResponse.read_point:type_name -> plimsoll.v1.ReadPoint
 	1,  // 14: plimsoll.v1.Mutation.kind:type_name -> plimsoll.v1.Mutation.Kind
-	2,  // 15: plimsoll.v1.Condition.kind:type_name -> plimsoll.v1.Condition.Kind
-	4,  // 16: plimsoll.v1.CommitRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	13, // 17: plimsoll.v1.CommitRequest.read_ranges:type_name -> plimsoll.v1.KeyRange
-	18, // 18: plimsoll.v1.CommitRequest.conditions:type_name -> plimsoll.v1.Condition
-	17, // 19: plimsoll.v1.CommitRequest.mutations:type_name -> plimsoll.v1.Mutation
-	19, // 20: plimsoll.v1.ResolveRequest.request:type_name -> plimsoll.v1.CommitRequest
-	4,  // 21: plimsoll.v1.PinSnapshotRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	4,  // 22: plimsoll.v1.PinSnapshotResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	0,  // 23: plimsoll.v1.GetTopologyResponse.role:type_name -> plimsoll.v1.SiteRole
-	26, // 24: plimsoll.v1.GetTopologyResponse.nodes:type_name -> plimsoll.v1.NodeAddress
-	3,  // 25: plimsoll.v1.Error.code:type_name -> plimsoll.v1.Error.Code
-	6,  // 26: plimsoll.v1.Request.begin:type_name -> plimsoll.v1.BeginRequest
-	8,  // 27: plimsoll.v1.Request.get:type_name -> plimsoll.v1.GetRequest
-	14, // 28: plimsoll.v1.Request.scan:type_name -> plimsoll.v1.ScanRequest
-	19, // 29: plimsoll.v1.Request.commit:type_name -> plimsoll.v1.CommitRequest
-	21, // 30: plimsoll.v1.Request.resolve:type_name -> plimsoll.v1.ResolveRequest
-	23, // 31: plimsoll.v1.Request.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotRequest
-	25, // 32: plimsoll.v1.Request.get_topology:type_name -> plimsoll.v1.GetTopologyRequest
-	7,  // 33: plimsoll.v1.Response.begin:type_name -> plimsoll.v1.BeginResponse
-	12, // 34: plimsoll.v1.Response.get:type_name -> plimsoll.v1.GetResponse
-	16, // 35: plimsoll.v1.Response.scan:type_name -> plimsoll.v1.ScanResponse
-	20, // 36: plimsoll.v1.Response.commit:type_name -> plimsoll.v1.CommitResponse
-	22, // 37: plimsoll.v1.Response.resolve:type_name -> plimsoll.v1.ResolveResponse
-	24, // 38: plimsoll.v1.Response.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotResponse
-	27, // 39: plimsoll.v1.Response.get_topology:type_name -> plimsoll.v1.GetTopologyResponse
-	28, // 40: plimsoll.v1.Response.error:type_name -> plimsoll.v1.Error
-	29, // 41: plimsoll.v1.BatchRequest.requests:type_name -> plimsoll.v1.Request
-	30, // 42: plimsoll.v1.BatchResponse.responses:type_name -> plimsoll.v1.Response
-	33, // 43: plimsoll.v1.BatchResponse.replica_terms:type_name -> plimsoll.v1.ReplicaTerms
-	6,  // 44: plimsoll.v1.KeyValue.Begin:input_type -> plimsoll.v1.BeginRequest
-	8,  // 45: plimsoll.v1.KeyValue.Get:input_type -> plimsoll.v1.GetRequest
-	14, // 46: plimsoll.v1.KeyValue.Scan:input_type -> plimsoll.v1.ScanRequest
-	19, // 47: plimsoll.v1.KeyValue.Commit:input_type -> plimsoll.v1.CommitRequest
-	21, // 48: plimsoll.v1.KeyValue.Resolve:input_type -> plimsoll.v1.ResolveRequest
-	23, // 49: plimsoll.v1.KeyValue.PinSnapshot:input_type -> plimsoll.v1.PinSnapshotRequest
-	25, // 50: plimsoll.v1.KeyValue.GetTopology:input_type -> plimsoll.v1.GetTopologyRequest
-	31, // 51: plimsoll.v1.KeyValue.Batch:input_type -> plimsoll.v1.BatchRequest
-	7,  // 52: plimsoll.v1.KeyValue.Begin:output_type -> plimsoll.v1.BeginResponse
-	12, // 53: plimsoll.v1.KeyValue.Get:output_type -> plimsoll.v1.GetResponse
-	16, // 54: plimsoll.v1.KeyValue.Scan:output_type -> plimsoll.v1.ScanResponse
-	20, // 55: plimsoll.v1.KeyValue.Commit:output_type -> plimsoll.v1.CommitResponse
-	22, // 56: plimsoll.v1.KeyValue.Resolve:output_type -> plimsoll.v1.ResolveResponse
-	24, // 57: plimsoll.v1.KeyValue.PinSnapshot:output_type -> plimsoll.v1.PinSnapshotResponse
-	27, // 58: plimsoll.v1.KeyValue.GetTopology:output_type -> plimsoll.v1.GetTopologyResponse
-	32, // 59: plimsoll.v1.KeyValue.Batch:output_type -> plimsoll.v1.BatchResponse
-	52, // [52:60] is the sub-list for method output_type
-	44, // [44:52] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	13, // 15: plimsoll.v1.Mutation.range:type_name -> plimsoll.v1.KeyRange
+	2,  // 16: plimsoll.v1.Condition.kind:type_name -> plimsoll.v1.Condition.Kind
+	4,  // 17: plimsoll.v1.CommitRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	13, // 18: plimsoll.v1.CommitRequest.read_ranges:type_name -> plimsoll.v1.KeyRange
+	18, // 19: plimsoll.v1.CommitRequest.conditions:type_name -> plimsoll.v1.Condition
+	17, // 20: plimsoll.v1.CommitRequest.mutations:type_name -> plimsoll.v1.Mutation
+	19, // 21: plimsoll.v1.ResolveRequest.request:type_name -> plimsoll.v1.CommitRequest
+	4,  // 22: plimsoll.v1.PinSnapshotRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	4,  // 23: plimsoll.v1.PinSnapshotResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	0,  // 24: plimsoll.v1.GetTopologyResponse.role:type_name -> plimsoll.v1.SiteRole
+	26, // 25: plimsoll.v1.GetTopologyResponse.nodes:type_name -> plimsoll.v1.NodeAddress
+	3,  // 26: plimsoll.v1.Error.code:type_name -> plimsoll.v1.Error.Code
+	6,  // 27: plimsoll.v1.Request.begin:type_name -> plimsoll.v1.BeginRequest
+	8,  // 28: plimsoll.v1.Request.get:type_name -> plimsoll.v1.GetRequest
+	14, // 29: plimsoll.v1.Request.scan:type_name -> plimsoll.v1.ScanRequest
+	19, // 30: plimsoll.v1.Request.commit:type_name -> plimsoll.v1.CommitRequest
+	21, // 31: plimsoll.v1.Request.resolve:type_name -> plimsoll.v1.ResolveRequest
+	23, // 32: plimsoll.v1.Request.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotRequest
+	25, // 33: plimsoll.v1.Request.get_topology:type_name -> plimsoll.v1.GetTopologyRequest
+	7,  // 34: plimsoll.v1.Response.begin:type_name -> plimsoll.v1.BeginResponse
+	12, // 35: plimsoll.v1.Response.get:type_name -> plimsoll.v1.GetResponse
+	16, // 36: plimsoll.v1.Response.scan:type_name -> plimsoll.v1.ScanResponse
+	20, // 37: plimsoll.v1.Response.commit:type_name -> plimsoll.v1.CommitResponse
+	22, // 38: plimsoll.v1.Response.resolve:type_name -> plimsoll.v1.ResolveResponse
+	24, // 39: plimsoll.v1.Response.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotResponse
+	27, // 40: plimsoll.v1.Response.get_topology:type_name -> plimsoll.v1.GetTopologyResponse
+	28, // 41: plimsoll.v1.Response.error:type_name -> plimsoll.v1.Error
+	29, // 42: plimsoll.v1.BatchRequest.requests:type_name -> plimsoll.v1.Request
+	30, // 43: plimsoll.v1.BatchResponse.responses:type_name -> plimsoll.v1.Response
+	33, // 44: plimsoll.v1.BatchResponse.replica_terms:type_name -> plimsoll.v1.ReplicaTerms
+	6,  // 45: plimsoll.v1.KeyValue.Begin:input_type -> plimsoll.v1.BeginRequest
+	8,  // 46: plimsoll.v1.KeyValue.Get:input_type -> plimsoll.v1.GetRequest
+	14, // 47: plimsoll.v1.KeyValue.Scan:input_type -> plimsoll.v1.ScanRequest
+	19, // 48: plimsoll.v1.KeyValue.Commit:input_type -> plimsoll.v1.CommitRequest
+	21, // 49: plimsoll.v1.KeyValue.Resolve:input_type -> plimsoll.v1.ResolveRequest
+	23, // 50: plimsoll.v1.KeyValue.PinSnapshot:input_type -> plimsoll.v1.PinSnapshotRequest
+	25, // 51: plimsoll.v1.KeyValue.GetTopology:input_type -> plimsoll.v1.GetTopologyRequest
+	31, // 52: plimsoll.v1.KeyValue.Batch:input_type -> plimsoll.v1.BatchRequest
+	7,  // 53: plimsoll.v1.KeyValue.Begin:output_type -> plimsoll.v1.BeginResponse
+	12, // 54: plimsoll.v1.KeyValue.Get:output_type -> plimsoll.v1.GetResponse
+	16, // 55: plimsoll.v1.KeyValue.Scan:output_type -> plimsoll.v1.ScanResponse
+	20, // 56: plimsoll.v1.KeyValue.Commit:output_type -> plimsoll.v1.CommitResponse
+	22, // 57: plimsoll.v1.KeyValue.Resolve:output_type -> plimsoll.v1.ResolveResponse
+	24, // 58: plimsoll.v1.KeyValue.PinSnapshot:output_type -> plimsoll.v1.PinSnapshotResponse
+	27, // 59: plimsoll.v1.KeyValue.GetTopology:output_type -> plimsoll.v1.GetTopologyResponse
+	32, // 60: plimsoll.v1.KeyValue.Batch:output_type -> plimsoll.v1.BatchResponse
+	53, // [53:61] is the sub-list for method output_type
+	45, // [45:53] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_kv_proto_init() }

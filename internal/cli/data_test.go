@@ -94,6 +94,31 @@ func TestDataCommands(t *testing.T) {
 	d.expectOutput("b\ttwo words\naccount\t5\n", "txn", "if-present b", "if-absent c", "get b", "get account")
 }
 
+func TestRangeDeletionCommands(t *testing.T) {
+	t.Parallel()
+	d := startDataCommands(t)
+	d.run("txn", "put a1 1", "put a2 1", "put b1 1", "put c1 1", "put d1 1", "put d2 1", "put e1 1", "put f 1")
+	for expected, arguments := range map[string][]string{
+		"needs both --start and --end": {"delete", "--start", "a"},
+		"neither may be empty":         {"delete", "--start", "", "--end", "z", "--atomic"},
+		"must be below both --end":     {"delete", "--start", "z", "--end", "a"},
+		"must be neither empty":        {"delete", "--prefix", "", "--atomic"},
+		"expected either keys":         {"delete", "--prefix", "a", "--end", "z"},
+		"without --atomic":             {"delete", "--prefix", "a", "--atomic", "--dry-run"},
+		"delete-range is empty":        {"txn", `delete-range a ""`},
+		"has no version":               {"txn", "delete-prefix a", "if-version a1 0"},
+		"condition failed":             {"txn", "delete-range a z", "if-present f"},
+	} {
+		d.expectError(expected, arguments...)
+	}
+	d.run("delete", "--start", "a", "--end", "z", "--dry-run")
+	d.run("delete", "--start", "a2", "--end", "b1")
+	d.run("delete", "--atomic", "--prefix", "c")
+	d.run("txn", "put d3 1", "delete-prefix d", "add d2 5")
+	d.run("delete", "--atomic", "--start", "e", "--end", "f")
+	d.expectOutput("a1\t1\nb1\t1\nd2\t5\nf\t1\n", "scan")
+}
+
 func TestImportExportBackupAndRestore(t *testing.T) {
 	t.Parallel()
 	source, directory := startDataCommands(t), t.TempDir()

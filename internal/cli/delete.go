@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,83 +16,134 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
+type deleteCommand struct {
+	dataFlags
+	app                *app
+	prefix, start, end string
+	atomic, dryRun     bool
+}
+
 func newDeleteCommand(a *app) *cobra.Command {
-	var flags dataFlags
-	var prefix string
-	var dryRun bool
+	d := &deleteCommand{app: a}
 	command := &cobra.Command{
-		Use:   "delete KEY... | --prefix PREFIX",
-		Short: "Delete keys in one transaction, or all keys with a prefix",
+		Use:   "delete KEY... | --prefix PREFIX | --start KEY --end KEY",
+		Short: "Delete keys, or all keys of a prefix or range",
 		Long: `Delete keys in one transaction. An absent key is not an error.
 
-With --prefix, delete all keys that start with it, in many transactions and without
-a time limit. Rows that are written meanwhile may stay. The command succeeds only
-once both sites lack the rows. After an interruption, run it again to resume it.`,
-		Args: func(command *cobra.Command, keys []string) error {
-			switch hasPrefix := command.Flags().Changed("prefix"); {
-			case hasPrefix == (len(keys) > 0):
-				return errors.New("expected either keys or --prefix")
-			case hasPrefix && command.Flags().Changed("timeout"), !hasPrefix && dryRun:
-				return errors.New("--dry-run needs --prefix, and --timeout needs keys")
-			}
-			return nil
-		},
+A prefix or range is deleted in many transactions and without a time limit. Rows
+that are written meanwhile may stay. The command succeeds only once both sites
+lack the rows. After an interruption, run it again to resume it.
+
+With --atomic, it is one transaction, which fails if the rows exceed its limits.`,
+		Args: d.checkArguments,
 	}
-	command.Flags().StringVar(&prefix, "prefix", "", "delete all keys that start with `prefix`")
+	command.Flags().StringVar(&d.prefix, "prefix", "", "delete all keys that start with `prefix`")
+	command.Flags().StringVar(&d.start, "start", "", "first `key` of the range, inclusive")
+	command.Flags().StringVar(&d.end, "end", "", "last `key` of the range, exclusive")
+	command.Flags().BoolVar(&d.atomic, "atomic", false, "delete the prefix or range in one transaction")
 	addJobFlags(command)
-	command.Flags().BoolVar(&dryRun, "dry-run", false, "with --prefix, count the rows and delete nothing")
-	deleteKeys := flags.bind(a, command, func(ctx context.Context, db *client.Client, keys [][]byte) error {
-		var transaction client.OneShot
-		for _, key := range keys {
-			transaction.Delete(key)
-		}
-		return a.commitAndPrint(ctx, db, &transaction)
-	}).RunE
+	command.Flags().BoolVar(&d.dryRun, "dry-run", false, "count the rows of the prefix or range, and delete nothing")
+	deleteAtomically := d.bind(a, command, d.commitDeletion).RunE
 	command.RunE = func(command *cobra.Command, keys []string) error {
-		if len(keys) > 0 {
-			return deleteKeys(command, keys)
+		if len(keys) > 0 || d.atomic {
+			return deleteAtomically(command, keys)
 		}
-		decoded, err := flags.decodeAll(prefix)
-		if err != nil {
-			return err
-		}
-		return a.deletePrefix(command.Context(), decoded[0], dryRun)
+		return d.runJob(command.Context())
 	}
 	return command
 }
 
-func (a *app) deletePrefix(ctx context.Context, prefix []byte, dryRun bool) error {
-	// An empty prefix is most likely a shell variable that is not set.
-	if len(prefix) == 0 || kv.IsSystemKey(prefix) {
-		return fmt.Errorf("--prefix is %q, and must be neither empty nor that of system keys", prefix)
+func (d *deleteCommand) checkArguments(command *cobra.Command, keys []string) error {
+	isSet := command.Flags().Changed
+	hasKeys, hasBounds := len(keys) > 0, isSet("start") || isSet("end")
+	switch hasRange := isSet("prefix") || hasBounds; {
+	case hasRange == hasKeys, isSet("prefix") && hasBounds:
+		return errors.New("expected either keys or --prefix, or --start with --end")
+	case d.dryRun && (hasKeys || d.atomic):
+		return errors.New("--dry-run needs --prefix or a range, without --atomic")
+	case isSet("timeout") && !hasKeys && !d.atomic:
+		return errors.New("--timeout needs keys or --atomic")
+	case hasBounds && (d.start == "" || d.end == ""):
+		// An empty value is most likely a shell variable that is not set.
+		return errors.New("a range needs both --start and --end, and neither may be empty")
+	}
+	return nil
+}
+
+// deletion is the range to delete, with the arguments that name it and the bytes that identify its job.
+type deletion struct {
+	keyRange  client.Range
+	arguments string
+	identity  []byte
+}
+
+func (d *deleteCommand) buildDeletion() (deletion, error) {
+	decoded, err := d.decodeAll(d.prefix, d.start, d.end)
+	if err != nil {
+		return deletion{}, err
+	}
+	prefix, start, end := decoded[0], decoded[1], decoded[2]
+	if d.start == "" {
+		if len(prefix) == 0 || kv.IsSystemKey(prefix) {
+			return deletion{}, fmt.Errorf("--prefix is %q, and must be neither empty nor that of system keys", prefix)
+		}
+		return deletion{client.PrefixRange(prefix), "--prefix " + formatField(prefix), prefix}, nil
+	}
+	if bytes.Compare(start, end) >= 0 || kv.IsSystemKey(start) {
+		return deletion{}, fmt.Errorf("--start is %q, and must be below both --end %q and the system keys", start, end)
+	}
+	// No prefix has this identity, because none starts with kv.SystemKeyPrefix.
+	identity := kv.AppendField(kv.AppendField([]byte(kv.SystemKeyPrefix), start), end)
+	return deletion{client.Range{Start: start, End: end}, fmt.Sprintf("--start %s --end %s", formatField(start), formatField(end)), identity}, nil
+}
+
+func (d *deleteCommand) commitDeletion(ctx context.Context, db *client.Client, keys [][]byte) error {
+	var transaction client.OneShot
+	for _, key := range keys {
+		transaction.Delete(key)
+	}
+	if len(keys) == 0 {
+		selected, err := d.buildDeletion()
+		if err != nil {
+			return err
+		}
+		transaction.DeleteRange(selected.keyRange)
+	}
+	return d.app.commitAndPrint(ctx, db, &transaction)
+}
+
+func (d *deleteCommand) runJob(ctx context.Context) error {
+	selected, err := d.buildDeletion()
+	if err != nil {
+		return err
 	}
 	verb := "deleted"
-	if dryRun {
+	if d.dryRun {
 		verb = "would delete"
 	}
-	counts, err := a.trackProgress(verb, func(progress *bulk.Progress) error {
-		return a.withJobTarget(ctx, func(ctx context.Context, target job.Target) error {
-			if dryRun {
-				return bulk.CountRange(ctx, target.DB, client.PrefixRange(prefix), progress)
+	counts, err := d.app.trackProgress(verb, func(progress *bulk.Progress) error {
+		return d.app.withJobTarget(ctx, func(ctx context.Context, target job.Target) error {
+			if d.dryRun {
+				return bulk.CountRange(ctx, target.DB, selected.keyRange, progress)
 			}
-			return runDeletionJob(ctx, target, prefix, progress)
+			return runDeletionJob(ctx, target, selected, progress)
 		})
 	})
 	if err != nil {
 		return err
 	}
-	return a.printLine(counts, "%s %s", verb, formatCounts(counts))
+	return d.app.printLine(counts, "%s %s", verb, formatCounts(counts))
 }
 
-func runDeletionJob(ctx context.Context, target job.Target, prefix []byte, progress *bulk.Progress) error {
+func runDeletionJob(ctx context.Context, target job.Target, selected deletion, progress *bulk.Progress) error {
 	running, err := job.Start(ctx, target, job.Definition{
-		Name:        fmt.Sprintf("delete-%016x", xxhash.Sum64(prefix)),
-		Description: fmt.Sprintf("delete --prefix %s, started at %s", formatField(prefix), time.Now().UTC().Format(time.RFC3339)),
+		Name:        fmt.Sprintf("delete-%016x", xxhash.Sum64(selected.identity)),
+		Description: fmt.Sprintf("delete %s, started at %s", selected.arguments, time.Now().UTC().Format(time.RFC3339)),
 	}, nil)
 	if err != nil {
 		return err
 	}
-	if err = bulk.DeleteRange(ctx, running, client.PrefixRange(prefix), progress); err == nil {
+	if err = bulk.DeleteRange(ctx, running, selected.keyRange, progress); err == nil {
 		err = running.Finish(ctx, nil)
 	}
 	return job.DescribeFailure("deletion", err)

@@ -118,6 +118,19 @@ func (t *callTable) recordLatency(call *Call, histogram *stagetime.Histogram, in
 	}
 }
 
+// growCall adds byteCount to the memory of call, unless a request of the resulting size would be refused.
+func (t *callTable) growCall(call *Call, byteCount int) *pb.Error {
+	if _, byteLimit := t.overload.getLimits(call.priority); byteCount > maxSmallCallBytes && t.overload.byteCount-call.byteCount >= byteLimit {
+		t.stats.OverloadRefusalCount.Add(1)
+		return errTooManyBytes
+	}
+	call.byteCount, t.overload.byteCount = call.byteCount+byteCount, t.overload.byteCount+byteCount
+	if share := call.largeWrite; share != nil {
+		share.byteCount, t.largeWrites.usedBytes = share.byteCount+byteCount, t.largeWrites.usedBytes+byteCount
+	}
+	return nil
+}
+
 // continueRead runs sendReads once call may hold totalBytes of results, or refuses call.
 func (t *callTable) continueRead(call *Call, totalBytes int, sendReads func()) {
 	t.reads.reserve(&call.reservation, totalBytes, t.env.Now(), func(isGranted bool) {

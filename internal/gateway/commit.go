@@ -31,6 +31,8 @@ type commitOperation struct {
 	// prepares is parallel to transaction.participants.
 	prepares   []wire.Prepare
 	voteShards []uint32
+	// expansion is nil unless the prepares depend on stored rows.
+	expansion *expansionReader
 	// firstFailure is the earliest in request order that the failure check has found so far.
 	firstFailure *valueFailure
 	// result.CommitTimestamp is set once the transaction has committed.
@@ -38,6 +40,10 @@ type commitOperation struct {
 }
 
 func (commit *commitOperation) start(s *services, call *Call) {
+	if commit.expansion != nil {
+		commit.expansion.start(s, call)
+		return
+	}
 	if commit.isEarly = commit.canPrepareEarly(s, call); !commit.isEarly {
 		s.timestamps.acquireTimestamp(call)
 		return
@@ -70,8 +76,23 @@ func (commit *commitOperation) resume(s *services, call *Call) {
 		commit.isExpired, t.defaultFailure = true, wire.Failure_FAILURE_EXPIRED
 		t.addWaiter(call)
 		s.coordinator.startResolution(t, s.getTimeline())
+	case commit.isExpanding():
+		commit.expansion.readFirstPages(s, call, t)
 	default:
+		commit.expansion.assertStartTimestamp(call.timestamp)
 		commit.prepare(s, call)
+	}
+}
+
+func (commit *commitOperation) isExpanding() bool {
+	return commit.expansion != nil && !commit.expansion.isComplete
+}
+
+func (commit *commitOperation) handleResult(s *services, request *shardRequest, result *wire.ReadResult) {
+	if commit.isExpanding() {
+		commit.expansion.handlePage(s, request, result, commit.prepares)
+	} else {
+		commit.handleVerdict(s, request, result)
 	}
 }
 

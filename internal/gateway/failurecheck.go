@@ -58,8 +58,8 @@ func newCheck(prepare *wire.Prepare, start kv.Timestamp) *wire.Prepare {
 	}
 }
 
-// handleResult takes one shard's verdict.
-func (commit *commitOperation) handleResult(s *services, request *shardRequest, result *wire.ReadResult) {
+// handleVerdict takes one shard's verdict.
+func (commit *commitOperation) handleVerdict(s *services, request *shardRequest, result *wire.ReadResult) {
 	call, verdict := request.call, result.Check
 	switch failure := verdict.GetFailure(); {
 	case isValueFailure(failure):

@@ -15,6 +15,9 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 		return err
 	}
 	commit := &commitOperation{prepares: plan.Prepares, voteShards: request.VoteShards}
+	if plan.Expansion != nil {
+		commit.expansion = &expansionReader{Expansion: plan.Expansion}
+	}
 	t := &commit.transaction
 	t.id, commit.hasID = kv.DecodeTxnID(request.TransactionId)
 	t.fingerprint, t.elements, t.participants = plan.Fingerprint, plan.Elements, make([]participant, len(plan.Prepares))

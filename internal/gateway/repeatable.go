@@ -3,7 +3,6 @@ package gateway
 import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
-	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 // repeatableCommit is the sink of a commit that its caller may have sent before. The
@@ -42,16 +41,12 @@ func (r *repeatableCommit) resolve(t *transaction, failure *pb.Error) {
 	if timeline == 0 && !r.site.site.Allows(version.V4) && r.site.isIDOfCurrentTimeline(t.id) {
 		timeline = r.site.getTimeline()
 	}
-	var shards planning.ShardSet
-	for index := range t.participants {
-		shards = append(shards, t.participants[index].shard)
-	}
 	call := &Call{sink: SinkFunc(func(resolution *pb.Response) {
 		response := convertResolution(resolution, failure)
 		response.Id = r.commit.response.Id
 		r.sink.Reply(response)
 	})}
-	call.rejection = planResolution(call, t.transactionKey, shards, timeline)
+	call.rejection = planResolution(call, t.transactionKey, t.listShards(), timeline)
 	r.followUps.pushBack(&call.waitLink, call)
 }
 

@@ -88,6 +88,13 @@ func (t *transaction) setParticipants(shards []kv.ShardID) {
 	}
 }
 
+func (t *transaction) listShards() (shards planning.ShardSet) {
+	for index := range t.participants {
+		shards = append(shards, t.participants[index].shard)
+	}
+	return shards
+}
+
 func (t *transaction) findParticipant(shard kv.ShardID) *participant {
 	for index := range t.participants {
 		if t.participants[index].shard == shard {

@@ -150,6 +150,11 @@ func testJSON(t *testing.T, node *endpoint) {
 	node.expectHTTP(t, "POST /v1/KeyValue/Commit", insert[:20], http.StatusBadRequest, "")
 	node.expectHTTP(t, "POST /v1/KeyValue/Commit", insert, http.StatusOK, "commit_timestamp")
 	node.expectHTTP(t, "POST /v1/KeyValue/Commit", insert, http.StatusBadRequest, "CONDITION_FAILED")
+	node.expectHTTP(t, "POST /v1/KeyValue/Scan", `{"reverse": true, "limit": 1}`, http.StatusOK, `"reverse"`)
+	node.expectHTTP(t, "PUT /v1/keys/x1", "row", http.StatusNoContent, "")
+	const deleteRange = `{"mutations": [{"kind": "DELETE_RANGE", "range": {"start": "eA==", "end": "eQ=="}}]}`
+	node.expectHTTP(t, "POST /v1/KeyValue/Commit", deleteRange, http.StatusOK, "commit_timestamp")
+	node.expectHTTP(t, "GET /v1/keys/x1", "", http.StatusNotFound, "")
 	node.expectHTTP(t, "POST /v1/KeyValue/Get", `{"keys": ["Yg=="]}`, http.StatusOK, "Ym9va2Vk")
 	node.expectHTTP(t, "POST /v1/Admin/GetStatus", "", http.StatusOK, "PRIMARY")
 	node.expectHTTP(t, "POST /v1/Admin/PurgeLostTransactions?dry_run=true", "", http.StatusBadRequest, "query")

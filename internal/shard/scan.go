@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -20,6 +21,8 @@ const (
 	// A worker exceeds maxRunningScanJobs by at most one job of short scans per replica.
 	maxRunningScanJobs    = 8
 	maxWaitingScansPerJob = 2048
+	// maxKeyPageScannedBytes ends a page of keys, whose job still decodes the values.
+	maxKeyPageScannedBytes = 4 << 20
 )
 
 // pendingScan is a scan that waits for the end of the worker's batch.
@@ -167,10 +170,15 @@ func (rd *read) recordRowSize(rowBytes int) {
 // admitRow is the read's storage.SizeLimit.
 func (rd *read) admitRow(rowBytes int) bool {
 	rd.recordRowSize(rowBytes)
-	if rd.isFull() || rd.excludeIfTooLarge(rowBytes) {
+	resultBytes, scannedBytes := rowBytes, 0
+	if rd.request.KeysOnly {
+		resultBytes, scannedBytes = min(rowBytes, kv.MaxKeyBytes), rowBytes
+	}
+	if rd.isFull() || rd.result.ScannedBytes >= maxKeyPageScannedBytes || rd.excludeIfTooLarge(resultBytes) {
 		return false
 	}
-	rd.byteCount += rowBytes
+	rd.byteCount += resultBytes
+	rd.result.ScannedBytes += uint64(scannedBytes)
 	return true
 }
 
@@ -182,6 +190,10 @@ func (rd *read) runScan(job *storage.Scan) error {
 	converted := make([]plimsollv1.Row, len(rows))
 	rd.result.Rows, rd.result.NextKey = make([]*plimsollv1.Row, len(rows)), nextKey
 	for i, row := range rows {
+		if rd.request.KeysOnly {
+			// The key shares its memory with the values.
+			row.Key, row.Value = bytes.Clone(row.Key), nil
+		}
 		converted[i].Key, converted[i].Value, converted[i].Version = row.Key, row.Value, uint64(row.Version)
 		rd.result.Rows[i] = &converted[i]
 	}

@@ -11,12 +11,16 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // Syntax lists the statements, for help texts.
 const Syntax = `  get KEY
   put KEY VALUE
   delete KEY
+  delete-prefix PREFIX
+  delete-range START END
   add KEY AMOUNT [min MINIMUM] [max MAXIMUM]
   if-absent KEY
   if-present KEY
@@ -29,19 +33,22 @@ const separators = " \t\n\v\f\r"
 type verb string
 
 const (
-	verbGet       verb = "get"
-	verbPut       verb = "put"
-	verbDelete    verb = "delete"
-	verbAdd       verb = "add"
-	verbIfAbsent  verb = "if-absent"
-	verbIfPresent verb = "if-present"
-	verbIfValue   verb = "if-value"
-	verbIfVersion verb = "if-version"
+	verbGet          verb = "get"
+	verbPut          verb = "put"
+	verbDelete       verb = "delete"
+	verbDeletePrefix verb = "delete-prefix"
+	verbDeleteRange  verb = "delete-range"
+	verbAdd          verb = "add"
+	verbIfAbsent     verb = "if-absent"
+	verbIfPresent    verb = "if-present"
+	verbIfValue      verb = "if-value"
+	verbIfVersion    verb = "if-version"
 )
 
 // operandCounts excludes the bounds of add.
 var operandCounts = map[verb]int{
 	verbGet: 1, verbPut: 2, verbDelete: 1, verbAdd: 2, verbIfAbsent: 1, verbIfPresent: 1, verbIfValue: 2, verbIfVersion: 2,
+	verbDeletePrefix: 1, verbDeleteRange: 2,
 }
 
 type statement struct {
@@ -49,6 +56,8 @@ type statement struct {
 	key, value               []byte
 	amount, minimum, maximum int64
 	version                  uint64
+	// deleted is nil unless the statement deletes a range.
+	deleted *kv.Range
 }
 
 // Script is a list of statements.
@@ -57,6 +66,7 @@ type Script []statement
 // Parse parses one statement per line, and skips blank lines and lines that start with #.
 func Parse(lines []string) (Script, error) {
 	var script Script
+	var deleted kv.RangeSet
 	isWritten := map[string]bool{}
 	for index, line := range lines {
 		if !slices.ContainsFunc(strings.FieldsFunc(line, isLineBreak), isStatement) {
@@ -64,7 +74,7 @@ func Parse(lines []string) (Script, error) {
 		}
 		line = strings.TrimRight(strings.TrimLeftFunc(line, unicode.IsSpace), separators)
 		parsed, err := parseStatement(line)
-		if err == nil && parsed.verb == verbIfVersion && isWritten[string(parsed.key)] {
+		if err == nil && parsed.verb == verbIfVersion && (isWritten[string(parsed.key)] || deleted.Contains(parsed.key)) {
 			err = errors.New("an uncommitted write has no version: put if-version before the statement that writes its key")
 		}
 		if err != nil {
@@ -72,6 +82,10 @@ func Parse(lines []string) (Script, error) {
 		}
 		if parsed.verb == verbPut || parsed.verb == verbAdd || parsed.verb == verbDelete {
 			isWritten[string(parsed.key)] = true
+		}
+		// The server refuses a transaction with more ranges, and merging them all would take quadratic time.
+		if parsed.deleted != nil && len(deleted) < kv.MaxTransactionRangeDeletes {
+			deleted = kv.MergeRanges(append(deleted, *parsed.deleted))
 		}
 		script = append(script, parsed)
 	}
@@ -114,9 +128,17 @@ func parseStatement(line string) (statement, error) {
 		if parsed.version, err = strconv.ParseUint(operands[1], 10, 64); err != nil {
 			err = fmt.Errorf("the version %q is not an unsigned 64-bit integer", operands[1])
 		}
+	case verbDeletePrefix:
+		parsed.deleted = new(kv.PrefixRange(parsed.key))
+	case verbDeleteRange:
+		parsed.deleted = &kv.Range{Start: parsed.key, End: []byte(operands[1])}
 	case verbAdd:
 		err = parsed.parseAddOperands(operands[1], operands[2:])
 	default:
+	}
+	if parsed.deleted != nil && slices.Contains(operands, "") {
+		// It is most likely a shell variable that is not set.
+		err = fmt.Errorf("an operand of %s is empty", parsed.verb)
 	}
 	return parsed, err
 }

@@ -22,6 +22,8 @@ func (script Script) Run(txn *client.Txn) ([]Read, error) {
 			txn.Put(s.key, s.value)
 		case verbDelete:
 			txn.Delete(s.key)
+		case verbDeletePrefix, verbDeleteRange:
+			txn.DeleteRange(client.Range{Start: s.deleted.Start, End: s.deleted.End})
 		case verbAdd:
 			txn.AddBounded(s.key, s.amount, s.minimum, s.maximum)
 		default:

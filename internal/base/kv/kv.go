@@ -16,7 +16,9 @@ const (
 	MaxValueBytes       = 4 << 20
 	MaxTransactionBytes = 16 << 20
 	MaxTransactionKeys  = 100_000
-	MaxShardCount       = 1024
+	// MaxTransactionRangeDeletes bounds the round trips of a commit, which lists one range per shard at a time.
+	MaxTransactionRangeDeletes = 256
+	MaxShardCount              = 1024
 	// MaxMessageBytes bounds one gRPC message or peer frame.
 	MaxMessageBytes = 64 << 20
 )

@@ -199,7 +199,9 @@ type Read struct {
 	// its conditions and Adds, in the state at timestamp (C9). Its mutations are only the Adds, and it has no ID.
 	Check *Prepare `protobuf:"bytes,210,opt,name=check,proto3" json:"check,omitempty"`
 	// With range, from version 4: the rows and next_key are in descending key order.
-	Reverse       bool `protobuf:"varint,15,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	Reverse bool `protobuf:"varint,15,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// With range, from version 4: the rows have no values, and each counts at most the size of the longest key towards byte_limit.
+	KeysOnly      bool `protobuf:"varint,16,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,13 @@ func (x *Read) GetReverse() bool {
 	return false
 }
 
+func (x *Read) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
+	}
+	return false
+}
+
 // ReadNotice announces the bound reads that will follow an epoch fetch, so that
 // the leader confirms its term during the fetch. It has no reply and is sent once.
 type ReadNotice struct {
@@ -496,7 +505,9 @@ type ReadResult struct {
 	// With such a failure: the node has seen the pin expire or be released.
 	HasPinEnded bool `protobuf:"varint,180,opt,name=has_pin_ended,json=hasPinEnded,proto3" json:"has_pin_ended,omitempty"`
 	// The result of Read.check. Only failure, key and key_occurrence are set, and none if everything holds.
-	Check         *Vote `protobuf:"bytes,210,opt,name=check,proto3" json:"check,omitempty"`
+	Check *Vote `protobuf:"bytes,210,opt,name=check,proto3" json:"check,omitempty"`
+	// With Read.keys_only: the size of rows with their values.
+	ScannedBytes  uint64 `protobuf:"varint,12,opt,name=scanned_bytes,json=scannedBytes,proto3" json:"scanned_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,6 +666,13 @@ func (x *ReadResult) GetCheck() *Vote {
 		return x.Check
 	}
 	return nil
+}
+
+func (x *ReadResult) GetScannedBytes() uint64 {
+	if x != nil {
+		return x.ScannedBytes
+	}
+	return 0
 }
 
 // Lock queues for the advisory locks on keys, or releases them. The leader
@@ -2034,7 +2052,7 @@ var File_internal_base_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/base/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\x1a\x1cinternal/base/wire/pin.proto\"\xb8\x04\n" +
+	"\x1cinternal/base/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\x1a\x1cinternal/base/wire/pin.proto\"\xd5\x04\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -2055,7 +2073,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\rpending_fetch\x18\x1e \x01(\x04R\fpendingFetch\x12*\n" +
 	"\x11strict_byte_limit\x18\x0e \x01(\bR\x0fstrictByteLimit\x12-\n" +
 	"\x05check\x18\xd2\x01 \x01(\v2\x16.plimsoll.wire.PrepareR\x05check\x12\x18\n" +
-	"\areverse\x18\x0f \x01(\bR\areverse\"I\n" +
+	"\areverse\x18\x0f \x01(\bR\areverse\x12\x1b\n" +
+	"\tkeys_only\x18\x10 \x01(\bR\bkeysOnly\"I\n" +
 	"\n" +
 	"ReadNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
@@ -2063,7 +2082,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\vFetchResult\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\btimeline\x18\x03 \x01(\x06R\btimeline\"\xe0\x04\n" +
+	"\btimeline\x18\x03 \x01(\x06R\btimeline\"\x85\x05\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -2087,7 +2106,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"next_bytes\x18\v \x01(\rR\tnextBytes\x12\x17\n" +
 	"\ahas_pin\x18( \x01(\bR\x06hasPin\x12#\n" +
 	"\rhas_pin_ended\x18\xb4\x01 \x01(\bR\vhasPinEnded\x12*\n" +
-	"\x05check\x18\xd2\x01 \x01(\v2\x13.plimsoll.wire.VoteR\x05check\"\x88\x03\n" +
+	"\x05check\x18\xd2\x01 \x01(\v2\x13.plimsoll.wire.VoteR\x05check\x12#\n" +
+	"\rscanned_bytes\x18\f \x01(\x04R\fscannedBytes\"\x88\x03\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

@@ -41,6 +41,7 @@ func (m *Read) CloneVT() *Read {
 	r.StrictByteLimit = m.StrictByteLimit
 	r.Check = m.Check.CloneVT()
 	r.Reverse = m.Reverse
+	r.KeysOnly = m.KeysOnly
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -123,6 +124,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.HasPin = m.HasPin
 	r.HasPinEnded = m.HasPinEnded
 	r.Check = m.Check.CloneVT()
+	r.ScannedBytes = m.ScannedBytes
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([]*plimsollv1.Value, len(rhs))
 		for k, v := range rhs {
@@ -632,6 +634,18 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.KeysOnly {
+		i--
+		if m.KeysOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Reverse {
 		i--
 		if m.Reverse {
@@ -958,6 +972,11 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.ScannedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScannedBytes))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.NextBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextBytes))
@@ -2306,6 +2325,9 @@ func (m *Read) SizeVT() (n int) {
 	if m.Reverse {
 		n += 2
 	}
+	if m.KeysOnly {
+		n += 3
+	}
 	if m.PendingFetch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingFetch))
 	}
@@ -2410,6 +2432,9 @@ func (m *ReadResult) SizeVT() (n int) {
 	}
 	if m.NextBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextBytes))
+	}
+	if m.ScannedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScannedBytes))
 	}
 	if m.PendingFetch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingFetch))
@@ -3276,6 +3301,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reverse = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeysOnly = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PendingFetch", wireType)
@@ -3843,6 +3888,25 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScannedBytes", wireType)
+			}
+			m.ScannedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScannedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7195,6 +7259,26 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reverse = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeysOnly = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PendingFetch", wireType)
@@ -7756,6 +7840,25 @@ func (m *ReadResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScannedBytes", wireType)
+			}
+			m.ScannedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScannedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

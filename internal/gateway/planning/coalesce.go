@@ -57,8 +57,10 @@ func (p Planner) parseMutation(mutation *pb.Mutation) (write, *pb.Error) {
 	if kv.IsSystemKey(key) && !p.IsInternal && !kv.IsJobKey(key) {
 		return write{}, newKeyError(pb.Error_PERMISSION_DENIED, key, "keys that start with %q are reserved", kv.SystemKeyPrefix)
 	}
-	hasOperand := mutation.Amount != 0 || mutation.Minimum != nil || mutation.Maximum != nil
-	if len(mutation.Value) > 0 && mutation.Kind != pb.Mutation_PUT || hasOperand && mutation.Kind != pb.Mutation_ADD {
+	if mutation.Range != nil {
+		return write{}, newKeyError(pb.Error_INVALID_ARGUMENT, key, "the mutation kind is %v, but only DELETE_RANGE takes range", mutation.Kind)
+	}
+	if len(mutation.Value) > 0 && mutation.Kind != pb.Mutation_PUT || hasOperand(mutation) && mutation.Kind != pb.Mutation_ADD {
 		return write{}, newKeyError(pb.Error_INVALID_ARGUMENT, key,
 			"the mutation kind is %v, but only PUT takes value, and only ADD takes amount, minimum and maximum", mutation.Kind)
 	}
@@ -82,9 +84,13 @@ func (p Planner) parseMutation(mutation *pb.Mutation) (write, *pb.Error) {
 		}
 		result.readsValue, result.hasBound = true, result.operand != kv.UnboundedOperand(mutation.Amount)
 	default:
-		return write{}, newKeyError(pb.Error_INVALID_ARGUMENT, key, "the mutation kind is %v, expected PUT, DELETE or ADD", mutation.Kind)
+		return write{}, newKeyError(pb.Error_INVALID_ARGUMENT, key, "the mutation kind is %v, expected PUT, DELETE, ADD or DELETE_RANGE", mutation.Kind)
 	}
 	return result, nil
+}
+
+func hasOperand(mutation *pb.Mutation) bool {
+	return mutation.Amount != 0 || mutation.Minimum != nil || mutation.Maximum != nil
 }
 
 // coalesceWrites replaces the writes to each key by one with the same effect as applying them in request order.

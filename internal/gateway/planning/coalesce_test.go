@@ -50,10 +50,16 @@ func applyMutation(rows map[string]int64, kind kv.MutationKind, key, value []byt
 func TestCoalescedMutationsMatchSequentialApplication(t *testing.T) {
 	integers := rapid.Int64Range(-5, 5)
 	rapid.Check(t, func(generator *rapid.T) {
-		expected := map[string]int64{"a": integers.Draw(generator, "initial value")}
+		expected := map[string]int64{"a": integers.Draw(generator, "initial value"), "d": 1, "e": 1, "f": 1, "g": 1, "a1": 1, "b1": 1}
 		actual, expectedSuccess := maps.Clone(expected), true
 		request := &pb.CommitRequest{}
 		for range rapid.IntRange(1, 6).Draw(generator, "mutation count") {
+			if rapid.IntRange(0, 4).Draw(generator, "range choice") == 4 {
+				deletion := drawRangeDelete(generator)
+				request.Mutations = append(request.Mutations, deletion)
+				maps.DeleteFunc(expected, func(key string, _ int64) bool { return isInRange(key, deletion.Range) })
+				continue
+			}
 			mutation := &pb.Mutation{
 				Kind: rapid.SampledFrom([]pb.Mutation_Kind{pb.Mutation_ADD, pb.Mutation_ADD, pb.Mutation_PUT, pb.Mutation_DELETE}).Draw(generator, "kind"),
 				Key:  []byte(rapid.SampledFrom([]string{"a", "a", "b", "c"}).Draw(generator, "key")),
@@ -79,17 +85,18 @@ func TestCoalescedMutationsMatchSequentialApplication(t *testing.T) {
 			}
 			return
 		}
-		prepares, success, seen := plan.Prepares, true, map[string]bool{}
+		expandPlan(generator, plan, actual)
+		prepares, success := plan.Prepares, true
 		for index := range prepares {
-			stepRows := maps.Clone(actual)
+			stepRows, previousKey := maps.Clone(actual), ""
 			for step := range kv.Mutations(prepares[index].Steps).All() {
 				success = applyMutation(stepRows, step.Kind, step.Key, step.Payload, step.Operand()) && success
 			}
 			for mutation := range kv.Mutations(prepares[index].Mutations).All() {
-				if seen[string(mutation.Key)] || kv.ShardOfKey(mutation.Key, testShardCount) != kv.ShardID(prepares[index].Shard) {
-					generator.Fatalf("key %q is repeated or on the wrong shard", mutation.Key)
+				if string(mutation.Key) <= previousKey || kv.ShardOfKey(mutation.Key, testShardCount) != kv.ShardID(prepares[index].Shard) {
+					generator.Fatalf("key %q is repeated, out of order or on the wrong shard", mutation.Key)
 				}
-				seen[string(mutation.Key)] = true
+				previousKey = string(mutation.Key)
 				success = applyMutation(actual, mutation.Kind, mutation.Key, mutation.Payload, mutation.Operand()) && success
 			}
 		}

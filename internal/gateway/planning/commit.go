@@ -18,6 +18,8 @@ type Plan struct {
 	Elements []Element
 	// CopyBytes is the memory of the ranges in Prepares, beyond the one copy of each that the request has.
 	CopyBytes int
+	// Expansion is nil if Prepares is complete.
+	Expansion *Expansion
 
 	lateShards shardMask
 }
@@ -27,7 +29,12 @@ func (p Planner) PlanCommit(request *pb.CommitRequest) (Plan, *pb.Error) {
 	if err := cmp.Or(p.checkCommit(request), checkRepeatable(request), p.checkJobRows(request)); err != nil {
 		return Plan{}, err
 	}
-	writes, err := p.parseMutations(make([]write, 0, 8), request.Mutations)
+	shards, deleted, err := p.addDeletedRanges(make(ShardSet, 0, 8), request)
+	if err != nil {
+		return Plan{}, err
+	}
+	mutations := p.replaceRangeDeletes(request.Mutations, deleted)
+	writes, err := p.parseMutations(make([]write, 0, 8), mutations)
 	if err != nil {
 		return Plan{}, err
 	}
@@ -40,13 +47,15 @@ func (p Planner) PlanCommit(request *pb.CommitRequest) (Plan, *pb.Error) {
 		return Plan{}, err
 	}
 	writes = coalesced.writes
-	shards, ranges, err := p.addReadShards(make(ShardSet, 0, 8), request)
+	shards, ranges, err := p.addReadShards(shards, request)
 	if err != nil {
 		return Plan{}, err
 	}
 	for index := range writes {
 		shards = shards.AddShard(writes[index].shard)
 	}
+	// A deleted range is validated and locked like a scanned one, or a row that is inserted after its expansion would survive.
+	ranges = append(ranges, deleted...)
 	copyBytes := measureRangeCopies(ranges)
 	if err := cmp.Or(checkRangeCopies(copyBytes), checkVoteShards(request, shards), checkBinding(request, shards)); err != nil {
 		return Plan{}, err
@@ -54,7 +63,10 @@ func (p Planner) PlanCommit(request *pb.CommitRequest) (Plan, *pb.Error) {
 
 	plan := Plan{Fingerprint: ComputeFingerprint(request), Prepares: newPrepares(request, shards), CopyBytes: copyBytes}
 	if len(shards) > 1 {
-		plan.Elements = p.listElements(request)
+		plan.Elements = p.listElements(request.Conditions, mutations)
+	}
+	if len(deleted) > 0 {
+		plan.Expansion = newExpansion(request, deleted, shards)
 	}
 	packWrites(writes, shards, plan.Prepares)
 	coalesced.packSteps(shards, plan.Prepares)
@@ -80,10 +92,16 @@ func (p Planner) IdentifyCommit(request *pb.CommitRequest) (Identity, *pb.Error)
 		return Identity{}, err
 	}
 	shards, _, err := p.addReadShards(nil, request)
+	if err == nil {
+		shards, _, err = p.addDeletedRanges(shards, request)
+	}
 	if err != nil {
 		return Identity{}, err
 	}
 	for _, mutation := range request.Mutations {
+		if isRangeDelete(mutation) {
+			continue
+		}
 		if err := CheckKey(mutation.GetKey()); err != nil {
 			return Identity{}, err
 		}

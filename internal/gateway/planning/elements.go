@@ -17,20 +17,20 @@ type Element struct {
 	IsCondition, MayFail bool
 }
 
-// listElements returns the conditions and then the mutations of request, or nil if none of them can fail.
-func (p Planner) listElements(request *pb.CommitRequest) []Element {
+// listElements returns the conditions and then the mutations, or nil if none of them can fail.
+func (p Planner) listElements(conditions []*pb.Condition, mutations []*pb.Mutation) []Element {
 	isAdd := func(mutation *pb.Mutation) bool { return mutation.Kind == pb.Mutation_ADD }
-	if len(request.Conditions) == 0 && !slices.ContainsFunc(request.Mutations, isAdd) {
+	if len(conditions) == 0 && !slices.ContainsFunc(mutations, isAdd) {
 		return nil
 	}
-	elements := make([]Element, 0, len(request.Conditions)+len(request.Mutations))
+	elements := make([]Element, 0, len(conditions)+len(mutations))
 	addElement := func(key []byte, isCondition, mayFail bool) {
 		elements = append(elements, Element{xxhash.Sum64(key), kv.ShardOfKey(key, p.ShardCount), isCondition, mayFail})
 	}
-	for _, condition := range request.Conditions {
+	for _, condition := range conditions {
 		addElement(condition.Key, true, true)
 	}
-	for _, mutation := range request.Mutations {
+	for _, mutation := range mutations {
 		addElement(mutation.Key, false, isAdd(mutation))
 	}
 	return elements

@@ -21,8 +21,7 @@ func ComputeFingerprint(request *pb.CommitRequest) kv.Fingerprint {
 		hasher.writeBytes(key, nil)
 	}
 	for _, keyRange := range request.ReadRanges {
-		hasher.writeIntegers(encodeBool(keyRange != nil && keyRange.Shard != nil), uint64(keyRange.GetShard()))
-		hasher.writeBytes(keyRange.GetStart(), keyRange.GetEnd())
+		hasher.writeRange(keyRange)
 	}
 	for _, condition := range request.Conditions {
 		hasher.writeIntegers(uint64(condition.Kind), condition.Version)
@@ -32,6 +31,9 @@ func ComputeFingerprint(request *pb.CommitRequest) kv.Fingerprint {
 		hasher.writeIntegers(uint64(mutation.Kind), uint64(mutation.Amount),
 			encodeBool(mutation.Minimum != nil), uint64(mutation.GetMinimum()), encodeBool(mutation.Maximum != nil), uint64(mutation.GetMaximum()))
 		hasher.writeBytes(mutation.Key, mutation.Value)
+		if isRangeDelete(mutation) {
+			hasher.writeRange(mutation.Range)
+		}
 	}
 	if fetch := request.ReadPoint.GetBinding().GetPendingFetch(); fetch != 0 {
 		hasher.writeIntegers(fetch)
@@ -54,6 +56,11 @@ func (h *fieldHasher) writeBytes(first, second []byte) {
 	h.writeIntegers(uint64(len(first)), uint64(len(second)))
 	_, _ = h.Write(first)
 	_, _ = h.Write(second)
+}
+
+func (h *fieldHasher) writeRange(keyRange *pb.KeyRange) {
+	h.writeIntegers(encodeBool(keyRange != nil && keyRange.Shard != nil), uint64(keyRange.GetShard()))
+	h.writeBytes(keyRange.GetStart(), keyRange.GetEnd())
 }
 
 func encodeBool(value bool) uint64 {

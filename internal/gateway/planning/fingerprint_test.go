@@ -29,6 +29,9 @@ func TestFingerprintIsStable(t *testing.T) {
 
 func TestFingerprintCoversEveryFieldWithAnEffect(t *testing.T) {
 	type request = pb.CommitRequest
+	deleteRange := func(deleted *pb.KeyRange) func(*request) {
+		return func(r *request) { r.Mutations[0] = &pb.Mutation{Kind: pb.Mutation_DELETE_RANGE, Range: deleted} }
+	}
 	names := map[kv.Fingerprint]string{}
 	for name, change := range map[string]func(*request){
 		"nothing":           func(*request) {},
@@ -52,6 +55,9 @@ func TestFingerprintCoversEveryFieldWithAnEffect(t *testing.T) {
 		"minimum 1":         func(r *request) { r.Mutations[1].Minimum = new(int64(1)) },
 		"maximum 0":         func(r *request) { r.Mutations[1].Maximum = new(int64(0)) },
 		"maximum 1":         func(r *request) { r.Mutations[1].Maximum = new(int64(1)) },
+		"deleted start":     deleteRange(&pb.KeyRange{Start: []byte("a")}),
+		"deleted end":       deleteRange(&pb.KeyRange{End: []byte("a")}),
+		"deleted shard":     deleteRange(&pb.KeyRange{End: []byte("a"), Shard: new(uint32(0))}),
 		"mutation order":    func(r *request) { r.Mutations[0], r.Mutations[1] = r.Mutations[1], r.Mutations[0] },
 		"mutation count":    func(r *request) { r.Mutations = r.Mutations[:1] },
 	} {

@@ -5,6 +5,7 @@
 //   - A transaction's participants, its late participants and its fingerprint follow from the request
 //     alone. Several gateways may plan one request, and Resolve has nothing else: a participant
 //     that it did not know of could abort a transaction that it has reported as committed.
+//   - Mutations that depend on stored rows stay on the shard of those rows, whose prepare validates them. See Expansion.
 //   - A prepare has one mutation per key, in key order.
 package planning
 
@@ -67,6 +68,8 @@ type ShardRange struct {
 	Bounds               *pb.KeyRange
 	FirstShard, EndShard kv.ShardID
 }
+
+func (r ShardRange) getKeys() kv.Range { return kv.Range{Start: r.Bounds.Start, End: r.Bounds.End} }
 
 // PlanRange ends requested before the system keys, unless it starts among them or the call is internal.
 func (p Planner) PlanRange(requested *pb.KeyRange) (ShardRange, *pb.Error) {

@@ -65,8 +65,8 @@ func measureRangeCopies(ranges []ShardRange) (byteCount int) {
 
 func checkRangeCopies(copyBytes int) *pb.Error {
 	if copyBytes > kv.MaxTransactionBytes {
-		return newError(pb.Error_LIMIT_EXCEEDED, "the copies of read_ranges for all shards that they cover take %d bytes, and the limit is %d; "+
-			"read fewer ranges, or ranges within a hash tag", copyBytes, kv.MaxTransactionBytes)
+		return newError(pb.Error_LIMIT_EXCEEDED, "the copies of read_ranges and range deletes for all shards that they cover take %d bytes, and the limit is %d; "+
+			"use fewer ranges, or ranges within a hash tag", copyBytes, kv.MaxTransactionBytes)
 	}
 	return nil
 }

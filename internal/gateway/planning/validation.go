@@ -25,27 +25,37 @@ func (p Planner) checkCommit(request *pb.CommitRequest) *pb.Error {
 		return newError(pb.Error_INVALID_ARGUMENT,
 			"the epoch %d of transaction_id is above the epoch %d of read_point.timestamp", id.Epoch(), readTimestamp.Epoch())
 	}
-	byteCount := 0
-	for _, key := range request.ReadKeys {
-		byteCount += len(key)
-	}
-	for _, keyRange := range request.ReadRanges {
-		byteCount += len(keyRange.GetStart()) + len(keyRange.GetEnd())
-	}
 	for _, condition := range request.Conditions {
 		if err := checkCondition(condition); err != nil {
 			return err
 		}
-		byteCount += len(condition.Key) + len(condition.Value)
-	}
-	for _, mutation := range request.Mutations {
-		byteCount += len(mutation.GetKey()) + len(mutation.GetValue())
 	}
 	if p.IsInternal {
 		// An apply adds conditions and receipts to a transaction within the limits, and stays below kv.MaxMessageBytes.
 		return nil
 	}
-	return CheckRequestSize(countKeys(request), byteCount)
+	return CheckRequestSize(countKeys(request), measureCommit(request))
+}
+
+// measureCommit returns the size of the keys, bounds and values of request.
+func measureCommit(request *pb.CommitRequest) (byteCount int) {
+	for _, key := range request.ReadKeys {
+		byteCount += len(key)
+	}
+	for _, keyRange := range request.ReadRanges {
+		byteCount += measureBounds(keyRange)
+	}
+	for _, condition := range request.Conditions {
+		byteCount += len(condition.Key) + len(condition.Value)
+	}
+	for _, mutation := range request.Mutations {
+		byteCount += len(mutation.GetKey()) + len(mutation.GetValue()) + measureBounds(mutation.GetRange())
+	}
+	return byteCount
+}
+
+func measureBounds(keyRange *pb.KeyRange) int {
+	return len(keyRange.GetStart()) + len(keyRange.GetEnd())
 }
 
 func checkCondition(condition *pb.Condition) *pb.Error {

@@ -120,6 +120,7 @@ func (s *simulation) replayTimeline(line *timeline, end kv.Timestamp, transactio
 		return cmp.Or(cmp.Compare(a.commitTimestamp, b.commitTimestamp), a.id.Compare(b.id))
 	})
 	for _, t := range commits {
+		s.expandRangeDeletes(m, t)
 		if t.timeline == line && !t.isPart {
 			s.checkCommit(m, t)
 		}

@@ -60,7 +60,7 @@ func (s *simulation) startClients() (clients []*client) {
 				for s.now < s.faults.clientsPausedUntil {
 					p.sleep(s.scenario.maxThinkTime)
 				}
-				drawElement(s, clientOperations...)(c)
+				drawElement(s, s.listOperations()...)(c)
 			}
 		})
 		clients = append(clients, c)
@@ -215,7 +215,7 @@ func (c *client) commit(request *pb.CommitRequest) bool {
 	if c.sendsDuplicates && c.sim.drawChance(repeatableChance) {
 		return c.repeatCommit(request)
 	}
-	if c.sendsDuplicates && len(request.ReadRanges) == 0 && c.sim.drawChance(0.4) {
+	if c.sendsDuplicates && len(request.ReadRanges) == 0 && !hasRangeDelete(request) && c.sim.drawChance(0.4) {
 		if c.collectVotes(request) {
 			return true
 		}
@@ -274,8 +274,10 @@ func isMarker(key []byte) bool { return bytes.HasPrefix(key, []byte(markerPrefix
 func addMarkers(request *pb.CommitRequest, requestNumber int) {
 	var tags []byte
 	for _, mutation := range request.Mutations {
-		if tag := getTag(mutation.Key); !slices.Contains(tags, tag) {
-			tags = append(tags, tag)
+		for _, tag := range listWrittenTags(mutation) {
+			if !slices.Contains(tags, tag) {
+				tags = append(tags, tag)
+			}
 		}
 	}
 	for _, tag := range tags {

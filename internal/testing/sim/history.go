@@ -32,6 +32,8 @@ type history struct {
 	assignedIDs []kv.TxnID
 	// requestCounts has the number of transactions with each ID.
 	requestCounts map[kv.TxnID]int
+	// hasRangeDeletes adds them to the workload. Their check needs every commit of a timeline, which excludes lost history.
+	hasRangeDeletes bool
 	// isClosed drops the commit requests that are still in flight.
 	isClosed bool
 }
@@ -84,6 +86,9 @@ type transaction struct {
 	isFinal bool
 	// isPart means that request has only the mutations that one history has kept of a transaction.
 	isPart bool
+	// isExpanded means that request has the deletions of rows in place of its range deletes. uncheckedEntry waits for that.
+	isExpanded     bool
+	uncheckedEntry *pb.LostTransaction
 }
 
 func newHistory() history {

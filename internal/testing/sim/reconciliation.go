@@ -115,6 +115,10 @@ func (s *simulation) mayBeCheckpointed(origin, final *timeline) bool {
 
 // checkExportedMutations requires an entry that claims to be complete to have exactly t's writes.
 func (s *simulation) checkExportedMutations(t *transaction, entry *pb.LostTransaction) {
+	if hasRangeDelete(t.request) {
+		t.uncheckedEntry = entry
+		return
+	}
 	sortByKey := func(mutations []*pb.Mutation) []*pb.Mutation {
 		return slices.SortedFunc(slices.Values(mutations), func(a, b *pb.Mutation) int { return bytes.Compare(a.Key, b.Key) })
 	}
@@ -124,12 +128,12 @@ func (s *simulation) checkExportedMutations(t *transaction, entry *pb.LostTransa
 	}
 	if entry.Conditional != nil {
 		s.counts["entry that says whether it had conditions or reads"]++
-		if isConditional := len(t.request.ReadKeys)+len(t.request.ReadRanges)+len(t.request.Conditions) > 0; *entry.Conditional != isConditional {
+		if isConditional := t.isExpanded || len(t.request.ReadKeys)+len(t.request.ReadRanges)+len(t.request.Conditions) > 0; *entry.Conditional != isConditional {
 			s.fail("P8 export", "the request {%v} of transaction %v contradicts conditional in its entry {%v}", t.request, t.id, entry)
 		}
 	}
 	s.checkEntryTime(t, entry)
-	if entry.ReadsOnlyWrittenKeys && readsUnwrittenKey(t.request) {
+	if entry.ReadsOnlyWrittenKeys && (t.isExpanded || readsUnwrittenKey(t.request)) {
 		s.fail("P8 export", "the request {%v} of transaction %v contradicts reads_only_written_keys in its entry {%v}", t.request, t.id, entry)
 	}
 }

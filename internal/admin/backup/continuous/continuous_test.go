@@ -468,3 +468,19 @@ func TestUndoRevertsTheWindowAndSkipsLaterChanges(t *testing.T) {
 		"p/base": "old", "p/counter": "7", "p/empty": "", "p/logged": "old", "p/raced": "new", "p/rewritten": "new", "p/same": "old", "other": "bad",
 	})
 }
+
+func TestRangeDeleteIsRestoredAndUndone(t *testing.T) {
+	t.Parallel()
+	location := t.TempDir()
+	source := startFixture(t, location, withoutStandby)
+	source.runCommand("txn", "put p/base old", "put other old")
+	source.startBackup()
+	source.runCommand("txn", "put p/logged old")
+	original, from := source.readRows(), changelog.Point{Time: source.waitForBackup().Time.Add(time.Nanosecond)}
+	source.runCommand("txn", "delete-prefix p/", "put p/created new")
+	to := source.waitForBackup()
+	startFixture(t, location, withoutStandby).requireRestore(to, map[string]string{"other": "old", "p/created": "new"})
+	require.NoError(t, undo.Run(t.Context(), source.Target, source.store, undo.Options{Prefix: []byte("p/"), From: from, To: to, PageBytes: 1 << 20,
+		Report: func([]byte, undo.Action) error { return nil }}, new(bulk.Progress)))
+	source.requireRows(original)
+}

@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+func newRangeDelete(start, end string) *pb.Mutation {
+	return &pb.Mutation{Kind: pb.Mutation_DELETE_RANGE, Range: &pb.KeyRange{Start: []byte(start), End: []byte(end)}}
+}
+
+func (h *harness) newRangeDeleteCommit(start, end string) *pb.Request {
+	_, request := h.newCommit()
+	request.Commit.Mutations = []*pb.Mutation{newRangeDelete(start, end)}
+	return request
+}
+
+// answerKeyPage answers the only pending read.
+func (h *harness) answerKeyPage(page *wire.ReadResult) {
+	read := takeMessages[*wire.Read](h, 1)[0]
+	page.Shard, page.RequestId = read.Message.Shard, read.Message.RequestId
+	h.deliver(read.To, page)
+}
+
+func TestRangeDeleteNeedsVersion4(t *testing.T) {
+	h := newHarness(t, withDeploymentVersion(version.V3))
+	h.requireError(h.submit(h.newRangeDeleteCommit("a", "b")), pb.Error_INVALID_ARGUMENT, "upgrade finalize")
+	takeMessages[*wire.Read](h, 0)
+}
+
+func TestRangeDeleteInvolvesShardsWithoutRows(t *testing.T) {
+	h := newHarness(t, withDeploymentVersion(version.V4))
+	request := h.newRangeDeleteCommit("a", "b")
+	h.submit(request)
+	h.answerReads([]*pb.Row{{Key: []byte("a1")}, {Key: []byte("b")}})
+	prepares := takeMessages[*wire.Prepare](h, testShardCount)
+	for _, sent := range prepares {
+		var expected kv.Mutations
+		if kv.ShardID(sent.Message.Shard) == kv.ShardOfKey([]byte("a1"), testShardCount) {
+			expected = expected.Append(kv.Mutation{Kind: kv.Delete, Key: []byte("a1")})
+		}
+		require.Equal(t, expected, kv.Mutations(sent.Message.Mutations))
+		require.Len(t, sent.Message.ReadRanges, 1)
+	}
+
+	resolver := newHarness(t, withDeploymentVersion(version.V4))
+	resolver.submit(newResolve(request))
+	query := takeMessages[*wire.Query](resolver, testShardCount)[0].Message
+	require.Equal(t, prepares[0].Message.Fingerprint, query.Fingerprint)
+}
+
+func TestResentRangeDeleteReportsItsCommitAfterTheRangeHasGrown(t *testing.T) {
+	h := newHarness(t, withDeploymentVersion(version.V4))
+	request := h.newRangeDeleteCommit("{a}0", "{a}9")
+	request.Commit.Repeatable = true
+	result := h.submit(request)
+	h.answerKeyPage(&wire.ReadResult{Rows: slices.Repeat([]*pb.Row{{Key: []byte("{a}1")}}, kv.MaxTransactionKeys+1)})
+	h.requirePending(result)
+	query := takeMessages[*wire.Query](h, 1)[0].Message
+	h.deliverVote(transactionKey{query.TxnID(), kv.Fingerprint(query.Fingerprint)}, query.Shard, committed, 9)
+	requireEqual(t, "commit timestamp", result.GetCommit().GetCommitTimestamp(), 9)
+}
+
+func TestExpandedCommitCountsAsLargeWrite(t *testing.T) {
+	h := newHarness(t, withDeploymentVersion(version.V4))
+	calls := h.gateway.calls
+	result := h.submit(h.newRangeDeleteCommit("{a}0", "{a}9"))
+	h.answerKeyPage(&wire.ReadResult{Rows: slices.Repeat([]*pb.Row{{Key: make([]byte, 1<<10)}}, minLargeWriteBytes>>10)})
+	h.advance(timing.TickInterval)
+	prepare := takeMessages[*wire.Prepare](h, 1)[0].Message
+	require.Greater(t, min(calls.overload.byteCount, calls.largeWrites.usedBytes), minLargeWriteBytes)
+	h.deliverVote(getTransactionKey(prepare), prepare.Shard, committed, 9)
+	require.NotNil(t, result.GetCommit())
+	require.Zero(t, [...]int{calls.overload.byteCount, calls.largeWrites.usedBytes, calls.reads.speculativeBytes, calls.reads.largeBytes})
+}
