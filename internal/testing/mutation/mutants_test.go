@@ -956,6 +956,11 @@ var mutants = []mutant{
 		replacement: ``,
 	},
 	{
+		name: "H7 a recovered shard forgets a vote that it has lost", test: "TestSlowRecoveryExportsPrepareOfIntactShard",
+		original:    `l.isForking() || l.mayHaveLostVotes()`,
+		replacement: `l.isForking()`,
+	},
+	{
 		name: "P8 a kept vote is an entry", test: "TestRejoinExportsNoLonePrepareOfLiveTransaction",
 		original:    `return err == nil && hasKeptVote(chunk)`,
 		replacement: `return err != nil && hasKeptVote(chunk)`,
