@@ -182,16 +182,16 @@ func (s *server) addCleanup(cleanup func()) {
 // listen binds all addresses before recovery, so that a port conflict is reported at once.
 func (s *server) listen() error {
 	for _, endpoint := range []struct {
-		field, address string
-		listener       *net.Listener
+		name, address, listenAddress string
+		listener                     *net.Listener
 	}{
-		{"peer_address", s.self.PeerListenAddress, &s.peerListener},
-		{"client_address", s.self.ClientListenAddress, &s.clientListener},
-		{"http_address", s.self.HTTPListenAddress, &s.httpListener},
+		{"peer", s.self.PeerAddress, s.self.PeerListenAddress, &s.peerListener},
+		{"client", s.self.ClientAddress, s.self.ClientListenAddress, &s.clientListener},
+		{"http", s.self.HTTPAddress, s.self.HTTPListenAddress, &s.httpListener},
 	} {
-		listener, err := net.Listen("tcp", endpoint.address)
+		listener, err := net.Listen("tcp", s.deployment.SelectBindAddress(endpoint.name, endpoint.address, endpoint.listenAddress, s.logger))
 		if err != nil {
-			return fmt.Errorf("%s of node %d: %w", endpoint.field, s.self.ID, err)
+			return fmt.Errorf("%s_address of node %d: %w", endpoint.name, s.self.ID, err)
 		}
 		*endpoint.listener = listener
 		s.addCleanup(func() { listener.Close() })

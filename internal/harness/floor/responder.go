@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/rpc"
 	"os"
@@ -53,7 +54,8 @@ func Serve(ctx context.Context, deployment *config.Config, self config.Node, fir
 	if err := errors.Join(os.Remove(path), server.Register(responder)); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", replacePort(self.ClientListenAddress, deployment, self, firstPort))
+	address := deployment.SelectBindAddress("client", self.ClientAddress, self.ClientListenAddress, slog.Default())
+	listener, err := net.Listen("tcp", replacePort(address, deployment, self, firstPort))
 	if err != nil {
 		return err
 	}

@@ -69,13 +69,14 @@ func Run(ctx context.Context, deployment *config.Config) error {
 	if err := s.startActor(stateFile{settings.DataDirectory, deployment.DeploymentID}); err != nil {
 		return fmt.Errorf("data directory %s: %w", settings.DataDirectory, err)
 	}
-	listener, err := net.Listen("tcp", settings.PeerListenAddress)
+	listener, err := net.Listen("tcp", deployment.SelectBindAddress("witness.peer", settings.PeerAddress, settings.PeerListenAddress, s.logger))
 	if err != nil {
 		return fmt.Errorf("witness.peer_address: %w", err)
 	}
 	s.transport.Serve(listener)
 	s.transport.StartDelivery()
-	httpServer, err := metrics.Serve(settings.HTTPListenAddress, s.newHTTPHandler(), s.credentials, s.logger)
+	httpAddress := deployment.SelectBindAddress("witness.http", settings.HTTPAddress, settings.HTTPListenAddress, s.logger)
+	httpServer, err := metrics.Serve(httpAddress, s.newHTTPHandler(), s.credentials, s.logger)
 	if err != nil {
 		return fmt.Errorf("witness.http_address: %w", err)
 	}
