@@ -33,7 +33,6 @@ type admissionControl struct {
 	lease *readLease
 
 	oversized oversizedReservation
-	cutStalls cutStallDetector
 }
 
 func newAdmissionControl(env actor.Env, config Config, stats *Stats) *admissionControl {
@@ -46,14 +45,10 @@ func newAdmissionControl(env actor.Env, config Config, stats *Stats) *admissionC
 func (a *admissionControl) reset() {
 	a.lag = lagMeter{limit: a.lag.limit, isEnforced: a.lag.isEnforced}
 	a.backlog = newBacklogLimiter(a.config.ShardCount, a.lag.limit)
-	a.cutStalls = cutStallDetector{}
 }
 
 func (a *admissionControl) setSite(site *wire.SiteState) {
 	a.site = site
-	if a.lag.isEnforced && !site.IsLimitEnforced() {
-		a.cutStalls.endStall(a.env.Now())
-	}
 	a.lag.isEnforced = site.IsLimitEnforced()
 	if limit := site.GetEnforcedLagLimit(a.config.LagLimit); limit != a.lag.limit {
 		a.lag.limit, a.backlog = limit, newBacklogLimiter(a.config.ShardCount, limit)
@@ -63,7 +58,6 @@ func (a *admissionControl) setSite(site *wire.SiteState) {
 // setProgress takes nil, or the progress of the site's timeline.
 func (a *admissionControl) setProgress(progress *wire.SiteProgress) {
 	a.progress = progress
-	a.cutStalls.recordCut(progress.GetCut(), a.env.Now())
 	a.lag.advanceCut(kv.Timestamp(progress.GetVisibleCut()))
 }
 

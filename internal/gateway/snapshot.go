@@ -24,8 +24,6 @@ type pinOperation struct {
 	holder                 *wire.PinHolder
 	// awaitsStandby is set until the standby has a new snapshot. No checkpoint passes it meanwhile, so it needs no pin yet.
 	awaitsStandby bool
-	// hasWaited means that the call has been in lagWaiters.
-	hasWaited bool
 	// sendTime is when the pin was first sent, so no replica's TTL starts earlier.
 	sendTime time.Duration
 }
@@ -62,14 +60,8 @@ func (pin *pinOperation) start(s *services, call *Call) {
 }
 
 func (pin *pinOperation) resume(s *services, call *Call) {
-	if pin.hasWaited && call.arrivalTime < s.admission.cutStalls.stallEnd {
-		// The caller may have timed out without ending its stream, and would never release the pin. A retry proves that it still waits.
-		s.calls.finishCall(call, newError(pb.Error_UNAVAILABLE, "the standby was stalled while the snapshot waited for it; repeat the request"))
-		return
-	}
 	pin.awaitsStandby = pin.awaitsStandby && !s.admission.isConfirmed(call.timestamp)
 	if pin.awaitsStandby {
-		pin.hasWaited = true
 		s.lagWaiters.pushBack(&call.waitLink, call)
 		return
 	}
