@@ -70,10 +70,12 @@ func (l *primaryLeader) isCloseNeeded() bool {
 
 // raiseToEpoch raises maxTimestamp to a fresh epoch and closes that timestamp.
 func (l *primaryLeader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime, wallTime int64) {
+	// A vote before the first close record would count as inherited (wire.Incarnation.FirstClose).
+	isFirstEpoch := !l.hasFreshEpoch
 	l.maxTimestamp, l.hasFreshEpoch = max(l.maxTimestamp, timestamp), true
 	l.closing.newest = closeRecord{timestamp, fetchWallTime, wallTime}
 	// One close record at a time keeps a stalled log from growing.
-	if closed := l.state.Closed(); l.isCloseNeeded() && l.closing.closed <= closed && timestamp > closed {
+	if closed := l.state.Closed(); l.isCloseNeeded() && l.closing.closed <= closed && timestamp > closed || isFirstEpoch {
 		l.appendClose()
 	}
 	waiting := l.awaitingEpoch

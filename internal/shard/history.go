@@ -28,6 +28,9 @@ func (l *primaryLeader) maybeBeginIncarnation() {
 		l.incarnation.DigestStart == nil && l.site.Allows(version.V4)
 	if isDue && !l.isForking() {
 		l.incarnation = l.newIncarnation()
+		if !l.hasFreshEpoch && l.site.Allows(version.V4) {
+			l.incarnation.FirstClose = new(uint64)
+		}
 		l.appendRecords().AddIncarnation(l.incarnation, l.state.DescribeHistory(0, kv.MaxTimestamp).Incarnations)
 	}
 }

@@ -142,7 +142,7 @@ func (rows *lostRows) startCommitPageJob(sequence uint64) {
 			if gap := rows.commits.DescribeGap(); gap != nil {
 				rows.env.Logger().Warn("exporting rows, because some lost transactions are not retained", "shard", rows.shard, "cause", gap)
 			}
-			rows.reader = rows.commits.NewRowReader(rows.snapshot, rows.staleness.ValidUpTo)
+			rows.reader = rows.commits.NewRowReader(rows.snapshot, rows.staleness.GetKeptTimestamp())
 			rows.commits, hasMore = nil, true
 		}
 		rows.setPage(page, hasMore)

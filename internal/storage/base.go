@@ -90,6 +90,9 @@ type KeyList interface {
 	// Next returns the next key, which is valid until the following call, or
 	// false at the end. It returns ErrNoKeyHistory if the list has been discarded.
 	Next() (key []byte, ok bool, err error)
+	// GetMaxVersion bounds the version of the change to the key that Next has returned.
+	// It is the version of a deletion that was recorded with one, or else the timestamp of the list.
+	GetMaxVersion() kv.Timestamp
 }
 
 // Batch is one atomic write of any size. It ends with Commit or Abort.

@@ -17,14 +17,15 @@ type changedKeys struct {
 	lists keyListHeap
 	// position is a lower bound of every key that has not been skipped.
 	position []byte
-	// upcoming is the next keys.
-	upcoming [][]byte
+	// upcoming is the next keys, and maxVersions has the highest KeyList.GetMaxVersion of each.
+	upcoming    [][]byte
+	maxVersions []kv.Timestamp
 	// prefetch, if not nil, is called with each refill of upcoming.
 	prefetch func(keys [][]byte)
 }
 
 func (snapshot *Snapshot) openChangedKeys(since kv.Timestamp) (*changedKeys, error) {
-	lists := []KeyList{deltaKeyList{snapshot.delta.newCursor(kv.Range{})}}
+	lists := []KeyList{&deltaKeyList{cursor: snapshot.delta.newCursor(kv.Range{})}}
 	if since < snapshot.view.timestamp {
 		baseLists, err := snapshot.view.OpenKeyLists(since)
 		if err != nil {
@@ -51,7 +52,7 @@ func (snapshot *Snapshot) openChangedKeys(since kv.Timestamp) (*changedKeys, err
 func (keys *changedKeys) seek(start []byte) (key []byte, ok bool, err error) {
 	keys.position = append(keys.position[:0], start...)
 	for len(keys.upcoming) > 0 && bytes.Compare(keys.upcoming[0], start) < 0 {
-		keys.upcoming = keys.upcoming[1:]
+		keys.upcoming, keys.maxVersions = keys.upcoming[1:], keys.maxVersions[1:]
 	}
 	if len(keys.upcoming) == 0 {
 		if err := keys.refillUpcoming(); err != nil || len(keys.upcoming) == 0 {
@@ -61,18 +62,21 @@ func (keys *changedKeys) seek(start []byte) (key []byte, ok bool, err error) {
 	return keys.upcoming[0], true, nil
 }
 
+// getMaxVersion bounds the version of the last change to the key that seek has returned.
+func (keys *changedKeys) getMaxVersion() kv.Timestamp { return keys.maxVersions[0] }
+
 func (keys *changedKeys) refillUpcoming() error {
-	keys.upcoming = make([][]byte, 0, lookaheadKeyCount)
-	for start := keys.position; len(keys.upcoming) < lookaheadKeyCount; {
-		key, ok, err := keys.seekLists(start)
+	keys.upcoming, keys.maxVersions = make([][]byte, 0, lookaheadKeyCount), make([]kv.Timestamp, 0, lookaheadKeyCount)
+	if _, err := keys.skipListedKeys(keys.position); err != nil {
+		return err
+	}
+	for len(keys.lists) > 0 && len(keys.upcoming) < lookaheadKeyCount {
+		length, successor := len(keys.lists[0].key), kv.GetSuccessor(keys.lists[0].key)
+		maxVersion, err := keys.skipListedKeys(successor)
 		if err != nil {
 			return err
 		}
-		if !ok {
-			break
-		}
-		start = kv.GetSuccessor(key)
-		keys.upcoming = append(keys.upcoming, start[:len(key):len(key)])
+		keys.upcoming, keys.maxVersions = append(keys.upcoming, successor[:length:length]), append(keys.maxVersions, maxVersion)
 	}
 	if keys.prefetch != nil {
 		keys.prefetch(keys.upcoming)
@@ -80,14 +84,13 @@ func (keys *changedKeys) refillUpcoming() error {
 	return nil
 }
 
-func (keys *changedKeys) seekLists(start []byte) (key []byte, ok bool, err error) {
-	for len(keys.lists) > 0 {
-		head := &keys.lists[0]
-		if bytes.Compare(head.key, start) >= 0 {
-			return head.key, true, nil
-		}
+// skipListedKeys advances all lists to end, and returns the highest KeyList.GetMaxVersion of the keys below it.
+func (keys *changedKeys) skipListedKeys(end []byte) (maxVersion kv.Timestamp, err error) {
+	for len(keys.lists) > 0 && bytes.Compare(keys.lists[0].key, end) < 0 {
+		head, ok := &keys.lists[0], false
+		maxVersion = max(maxVersion, head.list.GetMaxVersion())
 		if head.key, ok, err = head.list.Next(); err != nil {
-			return nil, false, err
+			return 0, err
 		}
 		if ok {
 			heap.Fix(&keys.lists, 0)
@@ -95,15 +98,21 @@ func (keys *changedKeys) seekLists(start []byte) (key []byte, ok bool, err error
 			heap.Pop(&keys.lists)
 		}
 	}
-	return nil, false, nil
+	return maxVersion, nil
 }
 
-type deltaKeyList struct{ cursor *changeCursor }
+type deltaKeyList struct {
+	cursor  *changeCursor
+	version kv.Timestamp
+}
 
-func (list deltaKeyList) Next() ([]byte, bool, error) {
+func (list *deltaKeyList) Next() ([]byte, bool, error) {
 	change, ok := list.cursor.next()
+	list.version = change.Version
 	return change.Key, ok, nil
 }
+
+func (list *deltaKeyList) GetMaxVersion() kv.Timestamp { return list.version }
 
 type keyListHead struct {
 	key  []byte

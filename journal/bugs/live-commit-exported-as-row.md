@@ -14,12 +14,22 @@ Matching timestamps alone could drop a lost row, because commits can share one.
 **Deletions and overwritten rows.** That comparison misses them. `live-deletion-exported-as-row` began to pass when [a rollback learned to export whole commits](rollback-ignores-commit-archive.md), which also replays a standby's log
 and omits the shared commits. No export is missing: a run had an entry for each of the 66 lost commits, with all 13 of its writes to the shard. Both scenarios now count the entries.
 
-**What remains.** If neither the log nor an archive has the commits, rows are exported, and a kept deletion or an overwritten row still gets an incomplete entry. Dropping the deletion of every key that the primary lacks
-would hide lost deletions. The expected failure is `TestKeptDeletionIsNotExportedWithoutLogOrArchive`.
+**Without a log or an archive.** [`site detach`](../detach.md) has replaced the flag, and both scenarios use it. But a restored primary that had run `standby discard-archive` still exported rows,
+and a kept deletion or an overwritten row got an incomplete entry. That had two causes:
 
-**Since then,** [`site detach`](../detach.md) has replaced the flag, and both scenarios use it. The rest needs a restored primary that has run `standby discard-archive`.
-A fix would keep the archive of the commits that the restored disks had, which are the only ones that both histories can have.
+- A deletion had no version, so even one from before the fork was exported if a checkpoint spanned the fork. The key lists now store it.
+- A rollback named its shared commits by hashes of their IDs. It now also names a timestamp up to which no leader of the restored branch has voted, and rows are exported above that.
+  `inherited_up_to` alone is too low, because an inherited prepare commits at another shard's vote. The first close record after the restore has a fresh epoch, which is above that vote and below all new ones.
 
-**Cost.** One read per exported row of a diverged base.
+| Other option | Why not |
+|---|---|
+| Dropping the deletion of every key that the primary lacks | It hides lost deletions. |
+| Sparing the inherited commits in `discard-archive` | Any leader change can be the restore, so the archive would need holes. Deletions below an ordinary fork would still be exported. |
+| Hashes of the inherited keys in each incarnation | Their size is unbounded, and every checkpoint rewrites the incarnations. |
 
-**Tests.** `live-commit-exported-as-row`, `live-deletion-exported-as-row` and `TestDivergedRowGetsNoEntryOnlyIfThePrimaryHasItsVersionAndValue`.
+Only the chosen one was built. Where it has no proof it exports the row: for a deletion that a row diff has copied or that precedes deployment version 4,
+after a second rollback, and above `shared_up_to` if the restored log was the longer one. Whole commits in that last range get unknown outcomes too.
+
+**Cost.** One read per exported row of a diverged base, and at most 12 bytes per deleted key in a key list.
+
+**Tests.** `live-commit-exported-as-row`, `live-deletion-exported-as-row`, `TestDivergedRowGetsNoEntryOnlyIfThePrimaryHasItsVersionAndValue`, and those of `internal/shard/divergedarchive_test.go`.

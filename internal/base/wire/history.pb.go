@@ -123,7 +123,10 @@ type Incarnation struct {
 	// Set from deployment version 4: the commit digests above this timestamp have the same seed as this incarnation's.
 	DigestStart *uint64 `protobuf:"varint,16,opt,name=digest_start,json=digestStart,proto3,oneof" json:"digest_start,omitempty"`
 	// Only in the record: the digest at a fork, which becomes the seed of a shard that has none.
-	DigestSeed    uint64 `protobuf:"fixed64,17,opt,name=digest_seed,json=digestSeed,proto3" json:"digest_seed,omitempty"`
+	DigestSeed uint64 `protobuf:"fixed64,17,opt,name=digest_seed,json=digestSeed,proto3" json:"digest_seed,omitempty"`
+	// From deployment version 4, present if the leader logs a close record before its first vote. It is zero until the next
+	// close record, and then that record's timestamp. Every commit from start up to it is an inherited one.
+	FirstClose    *uint64 `protobuf:"varint,21,opt,name=first_close,json=firstClose,proto3,oneof" json:"first_close,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +262,13 @@ func (x *Incarnation) GetDigestStart() uint64 {
 func (x *Incarnation) GetDigestSeed() uint64 {
 	if x != nil {
 		return x.DigestSeed
+	}
+	return 0
+}
+
+func (x *Incarnation) GetFirstClose() uint64 {
+	if x != nil && x.FirstClose != nil {
+		return *x.FirstClose
 	}
 	return 0
 }
@@ -983,7 +993,7 @@ var File_internal_base_wire_history_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/history.proto\x12\rplimsoll.wire\"\xb5\x04\n" +
+	" internal/base/wire/history.proto\x12\rplimsoll.wire\"\xeb\x04\n" +
 	"\vIncarnation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12,\n" +
@@ -1003,8 +1013,11 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\runknown_up_to\x18\x0f \x01(\x04R\vunknownUpTo\x12&\n" +
 	"\fdigest_start\x18\x10 \x01(\x04H\x00R\vdigestStart\x88\x01\x01\x12\x1f\n" +
 	"\vdigest_seed\x18\x11 \x01(\x06R\n" +
-	"digestSeedB\x0f\n" +
-	"\r_digest_start\"s\n" +
+	"digestSeed\x12$\n" +
+	"\vfirst_close\x18\x15 \x01(\x04H\x01R\n" +
+	"firstClose\x88\x01\x01B\x0f\n" +
+	"\r_digest_startB\x0e\n" +
+	"\f_first_close\"s\n" +
 	"\x10IncarnationSplit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x15\n" +
 	"\x06new_id\x18\x02 \x01(\x06R\x05newId\x12\x14\n" +

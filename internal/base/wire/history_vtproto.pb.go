@@ -48,6 +48,10 @@ func (m *Incarnation) CloneVT() *Incarnation {
 		tmpVal := *rhs
 		r.DigestStart = &tmpVal
 	}
+	if rhs := m.FirstClose; rhs != nil {
+		tmpVal := *rhs
+		r.FirstClose = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -315,6 +319,13 @@ func (m *Incarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstClose != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FirstClose))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.AwaitsRestoreCheck {
 		i--
@@ -1061,6 +1072,9 @@ func (m *Incarnation) SizeVT() (n int) {
 	if m.AwaitsRestoreCheck {
 		n += 3
 	}
+	if m.FirstClose != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.FirstClose))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1639,6 +1653,26 @@ func (m *Incarnation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsRestoreCheck = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstClose", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FirstClose = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3341,6 +3375,26 @@ func (m *Incarnation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsRestoreCheck = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstClose", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FirstClose = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

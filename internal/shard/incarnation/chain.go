@@ -79,6 +79,11 @@ func (chain Chain) Describe(first, end kv.Timestamp, commitHashes ...uint64) *wi
 		}
 		slices.Sort(named)
 		covering[index] = replaceInherited(element, named)
+		if awaitsFirstClose(element) {
+			// The recipient gets later commits without the close record that precedes them.
+			covering[index] = covering[index].CloneVT()
+			covering[index].FirstClose = nil
+		}
 	}
 	return &wire.History{Incarnations: covering, End: uint64(end)}
 }
@@ -153,6 +158,39 @@ func (chain Chain) RemoveInherited(aborted kv.Commit) Chain {
 	return result
 }
 
+func awaitsFirstClose(element *wire.Incarnation) bool {
+	return element.FirstClose != nil && *element.FirstClose == 0
+}
+
+// RecordClose returns the chain after a close record of timestamp.
+func (chain Chain) RecordClose(timestamp kv.Timestamp) Chain {
+	closedCount := len(chain)
+	for closedCount > 0 && awaitsFirstClose(chain[closedCount-1]) {
+		closedCount--
+	}
+	result := slices.Clip(chain[:closedCount])
+	for _, element := range chain[closedCount:] {
+		closed := element.CloneVT()
+		*closed.FirstClose = uint64(timestamp)
+		result = append(result, closed)
+	}
+	return result
+}
+
+// findInheritedEnd returns a timestamp up to which no incarnation of chain has voted, or zero if chain is empty.
+// The commits between the start of chain and that timestamp were therefore in the log of its first leader.
+func (chain Chain) findInheritedEnd() uint64 {
+	// A recovered shard fetches commits that were not in its log.
+	if len(chain) == 0 || slices.ContainsFunc(chain, (*wire.Incarnation).GetFollowsRecovery) {
+		return 0
+	}
+	end := uint64(kv.MaxTimestamp)
+	for _, element := range chain {
+		end = min(end, max(element.InheritedUpTo, element.GetFirstClose()))
+	}
+	return end
+}
+
 // replaceInherited returns element with hashes, a subset or a superset of its inherited commits.
 func replaceInherited(element *wire.Incarnation, hashes []uint64) *wire.Incarnation {
 	if len(hashes) == len(element.InheritedCommits) {
@@ -162,7 +200,7 @@ func replaceInherited(element *wire.Incarnation, hashes []uint64) *wire.Incarnat
 		Id: element.Id, Start: element.Start, Site: element.Site, InheritedUpTo: element.InheritedUpTo, CheckpointTimestamp: element.CheckpointTimestamp,
 		IsAlwaysRecorded: element.IsAlwaysRecorded, FollowsRecovery: element.FollowsRecovery, InheritedCommits: hashes,
 		LeaderNode: element.LeaderNode, LastVote: element.LastVote, AwaitsRestoreCheck: element.AwaitsRestoreCheck,
-		HasDigest: element.HasDigest, UnknownUpTo: element.UnknownUpTo, DigestStart: element.DigestStart,
+		HasDigest: element.HasDigest, UnknownUpTo: element.UnknownUpTo, DigestStart: element.DigestStart, FirstClose: element.FirstClose,
 	}
 }
 

@@ -46,11 +46,13 @@ type branch struct {
 	start kv.Timestamp
 	// first is the incarnation that begins there, or nil.
 	first *wire.Incarnation
+	// length is the number of incarnations from first to the newest.
+	length int
 }
 
 func getBranchAfter(history *wire.History, index int) branch {
 	if next := index + 1; next < len(history.Incarnations) {
-		return branch{kv.Timestamp(min(history.Incarnations[next].Start, history.End)), history.Incarnations[next]}
+		return branch{kv.Timestamp(min(history.Incarnations[next].Start, history.End)), history.Incarnations[next], len(history.Incarnations) - next}
 	}
 	return branch{start: kv.Timestamp(history.End)}
 }
@@ -94,6 +96,11 @@ func PlanRollback(standbySite string, standby, primary *wire.History) *wire.Roll
 	} else if checkpoint := restored.first.GetCheckpointTimestamp(); checkpoint > uint64(common) {
 		// A row diff has copied these commits from the other branch, without the log that follows it.
 		rollback.SharedUpTo = checkpoint
+	}
+	if restored == standbyBranch && restored.start == common {
+		// Rows have a version and no transaction ID, so an export of rows cannot use SharedCommits.
+		own := Chain(standby.Incarnations[len(standby.Incarnations)-restored.length:])
+		rollback.SharedUpTo = max(rollback.SharedUpTo, own.findInheritedEnd())
 	}
 	if rollback.CommonTimestamp == 0 {
 		rollback.UnknownUpTo = findUnknownEnd(standby, primary)

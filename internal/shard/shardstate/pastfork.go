@@ -30,6 +30,15 @@ func (fork *PassedFork) getLower(later *PassedFork) *PassedFork {
 	return &PassedFork{Timestamp: min(fork.Timestamp, later.Timestamp), modeVersion: fork.modeVersion, logIndex: fork.logIndex}
 }
 
+// GetKeptTimestamp returns how far the primary has every commit of the base, so that no row or deletion with such a version is lost.
+func (staleness *Staleness) GetKeptTimestamp() kv.Timestamp {
+	fork := staleness.Fork
+	if fork == nil || fork.Timestamp != staleness.ValidUpTo {
+		return staleness.ValidUpTo
+	}
+	return max(fork.Timestamp, min(kv.Timestamp(fork.Rollback.GetSharedUpTo()), fork.rollbackEnd))
+}
+
 // SelectLostBatches returns the lost batches for batches, which have the commits above the fork, on timeline.
 func (fork *PassedFork) SelectLostBatches(batches []*wire.ChangeBatch, timeline uint64, scratch *wire.Scratch) (selected []*wire.LostBatch, err error) {
 	for _, batch := range batches {

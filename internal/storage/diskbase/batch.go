@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
 	"github.com/jinhai-freight/plimsoll/internal/sys/background"
@@ -81,7 +82,10 @@ func (b *batch) Append(change storage.Change) error {
 		}
 		b.keyList, b.keyListPath = newKeyListWriter(file), path
 	}
-	return b.keyList.add(change.Key)
+	if change.Kind == kv.Delete && b.base.format.gate.Allows(version.V4) {
+		return b.keyList.add(change.Key, change.Version)
+	}
+	return b.keyList.add(change.Key, 0)
 }
 
 // finishKeyList records the keys of the batch in next, or else that its history starts now.

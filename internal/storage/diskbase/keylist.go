@@ -16,11 +16,14 @@ import (
 
 // A key list is a sequence of blocks that ends with an empty one. A block is its
 // length, its CRC-32C, and keys, each as the length of the prefix shared with the
-// previous key and the remaining bytes.
+// previous key and the remaining bytes. From deployment version 4, deletionMarker and
+// the deletion's version precede a deleted key.
 const (
+	// deletionMarker is above the length of every key.
+	deletionMarker      = 1<<14 - 1
 	keyBlockHeaderBytes = 8
 	keyBlockBytes       = 4 << 10
-	maxKeyBlockBytes    = keyBlockBytes + kv.MaxKeyBytes + 2*binary.MaxVarintLen32
+	maxKeyBlockBytes    = keyBlockBytes + kv.MaxKeyBytes + 3*binary.MaxVarintLen32 + binary.MaxVarintLen64
 	// maxKeyListCount bounds the memory of a diff, which merges all lists at once,
 	// and the files that are listed at startup.
 	maxKeyListCount   = 8192
@@ -83,7 +86,11 @@ func newKeyListWriter(file vfs.File) *keyListWriter {
 	return &keyListWriter{file: file, block: make([]byte, keyBlockHeaderBytes, maxKeyBlockBytes)}
 }
 
-func (writer *keyListWriter) add(key []byte) error {
+// add appends key, with deletionVersion unless that is zero.
+func (writer *keyListWriter) add(key []byte, deletionVersion kv.Timestamp) error {
+	if deletionVersion != 0 {
+		writer.block = binary.AppendUvarint(binary.AppendUvarint(writer.block, deletionMarker), uint64(deletionVersion))
+	}
 	shared := crbytes.CommonPrefix(key, writer.previousKey)
 	writer.block = kv.AppendField(binary.AppendUvarint(writer.block, uint64(shared)), key[shared:])
 	writer.previousKey = append(writer.previousKey[:0], key...)
@@ -129,6 +136,18 @@ type keyListReader struct {
 	// unread is the rest of the current block.
 	unread []byte
 	key    []byte
+	// timestamp is that of the list, and deletionVersion is that of key, or zero.
+	timestamp, deletionVersion kv.Timestamp
+}
+
+func (reader *keyListReader) GetMaxVersion() kv.Timestamp {
+	return cmp.Or(reader.deletionVersion, reader.timestamp)
+}
+
+func (reader *keyListReader) readUvarint() uint64 {
+	value, length := binary.Uvarint(reader.unread)
+	reader.unread = reader.unread[length:]
+	return value
 }
 
 func (reader *keyListReader) Next() ([]byte, bool, error) {
@@ -140,8 +159,12 @@ func (reader *keyListReader) Next() ([]byte, bool, error) {
 			return nil, false, nil
 		}
 	}
-	shared, length := binary.Uvarint(reader.unread)
-	suffix, rest, _ := kv.CutField(reader.unread[length:])
+	shared := reader.readUvarint()
+	if reader.deletionVersion = 0; shared == deletionMarker {
+		reader.deletionVersion = kv.Timestamp(reader.readUvarint())
+		shared = reader.readUvarint()
+	}
+	suffix, rest, _ := kv.CutField(reader.unread)
 	reader.key, reader.unread = append(reader.key[:shared], suffix...), rest
 	return reader.key, true, nil
 }

@@ -210,7 +210,7 @@ func (v *view) OpenKeyLists(since kv.Timestamp) ([]storage.KeyList, error) {
 	var lists []storage.KeyList
 	for _, list := range v.state.keyLists {
 		if list.timestamp > since {
-			lists = append(lists, &keyListReader{fs: v.base.fs, name: v.base.getPath(list.getName())})
+			lists = append(lists, &keyListReader{fs: v.base.fs, name: v.base.getPath(list.getName()), timestamp: list.timestamp})
 		}
 	}
 	return lists, nil

@@ -5,6 +5,7 @@ package membase
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"iter"
@@ -166,16 +167,27 @@ func (b *base) Close() error {
 // keyList is the keys of one batch.
 type keyList struct {
 	timestamp kv.Timestamp
-	keys      [][]byte
+	keys      []listedKey
+	// current is the result of the last call of Next.
+	current listedKey
+}
+
+type listedKey struct {
+	key []byte
+	// deletionVersion is zero unless the change is a deletion with a version.
+	deletionVersion kv.Timestamp
 }
 
 func (list *keyList) Next() ([]byte, bool, error) {
 	if len(list.keys) == 0 {
 		return nil, false, nil
 	}
-	key := list.keys[0]
-	list.keys = list.keys[1:]
-	return key, true, nil
+	list.current, list.keys = list.keys[0], list.keys[1:]
+	return list.current.key, true, nil
+}
+
+func (list *keyList) GetMaxVersion() kv.Timestamp {
+	return cmp.Or(list.current.deletionVersion, list.timestamp)
 }
 
 // state is immutable, so it also serves as a storage.View.
@@ -282,7 +294,7 @@ type batch struct {
 	base       *base
 	recordKeys bool
 	changes    []storage.Change
-	keys       [][]byte
+	keys       []listedKey
 	isRetained bool
 }
 
@@ -292,11 +304,15 @@ func (b *batch) Retain(timestamp kv.Timestamp, description []byte) error {
 }
 
 func (b *batch) Append(change storage.Change) error {
-	if count := len(b.keys); count > 0 && bytes.Compare(b.keys[count-1], change.Key) >= 0 {
-		return fmt.Errorf("batch key %q is not above the previous key %q", change.Key, b.keys[count-1])
+	if count := len(b.keys); count > 0 && bytes.Compare(b.keys[count-1].key, change.Key) >= 0 {
+		return fmt.Errorf("batch key %q is not above the previous key %q", change.Key, b.keys[count-1].key)
 	}
 	change.Key, change.Value = bytes.Clone(change.Key), bytes.Clone(change.Value)
-	b.changes, b.keys = append(b.changes, change), append(b.keys, change.Key)
+	listed := listedKey{key: change.Key}
+	if change.Kind == kv.Delete {
+		listed.deletionVersion = change.Version
+	}
+	b.changes, b.keys = append(b.changes, change), append(b.keys, listed)
 	return nil
 }
 
@@ -319,7 +335,7 @@ func (b *batch) Commit(timestamp kv.Timestamp, meta []storage.Meta) error {
 	if !b.recordKeys {
 		next.keyLists, next.historyStart = nil, timestamp
 	} else if len(b.keys) > 0 {
-		next.keyLists = append(slices.Clone(next.keyLists), keyList{timestamp, b.keys})
+		next.keyLists = append(slices.Clone(next.keyLists), keyList{timestamp: timestamp, keys: b.keys})
 	}
 	for len(next.keyLists) > engine.KeyListLimit {
 		next.historyStart, next.keyLists = max(next.historyStart, next.keyLists[0].timestamp), next.keyLists[1:]

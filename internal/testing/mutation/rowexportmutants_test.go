@@ -1,0 +1,27 @@
+package mutation
+
+func init() { mutants = append(mutants, rowExportMutants...) }
+
+// rowExportMutants each make an export of rows include a live change, or omit a lost one.
+var rowExportMutants = []mutant{
+	{
+		name: "H4 the rows of inherited commits are exported", test: "TestKeptDeletionIsNotExportedWithoutLogOrArchive",
+		original:    `rows.staleness.GetKeptTimestamp()`,
+		replacement: `rows.staleness.ValidUpTo`,
+	},
+	{
+		name: "H4 the rows of inherited prepares are exported", test: "TestKeptCommitOfInheritedPrepareIsNotExportedAsRows",
+		original:    `l.incarnation.FirstClose = new(uint64)`,
+		replacement: ``,
+	},
+	{
+		name: "H4 every close record extends the inherited commits", test: "TestKeptCommitOfInheritedPrepareIsNotExportedAsRows",
+		original:    `element.FirstClose != nil && *element.FirstClose == 0`,
+		replacement: `element.FirstClose != nil`,
+	},
+	{
+		name: "P8 a deletion below the fork is exported", test: "TestDeletionBelowForkIsNotExportedAsRow",
+		original:    `min(reader.changed.getMaxVersion(), reader.snapshot.Timestamp())`,
+		replacement: `reader.snapshot.Timestamp()`,
+	},
+}
