@@ -136,7 +136,7 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction 
 		return nil
 	}
 	p := t.findParticipant(kv.ShardID(vote.Shard))
-	if p == nil || c.mayBeAbortOfSecondMajority(from, vote) {
+	if p == nil || c.mayBeVoteOfSecondMajority(from, vote) {
 		return nil
 	}
 	t.hasUncheckedVote = t.hasUncheckedVote || vote.IsUnchecked
@@ -156,17 +156,24 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction 
 	return t
 }
 
-// mayBeAbortOfSecondMajority reports whether vote denies a transaction, and may be from rolled-back nodes that the shard has left and that
-// lack its votes. The request is then repeated. That includes a prepare, which the other majority may have accepted before.
-// A split site's placement can be that of either majority, until an operator has chosen.
-func (c *coordinator) mayBeAbortOfSecondMajority(from kv.NodeID, vote *wire.Vote) bool {
+// mayBeVoteOfSecondMajority reports whether vote may be from rolled-back nodes that the shard has left. They lack its votes, so they
+// would abort a committed transaction or give it a second timestamp. The prepare or query is then repeated.
+// A split site's placement can be that of either majority, so no abort counts there until an operator has chosen.
+func (c *coordinator) mayBeVoteOfSecondMajority(from kv.NodeID, vote *wire.Vote) bool {
+	if vote.State != wire.TxnState_TXN_STATE_UNKNOWN && !isPossibleHost(c.site.Shards[vote.Shard], from) {
+		return true
+	}
 	if vote.State != wire.TxnState_TXN_STATE_ABORTED && vote.State != wire.TxnState_TXN_STATE_FORGOTTEN {
 		return false
 	}
 	fence, procedure := c.site.Fence, c.site.SiteProcedure
 	isChosen := procedure.GetKind() == pb.ProcedureKind_PROMOTE && procedure.State == pb.Procedure_RUNNING
-	return fence.GetCause() == wire.Fence_LOST_HISTORY && len(fence.SplitShards) > 0 && !isChosen ||
-		!slices.Contains(c.site.Shards[vote.Shard].ListPossibleHosts(), uint32(from))
+	return fence.GetCause() == wire.Fence_LOST_HISTORY && len(fence.SplitShards) > 0 && !isChosen
+}
+
+// isPossibleHost allocates nothing for a node of the current placement.
+func isPossibleHost(placement *wire.Placement, node kv.NodeID) bool {
+	return slices.Contains(placement.Nodes, uint32(node)) || slices.Contains(placement.ListPossibleHosts(), uint32(node))
 }
 
 // countVotes acts once every participant is prepared, has forgotten the ID or has lost its vote.

@@ -16,7 +16,7 @@ const testLateFetch = 5
 func startEarlyCommit() (*actortest.Env, *coordinator, *transaction) {
 	env := actortest.NewEnv(1)
 	c := newCoordinator(env, &router{env: env, routes: []route{{leader: 2}, {leader: 2}}}, &Stats{})
-	c.site = &wire.SiteState{Mode: &wire.Mode{Timeline: testTimeline}}
+	c.site = &wire.SiteState{Mode: &wire.Mode{Timeline: testTimeline}, Shards: []*wire.Placement{{Nodes: []uint32{2}}, {Nodes: []uint32{2}}}}
 	started := &transaction{}
 	started.setParticipants([]kv.ShardID{0, 1})
 	started.participants[0].isLate = true
@@ -51,4 +51,17 @@ func TestAbandonedTransactionSendsNothingAndLeavesWindows(t *testing.T) {
 	requireEqual(t, "count of sent messages", len(env.Sent), 1)
 	requireEqual(t, "error code", started.outcome.err.Code, pb.Error_OUTCOME_UNKNOWN)
 	requireEqual(t, "pending prepares", c.router.routes[0].window.pendingCount+c.router.routes[1].window.pendingCount, 0)
+}
+
+// Node 3 leads a rolled-back majority that shard 0 has left, and lacks the vote that node 2 has for the same prepare.
+func TestVoteOfSecondMajorityDecidesNothing(t *testing.T) {
+	for _, state := range []wire.TxnState{wire.TxnState_TXN_STATE_ABORTED, wire.TxnState_TXN_STATE_COMMITTED, prepared} {
+		_, c, started := startEarlyCommit()
+		c.sendLatePrepares(testLateFetch, 8)
+		c.receiveVote(2, newVote(started.transactionKey, 1, prepared, 9))
+		c.receiveVote(3, newVote(started.transactionKey, 0, state, 20))
+		requireEqual(t, "phase", started.phase, phasePreparing)
+		c.receiveVote(2, newVote(started.transactionKey, 0, prepared, 12))
+		requireEqual(t, "outcome", c.finished.popFront().outcome, outcome{commitTimestamp: 12})
+	}
 }

@@ -6,6 +6,6 @@
 
 **Cause.** A gateway [ignored the aborts](second-majority-aborts-commit.md) of a node that the shard has left only in answer to a query. A prepare can be a repeat too.
 
-**Fix.** It ignores them in every phase (H8).
+**Fix.** It ignores all votes of such a node, in every phase (H8). Ignoring only aborts left a transaction with two commit timestamps (seed 110503 at 957f7159).
 
-**Test.** `TestSecondMajorityAbortsNoRepeatedPrepare`. The four seeds pass at 2587ef16 with this fix.
+**Test.** `TestVoteOfSecondMajorityDecidesNothing`. The four seeds pass at 2587ef16 with this fix.

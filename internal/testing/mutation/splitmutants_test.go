@@ -20,9 +20,9 @@ var splitMutants = []mutant{
 		replacement: `return false`,
 	},
 	{
-		name: "H8 a second majority refuses a prepare", test: "TestSecondMajorityAbortsNoRepeatedPrepare",
-		original:    `p == nil || c.mayBeAbortOfSecondMajority(from, vote)`,
-		replacement: `p == nil || t.phase == phaseQuerying && c.mayBeAbortOfSecondMajority(from, vote)`,
+		name: "H8 a second majority refuses a prepare", test: "TestVoteOfSecondMajorityDecidesNothing",
+		original:    `p == nil || c.mayBeVoteOfSecondMajority(from, vote)`,
+		replacement: `p == nil || t.phase == phaseQuerying && c.mayBeVoteOfSecondMajority(from, vote)`,
 	},
 	{
 		name: "a control leader queries only its placement", test: "TestTwoMajoritiesInOneTermFenceTheSite",

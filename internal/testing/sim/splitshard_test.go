@@ -129,27 +129,3 @@ func TestSplitShardServesNoStaleRead(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkReadOfSplitShard())
 }
-
-// The shard's leader commits a prepare, and its vote is lost. The repeated prepare gets a no vote from a node that
-// the shard has left, as it does if the gateway has followed the leader of a rolled-back majority.
-func TestSecondMajorityAbortsNoRepeatedPrepare(t *testing.T) {
-	t.Parallel()
-	refusalCount := 0
-	require.NoError(t, checkScript(Options{hasLargePrimary: true, standbyShapes: []siteShape{{}}}, func(s *simulation, p *process) {
-		p.sleep(2 * time.Second)
-		former := s.machines[3]
-		defer s.dropMessages(func(_, to *machine, message wire.Message) bool {
-			vote, _ := message.(*wire.Vote)
-			if vote.GetState() != wire.TxnState_TXN_STATE_COMMITTED || vote.Shard != 0 {
-				return false
-			}
-			refusal := vote.CloneVT()
-			refusal.State, refusal.Timestamp, refusal.Failure = wire.TxnState_TXN_STATE_ABORTED, 0, wire.Failure_FAILURE_CONFLICT
-			to.instance.deliver(former.settings.ID, refusal)
-			refusalCount++
-			return true
-		})()
-		p.sleep(2 * time.Second)
-	}))
-	require.Positive(t, refusalCount)
-}
