@@ -3,8 +3,10 @@ package multiraft
 import (
 	"fmt"
 	"iter"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -22,7 +24,7 @@ type StoredEntry struct {
 	// IsCommitted is false if the replica has not logged that the entry is.
 	IsCommitted bool
 	ReplicaID   uint64
-	// Voters are those before the entry, or nil after a membership change.
+	// Voters are those before the entry.
 	Voters []uint64
 }
 
@@ -60,7 +62,10 @@ func visitStoredEntries(log wal.Log, group kv.ShardID, applied *wire.LogPosition
 		for _, entry := range entries {
 			stored := StoredEntry{entry.Index, entry.Term, entry.Data, entry.Index <= state.HardState.Commit, state.ReplicaID, voters}
 			if raftpb.EntryType(entry.Type) != raftpb.EntryNormal {
-				stored.Data, voters = nil, nil
+				stored.Data = nil
+				if voters, err = changeVoters(voters, entry.Data); err != nil {
+					return fmt.Errorf("entry %d: %w", entry.Index, err)
+				}
 			}
 			if next++; !visit(stored) {
 				return nil
@@ -68,4 +73,17 @@ func visitStoredEntries(log wal.Log, group kv.ShardID, applied *wire.LogPosition
 		}
 	}
 	return nil
+}
+
+// changeVoters returns the voters after the encoded raftpb.ConfChange.
+func changeVoters(voters []uint64, encoded []byte) ([]uint64, error) {
+	change := &raftpb.ConfChange{}
+	if err := proto.Unmarshal(encoded, change); err != nil {
+		return nil, fmt.Errorf("decode a membership change: %w", err)
+	}
+	voters = slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id == change.GetNodeId() })
+	if change.GetType() == raftpb.ConfChangeAddNode {
+		voters = append(voters, change.GetNodeId())
+	}
+	return voters, nil
 }

@@ -90,7 +90,7 @@ func (p *Plan) convertReplica(disk Disk, shard kv.ShardID, mode *wire.Mode) (err
 		// The shard starts empty.
 		disk.Log = nil
 	}
-	r, err := openReplica(disk, shard)
+	r, err := openReplica(disk, shard, p.Shards[shard].IsLogCommitted)
 	if err != nil {
 		return err
 	}

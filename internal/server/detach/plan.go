@@ -45,6 +45,8 @@ type ShardPlan struct {
 	WallTime int64 `json:"wall_time,string"`
 	// HasDamagedTables means that the shard loses the rows that are unreadable.
 	HasDamagedTables bool `json:"has_damaged_tables,omitempty"`
+	// IsLogCommitted means that the surviving voters would elect the replica, which commits its whole log.
+	IsLogCommitted bool `json:"is_log_committed,omitempty"`
 }
 
 // GetReadOnlyCause returns wire.SiteState.ReadOnlyCause of the new deployment.
@@ -72,6 +74,29 @@ func (reports Reports) FindNewestState() (newest *wire.SiteState) {
 	return newest
 }
 
+// isTailCommitted reports whether candidate has a Tail, and would win an election among the surviving disks that are not copies.
+//
+// A leader reports a resolved timestamp, and a feed delivers its commits, before any replica logs the commit index.
+// A cut that ends at the logged index would therefore move delivered commits into the reconciliation log.
+func (reports Reports) isTailCommitted(candidate *ReplicaReport) bool {
+	if candidate.Tail == nil {
+		return false
+	}
+	grantsVote := map[uint64]bool{}
+	for _, report := range reports {
+		for index := range report.Replicas {
+			if voter := &report.Replicas[index]; voter.Shard == candidate.Shard && !report.IsRestored {
+				grantsVote[voter.ReplicaID] = compareLogs(voter, candidate) <= 0
+			}
+		}
+	}
+	lacksMajority := func(voters []uint64) bool {
+		refusals := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return grantsVote[id] })
+		return 2*len(refusals) >= len(voters)
+	}
+	return !slices.ContainsFunc(candidate.Tail.Voters, lacksMajority)
+}
+
 // NewPlan returns the plan that keeps most of the data in reports. timeline must be random.
 func NewPlan(reports Reports, shardCount int, timeline uint64) *Plan {
 	state := reports.FindNewestState()
@@ -83,6 +108,9 @@ func NewPlan(reports Reports, shardCount int, timeline uint64) *Plan {
 	for _, report := range reports {
 		plan.LogPositions[report.Node], plan.Warnings = report.LogPosition, append(plan.Warnings, report.Warnings...)
 		for _, replica := range report.Replicas {
+			if reports.isTailCommitted(&replica) {
+				replica.CompleteUpTo, replica.CompleteWallTime = replica.Tail.CompleteUpTo, replica.Tail.CompleteWallTime
+			}
 			// A replica that has missed a fork has commits above it that the site has given up.
 			descendants, isAncestor := wire.ListDescendants(state.GetTimelines(), replica.Mode.GetTimeline())
 			if fork := wire.FindLowestFork(descendants); isAncestor && fork < replica.CompleteUpTo {
@@ -101,7 +129,7 @@ func NewPlan(reports Reports, shardCount int, timeline uint64) *Plan {
 			continue
 		}
 		source := slices.MaxFunc(replicas, compareReplicas)
-		plan.Shards[shard] = ShardPlan{source.Node, source.CompleteUpTo, source.CompleteWallTime, source.HasDamagedTables}
+		plan.Shards[shard] = ShardPlan{source.Node, source.CompleteUpTo, source.CompleteWallTime, source.HasDamagedTables, reports.isTailCommitted(source)}
 		search.sources = append(search.sources, source)
 		for _, other := range replicas {
 			if other.Mode.GetTimeline() == source.Mode.GetTimeline() && incarnation.Compare(other.History, source.History) == incarnation.Diverged {
@@ -119,12 +147,16 @@ func NewPlan(reports Reports, shardCount int, timeline uint64) *Plan {
 // can have acknowledged commits above CompleteUpTo, and the one that would win an election has them all.
 func compareReplicas(left, right *ReplicaReport) int {
 	byTimestamp := cmp.Compare(left.CompleteUpTo, right.CompleteUpTo)
-	byLog := cmp.Or(cmp.Compare(left.Term, right.Term), cmp.Compare(left.Index, right.Index))
+	byLog := compareLogs(left, right)
 	arePrimary := left.Mode.GetRole().IsPrimary() && right.Mode.GetRole().IsPrimary()
 	if arePrimary && left.Highest > 0 && right.Highest > 0 && left.HasDamagedTables == right.HasDamagedTables {
 		return cmp.Or(cmp.Compare(left.Mode.Version, right.Mode.Version), byLog, byTimestamp)
 	}
 	return cmp.Or(byTimestamp, byLog)
+}
+
+func compareLogs(left, right *ReplicaReport) int {
+	return cmp.Or(cmp.Compare(left.Term, right.Term), cmp.Compare(left.Index, right.Index))
 }
 
 func (p *Plan) setCut(search cutSearch) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -32,21 +33,34 @@ type replica struct {
 	term, index uint64
 	// logError says why the replay has ended before the end of the log, or is nil.
 	logError error
+	// tailVoters has each set of voters that is in force at an entry that the replica does not know to be committed.
+	tailVoters [][]uint64
+	// isWholeLog means that the replay has neither failed nor stopped before the end of the log.
+	isWholeLog bool
+	// loggedUpTo is what getCompleteTimestamp would return if all entries were committed, or zero.
+	loggedUpTo kv.Timestamp
+}
+
+// replayOptions says which entries a replay applies, and how.
+type replayOptions struct {
+	lastIndex uint64
+	// isLogCommitted is that of ShardPlan.
+	isLogCommitted bool
 }
 
 // openReplica replays the log of shard. It stops before a refill or a fork that would invalidate the tables, which may be the last copy.
-func openReplica(disk Disk, shard kv.ShardID) (*replica, error) {
-	r, err := replayUpTo(disk, shard, math.MaxUint64)
+func openReplica(disk Disk, shard kv.ShardID, isLogCommitted bool) (*replica, error) {
+	r, err := replayLog(disk, shard, replayOptions{math.MaxUint64, isLogCommitted})
 	if err != nil || !r.state.IsStale() {
 		return r, err
 	}
 	if err := r.store.Close(); err != nil {
 		return nil, err
 	}
-	return replayUpTo(disk, shard, r.index-1)
+	return replayLog(disk, shard, replayOptions{lastIndex: r.index - 1})
 }
 
-func replayUpTo(disk Disk, shard kv.ShardID, lastIndex uint64) (*replica, error) {
+func replayLog(disk Disk, shard kv.ShardID, options replayOptions) (*replica, error) {
 	base, err := disk.Engine.OpenBase(shard)
 	if err != nil {
 		return nil, err
@@ -62,7 +76,7 @@ func replayUpTo(disk Disk, shard kv.ShardID, lastIndex uint64) (*replica, error)
 	state, position, err := shardstate.Open(store, metadata, scratch)
 	r := &replica{base: base, store: store, state: state, term: position.GetTerm(), index: position.GetIndex()}
 	if err == nil && disk.Log != nil {
-		err = r.applyLog(disk, shard, position, lastIndex, scratch)
+		err = r.applyLog(disk, shard, position, options, scratch)
 	}
 	if err == nil {
 		err = state.ApplyReceivedCommits()
@@ -75,14 +89,17 @@ func replayUpTo(disk Disk, shard kv.ShardID, lastIndex uint64) (*replica, error)
 
 // applyLog also applies the entries that the replica does not know to be committed. As after `node recover`,
 // a Recovery record then says which of them a later leader may have dropped (H7).
-func (r *replica) applyLog(disk Disk, shard kv.ShardID, position *wire.LogPosition, lastIndex uint64, scratch *wire.Scratch) error {
+func (r *replica) applyLog(disk Disk, shard kv.ShardID, position *wire.LogPosition, options replayOptions, scratch *wire.Scratch) error {
 	var recovery *wire.Recovery
 	for entry, err := range multiraft.ReadStoredEntries(disk.Log, shard, position) {
-		if r.logError = err; err != nil || entry.Index > lastIndex {
+		if r.logError = err; err != nil || entry.Index > options.lastIndex {
 			break
 		}
 		if !entry.IsCommitted && recovery == nil {
 			recovery = r.state.NewRecovery(entry.Voters, entry.ReplicaID)
+		}
+		if !entry.IsCommitted {
+			r.tailVoters = slices.CompactFunc(append(r.tailVoters, entry.Voters), slices.Equal)
 		}
 		if r.term, r.index = entry.Term, entry.Index; len(entry.Data) == 0 {
 			continue
@@ -94,9 +111,13 @@ func (r *replica) applyLog(disk Disk, shard kv.ShardID, position *wire.LogPositi
 			return nil
 		}
 	}
+	r.isWholeLog = r.logError == nil && options.lastIndex == math.MaxUint64
 	// A standby's entries have only commits of its primary, which hold whether or not its group has committed them.
-	if recovery == nil || !r.state.Mode().Role.IsPrimary() {
+	if recovery == nil || !r.state.Mode().Role.IsPrimary() || options.isLogCommitted {
 		return nil
+	}
+	if r.isWholeLog && !r.state.IsRecovered() {
+		r.loggedUpTo = r.getCompleteTimestamp()
 	}
 	var entry shardstate.EntryBuilder
 	entry.AddRecovery(recovery)

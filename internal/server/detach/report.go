@@ -39,6 +39,10 @@ type ReplicaReport struct {
 	// The replica can provide the shard's rows as of any timestamp from Floor to CompleteUpTo.
 	Floor        kv.Timestamp `json:"floor"`
 	CompleteUpTo kv.Timestamp `json:"complete_up_to"`
+	// ReplicaID is zero unless Term and Index are the end of the replica's log.
+	ReplicaID uint64 `json:"replica_id"`
+	// Tail is nil unless a primary's log ends with entries that an election would commit.
+	Tail *TailReport `json:"tail,omitempty"`
 	// HasDamagedTables means that some rows are unreadable.
 	HasDamagedTables bool `json:"has_damaged_tables,omitempty"`
 	// Highest is at least every timestamp that the replica has.
@@ -48,6 +52,15 @@ type ReplicaReport struct {
 	CompleteWallTime   int64         `json:"complete_wall_time"`
 	History            *wire.History `json:"history"`
 	Checksums          Checksums     `json:"checksums"`
+}
+
+// TailReport describes the entries above a replica's commit index, which is logged only with later entries.
+type TailReport struct {
+	// Voters has each set of replica IDs that is in force at one of the entries.
+	Voters [][]uint64 `json:"voters"`
+	// These replace the fields of ReplicaReport if the entries are committed.
+	CompleteUpTo     kv.Timestamp `json:"complete_up_to"`
+	CompleteWallTime int64        `json:"complete_wall_time"`
 }
 
 // Inspect describes disk, and reads all of its rows. It reports a damaged part as a warning, so that the other parts stay usable.
@@ -93,7 +106,7 @@ func (report *Report) addWarning(format string, arguments ...any) {
 }
 
 func (report *Report) addReplica(disk Disk, shard kv.ShardID) (err error) {
-	r, err := openReplica(disk, shard)
+	r, err := openReplica(disk, shard, false)
 	if err != nil {
 		return err
 	}
@@ -109,12 +122,20 @@ func (report *Report) addReplica(disk Disk, shard kv.ShardID) (err error) {
 	} else if highest == 0 && !hasRows {
 		return nil
 	}
-	report.Replicas = append(report.Replicas, ReplicaReport{
+	described := ReplicaReport{
 		Node: disk.Node, Shard: shard, Mode: state.Mode(), Term: r.term, Index: r.index,
 		Floor: state.GetRollbackFloor(), CompleteUpTo: complete, Highest: highest, HasDamagedTables: damage != nil,
 		CheckpointWallTime: state.GetEarliestWallTime(state.CheckpointTimestamp()), CompleteWallTime: state.GetEarliestWallTime(complete),
 		History: state.DescribeHistory(0, complete), Checksums: r.computeChecksums(shard),
-	})
+	}
+	if r.isWholeLog {
+		group, _ := disk.Log.GetGroup(shard)
+		described.ReplicaID = group.ReplicaID
+	}
+	if r.loggedUpTo != 0 {
+		described.Tail = &TailReport{r.tailVoters, r.loggedUpTo, state.GetEarliestWallTime(r.loggedUpTo)}
+	}
+	report.Replicas = append(report.Replicas, described)
 	return nil
 }
 

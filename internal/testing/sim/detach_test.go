@@ -39,9 +39,8 @@ func (d *disk) openForDetach() detach.Disk {
 	return detach.Disk{Node: d.machine.settings.ID, Log: d.Log, Engine: d.engine.Clone()}
 }
 
-// detachDisks converts copies of disks, which are of one site, and starts them in a simulation of their own.
-func (s *simulation) detachDisks(disks []*disk) *detachedSite {
-	previous, site := s.scenario.deployment, disks[0].machine.settings.Site
+func (s *simulation) planDetachment(disks []*disk) *detach.Plan {
+	previous := s.scenario.deployment
 	var reports detach.Reports
 	for _, d := range disks {
 		report, err := detach.Inspect(d.openForDetach(), previous.ShardCount)
@@ -50,7 +49,12 @@ func (s *simulation) detachDisks(disks []*disk) *detachedSite {
 		}
 		reports = append(reports, copyThroughJSON(s, report))
 	}
-	plan := copyThroughJSON(s, detach.NewPlan(reports, previous.ShardCount, s.random.Uint64()))
+	return copyThroughJSON(s, detach.NewPlan(reports, previous.ShardCount, s.random.Uint64()))
+}
+
+// detachDisks converts copies of disks, which are of one site, and starts them in a simulation of their own.
+func (s *simulation) detachDisks(disks []*disk) *detachedSite {
+	previous, site, plan := s.scenario.deployment, disks[0].machine.settings.Site, s.planDetachment(disks)
 	plan.ReplicaCount = min(plan.ReplicaCount, uint32(len(disks)))
 	s.logger.Info("detaching", "site", site, "plan", fmt.Sprintf("%+v", plan))
 	next, listed := newSimulation(Options{Seed: s.random.Uint64(), Log: s.options.Log}), *previous
@@ -81,6 +85,19 @@ func (s *simulation) detachDisks(disks []*disk) *detachedSite {
 		next.findMachineByID(d.machine.settings.ID).start()
 	}
 	return &detachedSite{simulation: next, plan: plan}
+}
+
+// runProcess runs the simulation until script returns, and then ends it.
+func (d *detachedSite) runProcess(script func(*process)) {
+	isFinished := false
+	d.startProcess(func(p *process) {
+		script(p)
+		isFinished = true
+	})
+	defer d.stopProcesses()
+	for !isFinished {
+		d.runNextEvent()
+	}
 }
 
 // readState waits until the site has its replicas and its reconciliation log, and sets final. It then checks how it answers writes, and earlier.
@@ -115,16 +132,9 @@ func (d *detachedSite) readState(p *process, earlier *pb.CommitRequest) {
 // checkDetachment detaches disks. It requires that the commits for which mustSurvive holds are live or
 // exported, and that a writable deployment has whole transactions and lacks none from before the reported loss.
 func (s *simulation) checkDetachment(disks []*disk, mustSurvive func(*transaction) bool) *detach.Plan {
-	d, isFinished := s.detachDisks(disks), false
+	d := s.detachDisks(disks)
 	earlier := s.history.transactionOrder[slices.IndexFunc(s.history.transactionOrder, func(t *transaction) bool { return len(t.request.Mutations) > 0 })]
-	d.startProcess(func(p *process) {
-		d.readState(p, earlier.request)
-		isFinished = true
-	})
-	defer d.stopProcesses()
-	for !isFinished {
-		d.runNextEvent()
-	}
+	d.runProcess(func(p *process) { d.readState(p, earlier.request) })
 	live, exported := indexVersions(d.final), map[string]*pb.LostTransaction{}
 	for _, entry := range s.decodeEntries(d.final) {
 		for _, mutation := range entry.Mutations {

@@ -1,0 +1,13 @@
+package mutation
+
+func init() {
+	mutants = append(mutants, mutant{
+		name: "P11 a detachment ends at the logged commit index", test: "TestDetachmentKeepsCommitsUpToWatermark",
+		original:    `if candidate.Tail == nil {`,
+		replacement: `if true {`,
+	}, mutant{
+		name: "H7 a minority commits a detached replica's tail", test: "TestPlanCommitsTailOnlyIfSurvivorsWouldElectItsReplica",
+		original:    `return 2*len(refusals) >= len(voters)`,
+		replacement: `return len(refusals) >= len(voters)`,
+	})
+}
