@@ -89,10 +89,11 @@ func (commit *commitOperation) isExpanding() bool {
 }
 
 func (commit *commitOperation) handleResult(s *services, request *shardRequest, result *wire.ReadResult) {
-	if commit.isExpanding() {
-		commit.expansion.handlePage(s, request, result, commit.prepares)
-	} else {
+	// A call that has joined a running transaction checks its failure too, although it never completes its own expansion.
+	if commit.firstFailure != nil {
 		commit.handleVerdict(s, request, result)
+	} else {
+		commit.expansion.handlePage(s, request, result, commit.prepares)
 	}
 }
 

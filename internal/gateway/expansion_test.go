@@ -69,6 +69,22 @@ func TestResentRangeDeleteReportsItsCommitAfterTheRangeHasGrown(t *testing.T) {
 	requireEqual(t, "commit timestamp", result.GetCommit().GetCommitTimestamp(), 9)
 }
 
+func TestRangeDeleteThatJoinsItsDuplicateChecksTheFailedCondition(t *testing.T) {
+	h := newHarness(t, withDeploymentVersion(version.V4))
+	request := h.newRangeDeleteCommit("a", "b")
+	request.Commit.Conditions = []*pb.Condition{{Kind: pb.Condition_PRESENT, Key: findKey(0)}}
+	first := h.submit(request)
+	h.answerReads(nil)
+	key := getTransactionKey(takeMessages[*wire.Prepare](h, testShardCount)[0].Message)
+	duplicate := h.submit(request.CloneVT())
+	h.deliverRefusal(key, 0, wire.Failure_FAILURE_CONDITION, findKey(0))
+	for _, check := range takeMessages[*wire.Read](h, 2*(testShardCount-1)) {
+		h.deliver(check.To, &wire.ReadResult{Shard: check.Message.Shard, RequestId: check.Message.RequestId, Check: &wire.Vote{}})
+	}
+	h.requireError(first, pb.Error_CONDITION_FAILED, "does not hold")
+	h.requireError(duplicate, pb.Error_CONDITION_FAILED, "does not hold")
+}
+
 func TestExpandedCommitCountsAsLargeWrite(t *testing.T) {
 	h := newHarness(t, withDeploymentVersion(version.V4))
 	calls := h.gateway.calls
