@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -154,15 +155,21 @@ func (a *attempt) readKeysWith(get func([][]byte) ([]client.Value, error), keys 
 	return nil
 }
 
-// scanRange records the part of keyRange that the scan covered, even if it then failed.
+// scanRange records the part of keyRange that the scan covered, even if it then failed. The rows ascend in both directions.
 func (a *attempt) scanRange(keyRange client.Range) ([]history.Row, error) {
 	rows, err := collectRows(a.reader.Scan(keyRange))
-	endKey := string(keyRange.End)
-	if len(rows) > 0 && (err != nil || len(rows) == keyRange.Limit) {
+	if keyRange.Reverse {
+		slices.Reverse(rows)
+	}
+	startKey, endKey := string(keyRange.Start), string(keyRange.End)
+	switch hasEndedEarly := len(rows) > 0 && (err != nil || len(rows) == keyRange.Limit); {
+	case hasEndedEarly && keyRange.Reverse:
+		startKey = rows[0].Key
+	case hasEndedEarly:
 		endKey = rows[len(rows)-1].Key + "\x00"
 	}
 	if err == nil || len(rows) > 0 {
-		a.recordRead(string(keyRange.Start), endKey, rows)
+		a.recordRead(startKey, endKey, rows)
 	}
 	return rows, err
 }

@@ -163,7 +163,7 @@ func (s *session) rewriteLockedRegisters(ctx context.Context) {
 func (s *session) limitSetSize(ctx context.Context) {
 	member, register, choice := s.chooseMember(), s.chooseRegister(), s.random.IntN(4)
 	keyRange := getSiblingRange(member)
-	keyRange.Limit = s.random.IntN(3)
+	keyRange.Limit, keyRange.Reverse = s.random.IntN(3), s.random.IntN(2) == 0
 	s.update(ctx, "limit set size", func(a *attempt, txn *client.Txn) error {
 		if choice == 0 {
 			if _, err := a.readKey(register, txn.Get); err != nil {
@@ -174,10 +174,16 @@ func (s *session) limitSetSize(ctx context.Context) {
 		if err != nil {
 			return err
 		}
-		if len(rows) >= 2 {
-			a.delete(rows[0].Key)
-		} else {
+		switch {
+		case len(rows) < 2:
 			a.put(member)
+		case keyRange.Limit == 0 && choice%2 == 1:
+			txn.DeleteRange(keyRange)
+			for _, row := range rows {
+				a.Mutations = append(a.Mutations, history.Mutation{Kind: history.Delete, Key: row.Key})
+			}
+		default:
+			a.delete(rows[0].Key)
 		}
 		if choice == 1 {
 			a.put(register)
@@ -277,6 +283,7 @@ func (s *session) scanRandomRange(a *attempt) error {
 			keyRange.End = client.PrefixRange([]byte("cold/")).End
 		}
 	}
+	keyRange.Reverse = s.random.IntN(2) == 0
 	_, err := a.scanRange(keyRange)
 	return err
 }
