@@ -306,7 +306,9 @@ type ReadPoint struct {
 	PinId uint64 `protobuf:"fixed64,7,opt,name=pin_id,json=pinId,proto3" json:"pin_id,omitempty"`
 	// Set by a Get with bind_to_leader. It is part of the snapshot's identity: a
 	// later read or Commit that omits it is not serializable.
-	Binding       *LeaderBinding `protobuf:"bytes,8,opt,name=binding,proto3" json:"binding,omitempty"`
+	Binding *LeaderBinding `protobuf:"bytes,8,opt,name=binding,proto3" json:"binding,omitempty"`
+	// Set by a Get with lock_owner: the default of CommitRequest.priority.
+	LockPriority  uint64 `protobuf:"varint,9,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +397,13 @@ func (x *ReadPoint) GetBinding() *LeaderBinding {
 		return x.Binding
 	}
 	return nil
+}
+
+func (x *ReadPoint) GetLockPriority() uint64 {
+	if x != nil {
+		return x.LockPriority
+	}
+	return 0
 }
 
 // LeaderBinding names the shard leader on whose log a snapshot depends. A later
@@ -1470,7 +1479,7 @@ type CommitRequest struct {
 	// Applied in order.
 	Mutations []*Mutation `protobuf:"bytes,6,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// The timestamp of the first attempt; the lower value wins a lock conflict.
-	// Zero means this attempt's start timestamp.
+	// Zero means read_point.lock_priority, or else this attempt's start timestamp.
 	Priority uint64 `protobuf:"varint,7,opt,name=priority,proto3" json:"priority,omitempty"`
 	// The token of this transaction's advisory locks, if any.
 	LockOwner uint64 `protobuf:"fixed64,8,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
@@ -2685,7 +2694,7 @@ var File_api_plimsollv1_kv_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/plimsollv1/kv.proto\x12\vplimsoll.v1\"\x80\x02\n" +
+	"\x17api/plimsollv1/kv.proto\x12\vplimsoll.v1\"\xa5\x02\n" +
 	"\tReadPoint\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x18\n" +
@@ -2694,7 +2703,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x06pinned\x18\x05 \x01(\bR\x06pinned\x12\x15\n" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x15\n" +
 	"\x06pin_id\x18\a \x01(\x06R\x05pinId\x124\n" +
-	"\abinding\x18\b \x01(\v2\x1a.plimsoll.v1.LeaderBindingR\abinding\"\x9b\x01\n" +
+	"\abinding\x18\b \x01(\v2\x1a.plimsoll.v1.LeaderBindingR\abinding\x12#\n" +
+	"\rlock_priority\x18\t \x01(\x04R\flockPriority\"\x9b\x01\n" +
 	"\rLeaderBinding\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
 	"\fleader_token\x18\x02 \x01(\x06R\vleaderToken\x12,\n" +

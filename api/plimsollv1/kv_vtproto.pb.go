@@ -34,6 +34,7 @@ func (m *ReadPoint) CloneVT() *ReadPoint {
 	r.AgeMs = m.AgeMs
 	r.PinId = m.PinId
 	r.Binding = m.Binding.CloneVT()
+	r.LockPriority = m.LockPriority
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -845,6 +846,11 @@ func (m *ReadPoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LockPriority != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockPriority))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Binding != nil {
 		size, err := m.Binding.MarshalToSizedBufferVT(dAtA[:i])
@@ -3094,6 +3100,9 @@ func (m *ReadPoint) SizeVT() (n int) {
 		l = m.Binding.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LockPriority != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockPriority))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4100,6 +4109,25 @@ func (m *ReadPoint) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockPriority", wireType)
+			}
+			m.LockPriority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockPriority |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9825,6 +9853,25 @@ func (m *ReadPoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockPriority", wireType)
+			}
+			m.LockPriority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockPriority |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

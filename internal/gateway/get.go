@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -227,6 +228,7 @@ func (get *getOperation) collectValues(s *services, call *Call) {
 	if get.binding != nil {
 		point.Binding = get.binding
 	}
+	point.LockPriority = cmp.Or(get.lock.priority, point.LockPriority)
 	get.response.Values, get.response.ReadPoint, get.response.LockPriority = get.values, point, get.lock.priority
 	call.response.Get = &get.response
 	s.calls.finishRead(call, get.lock.owner == 0 && call.readPoint.GetMinTimestamp() == 0)

@@ -58,6 +58,8 @@ func (s *services) newReadPoint(call *Call) *pb.ReadPoint {
 		Standby:   call.readPoint.GetStandby(),
 		Pinned:    call.readPoint.GetPinned(),
 		PinId:     call.readPoint.GetPinId(),
+
+		LockPriority: call.readPoint.GetLockPriority(),
 	}
 	if call.readPoint.GetTimestamp() != 0 {
 		// The snapshot may precede a continuation.

@@ -75,6 +75,8 @@ func (rd *read) sendToVoters(entryIndex uint64) {
 	point := &plimsollv1.ReadPoint{
 		Timestamp: result.Timestamp, Timeline: wire.FindClientTimeline(rd.server.site.Timelines, rd.request.Timeline, kv.MaxTimestamp),
 		Binding: &plimsollv1.LeaderBinding{Shard: result.Shard, LeaderToken: result.LeaderToken, PendingFetch: result.PendingFetch},
+
+		LockPriority: rd.relayedLock.Priority,
 	}
 	voters := raft.AppliedPosition().Voters
 	for _, voter := range voters {

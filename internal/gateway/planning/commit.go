@@ -112,10 +112,11 @@ func (p Planner) IdentifyCommit(request *pb.CommitRequest) (Identity, *pb.Error)
 
 func newPrepares(request *pb.CommitRequest, shards ShardSet) []wire.Prepare {
 	prepares := make([]wire.Prepare, len(shards))
+	priority := cmp.Or(request.Priority, request.ReadPoint.GetLockPriority())
 	for index, shard := range shards {
 		prepare := &prepares[index]
-		prepare.Shard, prepare.Priority, prepare.LockOwner = uint32(shard), request.Priority, request.LockOwner
-		prepare.HasDefaultPriority = request.LockOwner != 0 && request.Priority == 0
+		prepare.Shard, prepare.Priority, prepare.LockOwner = uint32(shard), priority, request.LockOwner
+		prepare.HasDefaultPriority = request.LockOwner != 0 && priority == 0
 	}
 	return prepares
 }

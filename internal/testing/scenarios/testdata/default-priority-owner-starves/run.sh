@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # gRPC callers each lock their own row, and commit an ADD to an account. Another gRPC caller locks that account for 300 ms.
 # All use random tokens and the default CommitRequest.priority. CONTROL=1 sets priority to the first read timestamp.
-# expected-failure: ^FAIL: the lock's owner committed [0-4] of 5
 source internal/testing/scenarios/testdata/lib/common.sh || exit 2
 build_probe
 run_step run_cli local up --memory 512MiB --shards 4 --no-standby
