@@ -10,7 +10,7 @@ A reverse scan is a read with the same read point, waits and locks as a forward 
 
 | Case | Behavior | Test |
 |---|---|---|
-| A gateway or leader dies between pages | The next page is a new request with a lower `range.end` and the same read point. No node keeps a cursor. | Simulator: every second scan of the workload is reversed, in pages of 3 or 1,000 rows, and the model checks each page |
+| A gateway or leader dies between pages | The next page is a new request with a lower `range.end` and the same read point. No node keeps a cursor. | Simulator: every second scan of the workload is reversed, in pages of 3 or 1,000 rows, and the model checks each page. `TestPromises` does so with processes. |
 | A transaction stops iterating early | It has read `[last key, end)`, and validates exactly that. | `TestCommitValidatesWhatWasRead`, `testReverseScanPreventsPhantoms` |
 | `Resolve` and resends | The commit has only read ranges, which have no direction. The fingerprint is unchanged. | Simulator (`updateRange`) |
 | Own writes | They are merged in descending order. | `TestReadsObserveOwnWrites` |

@@ -237,6 +237,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A standby that `standby attach` had replaced still confirmed commits, and took the change stream from the attached one](replaced-standby-stays-attached.md)
 - [A commit that was sent again without `repeatable` could get an error that advises a retry](resent-commit-is-refused.md)
 - [A node that refused a resent commit unread advised a new attempt](resent-large-commit-is-throttled.md)
+- [A resent range delete with a failed condition made its node panic](resent-range-delete-panics.md)
 - [A lost commit whose caller-chosen ID started with "reconc" after its epoch got no entry](reserved-transaction-id.md)
 - [A response to a stream that was reset during the send stayed in the send budget](reset-stream-leaks-send-budget.md)
 - [After a restart, a rebuilt replica served an old snapshot from another history](restart-revives-invalid-pin.md)
