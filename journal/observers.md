@@ -87,3 +87,6 @@ With a rollback that is hidden from the observers, the sweeps checked more than 
 - `TestChangeFeedsAfterLostHistory`, seed 8020. The copies of two disks were taken 1 ms after a prepare was sent. The transaction committed, and only one shard's part was live after the rollback. The standby had a prefix of both histories, so nothing fenced the site.
   That is the second case. The check now allows a missing part only if the logs with which most of its shard's replicas started lack that part, and the final timeline continues them.
 - `TestLostHistory/rolled-back_majority`, seed 8033, was [a bug](bugs/restart-revives-invalid-pin.md).
+
+**Open.** After `node recover` in a single site, a given-up disk and a wiped node that return within seconds of each other count as an unchecked majority (H10), although the survivor has filled both.
+The site then refuses clients, and `status` names `standby suspend`. Seed 36 of a simulator script showed that, and 5 of its 82 seeds stayed unavailable.
