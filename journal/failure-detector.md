@@ -32,7 +32,7 @@ wrong verdict costs only time.
 
 Verdicts per pair were assumed to be enough. A drill that cut only nodes 1 and 2 apart stopped the whole site:
 each kept its leaderships with the vote of node 3, and neither could reach the other's shards. Now a node that
-sees both ends tells one of them to withdraw (`internal/site/detector/partition.go`).
+sees both ends tells one of them to withdraw (`internal/site/detector/partition.go`), unless a third node [forwards](forwarding.md) their messages.
 
 ## Measured
 

@@ -316,7 +316,7 @@ func (s *server) startActors() (err error) {
 		RefillBytesPerSecond: uint64(s.deployment.RefillRate), AutoSuspendDelay: s.deployment.AutoSuspendDelay.Duration,
 		FeedBytes: int(s.budgets.feedBytes), CommitArchiveBytes: uint64(s.budgets.CommitArchive),
 	}, node.Host{
-		GetEnv: s.getEnv, DeliverRelay: relays.deliver,
+		GetEnv: s.getEnv, DeliverRelay: relays.deliver, Forwarder: s.runtime.Forwarder,
 		Log: s.log, Engine: s.engine, RunInParallel: s.runtime.RunInParallel,
 	})
 	if err != nil {

@@ -6,8 +6,8 @@
 
 **Cause.** The higher end of each link withdrew, so the shard on the nodes 4, 5 and 6 had only withdrawn voters. Writes stopped if its leader was the one that the control leader could not reach, because the watermark then got no report. Which nodes led depended on the time between the cuts: with 0.3 s or 2 s the writes stopped, and without a pause they mostly continued.
 
-**Fix.** Every node derives the same list of failed links from the heartbeats, and selects the ends that leave the fewest groups without a node that can lead. Here those are 2, 4 and 6.
+**First fix.** Every node derived the same list of failed links from the heartbeats, and selected the ends that left the fewest groups without a node that could lead. Here those are 2, 4 and 6. With more shards, [no selection works](three-cut-links-with-64-shards.md).
 
-**Cost.** The search covers up to eight links. Beyond that, or if every selection withdraws all voters of some group, writes [can still stop](three-cut-links-with-64-shards.md).
+**Fix.** [Forwarding](../forwarding.md) has replaced that search.
 
-**Tests.** The scenario `three-cut-links`, and `TestWithdrawalsLeaveEveryGroupANode` in `control`.
+**Test.** The scenario `three-cut-links`.

@@ -44,6 +44,9 @@ var (
 		"has slow round trips to node %s, which hands over its leaderships", newRepairStep("inspect that machine's network and CPU"))
 	checkNodeLinks = newNodeCheck((*pb.NodeStatus).GetLostOtherSite,
 		"has no contact with all or part of the other site on node %s, which hands over its leaderships", newRepairStep("inspect that machine's routes and firewall"))
+	checkForwardedLinks = newNodeCheck(func(node *pb.NodeStatus) bool { return len(node.GetForwardedPeers()) > 0 },
+		"has failed links on node %s, and forwards their messages through other nodes",
+		newFixedStep("inspect the routes and firewalls between the nodes that `plimsoll status` names"))
 	checkOverload = newNodeCheck(func(node *pb.NodeStatus) bool { return node.GetAdmission().GetOverloaded() },
 		"throttles requests on node %s for lack of capacity",
 		newFixedStep("look for one hot shard with `plimsoll status --shards`; otherwise lower the load, or run `plimsoll node add ID`"))
@@ -67,6 +70,9 @@ func DescribeNode(site *pb.SiteStatus, node *pb.NodeStatus) []string {
 	}
 	if node.GetSlowNetwork() {
 		words = append(words, "slow network")
+	}
+	if peers := node.GetForwardedPeers(); len(peers) > 0 {
+		words = append(words, fmt.Sprintf("no link to nodes %v", peers))
 	}
 	if node.GetLostOtherSite() {
 		words = append(words, "no contact with the other site")

@@ -52,6 +52,7 @@ var siteRules = []siteRule{
 	{Kind{"slow_disk", Warning}, checkSlowDisks},
 	{Kind{"slow_network", Warning}, checkSlowNetworks},
 	{Kind{"node_link_silent", Warning}, checkNodeLinks},
+	{Kind{"node_link_forwarded", Warning}, checkForwardedLinks},
 	{Kind{"high_lag", Warning}, checkHighLag},
 	{Kind{"standby_backlog", Warning}, checkBacklogThrottling},
 	{Kind{"overload", Warning}, checkOverload},

@@ -106,6 +106,7 @@ func TestStandbyWithoutCutIsAProblem(t *testing.T) {
 
 func TestNodeWithoutLinkAndDifferingSettingsAreWarnings(t *testing.T) {
 	expectFinding(t, Kind{"node_link_silent", Warning}, "node 2", func(s *pb.SiteStatus) { s.Nodes[1].LostOtherSite = true })
+	expectFinding(t, Kind{"node_link_forwarded", Warning}, "node 2", func(s *pb.SiteStatus) { s.Nodes[1].ForwardedPeers = []uint32{3} })
 	expectFinding(t, Kind{"settings_differ", Warning}, "refill_rate on node 3", func(s *pb.SiteStatus) {
 		s.DifferingSettings = []*pb.DifferingSetting{{Name: "refill_rate", Nodes: []uint32{3}}}
 	})

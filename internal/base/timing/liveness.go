@@ -13,6 +13,10 @@ const (
 	// UnheardTimeout is the time that a peer gets to hear this node again, after
 	// it has said that it does not. It covers a restart or a pause of this node.
 	UnheardTimeout = 200 * time.Millisecond
+	// RouteSetupTime is how long before the verdict on a link its ends look for a route through a third node.
+	RouteSetupTime = 200 * time.Millisecond
+	// RouteReportDelay keeps the short routes of a restart or a late heartbeat out of the status.
+	RouteReportDelay = 2 * time.Second
 	// FlappingInterval is the longest time between the silences of a peer that counts as flapping, and how long it then counts as dead.
 	FlappingInterval = time.Second
 	// DataStallHoldTime is how long a peer counts as dead after its data connection has stalled.

@@ -8,6 +8,7 @@ type nonNegative uint64
 // A timeout outlasts the loss of some of the periodic messages that reset it.
 const (
 	_ = nonNegative(NodeSilenceTimeout - 4*NodeHeartbeatInterval)
+	_ = nonNegative(NodeSilenceTimeout - RouteSetupTime - 2*NodeHeartbeatInterval)
 	_ = nonNegative(LeaderSilenceTimeout - 4*RaftHeartbeatInterval)
 	_ = nonNegative(LogReportTimeout - 4*LogQueryInterval)
 	_ = nonNegative(ShardReportTimeout - 4*ReportRepeatInterval)

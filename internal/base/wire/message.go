@@ -72,6 +72,10 @@ func GetLane(message Message) Lane {
 		if response, isResponse := message.(*DiffResponse); isResponse && response.KeepAlive {
 			return ControlLane
 		}
+		if forwarded, isForwarded := message.(*Forwarded); isForwarded {
+			// The field comes from a peer, and the transport indexes its connections by the result.
+			return Lane(min(max(forwarded.Lane, uint32(ControlLane)), uint32(BulkLane)))
+		}
 	}
 	return kind.lane
 }

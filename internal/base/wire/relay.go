@@ -12,6 +12,8 @@ func IsUrgent(message Message) bool {
 		return true
 	case *Vote:
 		return message.IsUrgent
+	case *Forwarded:
+		return message.IsUrgent
 	default:
 		return false
 	}

@@ -128,10 +128,12 @@ func runPartialPartition(t *trial) {
 	peers := t.listPeers(node)
 	start, loadOffset := t.getTime(), t.load.Elapsed()
 	partialPartitionFault.inject(t, node)
-	t.waitForStatus(node, "the loss of a peer", func(status *pb.SiteStatus) bool {
-		return slices.ContainsFunc(status.Nodes, func(peer *pb.NodeStatus) bool { return kv.NodeID(peer.Id) == peers[0] && !peer.Alive })
-	})
 	t.measureResolution(start, peers[1])
+	t.waitForStatus(node, "a route around the link", func(status *pb.SiteStatus) bool {
+		return slices.ContainsFunc(status.Nodes, func(peer *pb.NodeStatus) bool {
+			return kv.NodeID(peer.Id) == peers[0] && slices.Contains(peer.ForwardedPeers, uint32(node))
+		})
+	})
 	t.sleep(t.options.FaultDuration)
 	t.recordRecovery(loadOffset)
 	partialPartitionFault.heal(t, node)

@@ -153,7 +153,7 @@ func (l *Loop) Send(to kv.NodeID, message wire.Message) {
 	if l.remote == nil {
 		l.remote = config.NewOutbox()
 	}
-	l.remote.Add(to, message)
+	l.remote.Add(l.runtime.Forwarder.RouteMessage(to, message))
 }
 
 // PostMessages implements actor.Env.
@@ -170,7 +170,7 @@ func (l *Loop) PostMessages(envelopes []actor.Envelope) {
 		if envelope.To == l.runtime.config.Node {
 			l.postedLocal.add(envelope.To, envelope.Message, 0)
 		} else {
-			l.postedRemote.Add(envelope.To, envelope.Message)
+			l.postedRemote.Add(l.runtime.Forwarder.RouteMessage(envelope.To, envelope.Message))
 		}
 	}
 	l.postedLocal.flush(dropOnOverflow)

@@ -12,6 +12,8 @@ type router struct {
 	runtime *Runtime
 	// batches is indexed by actor.ID.
 	batches []eventBatch
+	// secondHops is nil until the node has been an intermediate for this router's connection.
+	secondHops Outbox
 }
 
 type eventBatch struct {
@@ -29,6 +31,20 @@ func (r *router) add(from kv.NodeID, message wire.Message, size int) {
 		batch := &r.batches[id]
 		batch.events = append(batch.events, event{from: from, message: message})
 		batch.byteCount += size
+	}
+}
+
+// addForwarded delivers the message in forwarded, or passes it on to its destination.
+func (r *router) addForwarded(from kv.NodeID, forwarded *wire.Forwarded, size int) {
+	switch next, isValid := r.runtime.Forwarder.AcceptMessage(from, forwarded); {
+	case !isValid:
+	case next.To == r.runtime.config.Node:
+		r.add(kv.NodeID(forwarded.Origin), next.Message, size)
+	default:
+		if r.secondHops == nil {
+			r.secondHops = r.runtime.config.NewOutbox()
+		}
+		r.secondHops.Add(next.To, next.Message)
 	}
 }
 
@@ -58,9 +74,14 @@ func (r *Runtime) NewReceiver() transport.Receiver {
 			(*intercept)(delivery.From, delivery.Messages)
 		}
 		for index, message := range delivery.Messages {
-			if message != nil {
+			if forwarded, isForwarded := message.(*wire.Forwarded); isForwarded {
+				router.addForwarded(delivery.From, forwarded, delivery.Sizes[index])
+			} else if message != nil {
 				router.add(delivery.From, message, delivery.Sizes[index])
 			}
+		}
+		if router.secondHops != nil {
+			router.secondHops.Flush()
 		}
 		if delivery.Lane == wire.ControlLane {
 			router.flush(dropOnOverflow)

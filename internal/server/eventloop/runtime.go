@@ -26,6 +26,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/server/forwarding"
 )
 
 // Outbox collects one loop's messages to other nodes.
@@ -56,6 +57,8 @@ var ErrStopped = errors.New("the node is stopping")
 // Runtime holds the loops of one node.
 type Runtime struct {
 	Stages stagetime.Histograms
+	// Forwarder routes every message to or from another node.
+	Forwarder *forwarding.Forwarder
 
 	config     Config
 	startTime  time.Time
@@ -73,7 +76,7 @@ type Runtime struct {
 
 // New creates a loop for each actor. The loops queue events until Start is called.
 func New(config Config) *Runtime {
-	r := &Runtime{config: config, startTime: alignStartTime(time.Now())}
+	r := &Runtime{Forwarder: forwarding.New(config.Node), config: config, startTime: alignStartTime(time.Now())}
 	r.lifetime, r.cancel = context.WithCancelCause(context.Background())
 	r.jobs = newJobPool(r.lifetime)
 	r.loops = make([]*Loop, int(actor.FirstWorker)+config.Assignment.WorkerCount)

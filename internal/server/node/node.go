@@ -65,6 +65,8 @@ type Host struct {
 	GetEnv func(id actor.ID) actor.Env
 	Log    wal.Log
 	Engine storage.Engine
+	// Forwarder must see the messages that the environments of GetEnv exchange with other nodes.
+	Forwarder control.Forwarder
 	// Encoder and DeliverRelay are those of shard.Config.
 	Encoder      wire.BlockEncoder
 	DeliverRelay func(*wire.Relay)
@@ -137,7 +139,7 @@ func (n *Node) createAgent(config Config, host Host) (err error) {
 		Self: config.Self, InitialState: config.InitialState, LagLimit: config.LagLimit, GetCounters: n.getCounters,
 		Member: config.Member, Build: config.Build, BinaryVersion: config.BinaryVersion, RereplicationDelay: config.RereplicationDelay,
 		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelay: config.AutoSuspendDelay, ConfiguredNodes: config.ConfiguredNodes,
-		ListHeldSnapshots: n.ShardStats.Snapshots.List, StartGate: n.StartGate,
+		ListHeldSnapshots: n.ShardStats.Snapshots.List, StartGate: n.StartGate, Forwarder: host.Forwarder,
 	})
 	if err != nil {
 		return fmt.Errorf("restore the control agent: %w", err)

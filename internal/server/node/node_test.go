@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/server/forwarding"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal/memlog"
@@ -31,7 +32,7 @@ func TestNodeLeadsItsShardsWithAnyWorkerCount(t *testing.T) {
 		env := actortest.NewEnv(uint64(workerCount))
 		n, err := New(
 			Config{Self: self, InitialState: state, LagLimit: timing.DefaultLagLimit, Assignment: actor.Assignment{WorkerCount: workerCount}, WorkerMemoryBytes: 64 << 20},
-			Host{GetEnv: func(actor.ID) actor.Env { return env }, Log: log, Engine: engine})
+			Host{Forwarder: forwarding.New(self), GetEnv: func(actor.ID) actor.Env { return env }, Log: log, Engine: engine})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -58,6 +58,14 @@ type Config struct {
 	ListHeldSnapshots func() []*wire.HeldSnapshot
 	// StartGate, which may be nil, keeps all events from the agent until it opens.
 	StartGate *observer.Gate
+	Forwarder Forwarder
+}
+
+// Forwarder is the part of the node's network that carries messages around failed links.
+type Forwarder interface {
+	SetMembers(nodes []kv.NodeID)
+	// SetRoutes takes the intermediates by destination.
+	SetRoutes(routes map[kv.NodeID]kv.NodeID)
 }
 
 // Counters are a node's totals since its process started, and what it refuses.

@@ -13,6 +13,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/server/forwarding"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal/memlog"
 )
 
@@ -94,7 +95,7 @@ func (s *testSite) restart(n *testNode) {
 	var err error
 	if n.agent, err = NewAgent(n.env, n.log, Config{
 		Self: n.id, InitialState: s.initial, ConfiguredNodes: s.configuredNodes, LagLimit: 10 * time.Second,
-		BinaryVersion: version.Deployment(s.initial.DeploymentVersion),
+		BinaryVersion: version.Deployment(s.initial.DeploymentVersion), Forwarder: forwarding.New(n.id),
 	}); err != nil {
 		s.t.Fatal(err)
 	}

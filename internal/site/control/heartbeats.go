@@ -29,7 +29,7 @@ func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 	if changesCheck || a.hasUncheckedMajority {
 		a.updateUncheckedMajority()
 	}
-	if changesLiveness {
+	if changesLiveness || heartbeat.IsForwarded {
 		a.publishLiveness()
 	}
 }
@@ -56,10 +56,21 @@ func (a *Agent) sendHeartbeat(node kv.NodeID, counters Counters) {
 	heartbeat.HistoryStartUnixMs, heartbeat.Admission = counters.HistoryStartUnixMs, counters.Admission
 	heartbeat.SpooledPageCount, heartbeat.HasUncomparedReplicas = counters.SpooledPageCount, counters.HasUncomparedReplicas
 	a.env.Send(node, heartbeat)
+	if intermediate, forwarded := a.detector.ForwardHeartbeat(node, heartbeat); forwarded != nil {
+		a.env.Send(intermediate, forwarded)
+	}
 }
 
-// publishLiveness tells the node's actors about a new verdict.
+func (a *Agent) publishRoutes() {
+	if a.detector.UpdateRoutes() {
+		a.env.Logger().Info("routes around failed links changed", "intermediates_by_peer", a.detector.GetRoutes())
+		a.config.Forwarder.SetRoutes(a.detector.GetRoutes())
+	}
+}
+
+// publishLiveness tells the node's actors about a new verdict. The routes come first, because a peer may be alive only through one.
 func (a *Agent) publishLiveness() {
+	a.publishRoutes()
 	previous := a.detector.GetLiveness()
 	if !a.detector.UpdateLiveness(a.restore.GetStatus()) {
 		return

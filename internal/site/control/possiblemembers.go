@@ -63,6 +63,7 @@ func (a *Agent) updatePeers() {
 	} else {
 		a.detector.SetPeers(a.listPossibleMembers(), a.state)
 	}
+	a.config.Forwarder.SetMembers(a.localNodes)
 	a.host.SetUnlistedNodes(a.listUnlistedNodes())
 }
 

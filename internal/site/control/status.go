@@ -124,15 +124,15 @@ func (n *nodeView) listNodeStatuses(own Counters) []*pb.NodeStatus {
 		hasSlowNetwork := n.detector.HasSlowNetwork()
 		settings, build, uptime := n.settings, n.config.Build, uint64(n.env.Now().Milliseconds())
 		certificates, hasLostOtherSite := n.expiringCertificates, n.detector.HasLostOtherSite()
-		invalidFiles := n.invalidCredentialsFiles
+		invalidFiles, forwardedPeers := n.invalidCredentialsFiles, n.detector.ListForwardedPeers()
 		if n.detector.IsPeer(node) {
 			last := n.detector.GetHeartbeat(node)
 			settings, build, uptime = last.GetSettings(), last.GetBuild(), last.GetUptimeMs()
-			certificates, invalidFiles = nil, nil
+			certificates, invalidFiles, forwardedPeers = nil, nil, nil
 			counters = Counters{last.GetCommitCount(), last.GetElectionCount(), last.GetCatchUpBytes(), last.GetHistoryStartUnixMs(), nil, 0, false}
 			if !n.detector.IsDead(node) {
 				counters.Admission, certificates = last.GetAdmission(), last.GetExpiringCertificates()
-				invalidFiles = last.GetInvalidCredentialsFiles()
+				invalidFiles, forwardedPeers = last.GetInvalidCredentialsFiles(), last.GetForwardedPeers()
 			}
 			hasSlowNetwork = last.GetSlowNetwork() && !n.detector.IsDead(node)
 			hasLostOtherSite = last.GetHasLostOtherSite() && !n.detector.IsDead(node)
@@ -143,7 +143,7 @@ func (n *nodeView) listNodeStatuses(own Counters) []*pb.NodeStatus {
 			LostOtherSite: hasLostOtherSite, Leaving: slices.Contains(n.state.MembershipTarget.GetLeaving(), uint32(node)),
 			Admission: counters.Admission, UptimeMs: uptime, ExpiringCertificates: certificates, InvalidCredentialsFiles: invalidFiles,
 			CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes, HistoryStartUnixMs: counters.HistoryStartUnixMs,
-			BinaryVersion: settings.GetBinaryVersion(), Build: build, LagLimitMs: settings.GetLagLimitMs(),
+			BinaryVersion: settings.GetBinaryVersion(), Build: build, LagLimitMs: settings.GetLagLimitMs(), ForwardedPeers: forwardedPeers,
 		})
 	}
 	return nodes

@@ -1,5 +1,6 @@
 // Package detector is a node's failure detector. From heartbeats and connection events it
-// decides which nodes of the site are dead, and which must hand over their leaderships.
+// decides which nodes of the site are dead, which must hand over their leaderships, and
+// which are reached through an intermediate node.
 //
 // It sends nothing: the control agent exchanges its heartbeats and publishes its verdicts.
 package detector
@@ -11,6 +12,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
@@ -38,6 +40,11 @@ type Detector struct {
 	groups []*wire.Placement
 	// awaitsRedundancy is as in wire.SiteState.
 	awaitsRedundancy bool
+	// mayForward means that the deployment version allows wire.Forwarded.
+	mayForward bool
+	// The lists are as in wire.Heartbeat, and routes is the result of GetRoutes. All are replaced, never modified.
+	suspectedLinks, forwardedPeers []uint32
+	routes                         map[kv.NodeID]kv.NodeID
 
 	clock, lastTick, nextHeartbeat time.Duration
 	disk                           diskHealth
@@ -55,11 +62,11 @@ type peer struct {
 	// group. Only then does an election or the watermark wait for the verdict.
 	isNeighbor    bool
 	nextHeartbeat time.Duration
-	// heardUntil is when this node stops saying that it hears the peer.
-	heardUntil time.Duration
-	// aliveUntil is when the peer counts as dead. Only a heartbeat that shows
-	// that both directions work extends it.
-	aliveUntil time.Duration
+	// direct is the link to the peer, and forwarded the path through intermediate, which is zero unless the link needs one.
+	direct, forwarded path
+	intermediate      kv.NodeID
+	// unroutedAt is when the peer last had no route.
+	unroutedAt time.Duration
 	// workingAt is when the peer was last alive and not draining.
 	workingAt time.Duration
 	// aliveAt is when the peer was last alive.
@@ -76,6 +83,28 @@ type peer struct {
 	exclusion     exclusion
 }
 
+// path is the state of one way to exchange heartbeats with a peer.
+type path struct {
+	// heardUntil is when this node stops saying that it hears the peer.
+	heardUntil time.Duration
+	// aliveUntil is when the path counts as failed. Only a heartbeat that shows
+	// that both directions work extends it.
+	aliveUntil time.Duration
+}
+
+func (p *path) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Duration) (wasSilent bool) {
+	wasSilent = now >= p.heardUntil
+	p.heardUntil = now + timing.NodeSilenceTimeout + time.Duration(heartbeat.ExtraIntervalMs)*time.Millisecond
+	if heartbeat.HearsReceiver {
+		p.aliveUntil = p.heardUntil
+	} else {
+		p.aliveUntil = min(p.aliveUntil, now+timing.UnheardTimeout)
+	}
+	return wasSilent
+}
+
+func (d *Detector) isAlive(p *peer) bool { return d.clock < p.direct.aliveUntil || d.hasRoute(p) }
+
 // New returns the Detector of node self, without peers.
 func New(env actor.Env, log wal.Log, self kv.NodeID) *Detector {
 	return &Detector{env: env, log: log, self: self, liveness: &wire.Liveness{}, controlLiveness: &wire.Liveness{}}
@@ -91,11 +120,12 @@ func (d *Detector) SetPeers(nodes []kv.NodeID, state *wire.SiteState) {
 		if known := d.findPeer(node); known != nil {
 			peers = append(peers, known)
 		} else if node != d.self {
-			peers = append(peers, &peer{node: node, workingAt: d.clock, aliveAt: d.clock, heardUntil: d.clock + timing.FirstContactTimeout, aliveUntil: d.clock + timing.FirstContactTimeout})
+			deadline := d.clock + timing.FirstContactTimeout
+			peers = append(peers, &peer{node: node, workingAt: d.clock, aliveAt: d.clock, direct: path{deadline, deadline}})
 		}
 	}
 	d.peers, d.groups = peers, append(slices.Clone(state.Shards), state.Control)
-	d.awaitsRedundancy = state.AwaitsRedundancy
+	d.awaitsRedundancy, d.mayForward = state.AwaitsRedundancy, state.Allows(version.V4)
 	d.markNeighbors(state)
 }
 
@@ -111,7 +141,7 @@ func (d *Detector) markNeighbors(state *wire.SiteState) {
 
 // getExtraInterval returns how much later than timing.NodeHeartbeatInterval p gets its next heartbeat.
 func (d *Detector) getExtraInterval(p *peer) time.Duration {
-	if p.isNeighbor || d.clock >= p.aliveUntil {
+	if p.isNeighbor || p.intermediate != 0 || !d.isAlive(p) {
 		return 0
 	}
 	return min(time.Duration(len(d.peers))*timing.DistantHeartbeatIntervalPerNode, timing.MaxDistantHeartbeatInterval-timing.NodeHeartbeatInterval).Truncate(timing.NodeHeartbeatInterval)
@@ -128,7 +158,7 @@ func (d *Detector) findPeer(node kv.NodeID) *peer {
 // listLiveNeighbors iterates over the neighbors that are alive and have sent a heartbeat.
 func (d *Detector) listLiveNeighbors(yield func(*peer) bool) {
 	for _, p := range d.peers {
-		if p.isNeighbor && p.last != nil && d.clock < p.aliveUntil && !yield(p) {
+		if p.isNeighbor && p.last != nil && d.isAlive(p) && !yield(p) {
 			return
 		}
 	}
@@ -156,6 +186,7 @@ func (d *Detector) Tick() bool {
 			p.aliveAt = d.clock
 		}
 	}
+	d.updateIntermediates()
 	d.assignPartitionRoles()
 	d.updateOtherSiteContact()
 	d.updateDiskHealth(stats)
@@ -172,20 +203,18 @@ func (d *Detector) RecordHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) bo
 	} else if p.last != nil && heartbeat.Settings.GetProcessId() != p.last.Settings.GetProcessId() {
 		p.restartCount++
 	}
-	wasSilent := d.clock >= p.heardUntil
+	p.last = heartbeat
 	p.timer.recordHeartbeat(heartbeat, d.env.Now())
-	p.last, p.heardUntil = heartbeat, d.clock+timing.NodeSilenceTimeout+time.Duration(heartbeat.ExtraIntervalMs)*time.Millisecond
+	if heartbeat.IsForwarded {
+		d.updateIntermediate(p)
+		return p.intermediate != 0 && p.forwarded.recordHeartbeat(heartbeat, d.clock)
+	}
+	wasSilent := p.direct.recordHeartbeat(heartbeat, d.clock)
 	if wasSilent {
 		d.recordSilence(p)
 	}
-	d.maybeEndExclusion(p)
-	switch {
-	case d.isExcluded(p):
-		p.aliveUntil = 0
-	case heartbeat.HearsReceiver:
-		p.aliveUntil = p.heardUntil
-	default:
-		p.aliveUntil = min(p.aliveUntil, d.clock+timing.UnheardTimeout)
+	if d.maybeEndExclusion(p); d.isExcluded(p) {
+		p.direct.aliveUntil = 0
 	}
 	return wasSilent
 }
@@ -203,9 +232,10 @@ func (d *Detector) NewHeartbeat(node kv.NodeID) *wire.Heartbeat {
 	interval := timing.NodeHeartbeatInterval + extraInterval
 	p.nextHeartbeat = now.Truncate(interval) + interval
 	return &wire.Heartbeat{
-		ExtraIntervalMs: uint32(extraInterval.Milliseconds()), HearsReceiver: d.clock < p.heardUntil && !d.isExcluded(p),
+		ExtraIntervalMs: uint32(extraInterval.Milliseconds()), HearsReceiver: d.clock < p.direct.heardUntil && !d.isExcluded(p),
 		Draining: d.liveness.Draining, Withdrawn: d.liveness.Withdrawn, Dead: d.liveness.Dead,
 		PartitionRole: p.partitionRole, HasDataStall: d.hasDataStall(p),
+		SuspectedLinks: d.suspectedLinks, ForwardedPeers: d.forwardedPeers,
 		ReachableStandbyNodes: d.otherSite.reachableNodes, HearsOtherSite: d.hearsOtherSite(), HasLostOtherSite: d.HasLostOtherSite(),
 		WriteLatencyMs: uint32(d.disk.getReportedLatency().Milliseconds()), SlowDisk: d.HasSlowDisk(),
 		SendTimeNs: int64(now), EchoTimeNs: int64(p.timer.getEchoTime(now)),
@@ -213,10 +243,10 @@ func (d *Detector) NewHeartbeat(node kv.NodeID) *wire.Heartbeat {
 	}
 }
 
-// RecordConnectionLoss makes node count as dead until its next heartbeat.
+// RecordConnectionLoss makes the direct link to node count as failed until its next heartbeat.
 func (d *Detector) RecordConnectionLoss(node kv.NodeID) {
 	if p := d.findPeer(node); p != nil {
-		p.aliveUntil = 0
+		p.direct.aliveUntil = 0
 	}
 }
 
@@ -233,7 +263,7 @@ func (d *Detector) UpdateLiveness(restore RestoreStatus) bool {
 	var dead, draining, controlDraining, withdrawn, stalled []uint32
 	ownRole := wire.PartitionRole_PARTITION_ROLE_NONE
 	for _, p := range d.peers {
-		if d.clock >= p.aliveUntil {
+		if !d.isAlive(p) {
 			dead = append(dead, uint32(p.node))
 			continue
 		}

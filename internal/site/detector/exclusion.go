@@ -38,7 +38,7 @@ func (d *Detector) excludePeer(p *peer, duration time.Duration, warning string) 
 	if !d.isExcluded(p) {
 		d.env.Logger().Warn(warning, "peer", p.node)
 	}
-	p.exclusion.endTime, p.aliveUntil = max(p.exclusion.endTime, d.clock+duration), 0
+	p.exclusion.endTime, p.direct.aliveUntil = max(p.exclusion.endTime, d.clock+duration), 0
 }
 
 // maybeEndExclusion ends the exclusion of p if a later failure or placement has made a majority depend on p.
@@ -91,7 +91,7 @@ func (d *Detector) recordSilence(p *peer) {
 // their own connection, so they pass an MTU black hole. A stall that a pause or a partition explains does not count.
 func (d *Detector) RecordDataStall(node kv.NodeID) {
 	p := d.findPeer(node)
-	if p == nil || d.clock >= p.heardUntil {
+	if p == nil || d.clock >= p.direct.heardUntil {
 		return
 	}
 	if d.isExcluded(p) || !d.IsDead(node) && d.clock-p.exclusion.deadAt >= timing.SameSiteAckTimeout {
@@ -109,7 +109,7 @@ func (d *Detector) isLinkStalled(p *peer) bool { return d.hasDataStall(p) || p.l
 func (d *Detector) hasStalledLinks() bool {
 	linkCount := 0
 	for _, p := range d.peers {
-		if d.clock < p.aliveUntil && d.isLinkStalled(p) {
+		if d.isAlive(p) && d.isLinkStalled(p) {
 			linkCount++
 		}
 	}

@@ -4,23 +4,22 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// assignPartitionRoles settles the partial partitions between this node's live peers.
+// assignPartitionRoles settles the partial partitions between this node's live peers that forwarding does not bridge.
 //
 // Raft tolerates such a partition: each end keeps its leaderships with the
 // vote of a third node. But a transaction needs the leaders of all its shards,
 // and the watermark needs a report from each. So one end must withdraw, and only
 // a third node can tell this case from the death of the other end. The end that
-// has lost more peers withdraws, and among equals the one with the higher ID,
-// unless other ends leave more groups a node that can lead.
+// has lost more peers withdraws, and among equals the one with the higher ID.
 // The control group, which must reach both ends, leaves both.
 func (d *Detector) assignPartitionRoles() {
-	withdrawing := d.selectWithdrawingNodes()
 	for _, p := range d.peers {
-		if p.partitionRole = d.findPartitionRole(p, withdrawing); p.partitionRole == wire.PartitionRole_PARTITION_ROLE_NONE {
+		if p.partitionRole = d.findPartitionRole(p); p.partitionRole == wire.PartitionRole_PARTITION_ROLE_NONE {
 			p.connectedAt = d.clock
 		} else if d.clock-p.connectedAt < timing.PartitionTimeout {
 			p.partitionRole = wire.PartitionRole_PARTITION_ROLE_NONE
@@ -28,8 +27,7 @@ func (d *Detector) assignPartitionRoles() {
 	}
 }
 
-// findPartitionRole takes the result of selectWithdrawingNodes.
-func (d *Detector) findPartitionRole(p *peer, withdrawing []uint32) (role wire.PartitionRole) {
+func (d *Detector) findPartitionRole(p *peer) (role wire.PartitionRole) {
 	if d.IsDead(p.node) {
 		return role
 	}
@@ -38,11 +36,19 @@ func (d *Detector) findPartitionRole(p *peer, withdrawing []uint32) (role wire.P
 		if other == nil {
 			continue
 		}
-		isDefaultEnd := cmp.Or(cmp.Compare(len(p.last.Dead), len(other.last.Dead)), cmp.Compare(p.node, other.node)) > 0
-		if withdrawing == nil && isDefaultEnd || slices.Contains(withdrawing, uint32(p.node)) {
+		if cmp.Or(cmp.Compare(len(p.last.Dead), len(other.last.Dead)), cmp.Compare(p.node, other.node)) > 0 {
 			return wire.PartitionRole_PARTITION_ROLE_WITHDRAW
 		}
 		role = wire.PartitionRole_PARTITION_ROLE_REMAIN
 	}
 	return role
+}
+
+// findOtherEnd returns the peer node, which p counts as dead, if it is alive and reports p in turn. Otherwise it returns nil.
+func (d *Detector) findOtherEnd(p *peer, node uint32) *peer {
+	other := d.findPeer(kv.NodeID(node))
+	if other == nil || d.IsDead(other.node) || !slices.Contains(other.last.GetDead(), uint32(p.node)) {
+		return nil
+	}
+	return other
 }

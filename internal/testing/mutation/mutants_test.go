@@ -118,6 +118,11 @@ var mutants = []mutant{
 		replacement: `&& (isLimitEnforced || t.Cut > 0) &&`,
 	},
 	{
+		name: "P10 no node forwards around a failed link", test: "TestEveryNodeCommitsWithFailedLinks",
+		original:    `p.intermediate = d.selectIntermediate(p)`,
+		replacement: ``,
+	},
+	{
 		name: "A1 a standby takes a withdrawn handover", test: "TestStandbyTakesNoWithdrawnHandover",
 		original:    `&& fence.Id != t.getRecord().GetCancelledHandover() && !t.isRemoteSummaryOutdated()`,
 		replacement: ``,

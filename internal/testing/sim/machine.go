@@ -11,6 +11,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/server/forwarding"
 	"github.com/jinhai-freight/plimsoll/internal/server/node"
 )
 
@@ -45,6 +46,7 @@ type instance struct {
 	settings    startSettings
 	node        *node.Node
 	loops       []*loop
+	forwarder   *forwarding.Forwarder
 	startTime   time.Duration
 	loadMeter   *loadmeter.Meter
 	flushPolicy flush.Policy
@@ -83,7 +85,10 @@ func (m *machine) start() {
 		Self: m.settings.ID, DeploymentID: s.scenario.deployment.DeploymentID, InitialState: m.initialState,
 		LagLimit: i.settings.lagLimit, AutoSuspendDelay: i.settings.autoSuspendDelay, BinaryVersion: i.settings.binaryVersion, ConfiguredNodes: m.listConfiguredNodes(),
 		Assignment: m.assignment, WorkerMemoryBytes: s.scenario.workerMemoryBytes, RereplicationDelay: s.options.rereplicationDelay,
-	}, node.Host{GetEnv: func(id actor.ID) actor.Env { return i.loops[id] }, Log: m.disk, Engine: m.disk.engine, Encoder: s.encodeWithFaults, DeliverRelay: s.deliverRelay})
+	}, node.Host{
+		GetEnv: func(id actor.ID) actor.Env { return i.loops[id] }, Forwarder: i.forwarder,
+		Log: m.disk, Engine: m.disk.engine, Encoder: s.encodeWithFaults, DeliverRelay: s.deliverRelay,
+	})
 	if err != nil {
 		s.fail("node failure", "node %d cannot start: %v", m.settings.ID, err)
 	}
@@ -96,7 +101,7 @@ func (m *machine) start() {
 // createInstance starts a process whose loops have no actors yet.
 func (m *machine) createInstance(workerCount int) *instance {
 	m.logger.Info("starting")
-	i := &instance{machine: m, settings: m.startSettings, startTime: m.sim.getClock()}
+	i := &instance{machine: m, settings: m.startSettings, startTime: m.sim.getClock(), forwarder: forwarding.New(m.settings.ID)}
 	m.instance = i
 	m.startCount++
 	for id := range actor.FirstWorker + actor.ID(workerCount) {

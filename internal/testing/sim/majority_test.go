@@ -14,7 +14,11 @@ import (
 
 // runOnLargePrimaries runs script on deployments whose primary has 5 to 7 nodes.
 func runOnLargePrimaries(t *testing.T, options Options, script func(*simulation, *process)) {
-	for seed := range uint64(8) {
+	runOnLargePrimarySeeds(t, 8, options, script)
+}
+
+func runOnLargePrimarySeeds(t *testing.T, seedCount uint64, options Options, script func(*simulation, *process)) {
+	for seed := range seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			options := options
@@ -70,6 +74,7 @@ func TestWithdrawnLeaderHandsOverToDrainingNode(t *testing.T) {
 			defer func() { m.extraDiskLatency = 0 }()
 		}
 		p.sleep(4 * time.Second)
+		defer s.dropMessages(isForwarded)()
 		defer s.cutNodeLink(1, 2)()
 		s.requireResolution(p, s.machines[2])
 	})
@@ -91,6 +96,7 @@ func TestTwoCutLinksLeaveEveryShardReachable(t *testing.T) {
 				continue
 			}
 			hasSuchShard.Store(true)
+			defer s.dropMessages(isForwarded)()
 			defer s.cutNodeLink(1, withdrawing)()
 			p.sleep(2 * time.Second)
 			defer s.cutNodeLink(leader, remaining)()

@@ -86,6 +86,12 @@ func (s *simulation) sendMessage(from *machine, toID kv.NodeID, message wire.Mes
 		from.instance.deliver(toID, message)
 		return
 	}
+	nextHop, routed := from.instance.forwarder.RouteMessage(toID, message)
+	s.transmitMessage(from, s.findMachineByID(nextHop), routed)
+}
+
+// transmitMessage carries message over one link.
+func (s *simulation) transmitMessage(from, to *machine, message wire.Message) {
 	if len(s.events) > maxEventCount {
 		s.fail("message amplification", "%d events are pending while node %d sends a %T", len(s.events), from.settings.ID, message)
 	}
@@ -123,12 +129,27 @@ func (s *simulation) deliverFrame(from, to *machine, frame []byte) {
 	if err != nil {
 		s.fail("node failure", "node %d cannot decode a message from node %d: %v", to.settings.ID, from.settings.ID, err)
 	}
+	if forwarded, isForwarded := message.(*wire.Forwarded); isForwarded {
+		s.deliverForwarded(from, to, forwarded)
+		return
+	}
 	messages := []wire.Message{message}
 	if to.instance.pauseCount == 0 && !to.isWitness() {
 		to.instance.node.Appender.HandleMessages(from.settings.ID, messages)
 	}
 	if messages[0] != nil {
 		to.instance.deliver(from.settings.ID, message)
+	}
+}
+
+func (s *simulation) deliverForwarded(from, to *machine, forwarded *wire.Forwarded) {
+	switch next, isValid := to.instance.forwarder.AcceptMessage(from.settings.ID, forwarded); {
+	case !isValid:
+	case next.To == to.settings.ID:
+		s.counts["forwarded message"]++
+		to.instance.deliver(kv.NodeID(forwarded.Origin), next.Message)
+	case to.instance.pauseCount == 0:
+		s.transmitMessage(to, s.findMachineByID(next.To), next.Message)
 	}
 }
 

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # In a site of six nodes and the default 64 shards, three disjoint links fail. Every group keeps a connected majority, so commits
 # must continue. The result depends on the leaders, so the script tries six sets of links. With CONTROL=1, the first link of each stays intact.
-# expected-failure: with the links .* cut, no commit on all shards has succeeded for 20 s
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 set_dropped_peers() { run_step send_http_request "$1" /debug/faults --fail --request PUT --header 'Content-Type: application/json' --data "{\"drop_to\": [$2], \"drop_from\": [$2]}"; }

@@ -1,0 +1,83 @@
+// Package forwarding carries messages around a failed link within a site, through one intermediate node.
+// It lies between actor.Env and the network, in the server and in the simulator. The failure detector selects the routes.
+//
+// Invariants:
+//   - A message takes at most two hops, so routes cannot form a loop.
+//   - The origin, the intermediate and the destination are members of one site. The intermediate accepts
+//     a message only from the connection of its origin, and the destination trusts the intermediate for that.
+//   - The package queues nothing. Both hops use the transport's bounded queue for the message's own lane.
+package forwarding
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// Forwarder holds a node's routes. It is safe for concurrent use.
+type Forwarder struct {
+	self    kv.NodeID
+	members atomic.Pointer[[]kv.NodeID]
+	// routes is nil while no peer needs an intermediate.
+	routes atomic.Pointer[map[kv.NodeID]kv.NodeID]
+}
+
+// New returns the Forwarder of node self. It accepts no message before SetMembers.
+func New(self kv.NodeID) *Forwarder {
+	f := &Forwarder{self: self}
+	f.SetMembers(nil)
+	return f
+}
+
+// SetMembers replaces the nodes of this node's site.
+func (f *Forwarder) SetMembers(nodes []kv.NodeID) {
+	f.members.Store(new(slices.Sorted(slices.Values(nodes))))
+}
+
+// SetRoutes replaces the intermediates, by destination. The caller must not modify routes afterwards.
+func (f *Forwarder) SetRoutes(routes map[kv.NodeID]kv.NodeID) {
+	if len(routes) == 0 {
+		f.routes.Store(nil)
+	} else {
+		f.routes.Store(&routes)
+	}
+}
+
+// RouteMessage returns what to give to the network, and for which node, so that message reaches destination.
+func (f *Forwarder) RouteMessage(destination kv.NodeID, message wire.Message) (kv.NodeID, wire.Message) {
+	routes := f.routes.Load()
+	if routes == nil {
+		return destination, message
+	}
+	switch message.(type) {
+	case *wire.Heartbeat, *wire.Forwarded:
+		// The failure detector measures the direct link and the route with these, so it selects their path itself.
+		return destination, message
+	}
+	if intermediate, hasRoute := (*routes)[destination]; hasRoute {
+		return intermediate, wire.NewForwarded(f.self, destination, message)
+	}
+	return destination, message
+}
+
+// AcceptMessage takes forwarded from the authenticated node from. The result is either the enclosed message for this node's
+// actors, whose sender is forwarded.Origin, or forwarded itself for its destination. isValid is false if it must be dropped.
+func (f *Forwarder) AcceptMessage(from kv.NodeID, forwarded *wire.Forwarded) (next actor.Envelope, isValid bool) {
+	origin, destination := kv.NodeID(forwarded.Origin), kv.NodeID(forwarded.Destination)
+	if !f.isPeer(from) || !f.isPeer(origin) {
+		return actor.Envelope{}, false
+	}
+	if destination != f.self {
+		return actor.Envelope{To: destination, Message: forwarded}, from == origin && f.isPeer(destination)
+	}
+	message, _, err := wire.CutMessage(forwarded.Frame)
+	return actor.Envelope{To: f.self, Message: message}, err == nil && message.Kind() != forwarded.Kind()
+}
+
+func (f *Forwarder) isPeer(node kv.NodeID) bool {
+	_, isMember := slices.BinarySearch(*f.members.Load(), node)
+	return isMember && node != f.self
+}

@@ -1,0 +1,50 @@
+# Forwarding around failed links
+
+## Problem
+
+Raft needs only a connected majority. A transaction also needs the leaders of all its shards, and the watermark a report from each.
+One end of each failed link therefore withdrew. With 64 shards on six nodes, [three cut links](bugs/three-cut-links-with-64-shards.md) could stop all writes, whichever ends withdrew.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Search for the ends that leave every group a leader | Released in cf0baf1d. No selection exists for 6 of the 15 sets of three disjoint links, and the search was exponential. Deleted. |
+| Move replicas away from failed links | Not built. A copy takes hours at full size, and writes stop after seconds. |
+| Forward only shard reports | Not built. The watermark would advance, but some gateway would still not reach some leader. |
+| A routing protocol with any number of hops | Not built. It needs loop prevention, and helps only two nodes without any common neighbor. |
+| Forward every message through one intermediate, beneath `actor.Env` | Chosen. No actor but the control agent knows of it. |
+
+## Design
+
+Each heartbeat lists the peers whose direct link its sender suspects, which it does 200 ms before the verdict. Both ends of such a link select an
+intermediate that lists neither, and send it a copy of each heartbeat. Other messages take the route only after those copies have arrived in both
+directions, so a dead node attracts no data. Direct heartbeats continue, and end the route.
+
+A node lists only its own suspicions. If it also listed those that it has heard, the two ends would keep each other's route forever.
+
+The intermediate passes a message from the receiving connection to the transport's bounded queue for the same lane, without an actor and without decoding it.
+It accepts the message only from its origin's authenticated connection. The destination trusts it for that, so one member can claim to be
+another member of its site. Its certificate already counts as `admin`. Nodes of the other site, removed nodes and the witness can take no part.
+
+Without a late heartbeat, nothing more is sent. A message costs one atomic load, 2.6 to 3.7 ns in three runs of `BenchmarkRouteMessageWithoutRoutes` on a busy machine.
+Selecting an intermediate scans the peers once per suspected link and heartbeat.
+
+## Measured
+
+`plimsoll drill partial-partition --scale 0.01 --shards 12 --memory 512MiB` cuts one link at 1,000 transactions per second.
+The seeds 1 to 3 ran alternately on four cores of a machine with a load average of 30. All runs were verified, and had no miss.
+
+| Build | Recovery, ms | Longest stall, ms | Slowest request, ms |
+|---|---|---|---|
+| cf0baf1d, which withdraws | 691, 693, 689 | 223, 503, 318 | 782, 758, 740 |
+| Forwarding | 94, 198, 94 | 155, 77, 136 | 227, 414, 218 |
+
+The intermediate's load at peak traffic has not been measured.
+
+## What still withdraws
+
+One end still withdraws, by the rule for a single link, before `upgrade finalize`, if no node reaches both ends, and if the link is excluded because it
+flaps or stalls data. In the last case the fault may be in one end's interface, and its forwarded data would stall one intermediate after another. A forwarded link would
+also carry no data that renews a stall's verdict, so an MTU black hole would return every 4 s. Both are predictions, not measurements.
+Several such links at once can still withdraw all voters of a group.
