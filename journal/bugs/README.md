@@ -50,6 +50,8 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [One damaged block on a leader blocked a replica's rebuild, and the leader kept running](damaged-source-blocks-rebuild.md)
 - [Beside a dead node, a node that received no large packets kept the leaderships of healthy shards](dead-and-lossy-node-block-resolution.md)
 - [A row diff whose target had died kept the source's replaced tables for 5 minutes](dead-diff-target-holds-tables.md)
+- [SIGHUP ended services, and commands skipped their cleanup](signals-leave-state-behind.md)
+- [A node bound the loopback address of its own host name](host-name-binds-loopback.md)
 - [A slow gRPC lock owner without `priority` starves beside others without one](default-priority-owner-starves.md)
 - [Lock owners with the default `priority` starve a `GetForUpdate` writer](default-priority-starves-lock-owner.md)
 - [A delayed report renewed the history lease after a rollback](delayed-report-renews-history-lease.md)

@@ -6,12 +6,10 @@
 
 **Cause.** A new snapshot [waits for the standby](abandoned-snapshots-block-backup.md). That client drops a late response and keeps its stream, so the node cannot tell that the caller has given up.
 
-**Fix.** When the cut advances, or the lag limit is lifted, after a stall of 1 s, the gateway answers the waiting requests with `UNAVAILABLE`. Only callers that still wait repeat theirs. It does so at most once in 5 s, so a snapshot still opens if the cut stalls repeatedly.
+**Fix.** The client of cf0baf1d releases a snapshot that arrives late. Rebuilding with it is an upgrade step.
 
-**Rejected on paper.** Refusing every request after a short wait. A retry needs a new timestamp, so no snapshot would open while the lag exceeds that wait.
+**Tried and deleted.** In cf0baf1d, the gateway answered waiting requests with `UNAVAILABLE` after the cut had stalled for 1 s, so that only callers that still waited repeated theirs. Under a steady lag above the caller's timeout, the old client still leaked: it sends the same messages as one that waits.
 
-**Cost.** One retry after such a stall.
+**Rejected on paper.** Refusing every request after a short wait: a retry needs a new timestamp, so no snapshot would open while the lag exceeds that wait. Evicting pins that were never read or renewed: a correct program may open a snapshot long before it reads, and renews only after a part of the TTL.
 
-**Open.** If the cut advances steadily, with a lag above the caller's timeout, that client still leaks. It sends the same messages as one that waits, and its retry does not name the earlier request.
-
-**Tests.** The scenario `released-client-leaks-snapshots` and `TestSnapshotIsRefusedOnceAfterStalledCut`. `TestTimedOutSnapshotIsNotPinnedUnderSteadyLag` is an expected failure.
+**Test.** The scenario `released-client-leaks-snapshots`, with a cut link and with a steady lag. It fails with `RELEASE=148423d`.
