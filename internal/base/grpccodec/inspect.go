@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
@@ -14,7 +15,7 @@ const (
 	// MaxUnknownBytes bounds the fields of a request that this release does not know.
 	MaxUnknownBytes = 16 << 10
 	// MaxElementCount bounds the elements of all lists of a request. A commit may read, check and write each key.
-	MaxElementCount = 3 * kv.MaxTransactionKeys
+	MaxElementCount = 3*kv.MaxTransactionKeys + kv.MaxTransactionRangeDeletes
 )
 
 // The limits that CountElements enforces.
@@ -35,6 +36,9 @@ func CountElements(encoded []byte, message protoreflect.MessageDescriptor) (int,
 	return c.elementCount, err
 }
 
+// mutationRangeField counts as an element, because it almost doubles the memory of its mutation.
+var mutationRangeField = (*pb.Mutation)(nil).ProtoReflect().Descriptor().Fields().ByName("range")
+
 type elementCounter struct{ elementCount, unknownBytes int }
 
 func (c *elementCounter) visitMessage(encoded []byte, fields protoreflect.FieldDescriptors) error {
@@ -48,6 +52,8 @@ func (c *elementCounter) visitMessage(encoded []byte, fields protoreflect.FieldD
 			c.unknownBytes += len(encoded) - len(rest)
 		} else if descriptor.IsList() {
 			c.elementCount += countListElements(descriptor, field)
+		} else if descriptor == mutationRangeField {
+			c.elementCount++
 		}
 		switch {
 		case c.unknownBytes > MaxUnknownBytes:
