@@ -93,6 +93,16 @@ type Budgets struct {
 
 	// CommitArchive can only lower the default, which follows the free disk space.
 	CommitArchive ByteSize `toml:"commit_archive"`
+	// OutageLog is nil for DefaultOutageLog, because zero turns the logs off.
+	OutageLog *ByteSize `toml:"outage_log"`
+}
+
+// DefaultOutageLog covers about 17 hours of a dead standby node in the deployment of docs/operate/sizing.md.
+const DefaultOutageLog = 512 * GiB
+
+// GetOutageLogBytes returns OutageLog or its default.
+func (b Budgets) GetOutageLogBytes() uint64 {
+	return uint64(*cmp.Or(b.OutageLog, new(DefaultOutageLog)))
 }
 
 // Site is a group of nodes that holds a full copy of the data.
@@ -199,6 +209,7 @@ func (c *Config) BudgetsOf(node Node) Budgets {
 		WorkerCount:  cmp.Or(node.Budgets.WorkerCount, c.Budgets.WorkerCount),
 
 		CommitArchive: cmp.Or(node.Budgets.CommitArchive, c.Budgets.CommitArchive),
+		OutageLog:     cmp.Or(node.Budgets.OutageLog, c.Budgets.OutageLog),
 	}
 }
 

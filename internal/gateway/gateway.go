@@ -137,6 +137,7 @@ func (g *Gateway) Tick() {
 				"node %d got no answer from %s within %v", g.config.NodeID, g.describeWait(call), queue.timeout))
 		}
 	}
+	g.failReadsOfLoggedShards()
 	g.expireRenewals()
 	g.renewGrantedLocks()
 	if g.router.tickWindows(g.site) {

@@ -13,6 +13,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
@@ -48,9 +49,16 @@ func (s *server) checkReadiness(ctx context.Context) readiness {
 	return readiness{err, err}
 }
 
+// lacksOnlyLoggedShards reports whether a standby has outage logs, and serves fresh reads of all other shards.
+func lacksOnlyLoggedShards(siteStatus *pb.SiteStatus, state *wire.SiteState) bool {
+	return len(state.OutageLogs) > 0 && siteStatus.ControlLeader != 0 && !slices.ContainsFunc(siteStatus.Shards, func(shard *pb.ShardStatus) bool {
+		return shard.Leader == 0 && state.FindOpenOutageLog(kv.ShardID(shard.Shard)) == nil
+	})
+}
+
 // checkCaughtUp returns nil if the site is available through the node, and all replicas that are placed on it are current.
 func checkCaughtUp(siteStatus *pb.SiteStatus, state *wire.SiteState) error {
-	if !siteStatus.Available {
+	if !siteStatus.Available && !lacksOnlyLoggedShards(siteStatus, state) {
 		return errors.New("the site is not available through this node")
 	}
 	node, placedCount, currentCount := siteStatus.NodeId, 0, 0

@@ -27,6 +27,8 @@ type leader struct {
 	proposalTime time.Duration
 	// mode is the newest Mode in the log or in entry.
 	mode *wire.Mode
+	// hasReadOutageLogs means that a standby's replica has the cut, or cannot get it from its outage logs.
+	hasReadOutageLogs bool
 
 	// gcThreshold is the highest that this leader has appended, and nextGCThreshold when it considers a higher one.
 	gcThreshold     kv.Timestamp
@@ -65,11 +67,18 @@ func (l *leader) appendRecords() *shardstate.EntryBuilder {
 	return &l.entry
 }
 
+// isLogApplied reports whether the state has every record that the leader has appended.
+func (l *leader) isLogApplied() bool { return l.entry.Len() == 0 && l.raft.UnappliedCount() == 0 }
+
 // maybeProposeMode appends the site's Mode if it is newer, one at a time.
 func (l *leader) maybeProposeMode() {
 	mode := l.site.Mode
 	isPending := l.mode.Version > l.state.Mode().Version
 	if mode.GetVersion() <= l.mode.Version || isPending {
+		return
+	}
+	// A fenced replica takes no batch, so it would stay below the cut.
+	if l.mode.Role == wire.Role_ROLE_STANDBY && mode.Role != l.mode.Role && l.hasOutageLogs() && !l.hasReadOutageLogs {
 		return
 	}
 	isFork := mode.Timeline != l.mode.Timeline

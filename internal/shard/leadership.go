@@ -28,7 +28,7 @@ func (r *replica) SetLeading(leading bool) {
 		r.primary = newPrimaryLeader(r.localShard, r.shared, &r.reads)
 		r.leader = &r.primary.leader
 		r.primary.start()
-		r.subscription.Resume(r.primary.shipper.receiveStreamAck, r.env.Now())
+		r.subscription.Resume(r.primary.receiveStreamAck, r.env.Now())
 	} else {
 		r.standby = newStandbyLeader(r.localShard, r.shared)
 		r.leader = &r.standby.leader

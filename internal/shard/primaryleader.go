@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
@@ -57,6 +59,8 @@ type primaryLeader struct {
 	fetcher         recoveryFetcher
 	incarnation     *wire.Incarnation
 	restoreChecksum restoreChecksum
+	// lastSubscription is when the leader began, or last got an acknowledgment that was not passive.
+	lastSubscription time.Duration
 }
 
 func newPrimaryLeader(local *localShard, shared *resources, reads *readServer) *primaryLeader {
@@ -73,7 +77,7 @@ func newPrimaryLeader(local *localShard, shared *resources, reads *readServer) *
 	l.advisory = newLockService(local.env, &l.waiters, l.answerLock)
 	l.transactions = transactionTable{localShard: local, timeline: l.timeline, locks: l.locks, waiters: &l.waiters}
 	l.validator = validator{store: local.store, locks: l.locks, at: kv.MaxTimestamp}
-	l.shipper = newShipper(local, &l.leader)
+	l.shipper, l.lastSubscription = newShipper(local, &l.leader), local.env.Now()
 	l.fetcher = recoveryFetcher{leader: &l.leader}
 	l.confirmations = confirmationQueue{localShard: local}
 	return l

@@ -71,15 +71,18 @@ func (l *standbyLeader) findSource() kv.NodeID {
 
 // needsRefill is also true for a shard whose backlog cannot hold the stream up to the round's timestamp.
 func (l *standbyLeader) needsRefill() bool {
+	if l.hasOutageLogs() {
+		return l.isReceiving() && l.outage.hasGap
+	}
 	return l.isReceiving() && (l.receiver.IsTruncated() || l.state.IsStale() || l.getRefillTimestamp() != 0 && l.getFreeBacklogBytes() <= 0)
 }
 
-// mayStartRefill waits for a round, unless the site has no cut to preserve.
+// mayStartRefill waits for a round, unless the site or the shard has no cut to preserve.
 func (l *standbyLeader) mayStartRefill() bool {
 	progress := l.getProgress()
 	_, isDigestFinal := l.findHistoryEndDigest()
 	return l.needsRefill() && isDigestFinal &&
-		(l.state.IsStale() || l.getRefillTimestamp() != 0 || progress.GetRefillsStaged() && progress.RefillTimestamp == 0)
+		(l.state.IsStale() || l.hasOutageLogs() || l.getRefillTimestamp() != 0 || progress.GetRefillsStaged() && progress.RefillTimestamp == 0)
 }
 
 // isStagedDiffUseful is false once the stream has overtaken the diff, or a later round has begun.
@@ -93,6 +96,9 @@ func (l *standbyLeader) isStagedDiffUseful(staged kv.Timestamp) bool {
 // mayInstallRefill is false for a shard that has passed the round's timestamp. Its diff would put it above the round's cut.
 func (l *standbyLeader) mayInstallRefill() bool {
 	progress := l.getProgress()
+	if l.hasOutageLogs() && l.receiver.GetAccepted() < kv.Timestamp(progress.GetCut()) {
+		return true
+	}
 	return l.state.IsStale() || progress.GetRefillsStaged() && (progress.RefillTimestamp == 0 || l.getRefillTimestamp() != 0)
 }
 
@@ -127,6 +133,9 @@ func (i *importer) startRefill(l *standbyLeader) {
 		return
 	}
 	c.refill.timestamp = max(c.refill.timestamp, l.lostRowsBarrier)
+	if l.hasOutageLogs() {
+		c.refill.timestamp = max(c.refill.timestamp, kv.Timestamp(l.getProgress().GetCut()))
+	}
 	i.fetchRefill(c, l.receiver.GetSource())
 }
 
@@ -160,6 +169,7 @@ func (l *standbyLeader) describeRefill(report *wire.ShardReport, c *catchUp) {
 	if report.Refill == wire.Refill_REFILL_STAGED {
 		report.RefillDigest = c.sourceHistory.GetEndDigest()
 	}
+	report.CheckedTimestamp, report.IsReadingOutageLog = uint64(l.getCheckedTimestamp()), l.hasOutageLogs() && !l.outage.hasGap && c == nil
 	report.AppliedEarliestWallTime = l.state.GetEarliestWallTime(l.state.Applied())
 	report.IsStreaming = report.Refill == wire.Refill_REFILL_NONE && l.isReceiving() && l.getFreeBacklogBytes() > 0 && !l.budgets.isDiskSpaceLow
 }

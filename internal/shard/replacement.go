@@ -15,15 +15,6 @@ import (
 
 var errReplacementBehind = errors.New("the staged rows are below the site's cut")
 
-// soleLeadership implements changestream.Leadership for a receiver that logs no batch, and so has no majority to ask.
-type soleLeadership struct{}
-
-// ConfirmLeadership implements changestream.Leadership.
-func (soleLeadership) ConfirmLeadership() uint64 { return 0 }
-
-// ConfirmedRound implements changestream.Leadership.
-func (soleLeadership) ConfirmedRound() uint64 { return 0 }
-
 // isReplacingRemovedNode reports whether a quorum recovery would give up a replica on a dead node that is being removed.
 func (i *importer) isReplacingRemovedNode() bool {
 	target := i.site.GetMembershipTarget()
@@ -40,9 +31,12 @@ func (i *importer) isReplacingRemovedNode() bool {
 	})
 }
 
-// hasSiteCut reports whether the log or the durably staged rows reach the site's cut.
+// hasSiteCut reports whether the log or the durably staged rows reach the site's cut, or the outage logs that lead to it.
 func (i *importer) hasSiteCut() bool {
 	cut := kv.Timestamp(i.site.progress.Cut)
+	if logs := i.site.ListOutageLogs(i.shard); len(logs) > 0 {
+		cut = kv.Timestamp(logs[0].Start)
+	}
 	// A node that has just started does not know the cut.
 	isInLog := cut != 0 && i.state.ResolvedTimestamp() >= cut
 	return isInLog || i.catchUp.hasRetainedRefill() && i.catchUp.refill.rowsTimestamp >= cut
@@ -55,7 +49,7 @@ func (i *importer) setAwaitsReplacementRefill(isAwaited bool) {
 		i.replacement = nil
 	case i.replacement == nil:
 		i.env.Logger().Info("fetching a shard's rows from the primary before its removed replica is given up", "shard", i.shard)
-		i.replacement = changestream.NewReceiver(i.env, soleLeadership{}, i.shard, i.site.Mode.Timeline, i.state.ResolvedTimestamp(), i.describeHistoryEnd())
+		i.replacement = changestream.NewReceiver(i.env, changestream.SoleLeadership{}, i.shard, i.site.Mode.Timeline, i.state.ResolvedTimestamp(), i.describeHistoryEnd())
 	case i.catchUp.hasRetainedRefill():
 		i.cancelCatchUp(errReplacementBehind)
 	}
@@ -65,6 +59,7 @@ func (i *importer) setAwaitsReplacementRefill(isAwaited bool) {
 // leader, and answers the challenges without which a restarted primary serves no refill (H3).
 func (i *importer) tickReplacement() {
 	i.replacement.SetVersion(i.scratch.Version)
+	i.replacement.SetSubscription(i.site.Version, i.site.FindOpenOutageLog(i.shard) != nil)
 	i.replacement.SetHistoryEndDigest(i.describeHistoryEnd().EndDigest)
 	i.replacement.SetSiteCut(kv.Timestamp(i.site.progress.Cut))
 	i.replacement.Tick(i.state, 0, i.site.remoteNodes)

@@ -54,24 +54,32 @@ func (s *shipper) getHistoryVerdict() wire.HistoryCheck {
 
 // receiveStreamAck passes ack to the sender if the stream continues the history of subscriber.
 func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
+	if history, isProven := s.checkAck(subscriber, ack); isProven {
+		s.fencingTokens.ReceiveToken(ack.FencingToken)
+		s.recordAcceptedAck(ack, history)
+		s.sender.ReceiveAck(subscriber, ack)
+	}
+}
+
+// checkAck returns the leader's history if it continues that of ack, and tells a diverged sender to roll back.
+func (s *shipper) checkAck(from kv.NodeID, ack *wire.StreamAck) (history *wire.History, isProven bool) {
 	if !s.isOnTimeline(ack.Timeline) {
-		return
+		return nil, false
 	}
 	history, isComparable := s.digests.checkAck(ack)
 	if !isComparable {
-		return
+		return nil, false
 	}
 	primary := changestream.Primary{
 		History: history, ForkTimestamp: kv.Timestamp(s.state.Mode().ForkTimestamp),
 		IsShippingHeld: s.isSiteUnchecked(), HasLastCommits: s.state.HasLastCommits(ack.LastCommits, kv.Timestamp(ack.Received)),
 	}
-	switch s.historyChecker.CheckAck(ack, primary) {
+	verdict := s.historyChecker.CheckAck(ack, primary)
+	switch verdict {
 	case wire.HistoryCheck_HISTORY_PROVEN:
-		s.fencingTokens.ReceiveToken(ack.FencingToken)
-		s.recordAcceptedAck(ack, primary.History)
 		s.maybeChallengeStandbyCut(ack)
-		s.sender.ReceiveAck(subscriber, ack)
 	case wire.HistoryCheck_HISTORY_DIVERGED:
-		s.env.Send(subscriber, &wire.HistoryMismatch{Shard: ack.Shard, Timeline: ack.Timeline, History: primary.History})
+		s.env.Send(from, &wire.HistoryMismatch{Shard: ack.Shard, Timeline: ack.Timeline, History: history})
 	}
+	return history, verdict == wire.HistoryCheck_HISTORY_PROVEN
 }

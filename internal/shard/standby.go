@@ -30,7 +30,7 @@ func (w *Worker) applyBacklogs() {
 // applyUpToCut applies a slice of a standby's received batches up to the site's cut. It
 // pauses while the deltas are full; checkpoints then make room.
 func (r *replica) applyUpToCut() (hasMore bool) {
-	cut := kv.Timestamp(r.getProgress().GetCut())
+	cut := r.getApplyLimit()
 	if !r.state.Mode().Role.IsStandby() || r.state.Applied() >= cut || r.state.IsStale() {
 		return false
 	}
@@ -58,6 +58,12 @@ func (r *replica) readStandby(from kv.NodeID, request *wire.Read) {
 
 // receiveStreamAck advances a leader's stream, and prepares the other replicas to take it over.
 func (r *replica) receiveStreamAck(from kv.NodeID, ack *wire.StreamAck) {
+	if ack.IsPassive && r.primary != nil {
+		r.primary.receiveStreamAck(from, ack)
+	}
+	if ack.IsPassive || r.subscription.IsSuperseded(ack, r.env.Now()) {
+		return
+	}
 	r.subscription.Record(from, ack, r.env.Now())
 	r.exports.updateRefillPin(ack)
 	if ack.Subscriber != 0 {
@@ -67,7 +73,7 @@ func (r *replica) receiveStreamAck(from kv.NodeID, ack *wire.StreamAck) {
 	if r.primary == nil {
 		return
 	}
-	r.primary.shipper.receiveStreamAck(from, ack)
+	r.primary.receiveStreamAck(from, ack)
 	if copied := r.subscription.TakeCopy(r.env.Now()); copied != nil {
 		for _, voter := range r.raft.AppliedPosition().Voters {
 			if node := kv.NodeOfReplica(voter); node != r.site.self {

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
@@ -13,10 +15,13 @@ type standbyLeader struct {
 	leader
 	// receiver is nil before the shard's first Mode, and behind a rollback record.
 	receiver *changestream.Receiver
+	outage   outageReader
+	// startTime is when the leadership began.
+	startTime time.Duration
 }
 
 func newStandbyLeader(local *localShard, shared *resources) *standbyLeader {
-	l := &standbyLeader{leader: newLeader(local, shared)}
+	l := &standbyLeader{leader: newLeader(local, shared), startTime: local.env.Now()}
 	if l.mode.Role.IsStandby() {
 		l.receiver = changestream.NewReceiver(l.env, l.raft, l.shard, l.mode.Timeline, l.state.ResolvedTimestamp(), l.describeHistoryEnd())
 		l.receiver.SetVersion(l.scratch.Version)
@@ -38,6 +43,8 @@ func (l *standbyLeader) receive(from kv.NodeID, message wire.Message, c *catchUp
 		if !c.isInstallingRefill() {
 			l.receiveChangeBatch(from, request)
 		}
+	case *wire.OutageLogPage:
+		l.receiveOutageLogPage(request, c)
 	case *wire.HistoryMismatch:
 		l.receiveHistoryMismatch(request)
 	case *wire.FetchLost:
@@ -66,6 +73,14 @@ func (l *standbyLeader) receiveChangeBatch(from kv.NodeID, batch *wire.ChangeBat
 func (l *standbyLeader) tick(c *catchUp) {
 	// A node that was removed while it was down must not take the stream from the recovered shard.
 	if !l.site.isMember() || l.receiver == nil || !l.isInRole(wire.Role_ROLE_STANDBY) {
+		return
+	}
+	if l.isEvacuated() {
+		return
+	}
+	if l.receiver.SetSubscription(l.site.Version, l.hasOutageLogs()); !l.hasOutageLogs() {
+		l.outage, l.hasReadOutageLogs = outageReader{}, false
+	} else if l.tickOutageReader(c); !l.outage.hasGap {
 		return
 	}
 	freeBytes := l.getFreeBacklogBytes()

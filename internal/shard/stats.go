@@ -25,6 +25,8 @@ type Stats struct {
 	SpooledPageCount atomic.Int64
 	// UncomparedWorkerCount workers have started with a replica that may yet prove to have diverged.
 	UncomparedWorkerCount atomic.Int64
+	// OutageLogBytes is the disk space of the outage logs that the node holds.
+	OutageLogBytes atomic.Int64
 	// LogReaderBytes is the memory of the replays for change feeds.
 	LogReaderBytes atomic.Int64
 	History        HistoryStarts

@@ -36,6 +36,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/shard/outagelog"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
@@ -59,6 +60,8 @@ type Config struct {
 	MemoryBytes int64
 	// RowCacheBytes, unless it is zero, bounds the row caches of all workers together.
 	RowCacheBytes int64
+	// OutageLogBytes bounds the outage logs of all workers together.
+	OutageLogBytes int64
 	// GetMemoryLimit, which may be nil, returns what the rest of the process leaves
 	// to all its workers. Below their budgets, it shrinks their row caches and backlogs.
 	GetMemoryLimit func() int64
@@ -68,9 +71,10 @@ type Config struct {
 // Worker implements actor.Actor.
 type Worker struct {
 	*resources
-	log      wal.Log
-	host     *multiraft.Host
-	replicas *replicaSet
+	log        wal.Log
+	host       *multiraft.Host
+	replicas   *replicaSet
+	outageLogs *outagelog.Holder
 
 	// isApplyDue makes the next Flush apply a slice of each standby replica's backlog.
 	isApplyDue bool
@@ -127,7 +131,7 @@ func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config)
 		// The memory of the replay would otherwise count as the rest of the process.
 		w.measureUsage()
 	}
-	if err := errors.Join(w.replicas.restorePins(), w.spool.restore(engine, w.replicas.isResponsibleFor)); err != nil {
+	if err := errors.Join(w.replicas.restorePins(), w.spool.restore(engine, w.replicas.isResponsibleFor), w.openOutageLogs(engine)); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
 	// The node's first heartbeat can precede the first maintenance.
@@ -167,6 +171,14 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 		}
 	case *wire.DivergedExportResult:
 		w.replicas.receiveExportResult(from, message)
+	case *wire.ChangeBatch:
+		w.outageLogs.ReceiveBatch(from, message)
+		w.replicas.receive(from, message)
+	case *wire.OutageLogRequest:
+		// A former replica must not release the batches that its successor needs.
+		if w.site.mayHost(kv.ShardID(message.Shard), from) {
+			w.outageLogs.ReceiveRequest(from, message)
+		}
 	case *wire.FetchChanges:
 		w.serveChanges(from, message)
 	default:
@@ -217,6 +229,7 @@ func (w *Worker) Tick() {
 			r.tickAsLeader()
 		}
 	}
+	w.tickOutageLogs()
 	w.epochs.maybeRequestEpoch()
 	w.reporter.isDue, w.isApplyDue = true, true
 	if now := w.env.Now(); now >= w.maintenance {
@@ -253,6 +266,7 @@ func (w *Worker) runMaintenance() {
 	w.replicas.deleteRemovedReplicas()
 	w.replicas.tickDivergedExports()
 	w.replicas.recoverLostQuorums()
+	w.replicas.recheckEvacuatedReplicas()
 }
 
 // updateAppender makes all entries pass admitAppend while memory is short.

@@ -19,6 +19,7 @@ var (
 // Engine holds the bases of one node. Its methods block.
 type Engine interface {
 	Spool
+	OutageLogStore
 	// OpenBase opens the base of shard, and creates an empty one if there is none.
 	OpenBase(shard kv.ShardID) (Base, error)
 	// DestroyBase deletes the base of shard, if there is one.

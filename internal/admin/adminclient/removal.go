@@ -153,11 +153,15 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 	if err := checkUnexportedCommits(ctx, config, replies[index].Status, request); err != nil {
 		return err
 	}
-	procedure, err := RunProcedure(ctx, config, replies[index].Status.Site, suspension, nil)
-	if err != nil {
-		return err
+	isLogging := slices.ContainsFunc(selectSurvivors(replies, silentNodes), hasRoomInOutageLogs)
+	if !isLogging {
+		procedure, err := RunProcedure(ctx, config, replies[index].Status.Site, suspension, nil)
+		if err != nil {
+			return err
+		}
+		report(procedure.Message)
 	}
-	if report(procedure.Message); request.DryRun {
+	if request.DryRun {
 		return nil
 	}
 	for deadline := time.Now().Add(timing.NodeRestartTimeout); time.Now().Before(deadline); {
@@ -174,8 +178,17 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 			return err
 		}
 	}
+	if isLogging {
+		return nil
+	}
 	return RecoverQuorums(ctx, config, &plimsollv1.ReformGroupsRequest{LostNodes: silentNodes, PrecedesRemoval: !request.Force},
 		func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
+}
+
+// hasRoomInOutageLogs reports whether the standby of reply follows without its dead nodes.
+func hasRoomInOutageLogs(reply Reply) bool {
+	logs := reply.Status.GetStandby().GetOutageLogs()
+	return logs != nil && !logs.Full && reply.Status.ControlLeader != 0
 }
 
 // checkRefillSource returns an error unless the site of primary can refill the standby's shards on silentNodes, and is still on the same timeline.

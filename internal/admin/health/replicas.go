@@ -81,7 +81,7 @@ func checkControlLeader(site *pb.SiteStatus) (predicate, nextStep string) {
 
 func checkShardLeaders(site *pb.SiteStatus) (predicate, nextStep string) {
 	shards := adminclient.FindLeaderlessShards(site)
-	if len(shards) == 0 {
+	if len(shards) == 0 || hasOutageLogs(site) && len(shards) <= int(site.Standby.OutageLogs.ShardCount) {
 		return "", ""
 	}
 	return "has no leader for " + FormatShardList(shards), getMajorityStep(site)

@@ -27,6 +27,8 @@ var siteRules = []siteRule{
 	{Kind{"other_site_conflict", Problem}, checkOtherSiteSettings},
 	{Kind{"low_disk_space", Problem}, checkDiskSpace},
 	{Kind{"dead_nodes", Problem}, checkDeadNodes},
+	{Kind{"outage_logs_full", Problem}, checkFullOutageLogs},
+	{Kind{"shards_without_rows", Problem}, checkOutageLogs},
 	{Kind{"rereplication_blocked", Warning}, checkRereplication},
 	{Kind{"no_control_leader", Problem}, checkControlLeader},
 	{Kind{"leaderless_shards", Problem}, checkShardLeaders},

@@ -74,7 +74,7 @@ func checkRedundancyRefusal(site *pb.SiteStatus) (predicate, nextStep string) {
 
 func checkPromotability(site *pb.SiteStatus) (predicate, nextStep string) {
 	// Other rules name the cause while the site is unavailable.
-	if site.GetRole() != pb.SiteRole_STANDBY || !site.GetAvailable() || site.GetPromotionObstacle() == "" {
+	if site.GetRole() != pb.SiteRole_STANDBY || !site.GetAvailable() || site.GetPromotionObstacle() == "" || hasOutageLogs(site) {
 		return "", ""
 	}
 	return "cannot take over from the primary: " + site.GetPromotionObstacle(),

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -34,4 +35,20 @@ func (state *SiteState) FindOpenOutageLog(shard kv.ShardID) *OutageLog {
 		return logs[len(logs)-1]
 	}
 	return nil
+}
+
+// CountOutageLogShards returns the number of shards with an outage log.
+func (state *SiteState) CountOutageLogShards() (count uint32) {
+	for index, log := range state.OutageLogs {
+		if index == 0 || log.Shard != state.OutageLogs[index-1].Shard {
+			count++
+		}
+	}
+	return count
+}
+
+// ListEvacuatedNodes returns SiteSummary.EvacuatedNodes.
+func (state *SiteState) ListEvacuatedNodes() []uint32 {
+	target := state.MembershipTarget
+	return slices.DeleteFunc(slices.Clone(target.GetLost()), func(node uint32) bool { return slices.Contains(target.Leaving, node) })
 }

@@ -31,12 +31,13 @@ func configureTwoNodeStandby(options *localcluster.Options) {
 	options.StandbyNodeCount, options.StandbyReplicaCount = 2, 1
 }
 
+func (t *trial) countStandbyRefusals() float64 {
+	return t.fetchMetric(t.listPrimaryNodes(), "throttled_requests_total", "lag", "backlog")
+}
+
 func runRestartStandbyNode(t *trial) {
 	node := t.selectNode(t.standbySite)
-	countRefusals := func() float64 {
-		return t.fetchMetric(t.listPrimaryNodes(), "throttled_requests_total", "lag", "backlog")
-	}
-	refusalsBefore := countRefusals()
+	refusalsBefore := t.countStandbyRefusals()
 	t.runProbed(func() {
 		t.killNodes(node)
 		t.sleep(t.getLagLimit() / 2)
@@ -44,7 +45,7 @@ func runRestartStandbyNode(t *trial) {
 		t.waitUntilHealthy()
 		t.sleep(t.options.FaultDuration)
 	})
-	t.report.addTarget("refusals_for_standby", countRefusals()-refusalsBefore, 0)
+	t.report.addTarget("refusals_for_standby", t.countStandbyRefusals()-refusalsBefore, 0)
 }
 
 func runSlowRefill(t *trial) {

@@ -48,6 +48,7 @@ func (s scrape) collectShards(stats *shard.Stats) {
 	s.addGauge("outcome_bytes", "Memory for the outcomes of transactions above the GC threshold.", float64(stats.OutcomeBytes.Load()))
 	s.addGauge("row_cache_bytes", "Memory for rows read from disk.", float64(stats.RowCacheBytes.Load()))
 	s.addGauge("retained_bytes", "Memory for lost commits that are not yet merged, and for moved replicas that serve pinned snapshots.", float64(stats.RetainedBytes.Load()))
+	s.addGauge("outage_log_bytes", "Disk space of the logs that the node keeps for the shards of dead standby nodes.", float64(stats.OutageLogBytes.Load()))
 	s.addGauge("backlog_bytes", "Memory for change batches that are not yet confirmed or applied.", float64(stats.BacklogBytes.Load()))
 	s.addCounter("elections_total", "Shard elections that this node won.", float64(stats.ElectionCount.Load()))
 	s.addCounter("shed_leaderships_total", "Leaderships that this node handed to a less busy follower.", float64(stats.ShedCount.Load()))

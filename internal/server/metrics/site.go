@@ -26,6 +26,7 @@ func (s scrape) collectSite(status *pb.SiteStatus) {
 	s.addGauge("commit_archive_bytes", "Size of the commit archive on the node that has the least time left.", float64(fullest.GetAdmission().GetCommitArchive().GetUsedBytes()))
 	s.addGauge("commit_archive_remaining_seconds", "Time until a full commit archive stops writes; +Inf while none grows.", health.GetArchiveSecondsLeft(fullest),
 		"site", status.Site)
+	s.addGauge("outage_log_usage_ratio", "Share of its budget that the fullest holder of outage logs has used.", health.GetOutageLogUsage(status), "site", status.Site)
 	var deadCount, slowDiskCount, leaderlessCount, underReplicatedCount float64
 	for _, node := range status.Nodes {
 		if !node.Alive {

@@ -53,6 +53,7 @@ type Config struct {
 	// These are as in control.Config.
 	RereplicationDelay   time.Duration
 	RefillBytesPerSecond uint64
+	OutageLogBytes       uint64
 	AutoSuspendDelay     time.Duration
 	// GetUnsentPercent is that of gateway.Config.
 	GetUnsentPercent func() int
@@ -139,7 +140,7 @@ func (n *Node) createAgent(config Config, host Host) (err error) {
 		Self: config.Self, InitialState: config.InitialState, LagLimit: config.LagLimit, GetCounters: n.getCounters,
 		Member: config.Member, Build: config.Build, BinaryVersion: config.BinaryVersion, RereplicationDelay: config.RereplicationDelay,
 		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelay: config.AutoSuspendDelay, ConfiguredNodes: config.ConfiguredNodes,
-		ListHeldSnapshots: n.ShardStats.Snapshots.List, StartGate: n.StartGate, Forwarder: host.Forwarder,
+		OutageLogBytes: config.OutageLogBytes, ListHeldSnapshots: n.ShardStats.Snapshots.List, StartGate: n.StartGate, Forwarder: host.Forwarder,
 	})
 	if err != nil {
 		return fmt.Errorf("restore the control agent: %w", err)
@@ -152,7 +153,7 @@ func (n *Node) createWorker(config Config, host Host, index int) (err error) {
 	n.Workers[index], err = shard.NewWorker(host.GetEnv(id), host.Log, host.Engine, shard.Config{
 		Node: config.Self, Actor: id, Assignment: config.Assignment, Terms: &n.Terms, Encoder: host.Encoder, DeliverRelay: host.DeliverRelay,
 		MemoryBytes: config.WorkerMemoryBytes / int64(config.WorkerCount), Stats: n.ShardStats, GetMemoryLimit: config.GetWorkerMemoryLimit,
-		RowCacheBytes: config.RowCacheBytes, DeliverReadResult: n.Gateway.Bypass.FinishRead, Appender: n.Appender,
+		RowCacheBytes: config.RowCacheBytes, DeliverReadResult: n.Gateway.Bypass.FinishRead, Appender: n.Appender, OutageLogBytes: int64(config.OutageLogBytes),
 	})
 	if err != nil {
 		return fmt.Errorf("restore shard worker %d: %w", index, err)

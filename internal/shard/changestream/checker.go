@@ -14,6 +14,15 @@ type Leadership interface {
 	ConfirmedRound() uint64
 }
 
+// SoleLeadership implements Leadership for a receiver outside a Raft group, which has no majority to ask.
+type SoleLeadership struct{}
+
+// ConfirmLeadership implements Leadership.
+func (SoleLeadership) ConfirmLeadership() uint64 { return 0 }
+
+// ConfirmedRound implements Leadership.
+func (SoleLeadership) ConfirmedRound() uint64 { return 0 }
+
 // Primary is the state against which a HistoryChecker judges an acknowledgment.
 type Primary struct {
 	History *wire.History

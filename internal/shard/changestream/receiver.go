@@ -46,6 +46,10 @@ type Receiver struct {
 	refillTimestamp kv.Timestamp
 	refillHistory   *wire.History
 	version         version.Deployment
+	stateVersion    uint64
+	isPassive       bool
+	// outageLogStart is zero unless StartOutageLog has been called.
+	outageLogStart kv.Timestamp
 
 	// lastCommits describes the log at lastCommitsEnd.
 	lastCommits    *wire.LastCommits
@@ -76,6 +80,9 @@ func (r *Receiver) Accept(from kv.NodeID, batch *wire.ChangeBatch) (accepted []*
 	}
 	r.source, r.lastBatch = from, r.env.Now()
 	if r.token.maybeSwap(batch, r.accepted); !r.token.isHeldBy(batch) {
+		return nil
+	}
+	if r.isPassive {
 		return nil
 	}
 	if !r.hasPredecessor(batch) {
@@ -136,6 +143,8 @@ func (r *Receiver) checkDigest(batch *wire.ChangeBatch) bool {
 	switch {
 	case r.accepted == 0:
 		return true
+	case r.isOutageLogStart(r.accepted) && batch.UpToDigest != 0:
+		return true
 	case r.acceptedDigest != 0 && senderDigest != 0:
 		return r.acceptedDigest == senderDigest
 	}
@@ -152,11 +161,28 @@ func (r *Receiver) computeSenderDigest(batch *wire.ChangeBatch) uint64 {
 	if kv.Timestamp(batch.After) == r.accepted {
 		return batch.AfterDigest
 	}
-	commits, err := batch.DecodeCommits()
-	if err != nil {
-		return 0
+	return incarnation.ComputeBatchDigest(batch, r.accepted)
+}
+
+// StartOutageLog makes a new receiver without a history take the primary's word for the commits up to its start.
+func (r *Receiver) StartOutageLog() { r.outageLogStart = r.accepted }
+
+func (r *Receiver) isOutageLogStart(timestamp kv.Timestamp) bool {
+	return r.outageLogStart != 0 && timestamp == r.outageLogStart
+}
+
+// AcceptFromOutageLog reports whether batch continues the stream. The caller must then append it to the log.
+func (r *Receiver) AcceptFromOutageLog(batch *wire.ChangeBatch) bool {
+	return r.hasPredecessor(batch) && r.advance(batch)
+}
+
+// SetSubscription sets wire.StreamAck.StateVersion and IsPassive. A passive receiver accepts no batch from the primary.
+func (r *Receiver) SetSubscription(stateVersion uint64, isPassive bool) {
+	if isPassive != r.isPassive {
+		r.isTruncated, r.isUnproven = false, false
+		r.restart()
 	}
-	return batch.UpToDigest - incarnation.DigestCommitsAbove(commits, r.accepted)
+	r.stateVersion, r.isPassive = stateVersion, isPassive
 }
 
 // SetHistoryEndDigest sets the commit digest at the end of the log's history, or zero.
@@ -220,7 +246,7 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 	if hasNewToken := r.token.updateAnnounced(log); now < r.nextAck && !hasNewToken {
 		return
 	}
-	if r.isUnproven {
+	if r.isUnproven || r.isPassive {
 		freeBytes = 0
 	}
 	if end := log.ResolvedTimestamp(); end != r.lastCommitsEnd {
@@ -230,6 +256,9 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(log.ResolvedTimestamp()), History: log.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp),
 		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID, RefillTimestamp: uint64(r.refillTimestamp), FencingToken: r.token.announced,
 		ReceivedDigest: r.receivedDigest, LastCommits: r.lastCommits,
+	}
+	if r.version >= version.V4 {
+		ack.StateVersion, ack.IsPassive, ack.StartsOutageLog = r.stateVersion, r.isPassive, r.isOutageLogStart(log.ResolvedTimestamp())
 	}
 	if r.version >= version.V4 && r.siteCut > log.ResolvedTimestamp() {
 		ack.MissingCut = uint64(r.siteCut)

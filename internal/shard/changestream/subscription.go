@@ -25,6 +25,13 @@ func (s *Subscription) Record(from kv.NodeID, ack *wire.StreamAck, now time.Dura
 	s.subscriber, s.ack, s.receivedAt = cmp.Or(kv.NodeID(ack.Subscriber), from), ack, now
 }
 
+// IsSuperseded reports whether ack is from a former subscriber, whose site has since given the stream to the live one.
+// A node that is cut off only from its own site would otherwise restart the stream with every acknowledgment.
+func (s *Subscription) IsSuperseded(ack *wire.StreamAck, now time.Duration) bool {
+	return ack.StateVersion < s.ack.GetStateVersion() && ack.StreamId != s.ack.StreamId && ack.Timeline == s.ack.Timeline &&
+		now-s.receivedAt < timing.StreamAckTimeout
+}
+
 // TakeCopy returns the recorded acknowledgment for the followers, or nil if they got one recently.
 func (s *Subscription) TakeCopy(now time.Duration) *wire.StreamAck {
 	if now < s.nextCopy {

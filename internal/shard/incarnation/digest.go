@@ -28,6 +28,18 @@ func DigestCommitsAbove(commits []kv.Commit, timestamp kv.Timestamp) (sum uint64
 	return sum
 }
 
+// ComputeBatchDigest returns the commit digest at a timestamp within batch, or zero.
+func ComputeBatchDigest(batch *wire.ChangeBatch, timestamp kv.Timestamp) uint64 {
+	if batch.UpToDigest == 0 || timestamp == kv.Timestamp(batch.UpTo) {
+		return batch.UpToDigest
+	}
+	commits, err := batch.DecodeCommits()
+	if err != nil {
+		return 0
+	}
+	return batch.UpToDigest - DigestCommitsAbove(commits, timestamp)
+}
+
 // GetDigestStart returns wire.Incarnation.DigestStart of the incarnation that covers timestamp, or false if it has none.
 func (chain Chain) GetDigestStart(timestamp kv.Timestamp) (start kv.Timestamp, isKnown bool) {
 	covering := chain.find(timestamp)

@@ -15,6 +15,8 @@ type backlog struct {
 	// batches ascend. Each one's After is the UpTo of its predecessor.
 	batches   []*wire.ChangeBatch
 	byteCount int
+	// checkedUpTo is the highest wire.ChangeBatch.CheckedUpTo.
+	checkedUpTo kv.Timestamp
 	// head has the commits of batches[0] that remain, unless headDecoder, which holds their memory, is nil.
 	head        []kv.Commit
 	headDecoder *wire.CommitDecoder
@@ -46,6 +48,7 @@ func (s *State) applyChangeBatch(batch *wire.ChangeBatch) {
 	batch.SampleTimestampOffsets, batch.SampleWallTimeOffsets = nil, nil
 	s.backlog.batches = append(s.backlog.batches, batch)
 	s.backlog.byteCount += len(batch.Commits) + batchOverheadBytes
+	s.backlog.checkedUpTo, batch.CheckedUpTo = max(s.backlog.checkedUpTo, kv.Timestamp(batch.CheckedUpTo)), 0
 }
 
 // ApplyUpTo moves a standby's received commits at or below cut into the store.
@@ -81,7 +84,7 @@ func (s *State) ApplyCheckedUpTo(cut kv.Timestamp, byteLimit int, check func(kv.
 		s.applied = max(s.applied, kv.Timestamp(batch.UpTo))
 		decoderPool.Put(b.headDecoder)
 		b.batches[0] = nil
-		*b = backlog{batches: b.batches[1:], byteCount: b.byteCount - len(batch.Commits) - batchOverheadBytes}
+		*b = backlog{batches: b.batches[1:], byteCount: b.byteCount - len(batch.Commits) - batchOverheadBytes, checkedUpTo: b.checkedUpTo}
 		byteLimit -= len(batch.Commits)
 		s.sealMarks()
 	}

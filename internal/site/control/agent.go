@@ -48,6 +48,8 @@ type Config struct {
 	RereplicationDelay time.Duration
 	// RefillBytesPerSecond is refill_rate in the configuration file.
 	RefillBytesPerSecond uint64
+	// OutageLogBytes is budgets.outage_log in the configuration file.
+	OutageLogBytes uint64
 	// AutoSuspendDelay is auto_suspend_delay in the configuration file.
 	AutoSuspendDelay time.Duration
 	// Build is the version of the binary, for the status.
@@ -172,6 +174,8 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 		a.reporter.record(message.Reports, a.env.Now())
 	case *wire.StreamPositions:
 		a.receiveStreamPositions(from, message)
+	case *wire.OutageLogReport:
+		a.receiveOutageLogReport(from, message)
 	case *wire.DigestVector:
 		if a.leader != nil {
 			a.leader.receiveDigestVector(message)

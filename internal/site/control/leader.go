@@ -46,6 +46,8 @@ type leader struct {
 	isStale                               bool
 	lastEvaluation, lastCut, lastBacklogs time.Duration
 	isProposingState, isProposingCut      bool
+	// isChangingOutageLogs means that the state in flight opens or drops one.
+	isChangingOutageLogs bool
 	// unadoptedState is the newest state that a node has sent and the group may lack, or nil.
 	unadoptedState *wire.SiteState
 	// reply is sent when the state in flight has been applied.
@@ -95,9 +97,9 @@ func (l *leader) receiveReports(from kv.NodeID, reports []*wire.ShardReport) {
 func (l *leader) tick() {
 	now := l.env.Now()
 	l.isStale, l.view.heardAt, l.nodes = true, now, l.surveyNodes()
-	l.monitor.frontiers.maybeSample(l.monitor.table, l.state.Mode, l.group.machine.Cut, now)
+	l.monitor.frontiers.maybeSample(l.monitor.loggedTable, l.state.Mode, l.group.machine.Cut, now)
 	if now-l.lastBacklogs >= backlogInterval {
-		l.monitor.backlogs, l.lastBacklogs = l.monitor.table.listBacklogs(l.state.Mode, l.monitor.frontiers.old), now
+		l.monitor.backlogs, l.lastBacklogs = l.monitor.loggedTable.listBacklogs(l.state.Mode, l.monitor.frontiers.old), now
 		l.superviseRefills()
 		l.lagCause, l.fullArchiveNode = l.describeLagCause(), l.findFullArchiveNode()
 	}
@@ -121,6 +123,7 @@ func (l *leader) flush() {
 	if now := l.env.Now(); l.isStale && now-l.lastEvaluation >= evaluationInterval {
 		l.isStale, l.lastEvaluation = false, now
 		l.monitor.aggregateShards()
+		l.maybeChangeOutageLogs()
 		l.maybeProposeCut()
 		l.updateProgress()
 		l.maybeProposeAdoptedState()
@@ -141,7 +144,10 @@ func (l *leader) flush() {
 }
 
 func (l *leader) maybeProposeCut() {
-	cut, now := uint64(l.monitor.shards.ResolvedTimestamp), l.env.Now()
+	if l.isChangingOutageLogs || l.monitor.awaitsReturnedReplica() {
+		return
+	}
+	cut, now := uint64(l.monitor.logged.ResolvedTimestamp), l.env.Now()
 	proven := uint64(l.monitor.getUnreplicatedRoundProof())
 	isNew := cut > l.group.machine.Cut || proven != 0
 	if l.state.Mode.Role == wire.Role_ROLE_STANDBY && isNew && !l.isProposingCut && now-l.lastCut >= timing.UrgentReportInterval {
@@ -156,9 +162,9 @@ func (l *leader) updateProgress() {
 	if l.state.Mode.Role.IsStandby() {
 		progress.Cut = l.group.machine.Cut
 		cut := kv.Timestamp(progress.Cut)
-		applied := min(l.monitor.shards.Applied, cut)
-		if progress.Watermark = uint64(applied); applied >= l.monitor.shards.Floor && l.monitor.shards.HasCut(cut) && !l.mayHoldOtherHistory(applied) {
-			progress.VisibleCut, progress.VisibleWallTime = uint64(applied), l.monitor.shards.AppliedWallTime
+		applied := min(l.monitor.logged.Applied, cut)
+		if progress.Watermark = uint64(applied); applied >= l.monitor.logged.Floor && l.monitor.logged.HasCut(cut) && !l.mayHoldOtherHistory(applied) {
+			progress.VisibleCut, progress.VisibleWallTime = uint64(applied), l.monitor.logged.AppliedWallTime
 		}
 		l.planRefills(progress)
 	} else {
@@ -215,6 +221,9 @@ func (l *leader) proposeState(next *wire.SiteState) {
 	next.RemovedNodes = l.listRemovedNodes(next.ListMembers(true), l.state.RemovedNodes, placement.ListMemberIDs(l.state.ListMembers(true)))
 	if next.Mode.Timeline == l.state.Mode.Timeline && !slices.Equal(next.WaivedProcessIds, l.state.WaivedProcessIds) {
 		l.skipRestoredEpochs()
+	}
+	if next.Mode.Timeline != l.state.Mode.Timeline {
+		next.OutageLogs = nil
 	}
 	next.ExportHolders = l.getMembershipView().ListExportHolders(next)
 	recordReplacedProcedures(l.state, next)

@@ -27,7 +27,7 @@ func (l *leader) getMembershipView() membership.View {
 	return membership.View{
 		State: l.state, LocalNodes: l.localNodes, Self: l.config.Self, Detector: l.detector, Restore: l.restore,
 		Reports: membershipReports{&l.monitor}, LeaderlessCount: len(l.monitor.shards.Leaderless),
-		OwnDiskUsage: l.diskUsage, IsProposing: l.isProposingState,
+		OwnDiskUsage: l.diskUsage, IsProposing: l.isProposingState, IsSummaryKnown: l.link.heartbeat.GetKnownSummaryVersion() >= l.state.SummaryVersion,
 	}
 }
 

@@ -20,6 +20,12 @@ type shardMonitor struct {
 	redundancy failover.Redundancy
 	frontiers  frontierHistory
 	backlogs   []*wire.ShardBacklog
+	// loggedTable and logged are table and shards, with the holders of outage logs in place of the replicas.
+	loggedTable shardTable
+	logged      failover.Shards
+	// outages is indexed by shard, and follows the state with outageStateVersion.
+	outages            []outageEntry
+	outageStateVersion uint64
 	// challengedAt is the time of the last history challenge.
 	challengedAt time.Duration
 	// A primary uses vectors, and a standby matcher.
@@ -31,6 +37,9 @@ type shardMonitor struct {
 
 func (m *shardMonitor) aggregateShards() {
 	m.shards = m.table.aggregate(m.state, m.detector, m.restore.CountRestoredShards(m.state), m.env.Now())
+	m.maybeResetStreamPositions()
+	m.aggregateLoggedShards()
+	m.matcher.matchVectors(m.loggedTable)
 	m.limitToProvenTimestamp()
 	if m.group.replica.IsSplit() {
 		m.shards.Histories.AddVerdict(uint32(kv.ControlGroup), wire.HistoryCheck_HISTORY_SPLIT)
@@ -78,7 +87,7 @@ func (m *shardMonitor) findPin() *wire.CutPin {
 // findShardPin returns what holds this site's watermark or cut back, or nil.
 func (m *shardMonitor) findShardPin() *wire.CutPin {
 	newPin := func(shard kv.ShardID, cause string) *wire.CutPin {
-		node := uint32(m.table[shard].leader)
+		node := uint32(m.loggedTable[shard].leader)
 		if node == 0 {
 			node = m.state.Shards[shard].Nodes[0]
 		}
@@ -86,12 +95,12 @@ func (m *shardMonitor) findShardPin() *wire.CutPin {
 	}
 	isStandby := m.state.Mode.Role.IsStandby()
 	switch {
-	case len(m.shards.Leaderless) > 0:
-		return newPin(m.shards.Leaderless[0], "has no leader")
-	case m.shards.PendingCount > 0:
-		return newPin(m.shards.FirstPending, "has not applied the site's role yet")
-	case isStandby && uint64(m.shards.ResolvedTimestamp) < m.group.machine.Cut:
-		return newPin(m.shards.SlowestShard, "has lost its data and is being refilled")
+	case len(m.logged.Leaderless) > 0:
+		return newPin(m.logged.Leaderless[0], "has no leader")
+	case m.logged.PendingCount > 0:
+		return newPin(m.logged.FirstPending, "has not applied the site's role yet")
+	case isStandby && uint64(m.logged.ResolvedTimestamp) < m.group.machine.Cut:
+		return newPin(m.logged.SlowestShard, "has lost its data and is being refilled")
 	case len(m.backlogs) == 0:
 		return nil
 	case !isStandby && m.link.details.GetPin() != nil && m.progress.Cut < m.backlogs[0].Timestamp:
@@ -99,8 +108,10 @@ func (m *shardMonitor) findShardPin() *wire.CutPin {
 		return nil
 	}
 	slowest := m.backlogs[0]
-	shard, entry := kv.ShardID(slowest.Shard), &m.table[slowest.Shard]
+	shard, entry := kv.ShardID(slowest.Shard), &m.loggedTable[slowest.Shard]
 	switch {
+	case m.outages[shard].report.GetIsFull():
+		return newPin(shard, "has no replica, and its outage log has reached budgets.outage_log or min_free_disk")
 	case entry.Refill != wire.Refill_REFILL_NONE:
 		return newPin(shard, "is catching up by row diff")
 	case !isStandby && entry.InDoubtCount > 0:

@@ -41,6 +41,8 @@ func (m *shardMonitor) assessRedundancy() (redundancy failover.Redundancy) {
 			addGroup(placement.Subtract(group.Nodes, entry.Synchronized))
 		} else if nodes := m.listMissingVoters(group, entry.Voters, replicaCount); len(nodes) > 0 {
 			addGroup(nodes)
+		} else if m.state.FindOpenOutageLog(kv.ShardID(shard)) != nil {
+			addGroup(group.Nodes)
 		}
 	}
 	// The control group replicates each decision that follows from this result, so its majority is current.

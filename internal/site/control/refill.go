@@ -88,6 +88,11 @@ func (m *shardMonitor) findInterruptedRound() (timestamp kv.Timestamp) {
 
 // planRefills sets the fields of a standby's progress that control its row diffs.
 func (l *leader) planRefills(progress *wire.SiteProgress) {
+	if logged := &l.monitor.logged; len(l.state.OutageLogs) > 0 {
+		// An outage log cannot skip to the timestamp of a round.
+		progress.RefillsStaged, progress.RefillPacing = logged.PendingCount == 0 && !logged.HasCut(kv.Timestamp(progress.Cut)), l.refillPacing
+		return
+	}
 	hasCut := l.monitor.shards.HasCut(kv.Timestamp(progress.Cut))
 	timestamp := l.monitor.chooseRefillTimestamp(hasCut)
 	progress.RefillTimestamp, progress.RefillPacing = uint64(timestamp), l.refillPacing

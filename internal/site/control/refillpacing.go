@@ -49,7 +49,7 @@ func (l *leader) superviseRefills() {
 		l.streamMonitor, l.refillPacing = streamMonitor{}, nil
 		return
 	}
-	l.streamMonitor.update(l.monitor.table, l.link.heartbeat.GetProgress().GetWatermark(), now)
+	l.streamMonitor.update(l.monitor.loggedTable, l.link.heartbeat.GetProgress().GetWatermark(), now)
 	l.refillPacing = &wire.RefillPacing{
 		BytesPerSecond: l.getRefillRate(), ShardCount: l.refillMeter.status.ShardCount, StreamsDelayed: l.streamMonitor.isDelayed,
 	}

@@ -20,6 +20,7 @@ func newNodeSettings(config Config, processID uint64) *wire.NodeSettings {
 		Node: uint32(config.Self), BinaryVersion: uint32(cmp.Or(config.BinaryVersion, version.Latest)),
 		LagLimitMs: uint64(config.LagLimit.Milliseconds()), RereplicationDelayMs: uint64(config.RereplicationDelay.Milliseconds()),
 		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelayMs: uint64(config.AutoSuspendDelay.Milliseconds()), ProcessId: processID,
+		OutageLogBytes: config.OutageLogBytes,
 	}
 }
 

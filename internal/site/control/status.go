@@ -156,6 +156,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 		Standby:   &pb.StandbyStatus{PinningShard: pin.GetShard(), PinningNode: pin.GetNode(), PinningCause: pin.GetCause(), Refill: l.refillMeter.status},
 		Shards:    make([]*pb.ShardStatus, len(l.monitor.table)),
 	}
+	status.Standby.OutageLogs = l.monitor.describeOutageLogs()
 	status.Standby.NodesWithoutAutoSuspension = listNodesWithoutAutoSuspension(l.nodes.Live)
 	status.RereplicationObstacle, status.DifferingSettings = l.membership.GetRereplicationObstacle(), l.listDifferingSettings()
 	status.PromotionObstacle = failover.DescribePromotionObstacle(l.state, l.observe())

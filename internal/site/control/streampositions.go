@@ -57,7 +57,7 @@ func (l *leader) recordStreamPositions(from kv.NodeID, positions *wire.StreamPos
 	m := &l.monitor
 	for index, shard := range positions.Shards {
 		switch position := (streamPosition{kv.Timestamp(positions.Timestamps[index]), positions.Digests[index]}); {
-		case int(shard) >= len(m.table):
+		case int(shard) >= len(m.table), l.state.FindOpenOutageLog(kv.ShardID(shard)) != nil:
 		case isStandby(l.state):
 			m.matcher.addPosition(kv.ShardID(shard), position)
 			l.isStale = true

@@ -67,7 +67,10 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 	if len(update.Status) > 0 {
 		a.view.status = update
 	}
-	a.adoptProgress(update.Progress, a.isCheckedByLeader())
+	// The cut may come from an outage log that only a later state has. A replica would apply its own batches up to it (O2).
+	if !isStandby(a.state) || update.StateVersion <= a.state.Version {
+		a.adoptProgress(update.Progress, a.isCheckedByLeader())
+	}
 }
 
 func (a *Agent) maybeConfirmState() {

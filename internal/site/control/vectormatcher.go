@@ -112,11 +112,10 @@ func (m *shardMonitor) getReplicatedProof() kv.Timestamp {
 	return kv.Timestamp(max(m.group.machine.ProvenTimestamp, m.group.machine.Cut, m.progress.Cut))
 }
 
-// limitToProvenTimestamp lowers the aggregated timestamp from which a standby's cut and its fork are derived.
+// limitToProvenTimestamp lowers the aggregated timestamps from which a standby's cut and its fork are derived.
 func (m *shardMonitor) limitToProvenTimestamp() {
-	m.maybeResetStreamPositions()
-	m.matcher.matchVectors(m.table)
 	proven := limitToHold(m.state, m.getProvenTimestamp())
+	m.logged.ResolvedTimestamp = min(m.logged.ResolvedTimestamp, proven)
 	if m.shards.ResolvedTimestamp <= proven {
 		return
 	}

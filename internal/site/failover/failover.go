@@ -300,6 +300,7 @@ func Summarize(state *wire.SiteState) *wire.SiteSummary {
 	summary.Vote = arbiter.GetVote(state.Arbitration)
 	summary.ExportHolders = state.ExportHolders
 	summary.RecoveryHold = state.RecoveryHold
+	summary.OutageLogShardCount, summary.EvacuatedNodes = state.CountOutageLogShards(), state.ListEvacuatedNodes()
 	summarizeRedundancy(state, summary)
 	if count := state.Attachment.GetRemoteCount(); count > 0 {
 		summary.KnownAttachmentCount, summary.KnownInstanceId = count, state.Attachment.InstanceId

@@ -9,6 +9,9 @@ import (
 
 // requirePromotable refuses a site whose data may lack a part of the confirmed cut.
 func (t *transition) requirePromotable() error {
+	if err := t.requireRowsOfLoggedShards(); err != nil {
+		return TransientError{err}
+	}
 	if err := t.requireShardLeaders(); err != nil {
 		return TransientError{err}
 	}
@@ -29,6 +32,19 @@ func (t *transition) requirePromotable() error {
 		return TransientError{fmt.Errorf("site %q is installing row diffs that give it a later cut, which does not need the primary: repeat the command", t.state.Site)}
 	}
 	return t.requireCompleteCut()
+}
+
+// requireRowsOfLoggedShards need not be repeated during a promotion, in which no outage log is opened.
+func (t *transition) requireRowsOfLoggedShards() error {
+	switch count := t.state.CountOutageLogShards(); {
+	case count == 0:
+		return nil
+	case len(t.Shards.Leaderless) > 0 || t.Shards.FetchingCount > 0 || t.Shards.HasStaleBase:
+		return fmt.Errorf("site %q logs %d shards without their rows, until their disks return or a refill from the primary ends. If both are lost, %s",
+			t.state.Site, count, DetachAdvice)
+	default:
+		return fmt.Errorf("%d shards of site %q are catching up from their outage logs", count, t.state.Site)
+	}
 }
 
 func (t *transition) requireCompleteCut() error {

@@ -72,7 +72,12 @@ func (v View) AdvanceChange() *wire.SiteState {
 	if slices.ContainsFunc(v.State.MembershipTarget.Lost, hasReturned) {
 		next := v.State.CloneSuccessor()
 		next.MembershipTarget.Lost = slices.DeleteFunc(next.MembershipTarget.Lost, hasReturned)
+		cancelEvacuation(v.State, next)
 		return next
+	}
+	// An evacuated node that is only cut off grants read leases until the primary has a later summary than its own.
+	if len(v.State.ListEvacuatedNodes()) > 0 && !v.IsSummaryKnown {
+		return nil
 	}
 	moves := v.listMoves()
 	if !slices.ContainsFunc(moves, func(move groupMove) bool { return !move.isDone() }) {

@@ -189,11 +189,15 @@ func (p *Planner) PlanRereplication(v View) *wire.SiteState {
 		return nil
 	}
 	r.nextCheck = now + timing.RereplicationInterval
+	r.recordConditions(v.listNodeConditions(), now)
+	delay := v.Reports.GetRereplicationDelay()
+	if next := r.planEvacuation(v, delay, now); next != nil {
+		return next
+	}
 	// A group without a majority needs its dead nodes back, so they must keep their replicas.
-	if r.recordConditions(v.listNodeConditions(), now); v.LeaderlessCount > 0 {
+	if v.LeaderlessCount > 0 {
 		return nil
 	}
-	delay := v.Reports.GetRereplicationDelay()
 	next := r.planChange(v.State, delay, now)
 	if r.obstructedProcedureID = 0; v.State.MembershipTarget != nil {
 		r.obstructedProcedureID = v.State.MembershipProcedure.Id

@@ -31,6 +31,8 @@ type View struct {
 	OwnDiskUsage *wire.DiskUsage
 	// IsProposing means that a successor of State is in flight, so that no other can be proposed.
 	IsProposing bool
+	// IsSummaryKnown means that the other site has received the summary of State.
+	IsSummaryKnown bool
 }
 
 // Reports provides the parts of a View that are too expensive to compute for every event.

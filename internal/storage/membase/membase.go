@@ -29,18 +29,23 @@ type Engine struct {
 	mutex  sync.Mutex
 	states map[kv.ShardID]*state
 	spool  map[storage.SpoolPageID][]byte
+	// outageSegments has immutable values, which clones share.
+	outageSegments map[storage.OutageSegmentID][][]byte
 }
 
 // NewEngine returns an engine without any bases.
 func NewEngine() *Engine {
-	return &Engine{KeyListLimit: DefaultKeyListLimit, states: map[kv.ShardID]*state{}, spool: map[storage.SpoolPageID][]byte{}}
+	return &Engine{
+		KeyListLimit: DefaultKeyListLimit, states: map[kv.ShardID]*state{}, spool: map[storage.SpoolPageID][]byte{},
+		outageSegments: map[storage.OutageSegmentID][][]byte{},
+	}
 }
 
 // Clone returns an independent engine with the committed state of every base.
 func (engine *Engine) Clone() *Engine {
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()
-	return &Engine{KeyListLimit: engine.KeyListLimit, states: maps.Clone(engine.states), spool: maps.Clone(engine.spool)}
+	return &Engine{KeyListLimit: engine.KeyListLimit, states: maps.Clone(engine.states), spool: maps.Clone(engine.spool), outageSegments: maps.Clone(engine.outageSegments)}
 }
 
 // OpenBase implements storage.Engine.

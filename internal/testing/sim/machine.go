@@ -85,6 +85,7 @@ func (m *machine) start() {
 		Self: m.settings.ID, DeploymentID: s.scenario.deployment.DeploymentID, InitialState: m.initialState,
 		LagLimit: i.settings.lagLimit, AutoSuspendDelay: i.settings.autoSuspendDelay, BinaryVersion: i.settings.binaryVersion, ConfiguredNodes: m.listConfiguredNodes(),
 		Assignment: m.assignment, WorkerMemoryBytes: s.scenario.workerMemoryBytes, RereplicationDelay: s.options.rereplicationDelay,
+		OutageLogBytes: s.getOutageLogBytes(),
 	}, node.Host{
 		GetEnv: func(id actor.ID) actor.Env { return i.loops[id] }, Forwarder: i.forwarder,
 		Log: m.disk, Engine: m.disk.engine, Encoder: s.encodeWithFaults, DeliverRelay: s.deliverRelay,

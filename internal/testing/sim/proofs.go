@@ -15,6 +15,7 @@ type proofMonitor struct {
 	timelines map[uint64]*timelineProofs
 	// refills has the row diffs between the sites, by transfer ID.
 	refills map[uint64]*refillProof
+	outages outageMonitor
 }
 
 type timelineProofs struct {
@@ -101,6 +102,10 @@ func (t *timelineProofs) isProven(timestamp uint64) bool {
 func (s *simulation) observeProofs(from *machine, message wire.Message) {
 	m, state := &s.network.proofs, s.monitor.nodeStates[from.settings.ID]
 	isStandby := state.GetMode().GetRole().IsStandby()
+	s.observeOutageLogs(from, message)
+	if report, isReport := message.(*wire.OutageLogReport); isReport {
+		message = report.Positions
+	}
 	switch message := message.(type) {
 	case *wire.DigestVector:
 		t := m.getTimeline(message.Timeline)

@@ -30,6 +30,8 @@ type Options struct {
 	shardCount int
 	// rereplicationDelay is that of every node. Zero turns automatic moves off.
 	rereplicationDelay time.Duration
+	// outageLogBytes, unless nil, replaces defaultOutageLogBytes as the budget of every node.
+	outageLogBytes *uint64
 	// initialBinaryVersion is what all nodes support at the start. Zero means version.Latest.
 	initialBinaryVersion version.Deployment
 	// watchesFeed adds consumers of the change feed, and lets some nodes keep their whole log.

@@ -1,0 +1,52 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/shard/outagelog"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+)
+
+// openOutageLogs blocks.
+func (w *Worker) openOutageLogs(store storage.OutageLogStore) (err error) {
+	w.outageLogs, err = outagelog.NewHolder(w.env, outagelog.Config{
+		Node: w.config.Node, Store: store, IsResponsibleFor: w.replicas.isResponsibleFor,
+		UsedBytes: &w.config.Stats.OutageLogBytes, BudgetBytes: w.config.OutageLogBytes,
+	})
+	return err
+}
+
+func (w *Worker) tickOutageLogs() {
+	site := outagelog.Site{State: w.site.SiteState, IsStateConfirmed: w.isStateConfirmed, PrimaryNodes: w.site.remoteNodes, IsDiskSpaceLow: w.budgets.isDiskSpaceLow}
+	if progress := w.site.progress; progress.Timeline == w.site.GetMode().GetTimeline() {
+		site.Cut = kv.Timestamp(progress.Cut)
+	}
+	w.outageLogs.Tick(site)
+}
+
+// mayHost reports whether the site's state expects a replica of shard on node.
+func (s *siteView) mayHost(shard kv.ShardID, node kv.NodeID) bool {
+	return int(shard) < len(s.Shards) && slices.Contains(s.Shards[shard].ListPossibleHosts(), uint32(node))
+}
+
+// isEvacuated reports whether the replica is alone in its group, although the site has moved the shard elsewhere.
+func (l *standbyLeader) isEvacuated() bool {
+	if l.site.isPlacedHere(l.shard) || !l.site.GetMode().GetRole().IsStandby() || !l.site.Allows(version.V4) || l.site.mayHost(l.shard, l.site.self) {
+		return false
+	}
+	members := l.raft.AppliedPosition()
+	return len(members.Voters) == 1 && len(members.Learners) == 0
+}
+
+// recheckEvacuatedReplicas reopens the replicas whose shards have been refilled elsewhere while this node was cut off
+// or paused. They would lead a second group for good. Like any starting sole voter, they then ask every node of the site.
+func (s *replicaSet) recheckEvacuatedReplicas() {
+	for _, r := range s.running {
+		if l := r.standby; l != nil && l.isEvacuated() && s.env.Now()-l.startTime >= timing.EvacuationCheckInterval {
+			s.closeReplica(r, func() error { return nil }, func() { s.openInBackground(r.shard) })
+		}
+	}
+}

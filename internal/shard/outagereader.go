@@ -1,0 +1,149 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
+	"github.com/jinhai-freight/plimsoll/internal/shard/outagelog"
+)
+
+// While a shard has outage logs, the cut follows them in place of its replica. Let the replica log a batch and die, and let the
+// primary lose that batch with its history. The cut then passes other commits in the outage log, and the replica's batch would
+// split a transaction. So a replica applies nothing above the start of the first log before it has compared its digests (O2).
+
+// outageReader is a standby leader's progress through the shard's outage logs.
+type outageReader struct {
+	// comparedUpTo is how far this leader has found its own batches equal to the logs'.
+	comparedUpTo kv.Timestamp
+	nextRequest  time.Duration
+	// waitStart is when the reader began to wait for a usable page, or zero.
+	waitStart time.Duration
+	// hasGap means that the logs do not continue the replica at present.
+	hasGap bool
+}
+
+// listOutageLogs returns nil unless the replica is on the site's timeline.
+func (s *localShard) listOutageLogs() []*wire.OutageLog {
+	if len(s.site.OutageLogs) == 0 || s.state.Mode().Timeline != s.site.Mode.Timeline {
+		return nil
+	}
+	return s.site.ListOutageLogs(s.shard)
+}
+
+func (s *localShard) hasOutageLogs() bool { return len(s.listOutageLogs()) > 0 }
+
+// getApplyLimit returns how far a standby replica may apply the batches in its log.
+func (s *localShard) getApplyLimit() kv.Timestamp {
+	cut := kv.Timestamp(s.getProgress().GetCut())
+	if logs := s.listOutageLogs(); len(logs) > 0 {
+		return min(cut, max(kv.Timestamp(logs[0].Start), s.state.GetCheckedTimestamp()))
+	}
+	return cut
+}
+
+// getCheckedTimestamp returns wire.ShardReport.CheckedTimestamp.
+func (l *standbyLeader) getCheckedTimestamp() kv.Timestamp {
+	logs := l.listOutageLogs()
+	if len(logs) == 0 || l.state.IsStale() {
+		return 0
+	}
+	return min(l.state.ResolvedTimestamp(), max(kv.Timestamp(logs[0].Start), l.state.GetCheckedTimestamp(), l.outage.comparedUpTo))
+}
+
+// findOutageLog returns the log that defines the history right above position, and how far it does. It returns nil if none does.
+func (l *standbyLeader) findOutageLog(position kv.Timestamp) (log *wire.OutageLog, end kv.Timestamp) {
+	end = kv.Timestamp(l.getProgress().GetCut())
+	for _, log := range slices.Backward(l.listOutageLogs()) {
+		if kv.Timestamp(log.Start) <= position && position < end {
+			return log, end
+		}
+		end = min(end, kv.Timestamp(log.Start))
+	}
+	return nil, 0
+}
+
+// mayReadOutageLog is false while the last page is on its way to the store, or memory or disk space is short.
+func (l *standbyLeader) mayReadOutageLog(c *catchUp) bool {
+	isBacklogFull := l.state.Applied() < l.getApplyLimit() && (l.state.BacklogBytes() > 2*outagelog.PageBytes || l.getFreeBacklogBytes() <= 0)
+	isDeltaFull := l.budgets.isNearlyFull() && l.store.DeltaBytes() > l.budgets.deltaBytes/l.budgets.replicaCount/4
+	return l.isLogApplied() && !isBacklogFull && !isDeltaFull && !l.budgets.isDiskSpaceLow && !c.isInstallingRefill()
+}
+
+// tickOutageReader requests the next page, and decides whether the shard needs a refill.
+func (l *standbyLeader) tickOutageReader(c *catchUp) {
+	reader, now := &l.outage, l.env.Now()
+	position, cut := l.getCheckedTimestamp(), kv.Timestamp(l.getProgress().GetCut())
+	switch log, _ := l.findOutageLog(position); {
+	case log == nil:
+		reader.waitStart, reader.hasGap = 0, position < cut
+	case !l.mayReadOutageLog(c):
+		reader.waitStart = 0
+	default:
+		if reader.waitStart == 0 {
+			reader.waitStart = now
+		}
+		reader.hasGap = reader.hasGap || now-reader.waitStart >= timing.OutageLogReadTimeout
+		if now >= reader.nextRequest {
+			reader.nextRequest = now + timing.OutageLogRequestInterval
+			l.env.Send(kv.NodeID(log.Holder), &wire.OutageLogRequest{
+				Shard: log.Shard, LogId: log.Id, After: uint64(position), ReleasedUpTo: uint64(min(position, l.state.GetCheckedTimestamp())),
+			})
+		}
+	}
+	l.hasReadOutageLogs = reader.hasGap || cut != 0 && position >= cut
+	l.maybeProposeMode()
+}
+
+func (l *standbyLeader) receiveOutageLogPage(page *wire.OutageLogPage, c *catchUp) {
+	position := l.getCheckedTimestamp()
+	log, end := l.findOutageLog(position)
+	if l.receiver == nil || !l.isInRole(wire.Role_ROLE_STANDBY) || log.GetId() != page.LogId || kv.Timestamp(page.After) != position {
+		return
+	}
+	if !l.isLogApplied() || c.isInstallingRefill() {
+		l.outage.nextRequest = 0
+		return
+	}
+	l.updateReceivedDigest()
+	for _, batch := range page.Batches {
+		if position >= end || kv.Timestamp(batch.After) > position || !l.compareOutageBatch(batch, position, end) {
+			return
+		}
+		position = min(kv.Timestamp(batch.UpTo), end)
+		if position > l.receiver.GetAccepted() && !l.appendOutageBatch(batch, position) {
+			return
+		}
+		l.outage = outageReader{comparedUpTo: position}
+	}
+}
+
+// compareOutageBatch reports whether the replica's log agrees with batch from position up to end. Otherwise it rolls the log back.
+func (l *standbyLeader) compareOutageBatch(batch *wire.ChangeBatch, position, end kv.Timestamp) bool {
+	received := l.state.ResolvedTimestamp()
+	if position >= received {
+		return true
+	}
+	compared := min(kv.Timestamp(batch.UpTo), end, received)
+	ownDigest := l.state.ComputeBacklogDigest(compared)
+	if wire.AreDigestsEqual(ownDigest, incarnation.ComputeBatchDigest(batch, compared)) && incarnation.IsPrefix(l.state.DescribeHistory(compared, compared), batch.History) {
+		return true
+	}
+	l.env.Logger().Warn("rolling back batches that differ from the outage log", "shard", l.shard, "common_timestamp", position, "received_timestamp", received)
+	l.appendRecords().AddRollback(&wire.Rollback{CommonTimestamp: uint64(position), UnknownUpTo: uint64(received), Timeline: l.mode.Timeline})
+	l.receiver = nil
+	return false
+}
+
+func (l *standbyLeader) appendOutageBatch(batch *wire.ChangeBatch, checkedUpTo kv.Timestamp) bool {
+	if !l.receiver.AcceptFromOutageLog(batch) {
+		return false
+	}
+	checked := batch.CloneVT()
+	checked.CheckedUpTo = uint64(checkedUpTo)
+	l.appendRecords().AddChangeBatch(checked)
+	return true
+}

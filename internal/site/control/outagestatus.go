@@ -1,0 +1,41 @@
+package control
+
+import (
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// describeOutageLogs returns nil unless the standby has outage logs.
+func (m *shardMonitor) describeOutageLogs() *pb.OutageLogStatus {
+	status := &pb.OutageLogStatus{ShardCount: m.state.CountOutageLogShards()}
+	if m.state.Mode.Role.IsPrimary() {
+		status.ShardCount = m.state.Remote.GetOutageLogShardCount()
+	}
+	if status.ShardCount == 0 {
+		return nil
+	}
+	usedBytes := map[uint32]uint64{}
+	for shard, outage := range m.outages {
+		open := m.state.FindOpenOutageLog(kv.ShardID(shard))
+		if open == nil {
+			continue
+		}
+		usedBytes[open.Holder] = max(usedBytes[open.Holder], outage.report.GetNodeUsedBytes())
+		status.Full = status.Full || outage.report.GetIsFull()
+		for _, node := range m.state.Shards[shard].ListPossibleHosts() {
+			if m.detector.IsDead(kv.NodeID(node)) && !slices.Contains(status.DeadNodes, node) {
+				status.DeadNodes = append(status.DeadNodes, node)
+			}
+		}
+	}
+	slices.Sort(status.DeadNodes)
+	for _, settings := range m.listLocalSettings() {
+		used, isHolder := usedBytes[settings.GetNode()]
+		if isHolder && float64(used)*float64(status.BudgetBytes) >= float64(status.UsedBytes)*float64(settings.OutageLogBytes) {
+			status.FullestNode, status.UsedBytes, status.BudgetBytes = settings.Node, used, settings.OutageLogBytes
+		}
+	}
+	return status
+}
