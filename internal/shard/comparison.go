@@ -48,6 +48,7 @@ func (c *rowComparison) startTransfer() {
 		Source: c.findSource(), Import: c.target, Pacer: c.pacers.GetCrossSite(),
 		Request: &wire.DiffRequest{
 			Shard: uint32(c.shard), Timeline: c.state.Mode().Timeline, Timestamp: uint64(c.chooseTimestamp()), History: c.describeHistoryEnd(),
+			IsComparison: true,
 		},
 		OnResponse: func(response *wire.DiffResponse) { c.stats.CatchUpBytes.Add(uint64(response.SizeVT())) },
 		OnPause:    func() { c.onCompared() },

@@ -59,11 +59,13 @@ func (e *exporter) serveDiff(from kv.NodeID, request *wire.DiffRequest) {
 func (e *exporter) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) {
 	requested := kv.Timestamp(request.Timestamp)
 	at, history := max(requested, e.store.CheckpointTimestamp()), e.state.GetHistory()
-	if first := history.Incarnations; len(first) > 0 && first[0].Start > 0 {
+	// In a comparison with later rows, each row that the primary has overwritten meanwhile would count as lost.
+	needsProof := !request.IsComparison
+	if first := history.Incarnations; len(first) > 0 && first[0].Start > 0 && needsProof {
 		// The standby could not prove the history of earlier rows.
 		at = max(at, kv.Timestamp(first[0].Start+1))
 	}
-	if start, isKnown := incarnation.Chain(history.Incarnations).GetDigestStart(kv.MaxTimestamp); isKnown && start > 0 {
+	if start, isKnown := incarnation.Chain(history.Incarnations).GetDigestStart(kv.MaxTimestamp); isKnown && start > 0 && needsProof {
 		// Nor would it have their digest.
 		at = max(at, start+1)
 	}

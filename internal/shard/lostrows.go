@@ -172,14 +172,38 @@ func (rows *lostRows) setPage(page []*wire.LostBatch, hasMore bool) {
 }
 
 func (rows *lostRows) startPageJob(sequence uint64) {
-	var commits []byte
+	var commits, unknownCommits []byte
 	var hasMore bool
 	scratch := rows.scratch.Clone()
 	rows.jobs.run(func() error {
 		changes, more, err := rows.reader.ReadPage(lostRowPageBytes)
-		commits, hasMore = scratch.Compress(nil, encodeLostChanges(changes)), more
+		lost, unknown := splitUnknownChanges(changes, rows.staleness.GetUnknownTimestamp())
+		commits, hasMore = scratch.Compress(nil, encodeLostChanges(lost)), more
+		if len(unknown) > 0 {
+			unknownCommits = scratch.Compress(nil, encodeLostChanges(unknown))
+		}
 		return err
-	}, func() { rows.setPage([]*wire.LostBatch{rows.newBatch(sequence, commits)}, hasMore) })
+	}, func() {
+		page := []*wire.LostBatch{rows.newBatch(sequence, commits)}
+		if unknownCommits != nil {
+			unknown := rows.newBatch(sequence, unknownCommits)
+			unknown.OutcomeUnknown, page = true, append(page, unknown)
+		}
+		rows.setPage(page, hasMore)
+	})
+}
+
+// splitUnknownChanges separates the application's changes with a version up to unknownUpTo. The primary may have had
+// their commits and overwritten the rows since, so their entries must not claim a loss.
+func splitUnknownChanges(changes []storage.Change, unknownUpTo kv.Timestamp) (lost, unknown []storage.Change) {
+	for _, change := range changes {
+		if change.Version <= unknownUpTo && !kv.IsSystemKey(change.Key) {
+			unknown = append(unknown, change)
+		} else {
+			lost = append(lost, change)
+		}
+	}
+	return lost, unknown
 }
 
 func (rows *lostRows) newBatch(sequence uint64, commits []byte) *wire.LostBatch {

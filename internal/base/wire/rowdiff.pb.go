@@ -47,7 +47,9 @@ type DiffRequest struct {
 	// Unless it is zero, asks for the fragment at this offset of the last response, in place of a body.
 	FragmentOffset uint32 `protobuf:"varint,111,opt,name=fragment_offset,json=fragmentOffset,proto3" json:"fragment_offset,omitempty"`
 	// As in StreamAck.
-	LastCommits   *LastCommits `protobuf:"bytes,430,opt,name=last_commits,json=lastCommits,proto3" json:"last_commits,omitempty"`
+	LastCommits *LastCommits `protobuf:"bytes,430,opt,name=last_commits,json=lastCommits,proto3" json:"last_commits,omitempty"`
+	// From the other site: the sender only compares the rows, and installs none. cf0baf1d ignores it.
+	IsComparison  bool `protobuf:"varint,431,opt,name=is_comparison,json=isComparison,proto3" json:"is_comparison,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +166,13 @@ func (x *DiffRequest) GetLastCommits() *LastCommits {
 		return x.LastCommits
 	}
 	return nil
+}
+
+func (x *DiffRequest) GetIsComparison() bool {
+	if x != nil {
+		return x.IsComparison
+	}
+	return false
 }
 
 type DiffResponse struct {
@@ -393,7 +402,7 @@ var File_internal_base_wire_rowdiff_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_rowdiff_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/rowdiff.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\x1a internal/base/wire/standby.proto\x1a\x1dinternal/base/wire/raft.proto\"\xb1\x03\n" +
+	" internal/base/wire/rowdiff.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\x1a internal/base/wire/standby.proto\x1a\x1dinternal/base/wire/raft.proto\"\xd7\x03\n" +
 	"\vDiffRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -407,7 +416,8 @@ const file_internal_base_wire_rowdiff_proto_rawDesc = "" +
 	"\ftransmission\x18< \x01(\rR\ftransmission\x12%\n" +
 	"\x0efragment_bytes\x18n \x01(\rR\rfragmentBytes\x12'\n" +
 	"\x0ffragment_offset\x18o \x01(\rR\x0efragmentOffset\x12>\n" +
-	"\flast_commits\x18\xae\x03 \x01(\v2\x1a.plimsoll.wire.LastCommitsR\vlastCommits\"\xa6\x04\n" +
+	"\flast_commits\x18\xae\x03 \x01(\v2\x1a.plimsoll.wire.LastCommitsR\vlastCommits\x12$\n" +
+	"\ris_comparison\x18\xaf\x03 \x01(\bR\fisComparison\"\xa6\x04\n" +
 	"\fDiffResponse\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +

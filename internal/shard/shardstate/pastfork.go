@@ -39,6 +39,14 @@ func (staleness *Staleness) GetKeptTimestamp() kv.Timestamp {
 	return max(fork.Timestamp, min(kv.Timestamp(fork.Rollback.GetSharedUpTo()), fork.rollbackEnd))
 }
 
+// GetUnknownTimestamp returns how far the primary may have the commits of the base although nothing proves it, or zero.
+func (staleness *Staleness) GetUnknownTimestamp() kv.Timestamp {
+	if fork := staleness.Fork; fork != nil {
+		return min(kv.Timestamp(fork.Rollback.GetUnknownUpTo()), fork.rollbackEnd)
+	}
+	return 0
+}
+
 // SelectLostBatches returns the lost batches for batches, which have the commits above the fork, on timeline.
 func (fork *PassedFork) SelectLostBatches(batches []*wire.ChangeBatch, timeline uint64, scratch *wire.Scratch) (selected []*wire.LostBatch, err error) {
 	for _, batch := range batches {

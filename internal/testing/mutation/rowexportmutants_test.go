@@ -24,4 +24,9 @@ var rowExportMutants = []mutant{
 		original:    `min(reader.changed.getMaxVersion(), reader.snapshot.Timestamp())`,
 		replacement: `reader.snapshot.Timestamp()`,
 	},
+	{
+		name: "H5 a row of an unproven history counts as lost", test: "TestOverwrittenRowOfUnprovenHistoryHasUnknownOutcome",
+		original:    `rows.staleness.GetUnknownTimestamp()`,
+		replacement: `0`,
+	},
 }
