@@ -130,6 +130,8 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [While the lag limit was lifted, lost commits that had reached the tables were exported only as rows](lifted-limit-exports-rows.md)
 - [With the lag limit lifted, a failover lost a dismissal, and `apply --all` applied the entry before the rejoin](lifted-limit-loses-dismissal.md)
 - [`reconcile export` and `list` answered from a replaced primary at random, with an empty log](list-from-replaced-primary.md)
+- [`site detach` moves a commit that a feed has delivered into the reconciliation log](detach-retracts-delivered-commit.md)
+- [A standby that has migrated from 4d6bfe6 exports a row that was never lost](migrated-standby-exports-live-row.md)
 - [After `node recover --allow-partial-transactions`, a commit that is live also has a pending entry](live-commit-exported-as-row.md)
 - [A primary that was started from file-by-file copies of running nodes served partial transactions](live-copy-splits-transactions.md)
 - [Abandoned locks that had been renewed in another order stopped all commits for over 20 s](lock-expiry-quadratic.md)
