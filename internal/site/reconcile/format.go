@@ -9,6 +9,7 @@
 //   - A row's key depends only on the commit timestamp, the transaction's ID and fingerprint,
 //     and the shard, so merging a commit again, or the other site's copy of it, changes nothing.
 //     Undecided prepares lack that timestamp, so Summarize moves them to their commit's entry.
+//     It also joins the commits of one request in two histories, as does every apply.
 //   - A commit that the current timeline contains is never merged. One vote of a cross-shard
 //     transaction does not prove that, so its part is merged, but is no entry unless another part is lost.
 //   - A shard discards a lost batch only after both sites hold its rows. It replaces

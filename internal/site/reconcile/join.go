@@ -79,7 +79,7 @@ func (f *splitFinder) listSplits() []splitEntry {
 }
 
 // repairAll calls repair concurrently for items, and returns the first error.
-func repairAll[Item entryID | splitEntry](ctx context.Context, log Log, items []Item, repair func(context.Context, Item) error) error {
+func repairAll[Item any](ctx context.Context, log Log, items []Item, repair func(context.Context, Item) error) error {
 	for batch := range slices.Chunk(items, settleConcurrency) {
 		results, tasks := make([]error, len(batch)), make([]func(context.Context), len(batch))
 		for index, item := range batch {

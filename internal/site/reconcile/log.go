@@ -94,6 +94,8 @@ func getRangeAfter(id string) (kv.Range, error) {
 
 // Summarize counts all entries. As a read repair, it joins those that are parts of one transaction.
 func (log Log) Summarize(ctx context.Context) (*pb.LostTransactionSummary, error) {
+	// The log stays readable on a primary that refuses writes, and the next call repeats the repairs.
+	_ = log.joinRepeatedCommits(ctx, KeyRange())
 	finder := newSplitFinder()
 	summary, err := log.countEntries(ctx, finder.addEntry)
 	var splits []splitEntry
@@ -104,9 +106,8 @@ func (log Log) Summarize(ctx context.Context) (*pb.LostTransactionSummary, error
 	if err != nil || len(splits)+len(finder.unmarked) == 0 {
 		return summary, err
 	}
-	// The log stays readable on a primary that refuses writes, and the next call repeats the repair.
 	if repairAll(ctx, log, finder.unmarked, func(ctx context.Context, id entryID) error {
-		return log.copyRequestMark(ctx, id, finder.requestStates[id.getRequestID()])
+		return log.copyMark(ctx, id.getRequestID(), id, finder.requestStates[id.getRequestID()])
 	}) == nil {
 		_ = repairAll(ctx, log, splits, log.joinEntry)
 	}

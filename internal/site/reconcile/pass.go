@@ -105,11 +105,26 @@ func (p *settlePass) selectEntries() (prefixes [][]byte) {
 	return prefixes
 }
 
+// extendToEarlierCommits extends keys to every earlier commit of a selected request. None precedes the epoch of its ID.
+func (p *settlePass) extendToEarlierCommits(keys kv.Range) kv.Range {
+	for _, text := range p.request.Ids {
+		if id, err := parseEntryID(text); err == nil {
+			keys.Start = slices.MinFunc([][]byte{keys.Start, entryID{timestamp: id.transaction.Epoch().Timestamp()}.getPrefix()}, bytes.Compare)
+		}
+	}
+	return keys
+}
+
 // applyInOrder applies the selected entries, which are in keys.
 func (p *settlePass) applyInOrder(ctx context.Context, keys kv.Range) error {
 	indexed := keys
 	if p.request.CheckedUpTo == "" {
 		indexed = KeyRange()
+	}
+	if !p.request.DryRun {
+		if err := p.log.joinRepeatedCommits(ctx, p.extendToEarlierCommits(indexed)); err != nil {
+			return fmt.Errorf("join the entries of repeated requests: %w", err)
+		}
 	}
 	var index OrderIndex
 	finder := newSplitFinder()

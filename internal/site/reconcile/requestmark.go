@@ -17,12 +17,12 @@ func isDecided(id entryID, entry *pb.LostTransaction) bool {
 	return !entry.OutcomeUnknown && entry.CommitTimestamp == uint64(id.timestamp)
 }
 
-// copyRequestMark gives a pending entry the state with which its request has been settled.
-func (log Log) copyRequestMark(ctx context.Context, id entryID, state pb.LostTransaction_State) error {
+// copyMark gives the pending entry id the state of settled, which is its request or another entry of it.
+func (log Log) copyMark(ctx context.Context, settled, id entryID, state pb.LostTransaction_State) error {
 	value := []byte{byte(state)}
 	return log.commitWithRetries(ctx, &pb.CommitRequest{
 		Conditions: []*pb.Condition{
-			{Kind: pb.Condition_ABSENT, Key: id.getMarkKey()}, {Kind: pb.Condition_VALUE_EQUALS, Key: id.getRequestID().getMarkKey(), Value: value},
+			{Kind: pb.Condition_ABSENT, Key: id.getMarkKey()}, {Kind: pb.Condition_VALUE_EQUALS, Key: settled.getMarkKey(), Value: value},
 		},
 		Mutations: []*pb.Mutation{{Kind: pb.Mutation_PUT, Key: id.getMarkKey(), Value: value}},
 	})
