@@ -59,6 +59,7 @@ func (c *coordinator) startCommit(t *transaction, prepares []wire.Prepare, lateF
 		p.hasReads = len(prepare.ReadKeys)+len(prepare.ReadRanges) > 0
 		c.router.routes[p.shard].window.pendingCount++
 		p.message, p.isInWindow, p.isLarge = prepare, true, len(prepare.Mutations)+measureRanges(prepare.ReadRanges) > minLargePrepareBytes
+		p.sendDeadline = t.prepareTime + timing.PrepareTimeout
 		if t.phase == phasePreparing || !p.isLate {
 			c.router.startExchange(&p.exchange, prepare)
 		}
@@ -98,6 +99,7 @@ func (c *coordinator) sendQueries(t *transaction) {
 	c.querying.schedule(&t.link, t, c.env.Now())
 	for index := range t.participants {
 		if p := &t.participants[index]; p.state == wire.TxnState_TXN_STATE_UNKNOWN {
+			p.sendDeadline = 0
 			c.router.startExchange(&p.exchange, &wire.Query{
 				Shard: uint32(p.shard), IdHigh: t.id.High, IdLow: t.id.Low, Fingerprint: uint64(t.fingerprint), Timeline: t.timeline,
 			})
@@ -297,6 +299,9 @@ func (c *coordinator) expireTransactions() {
 			"shard %d did not report the transaction's state within %v", t.participants[index].shard, timing.QueryTimeout)})
 	}
 }
+
+// replacePreparesWithQueries ends the prepares of all transactions, as their timeout would.
+func (c *coordinator) replacePreparesWithQueries() { c.preparing.drain(c.sendQueries) }
 
 // abandonTransactions finishes all transactions with an unknown outcome.
 func (c *coordinator) abandonTransactions(reason string) {

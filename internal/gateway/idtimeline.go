@@ -68,6 +68,8 @@ func (unknownTimelineOperation) resume(s *services, call *Call) {
 func (g *Gateway) enterContinuation() {
 	err := newError(pb.Error_UNAVAILABLE, "site %q has started a timeline", g.site.Site)
 	g.abandonMatchingCalls(err, func(call *Call) bool { return call.readPoint.GetTimeline() != 0 && !call.readPoint.Pinned })
+	// Shards do not know continuations. A late prepare would complete a second commit of a request whose first one the site has lost.
+	g.coordinator.replacePreparesWithQueries()
 	g.Bypass.view.Store(nil)
 	g.publishedEpoch.Store(0)
 }

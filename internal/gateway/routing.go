@@ -33,6 +33,8 @@ type exchange struct {
 	// isLarge means that a repeat would move megabytes.
 	isLarge      bool
 	timeoutCount uint
+	// sendDeadline, unless it is zero, is when the message may no longer be sent.
+	sendDeadline time.Duration
 }
 
 func (e *exchange) isPending() bool { return e.link.getList() != nil }
@@ -84,6 +86,9 @@ func (r *router) scheduleRetransmission(e *exchange) {
 
 func (r *router) transmit(e *exchange) {
 	switch {
+	case e.sendDeadline != 0 && r.env.Now() >= e.sendDeadline:
+		// After a pause, a new leader or epoch can arrive before the tick that ends the prepares.
+		// A majority may have been reverted meanwhile, and would commit the request a second time.
 	case e.replica != 0:
 		r.env.Send(e.replica, e.message)
 	case e.includesFollowers:
