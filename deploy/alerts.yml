@@ -84,6 +84,13 @@ groups:
         annotations:
           summary: "Site {{ $labels.site }} refuses writes in {{ $value | humanizeDuration }}, unless its standby catches up or its commit archive is discarded."
 
+      - alert: PlimsollOutageLogsFilling
+        expr: max by (site) (plimsoll_outage_log_usage_ratio) > 0.75
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The outage logs of site {{ $labels.site }} have used {{ $value | humanizePercentage }} of the budget at which writes stop."
+
       # This rule also fires for a week after the process has disappeared.
       - alert: PlimsollBackupBehind
         expr: time() - max(max_over_time(plimsoll_backup_restorable_timestamp_seconds[7d])) > 60

@@ -104,3 +104,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, site: east}
             exp_annotations: {summary: "Site east refuses writes in 1h 0m 0s, unless its standby catches up or its commit archive is discarded."}
+  - name: the outage logs pass three quarters of their budget in the third minute
+    interval: 1m
+    input_series:
+      - series: plimsoll_outage_log_usage_ratio{instance="west-1", site="west"}
+        values: 0 0.5 0.7 0.8 0.8 0.8
+    alert_rule_test:
+      - {eval_time: 2m, alertname: PlimsollOutageLogsFilling}
+      - eval_time: 5m
+        alertname: PlimsollOutageLogsFilling
+        exp_alerts:
+          - exp_labels: {severity: critical, site: west}
+            exp_annotations: {summary: "The outage logs of site west have used 80% of the budget at which writes stop."}
