@@ -99,8 +99,8 @@ A primary that has lifted its limit without a witness needs no lease, and serves
 
 Numbered lease grants would detect a resume even if no shard differs. Nothing is wrong in that case, and reordered grants would fence a healthy primary.
 
-**After `standby discard-archive`** a resume can still go unnoticed, which is an open bug. Let the standby have a `Put` of key K, and let the primary's tables have passed it and lack K.
+**After `standby discard-archive`** a resume could go unnoticed. Let the standby have a `Put` of key K, and let the primary's tables have passed it and lack K.
 Either the primary has deleted K since, or it was resumed and never had that commit. Without the archive it has no record that tells the two apart. An export would report a live commit
 as lost in the first case, and no export loses it in the second. The default is no export, and a refill that makes the sites equal.
 The resumed leader itself still notices a position that it has never shipped, so this also needs a change of leader, or a resume within about a second of the snapshot.
-I first took that for impossible. But the batches in flight are bounded, so their digests could be replicated and kept without the archive. That has not been built.
+I first took that for impossible. But the batches in flight are bounded, so their digests could be replicated and kept without the archive. The [digest window](digest-window.md) now does that.

@@ -30,10 +30,13 @@ func (a *archivedDigests) addPoint(point shardstate.DigestPoint) {
 	a.points = append(a.points[max(len(a.points)+1-maxArchivedDigestCount, 0):], point)
 }
 
-// findCommitDigest is like shardstate.State.ComputeCommitDigest, but also searches the commit archive.
+// findCommitDigest is like shardstate.State.ComputeCommitDigest, but also searches the digest window and the commit archive.
 // That takes a job. isFinal is false until it has ended, and the caller must then ask again.
 func (s *localShard) findCommitDigest(timestamp kv.Timestamp, cursor *shardstate.DigestPoint) (digest uint64, isFinal bool) {
 	if digest := s.state.ComputeCommitDigest(timestamp, cursor); digest != 0 || timestamp == 0 || timestamp >= s.state.CheckpointTimestamp() {
+		return digest, true
+	}
+	if digest := s.state.GetDigestWindow().FindDigest(timestamp); digest != 0 {
 		return digest, true
 	}
 	archived := &s.archivedDigests
@@ -61,6 +64,15 @@ func (s *localShard) findCommitDigest(timestamp kv.Timestamp, cursor *shardstate
 		archived.addPoint(point)
 	})
 	return 0, false
+}
+
+// findExpectedDigest is findCommitDigest for the standby's position. If this history has never shipped
+// that position, another one has, and an unknown digest would let a refill remove that one's commits.
+func (s *localShard) findExpectedDigest(position kv.Timestamp, cursor *shardstate.DigestPoint) (digest uint64, isFinal bool) {
+	if digest, isFinal = s.findCommitDigest(position, cursor); digest == 0 && position < s.state.CheckpointTimestamp() && s.state.IsUnshipped(position) {
+		digest = shardstate.UnshippedDigest
+	}
+	return digest, isFinal
 }
 
 func (s *localShard) getDigestPoint(timestamp kv.Timestamp) shardstate.DigestPoint {

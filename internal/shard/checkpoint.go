@@ -140,7 +140,7 @@ func (c *checkpointer) getLimit(shipped kv.Timestamp) kv.Timestamp {
 		c.isRequested && c.site.AwaitsRedundancy
 	policy := c.site.GetLimitPolicy()
 	if policy == wire.LimitWithoutStandby || policy == wire.LimitLifted && mustAdvance {
-		return min(policy.GetFrontier(progress), c.getStreamLimit(shipped))
+		return min(policy.GetFrontier(progress), c.getStreamLimit(shipped), c.getDigestLimit())
 	}
 	return policy.GetIrrevocableTimestamp(progress)
 }
@@ -152,6 +152,14 @@ func (c *checkpointer) getStreamLimit(shipped kv.Timestamp) kv.Timestamp {
 		return kv.MaxTimestamp
 	}
 	return shipped
+}
+
+// getDigestLimit keeps the commits above the confirmed cut until the digest window has the shipped ones (H12).
+func (c *checkpointer) getDigestLimit() kv.Timestamp {
+	if !c.needsDigestWindow() {
+		return kv.MaxTimestamp
+	}
+	return max(kv.Timestamp(c.state.GetDigestWindow().GetCheckpointLimit()), wire.LimitLifted.GetIrrevocableTimestamp(c.getProgress()))
 }
 
 // collectUnpinned frees the disk space of the snapshots that nothing holds.

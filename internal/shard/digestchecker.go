@@ -43,7 +43,7 @@ func (c *digestChecker) checkAck(ack *wire.StreamAck) (*wire.History, bool) {
 	}
 	// If a successor has sent the batch, the split record never commits.
 	isUnshipped := isBatchEnd && c.shippedUpTo < received && received < c.state.CheckpointTimestamp()
-	switch ownDigest, isFinal := c.findCommitDigest(received, &c.ackCursor); {
+	switch ownDigest, isFinal := c.findExpectedDigest(received, &c.ackCursor); {
 	case !isFinal:
 		return nil, false
 	case ownDigest == standbyDigest:

@@ -17,6 +17,8 @@ type exporter struct {
 	checkpoints *checkpointer
 	// requestClose is called with the timestamp that a refill needs.
 	requestClose func(kv.Timestamp)
+	// recordRefill is digestRecorder.recordRefill.
+	recordRefill func(shardstate.DigestPoint) bool
 	refillPin    refillPin
 	// diverged is nil unless the replica has another history than a leader of its shard.
 	diverged *divergedExport
@@ -78,21 +80,30 @@ func (e *exporter) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) 
 	}
 	// A target with other commits must export them before a refill replaces their rows (H12).
 	targetDigest := request.History.GetEndDigest()
-	ownDigest, isFinal := e.findCommitDigest(kv.Timestamp(request.History.GetEnd()), &shardstate.DigestPoint{})
+	ownDigest, isFinal := e.findExpectedDigest(kv.Timestamp(request.History.GetEnd()), &shardstate.DigestPoint{})
 	if !isFinal || ownDigest != 0 && targetDigest != 0 && ownDigest != targetDigest {
 		return rowdiff.Offer{}, false
 	}
-	if e.refillPin.isAt(requested) {
-		return e.newRefillOffer(e.refillPin.snapshot.Share(), requested, ownDigest), true
+	end, isPinned := shardstate.DigestPoint{Timestamp: at}, e.refillPin.isAt(requested)
+	if isPinned {
+		end.Timestamp = requested
 	}
-	return e.newRefillOffer(e.store.Pin(at, ""), at, ownDigest), true
+	if e.site.Allows(version.V4) {
+		end.Digest, _ = e.findCommitDigest(end.Timestamp, &shardstate.DigestPoint{})
+	}
+	if end.Digest != 0 && !e.recordRefill(end) {
+		return rowdiff.Offer{}, false
+	}
+	if isPinned {
+		return e.newRefillOffer(e.refillPin.snapshot.Share(), end, ownDigest), true
+	}
+	return e.newRefillOffer(e.store.Pin(at, ""), end, ownDigest), true
 }
 
-func (e *exporter) newRefillOffer(snapshot *storage.PinnedSnapshot, at kv.Timestamp, targetEndDigest uint64) rowdiff.Offer {
+func (e *exporter) newRefillOffer(snapshot *storage.PinnedSnapshot, end shardstate.DigestPoint, targetEndDigest uint64) rowdiff.Offer {
+	at := end.Timestamp
 	history := e.state.DescribeHistory(0, at)
-	if e.site.Allows(version.V4) {
-		history.EndDigest, _ = e.findCommitDigest(at, &shardstate.DigestPoint{})
-	}
+	history.EndDigest = end.Digest
 	return rowdiff.Offer{Snapshot: snapshot, OutlastsOutage: true, OnProgress: func() {}, History: history, TargetEndDigest: targetEndDigest, WallTimes: &wire.RefillWallTimes{
 		EarliestWallTime: e.state.GetEarliestWallTime(at), WallTime: e.state.GetWallTime(at), StartWallTime: e.env.WallTime().UnixNano(),
 	}, EncodeMeta: e.state.ExportOutcomes(at)}

@@ -62,7 +62,7 @@ func newReplica(shared *resources, shard kv.ShardID, store *storage.Store, state
 	r.pins = pinServer{localShard: local, pins: &shared.pins, snapshots: &r.snapshots, applied: &r.applied, responder: &shared.responder}
 	r.checkpoints = checkpointer{localShard: local, budgets: &shared.budgets, stats: stats, snapshots: &r.snapshots}
 	r.imports = importer{localShard: local, pacers: &shared.pacers, stats: stats}
-	r.exports = exporter{localShard: local, checkpoints: &r.checkpoints, requestClose: r.requestClose}
+	r.exports = exporter{localShard: local, checkpoints: &r.checkpoints, requestClose: r.requestClose, recordRefill: r.recordRefill}
 	return r
 }
 

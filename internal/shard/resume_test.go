@@ -11,7 +11,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diffpb"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // checkpointDelay lets the checkpoints of a primary with a lifted limit pass its standby.
@@ -73,7 +72,7 @@ func TestResumedPrimaryFindsItsDigestInTheArchive(t *testing.T) {
 
 func TestResumedPrimaryWithoutArchiveDetectsLostHistory(t *testing.T) {
 	t.Parallel()
-	knownissue.RequireFailure(t, `a refill has removed the standby's commit$`, checkResumedPrimaryAfterRestart(t, false))
+	require.NoError(t, checkResumedPrimaryAfterRestart(t, false))
 }
 
 func TestResumedPrimaryWithTablesPastTheForkRejoinsWithEqualRows(t *testing.T) {
@@ -91,17 +90,24 @@ func TestResumedPrimaryWithTablesPastTheForkRejoinsWithEqualRows(t *testing.T) {
 
 func TestRefillUsesKeyListsOnlyAfterEqualDigests(t *testing.T) {
 	t.Parallel()
-	for _, hasArchive := range []bool{true, false} {
+	for _, test := range []struct{ hasArchive, hasDigest bool }{{true, true}, {false, true}, {false, false}} {
 		c := newClusterAtVersion4(t)
-		c.setArchiveDiscarded(!hasArchive)
+		c.setArchiveDiscarded(!test.hasArchive)
 		c.commit(newPut("common", "1"))
 		c.advance(2 * timing.IdleCheckpointInterval)
 		c.setIsolated(c.getNode(4), true)
 		c.commitIntoTables("early", "late")
 		hasUsedKeyLists := c.watchRefills()
+		observeMessage := c.drops
+		c.drops = func(from *testNode, message wire.Message) bool {
+			if response, isResponse := message.(*wire.DiffResponse); isResponse && !test.hasDigest {
+				response.TargetEndDigest = 0
+			}
+			return observeMessage(from, message)
+		}
 		c.setIsolated(c.getNode(4), false)
 		c.advance(10 * time.Second)
-		require.Equal(t, hasArchive, hasUsedKeyLists())
+		require.Equal(t, test.hasDigest, hasUsedKeyLists())
 		c.requireEqualReplicas(3, 1, 4)
 	}
 }

@@ -16,6 +16,7 @@ type shipper struct {
 	// predecessorID is the last incarnation before this leader's.
 	predecessorID uint64
 	digests       *digestChecker
+	recorder      *digestRecorder
 }
 
 func newShipper(local *localShard, log *leader) shipper {
@@ -28,6 +29,7 @@ func newShipper(local *localShard, log *leader) shipper {
 		localShard:     local,
 		sender:         sender,
 		digests:        digests,
+		recorder:       &digestRecorder{leader: log, checker: digests},
 		historyChecker: changestream.NewHistoryChecker(local.raft, local.state.ResolvedTimestamp()),
 		fencingTokens:  changestream.NewTokenHolder(log, local.env.Random),
 	}
@@ -35,6 +37,14 @@ func newShipper(local *localShard, log *leader) shipper {
 
 // tickStream answers the site's history challenge, and ships the newly resolved commits.
 func (s *shipper) tickStream() {
+	sent, _ := s.sender.GetPosition()
+	s.sender.SetLimit(s.recorder.getStreamLimit(sent))
+	s.sendBatches()
+	sent, isSubscribed := s.sender.GetPosition()
+	s.recorder.updateWindow(sent, isSubscribed && sent >= s.state.CheckpointTimestamp())
+}
+
+func (s *shipper) sendBatches() {
 	s.fencingTokens.SetChallenge(s.getProgress().GetHistoryChallenge())
 	tokens, areUsable := s.fencingTokens.GetTokens()
 	if !areUsable || s.state.IsStale() {
@@ -57,6 +67,7 @@ func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 	if history, isProven := s.checkAck(subscriber, ack); isProven {
 		s.fencingTokens.ReceiveToken(ack.FencingToken)
 		s.recordAcceptedAck(ack, history)
+		s.recorder.acknowledged = kv.Timestamp(ack.Received)
 		s.sender.ReceiveAck(subscriber, ack)
 	}
 }

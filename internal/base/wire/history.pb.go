@@ -352,6 +352,7 @@ type CommitDigests struct {
 	FixedTimestamp  uint64                 `protobuf:"varint,3,opt,name=fixed_timestamp,json=fixedTimestamp,proto3" json:"fixed_timestamp,omitempty"`
 	FixedDigest     uint64                 `protobuf:"fixed64,4,opt,name=fixed_digest,json=fixedDigest,proto3" json:"fixed_digest,omitempty"`
 	IsFixedByRefill bool                   `protobuf:"varint,5,opt,name=is_fixed_by_refill,json=isFixedByRefill,proto3" json:"is_fixed_by_refill,omitempty"`
+	Window          *DigestWindow          `protobuf:"bytes,6,opt,name=window,proto3" json:"window,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -421,6 +422,138 @@ func (x *CommitDigests) GetIsFixedByRefill() bool {
 	return false
 }
 
+func (x *CommitDigests) GetWindow() *DigestWindow {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
+// DigestWindow has a primary shard's commit digests at the timestamps that it has shipped from floor on (H12).
+// As a record, it has only the new runs. It needs deployment version 4.
+type DigestWindow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Floor uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	// Checkpoints may pass the confirmed cut up to this timestamp. It is zero while runs are still incomplete.
+	CheckpointLimit uint64       `protobuf:"varint,2,opt,name=checkpoint_limit,json=checkpointLimit,proto3" json:"checkpoint_limit,omitempty"`
+	Runs            []*DigestRun `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *DigestWindow) Reset() {
+	*x = DigestWindow{}
+	mi := &file_internal_base_wire_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestWindow) ProtoMessage() {}
+
+func (x *DigestWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestWindow.ProtoReflect.Descriptor instead.
+func (*DigestWindow) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DigestWindow) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *DigestWindow) GetCheckpointLimit() uint64 {
+	if x != nil {
+		return x.CheckpointLimit
+	}
+	return 0
+}
+
+func (x *DigestWindow) GetRuns() []*DigestRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+// DigestRun has the commit digests from its first timestamp up to last.
+type DigestRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ascending and not empty. Each digest holds from the timestamp with the same index up to the next.
+	Timestamps    []uint64 `protobuf:"varint,1,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
+	Digests       []uint64 `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	Last          uint64   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DigestRun) Reset() {
+	*x = DigestRun{}
+	mi := &file_internal_base_wire_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestRun) ProtoMessage() {}
+
+func (x *DigestRun) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestRun.ProtoReflect.Descriptor instead.
+func (*DigestRun) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DigestRun) GetTimestamps() []uint64 {
+	if x != nil {
+		return x.Timestamps
+	}
+	return nil
+}
+
+func (x *DigestRun) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *DigestRun) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // History identifies a replica's commits up to end.
 type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -435,7 +568,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[3]
+	mi := &file_internal_base_wire_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +580,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[3]
+	mi := &file_internal_base_wire_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +593,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *History) GetIncarnations() []*Incarnation {
@@ -498,7 +631,7 @@ type CheckpointOrigin struct {
 
 func (x *CheckpointOrigin) Reset() {
 	*x = CheckpointOrigin{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[4]
+	mi := &file_internal_base_wire_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +643,7 @@ func (x *CheckpointOrigin) String() string {
 func (*CheckpointOrigin) ProtoMessage() {}
 
 func (x *CheckpointOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[4]
+	mi := &file_internal_base_wire_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +656,7 @@ func (x *CheckpointOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointOrigin.ProtoReflect.Descriptor instead.
 func (*CheckpointOrigin) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckpointOrigin) GetTimestamp() uint64 {
@@ -560,7 +693,7 @@ type HistoryMismatch struct {
 
 func (x *HistoryMismatch) Reset() {
 	*x = HistoryMismatch{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[5]
+	mi := &file_internal_base_wire_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +705,7 @@ func (x *HistoryMismatch) String() string {
 func (*HistoryMismatch) ProtoMessage() {}
 
 func (x *HistoryMismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[5]
+	mi := &file_internal_base_wire_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +718,7 @@ func (x *HistoryMismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryMismatch.ProtoReflect.Descriptor instead.
 func (*HistoryMismatch) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HistoryMismatch) GetShard() uint32 {
@@ -630,7 +763,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[6]
+	mi := &file_internal_base_wire_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +775,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[6]
+	mi := &file_internal_base_wire_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +788,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rollback) GetCommonTimestamp() uint64 {
@@ -720,7 +853,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[7]
+	mi := &file_internal_base_wire_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +865,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[7]
+	mi := &file_internal_base_wire_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +878,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Recovery) GetTimeline() uint64 {
@@ -800,7 +933,7 @@ type RestoreReport struct {
 
 func (x *RestoreReport) Reset() {
 	*x = RestoreReport{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[8]
+	mi := &file_internal_base_wire_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +945,7 @@ func (x *RestoreReport) String() string {
 func (*RestoreReport) ProtoMessage() {}
 
 func (x *RestoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[8]
+	mi := &file_internal_base_wire_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +958,7 @@ func (x *RestoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReport.ProtoReflect.Descriptor instead.
 func (*RestoreReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreReport) GetCompleteUpTo() uint64 {
@@ -868,7 +1001,7 @@ type RollbackFloors struct {
 
 func (x *RollbackFloors) Reset() {
 	*x = RollbackFloors{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[9]
+	mi := &file_internal_base_wire_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1013,7 @@ func (x *RollbackFloors) String() string {
 func (*RollbackFloors) ProtoMessage() {}
 
 func (x *RollbackFloors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[9]
+	mi := &file_internal_base_wire_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1026,7 @@ func (x *RollbackFloors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackFloors.ProtoReflect.Descriptor instead.
 func (*RollbackFloors) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RollbackFloors) GetReplicas() []*RollbackFloors_Replica {
@@ -926,7 +1059,7 @@ type RollbackFloors_Replica struct {
 
 func (x *RollbackFloors_Replica) Reset() {
 	*x = RollbackFloors_Replica{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[10]
+	mi := &file_internal_base_wire_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1071,7 @@ func (x *RollbackFloors_Replica) String() string {
 func (*RollbackFloors_Replica) ProtoMessage() {}
 
 func (x *RollbackFloors_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[10]
+	mi := &file_internal_base_wire_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1084,7 @@ func (x *RollbackFloors_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackFloors_Replica.ProtoReflect.Descriptor instead.
 func (*RollbackFloors_Replica) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *RollbackFloors_Replica) GetShard() uint32 {
@@ -1022,13 +1155,24 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x15\n" +
 	"\x06new_id\x18\x02 \x01(\x06R\x05newId\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x04R\x05start\x12\"\n" +
-	"\runknown_up_to\x18\x04 \x01(\x04R\vunknownUpTo\"\xb0\x01\n" +
+	"\runknown_up_to\x18\x04 \x01(\x04R\vunknownUpTo\"\xe5\x01\n" +
 	"\rCommitDigests\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12'\n" +
 	"\x0ffixed_timestamp\x18\x03 \x01(\x04R\x0efixedTimestamp\x12!\n" +
 	"\ffixed_digest\x18\x04 \x01(\x06R\vfixedDigest\x12+\n" +
-	"\x12is_fixed_by_refill\x18\x05 \x01(\bR\x0fisFixedByRefill\"z\n" +
+	"\x12is_fixed_by_refill\x18\x05 \x01(\bR\x0fisFixedByRefill\x123\n" +
+	"\x06window\x18\x06 \x01(\v2\x1b.plimsoll.wire.DigestWindowR\x06window\"}\n" +
+	"\fDigestWindow\x12\x14\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12)\n" +
+	"\x10checkpoint_limit\x18\x02 \x01(\x04R\x0fcheckpointLimit\x12,\n" +
+	"\x04runs\x18\x03 \x03(\v2\x18.plimsoll.wire.DigestRunR\x04runs\"Y\n" +
+	"\tDigestRun\x12\x1e\n" +
+	"\n" +
+	"timestamps\x18\x01 \x03(\x04R\n" +
+	"timestamps\x12\x18\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"z\n" +
 	"\aHistory\x12>\n" +
 	"\fincarnations\x18\x01 \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x1d\n" +
@@ -1094,30 +1238,34 @@ func file_internal_base_wire_history_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_base_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_base_wire_history_proto_goTypes = []any{
 	(HistoryCheck)(0),              // 0: plimsoll.wire.HistoryCheck
 	(*Incarnation)(nil),            // 1: plimsoll.wire.Incarnation
 	(*IncarnationSplit)(nil),       // 2: plimsoll.wire.IncarnationSplit
 	(*CommitDigests)(nil),          // 3: plimsoll.wire.CommitDigests
-	(*History)(nil),                // 4: plimsoll.wire.History
-	(*CheckpointOrigin)(nil),       // 5: plimsoll.wire.CheckpointOrigin
-	(*HistoryMismatch)(nil),        // 6: plimsoll.wire.HistoryMismatch
-	(*Rollback)(nil),               // 7: plimsoll.wire.Rollback
-	(*Recovery)(nil),               // 8: plimsoll.wire.Recovery
-	(*RestoreReport)(nil),          // 9: plimsoll.wire.RestoreReport
-	(*RollbackFloors)(nil),         // 10: plimsoll.wire.RollbackFloors
-	(*RollbackFloors_Replica)(nil), // 11: plimsoll.wire.RollbackFloors.Replica
+	(*DigestWindow)(nil),           // 4: plimsoll.wire.DigestWindow
+	(*DigestRun)(nil),              // 5: plimsoll.wire.DigestRun
+	(*History)(nil),                // 6: plimsoll.wire.History
+	(*CheckpointOrigin)(nil),       // 7: plimsoll.wire.CheckpointOrigin
+	(*HistoryMismatch)(nil),        // 8: plimsoll.wire.HistoryMismatch
+	(*Rollback)(nil),               // 9: plimsoll.wire.Rollback
+	(*Recovery)(nil),               // 10: plimsoll.wire.Recovery
+	(*RestoreReport)(nil),          // 11: plimsoll.wire.RestoreReport
+	(*RollbackFloors)(nil),         // 12: plimsoll.wire.RollbackFloors
+	(*RollbackFloors_Replica)(nil), // 13: plimsoll.wire.RollbackFloors.Replica
 }
 var file_internal_base_wire_history_proto_depIdxs = []int32{
-	1,  // 0: plimsoll.wire.History.incarnations:type_name -> plimsoll.wire.Incarnation
-	4,  // 1: plimsoll.wire.HistoryMismatch.history:type_name -> plimsoll.wire.History
-	11, // 2: plimsoll.wire.RollbackFloors.replicas:type_name -> plimsoll.wire.RollbackFloors.Replica
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	4,  // 0: plimsoll.wire.CommitDigests.window:type_name -> plimsoll.wire.DigestWindow
+	5,  // 1: plimsoll.wire.DigestWindow.runs:type_name -> plimsoll.wire.DigestRun
+	1,  // 2: plimsoll.wire.History.incarnations:type_name -> plimsoll.wire.Incarnation
+	6,  // 3: plimsoll.wire.HistoryMismatch.history:type_name -> plimsoll.wire.History
+	13, // 4: plimsoll.wire.RollbackFloors.replicas:type_name -> plimsoll.wire.RollbackFloors.Replica
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_history_proto_init() }
@@ -1126,14 +1274,14 @@ func file_internal_base_wire_history_proto_init() {
 		return
 	}
 	file_internal_base_wire_history_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_base_wire_history_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_base_wire_history_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_history_proto_rawDesc), len(file_internal_base_wire_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -79,6 +79,8 @@ type Sender struct {
 	isNextTokenSent bool
 	// isTruncationReported is reset by every acknowledgment.
 	isTruncationReported bool
+	// limit bounds the end of a batch.
+	limit kv.Timestamp
 	// sent is the end of the last batch sent.
 	sent          kv.Timestamp
 	inflight      []inflightBatch
@@ -95,13 +97,16 @@ type inflightBatch struct {
 
 // NewSender returns a sender without a subscriber.
 func NewSender(env actor.Env, shard kv.ShardID, timeline uint64, source Source, scratch *wire.Scratch) *Sender {
-	return &Sender{env: env, shard: shard, timeline: timeline, source: source, scratch: scratch}
+	return &Sender{env: env, shard: shard, timeline: timeline, source: source, scratch: scratch, limit: kv.MaxTimestamp}
 }
 
 // SetDigestSource makes batches carry the commit digests that computeDigest returns (H12).
 func (s *Sender) SetDigestSource(computeDigest func(kv.Timestamp) uint64) {
 	s.computeDigest = computeDigest
 }
+
+// SetLimit keeps all later batches at or below limit.
+func (s *Sender) SetLimit(limit kv.Timestamp) { s.limit = limit }
 
 // ReceiveAck starts, restarts or advances the stream.
 func (s *Sender) ReceiveAck(from kv.NodeID, ack *wire.StreamAck) {
@@ -157,7 +162,7 @@ func (s *Sender) Tick() {
 		return
 	}
 	limitBytes := min(s.window, s.slowStartBytes, s.inflightBytes+int(maxBytesPerSecond*elapsed/time.Second))
-	for s.sent < s.source.ResolvedTimestamp() && s.inflightBytes < limitBytes {
+	for s.sent < min(s.source.ResolvedTimestamp(), s.limit) && s.inflightBytes < limitBytes {
 		batch := s.buildBatch()
 		s.sendBatch(batch)
 		s.sent = kv.Timestamp(batch.UpTo)
@@ -196,7 +201,7 @@ func (s *Sender) reportTruncation() {
 
 // findBatchEnd keeps the commits of a late batch within maxBatchSpan of its wall time, which an earlier release takes for theirs.
 func (s *Sender) findBatchEnd() kv.Timestamp {
-	resolved := s.source.ResolvedTimestamp()
+	resolved := min(s.source.ResolvedTimestamp(), s.limit)
 	for first := range s.source.ListCommits(s.sent, resolved) {
 		latest := s.source.GetWallTime(first.Timestamp) + int64(maxBatchSpan)
 		if s.source.GetWallTime(resolved) <= latest {
@@ -243,7 +248,7 @@ func (s *Sender) buildBatch() *wire.ChangeBatch {
 		s.commitHashes = append(s.commitHashes, incarnation.HashCommit(commit))
 	}
 	batch := &wire.ChangeBatch{
-		After: uint64(s.sent), UpTo: uint64(upTo), IsFull: upTo < s.source.ResolvedTimestamp(),
+		After: uint64(s.sent), UpTo: uint64(upTo), IsFull: upTo < min(s.source.ResolvedTimestamp(), s.limit),
 		WallTime: s.source.GetWallTime(upTo), EarliestWallTime: s.source.GetEarliestWallTime(upTo), History: s.source.DescribeHistory(s.sent, upTo, s.commitHashes...),
 	}
 	s.addSamples(batch)

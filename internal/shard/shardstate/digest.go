@@ -28,6 +28,8 @@ type commitDigests struct {
 	fixed DigestPoint
 	// isFixedByRefill means that fixed is at the timestamp of a refill instead.
 	isFixedByRefill bool
+	// window is nil unless a primary's lag limit is or has just been lifted.
+	window *wire.DigestWindow
 }
 
 func (d *commitDigests) encode() *wire.CommitDigests {
@@ -36,12 +38,13 @@ func (d *commitDigests) encode() *wire.CommitDigests {
 	}
 	return &wire.CommitDigests{
 		Sum: d.sum, Start: uint64(d.start), FixedTimestamp: uint64(d.fixed.Timestamp), FixedDigest: d.fixed.Digest, IsFixedByRefill: d.isFixedByRefill,
+		Window: d.window,
 	}
 }
 
 func decodeCommitDigests(encoded *wire.CommitDigests) commitDigests {
 	fixed := DigestPoint{kv.Timestamp(encoded.GetFixedTimestamp()), encoded.GetFixedDigest()}
-	return commitDigests{encoded.GetSum(), kv.Timestamp(encoded.GetStart()), fixed, encoded.GetIsFixedByRefill()}
+	return commitDigests{encoded.GetSum(), kv.Timestamp(encoded.GetStart()), fixed, encoded.GetIsFixedByRefill(), encoded.GetWindow()}
 }
 
 // ContinueDigests makes next continue the digests from before a fork. With a new seed, a
@@ -126,7 +129,7 @@ func (s *State) computeForkDigest(timestamp kv.Timestamp) (DigestPoint, error) {
 	case s.staleness != nil && d.fixed.Timestamp <= timestamp:
 		return d.fixed, nil
 	case s.staleness != nil || removedAbove > timestamp && s.lastCommit > timestamp:
-		return DigestPoint{}, nil
+		return s.findPassedForkDigest(timestamp), nil
 	case isPrimary && d.sum != 0 && timestamp > d.start:
 		return DigestPoint{timestamp, d.sum - s.digestCommits(removedAbove, kv.MaxTimestamp)}, nil
 	case d.fixed.Timestamp <= timestamp:

@@ -76,7 +76,7 @@ func (t *LogTail) readRecord(reader *recordReader) error {
 		lost := &wire.LostBatch{}
 		t.lost = append(t.lost, lost)
 		return lost.UnmarshalVT(reader.readField())
-	case recordMode, recordRollback, recordRecovery, recordIncarnationSplit:
+	case recordMode, recordRollback, recordRecovery, recordIncarnationSplit, recordDigestWindow:
 		reader.readField()
 	case recordClose:
 		reader.readBytes(3 * 8)

@@ -35,6 +35,7 @@ const (
 	recordShippingHold     byte = 102 // epoch
 	recordDivergedBatch    byte = 103 // length, wire.LostBatch
 	recordIncarnationSplit byte = 110 // length, wire.IncarnationSplit
+	recordDigestWindow     byte = 115 // length, wire.DigestWindow
 )
 
 var errTruncatedRecord = errors.New("record is truncated")

@@ -179,6 +179,8 @@ func (s *State) applyRecord(reader *recordReader, observe Observer) error {
 			return fmt.Errorf("decode an incarnation split record: %w", err)
 		}
 		s.incarnations = s.incarnations.Split(split)
+	case recordDigestWindow:
+		return s.applyDigestWindow(reader.readField())
 	case recordShippingHold:
 		s.uncheckedEpoch = kv.Epoch(reader.readUint64())
 	case recordDivergedBatch:

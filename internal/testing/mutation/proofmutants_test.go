@@ -30,9 +30,29 @@ var proofMutants = []mutant{
 		replacement: ``,
 	},
 	{
-		name: "H12 a leader does not search its archive", test: "TestResumedPrimaryFindsItsDigestInTheArchive",
+		name: "H12 a leader does not search its archive", test: "TestResumedPrimaryWithTablesPastTheForkRejoinsWithEqualRows",
 		original:    `if readDigest == nil {`,
 		replacement: `if true {`,
+	},
+	{
+		name: "H12 a position outside the digest window is unknown", test: "TestResumedPrimaryWithoutArchiveDetectsLostHistory",
+		original:    `digest = shardstate.UnshippedDigest`,
+		replacement: ``,
+	},
+	{
+		name: "H12 a batch is missing from the digest window", test: "TestStreamAndRefillUnderLiftedLimitStayComparableWithoutArchive",
+		original:    `s.sender.SetLimit(s.recorder.getStreamLimit(sent))`,
+		replacement: ``,
+	},
+	{
+		name: "H12 a refill is missing from the digest window", test: "TestStreamAndRefillUnderLiftedLimitStayComparableWithoutArchive",
+		original:    `if end.Digest != 0 && !e.recordRefill(end) {`,
+		replacement: `if false {`,
+	},
+	{
+		name: "H12 a fork outside the digest window is unknown", test: "TestResumedPrimaryWithoutArchiveExportsItsRowsBelowTheFork",
+		original:    `return s.findPassedForkDigest(timestamp), nil`,
+		replacement: `return DigestPoint{}, nil`,
 	},
 	{
 		name: "H12 a refill without a digest uses key lists", test: "TestRefillWithoutDigestComparesAllRows",
