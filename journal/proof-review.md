@@ -12,7 +12,7 @@ The verdicts on proofs come from reading. No protocol that is sketched here was 
 | [After an unnoticed revert of the standby, no export is always whole](confirmed-cut.md) | Holds. |
 | [A resumed primary can give a stale answer](missing-proofs.md) | Holds until its first message from outside. The product leaves more open. |
 | A witness's restart while a site is down must stop the primary | Too broad. It is partly a price of this design, in availability only. |
-| A resume is undetectable after `standby discard-archive` | Refuted. It stays a known issue. |
+| A resume is undetectable after `standby discard-archive` | Refuted, and [fixed](digest-window.md). |
 | [A kept deletion must get an entry](bugs/live-commit-exported-as-row.md) after that command | Refuted, and fixed since. |
 
 **No arbiter.** Leases let one site act alone, and never both: each would act in the run in which the other is dead, and so also behind a cut link.
