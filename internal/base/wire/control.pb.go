@@ -94,6 +94,8 @@ type ControlRecord struct {
 	ProvenTimestamp uint64 `protobuf:"varint,20,opt,name=proven_timestamp,json=provenTimestamp,proto3" json:"proven_timestamp,omitempty"`
 	// With recovers_quorum: sets SiteState.has_recovered_control_group.
 	MarksRecovery bool `protobuf:"varint,260,opt,name=marks_recovery,json=marksRecovery,proto3" json:"marks_recovery,omitempty"`
+	// With marks_recovery: the additions to SiteState.given_up_nodes.
+	GivenUpNodes  []uint32 `protobuf:"varint,263,rep,packed,name=given_up_nodes,json=givenUpNodes,proto3" json:"given_up_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +191,13 @@ func (x *ControlRecord) GetMarksRecovery() bool {
 		return x.MarksRecovery
 	}
 	return false
+}
+
+func (x *ControlRecord) GetGivenUpNodes() []uint32 {
+	if x != nil {
+		return x.GivenUpNodes
+	}
+	return nil
 }
 
 // ControlSnapshot is the control group's state machine at a log position.
@@ -2103,7 +2112,7 @@ var File_internal_base_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/control.proto\x12\rplimsoll.wire\x1a\x1aapi/plimsollv1/admin.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1dinternal/base/wire/raft.proto\x1a\x1dinternal/base/wire/site.proto\"\xe8\x02\n" +
+	" internal/base/wire/control.proto\x12\rplimsoll.wire\x1a\x1aapi/plimsollv1/admin.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1dinternal/base/wire/raft.proto\x1a\x1dinternal/base/wire/site.proto\"\x8f\x03\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x05state\x18\x02 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
@@ -2113,7 +2122,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x0frecovers_quorum\x18\x06 \x01(\bR\x0erecoversQuorum\x12*\n" +
 	"\x11min_state_version\x18\a \x01(\x04R\x0fminStateVersion\x12)\n" +
 	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\x12&\n" +
-	"\x0emarks_recovery\x18\x84\x02 \x01(\bR\rmarksRecovery\"\x82\x02\n" +
+	"\x0emarks_recovery\x18\x84\x02 \x01(\bR\rmarksRecovery\x12%\n" +
+	"\x0egiven_up_nodes\x18\x87\x02 \x03(\rR\fgivenUpNodes\"\x82\x02\n" +
 	"\x0fControlSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12.\n" +

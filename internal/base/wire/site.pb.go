@@ -889,6 +889,8 @@ type SiteState struct {
 	HasRecoveredControlGroup bool `protobuf:"varint,261,opt,name=has_recovered_control_group,json=hasRecoveredControlGroup,proto3" json:"has_recovered_control_group,omitempty"`
 	// On a standby that has lost confirmed commits: the cut that it must regain before a promotion.
 	RequiredCut uint64 `protobuf:"varint,262,opt,name=required_cut,json=requiredCut,proto3" json:"required_cut,omitempty"`
+	// The nodes that any `node recover` of this site may have given up, in ascending order. From deployment version 4.
+	GivenUpNodes []uint32 `protobuf:"varint,263,rep,packed,name=given_up_nodes,json=givenUpNodes,proto3" json:"given_up_nodes,omitempty"`
 	// From deployment version 4, in a deployment with two sites.
 	Arbitration *Arbitration `protobuf:"bytes,301,opt,name=arbitration,proto3" json:"arbitration,omitempty"`
 	// From deployment version 4. Unset unless all nodes of this site have auto_failover_delay.
@@ -1237,6 +1239,13 @@ func (x *SiteState) GetRequiredCut() uint64 {
 		return x.RequiredCut
 	}
 	return 0
+}
+
+func (x *SiteState) GetGivenUpNodes() []uint32 {
+	if x != nil {
+		return x.GivenUpNodes
+	}
+	return nil
 }
 
 func (x *SiteState) GetArbitration() *Arbitration {
@@ -3663,7 +3672,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\x9c\x13\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xc3\x13\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -3717,7 +3726,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x16is_other_site_detached\x18\x91\x03 \x01(\bR\x13isOtherSiteDetached\x12A\n" +
 	"\rrecovery_hold\x18\x84\x02 \x01(\v2\x1b.plimsoll.wire.RecoveryHoldR\frecoveryHold\x12>\n" +
 	"\x1bhas_recovered_control_group\x18\x85\x02 \x01(\bR\x18hasRecoveredControlGroup\x12\"\n" +
-	"\frequired_cut\x18\x86\x02 \x01(\x04R\vrequiredCut\x12=\n" +
+	"\frequired_cut\x18\x86\x02 \x01(\x04R\vrequiredCut\x12%\n" +
+	"\x0egiven_up_nodes\x18\x87\x02 \x03(\rR\fgivenUpNodes\x12=\n" +
 	"\varbitration\x18\xad\x02 \x01(\v2\x1a.plimsoll.wire.ArbitrationR\varbitration\x12G\n" +
 	"\rauto_failover\x18\xc0\x02 \x01(\v2!.plimsoll.wire.AutoFailoverPolicyR\fautoFailover\x12&\n" +
 	"\x0eexport_holders\x18\xae\x03 \x03(\rR\rexportHolders\x12:\n" +

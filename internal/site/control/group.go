@@ -116,6 +116,7 @@ func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
 		state := machine.State.CloneVT()
 		state.Version, state.SummaryVersion, state.Mode.Version = version, version, version
 		state.HasRecoveredControlGroup = state.HasRecoveredControlGroup || record.MarksRecovery
+		state.AddGivenUpNodes(record.GivenUpNodes)
 		machine.State = state
 	}
 	machine.EpochCeiling = max(machine.EpochCeiling, record.EpochCeiling)

@@ -49,6 +49,10 @@ type nodeView struct {
 	floors   floorTable
 	// recoveryOverrideExpiry is the end of the last order of `node recover` that had AllowUnreportedLoss.
 	recoveryOverrideExpiry time.Duration
+	// givenUpNodes has the lost nodes of every `node recover` that this process has accepted.
+	givenUpNodes []uint32
+	// givenUpNodesExpiry is that of the last such order.
+	givenUpNodesExpiry time.Duration
 	// recheck has the watermark that a restored standby must reach, or is nil.
 	recheck    *wire.SiteProgress
 	leaseTimes leaseTimes

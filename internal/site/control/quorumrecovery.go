@@ -91,6 +91,9 @@ func (a *Agent) maybeRecoverQuorum() {
 	record := &wire.ControlRecord{FormatVersion: formatVersion, RecoversQuorum: true, State: a.state, ModeVersion: a.state.Mode.Version, MinStateVersion: replica.GetQuorumRecoveryTerm()}
 	// Without an order, a standby refills each shard that has lost its majority, so its shards prove its cut.
 	record.MarksRecovery = a.state.Allows(version.V4) && a.env.Now() < a.lifecycle.orderExpiry
+	if record.MarksRecovery {
+		record.GivenUpNodes = a.listGivenUpNodes()
+	}
 	if a.state.Mode.Role.IsPrimary() {
 		record.EpochCeiling = uint64(a.findHighestEpoch() + quorumRecoveryEpochGap)
 	} else {

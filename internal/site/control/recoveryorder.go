@@ -21,6 +21,7 @@ func (a *Agent) startRecoveryOrder(request *pb.ReformGroupsRequest) {
 	if a.lifecycle.orderExpiry = a.env.Now() + timing.QuorumRecoveryOrderLifetime; request.AllowUnreportedLoss {
 		a.recoveryOverrideExpiry = a.lifecycle.orderExpiry
 	}
+	a.givenUpNodes, a.givenUpNodesExpiry = append(placement.Subtract(a.givenUpNodes, request.LostNodes), request.LostNodes...), a.lifecycle.orderExpiry
 	order := &wire.QuorumRecoveryOrder{LostNodes: lostNodes, IsNew: a.recordRecoveryRequest(request.RequestId)}
 	if request.PrecedesRemoval && isStandby(a.state) && a.state.Allows(version.V4) {
 		a.host.Receive(a.config.Self, order)
@@ -37,7 +38,19 @@ func (n *nodeView) describeRecoveryOrder() failover.RecoveryOrder {
 	return failover.RecoveryOrder{
 		HasSilentMajority:    n.state.Fence.FollowsRecovery() && n.detector.HasSilentMajority(),
 		AllowsUnreportedLoss: n.env.Now() < n.recoveryOverrideExpiry,
+		GivenUpNodes:         n.listGivenUpNodes(),
 	}
+}
+
+// listGivenUpNodes returns all of the site's nodes unless this one has an order, because others may have recovered without any of them.
+func (n *nodeView) listGivenUpNodes() (nodes []uint32) {
+	if n.env.Now() < n.givenUpNodesExpiry {
+		return n.givenUpNodes
+	}
+	for _, node := range n.state.ListLocalNodes() {
+		nodes = append(nodes, uint32(node))
+	}
+	return nodes
 }
 
 // checkPrimaryRecovery refuses an order that would re-form groups of a primary which could not serve afterwards.

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
@@ -41,18 +43,26 @@ func (a *Agent) maybeRefuseForStartWait() {
 // minRecoveryVersionGap is less than a re-formed control group adds to the state version, and more than a site ever uses.
 const minRecoveryVersionGap = 1 << 32
 
-// MarkMissedRecovery returns nil unless newer shows that `node recover` has continued the primary while this node was down.
+// MarkMissedRecovery returns nil unless newer shows that `node recover` has continued the primary without this node.
 // Otherwise it returns newer with the marks that make the node's replicas wait for all of their voters. Two lost nodes
 // would else get a survivor's approval for their intact disks, lose contact with it, and elect leaders of the old groups.
 func (a *Agent) MarkMissedRecovery(newer *wire.SiteState) []wal.Metadata {
-	missed := newer.Timelines[min(len(a.state.Timelines), len(newer.Timelines)):]
-	hasRecovered := newer.Version-a.state.Version >= minRecoveryVersionGap ||
-		newer.Fence.GetIsRecovery() && !a.state.Fence.GetIsRecovery() ||
-		slices.ContainsFunc(missed, func(timeline *wire.Timeline) bool { return !timeline.Lossless })
-	if !hasRecovered || isStandby(a.state) || isStandby(newer) {
+	if !hasMissedRecovery(a.config.Self, a.state, newer) {
 		return nil
 	}
 	return append(multiraft.MarkRestored(a.log).Metadata, encodeSnapshot(knownStateKey, &wire.ControlSnapshot{State: newer}))
+}
+
+func hasMissedRecovery(self kv.NodeID, stored, newer *wire.SiteState) bool {
+	missed := newer.Timelines[min(len(stored.Timelines), len(newer.Timelines)):]
+	hasRecovered := newer.Version-stored.Version >= minRecoveryVersionGap ||
+		newer.Fence.GetIsRecovery() && !stored.Fence.GetIsRecovery() ||
+		slices.ContainsFunc(missed, func(timeline *wire.Timeline) bool { return !timeline.Lossless })
+	// A survivor that restarts during the command is like one that was cut off. If it distrusted
+	// its disk, each shard that it shares with one lost node would lose its majority too.
+	hasMissedOnlyRecoveries := !slices.ContainsFunc(missed, func(timeline *wire.Timeline) bool { return !timeline.IsRollback })
+	isSurvivor := stored.Allows(version.V4) && hasMissedOnlyRecoveries && newer.IsRecoverySurvivor(self)
+	return hasRecovered && !isSurvivor && !isStandby(stored) && !isStandby(newer)
 }
 
 func usesOverride(request *pb.ProcedureRequest) bool {

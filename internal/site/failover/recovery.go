@@ -19,6 +19,8 @@ type RecoveryOrder struct {
 	// HasSilentMajority means that most nodes of some group are silent.
 	HasSilentMajority    bool
 	AllowsUnreportedLoss bool
+	// GivenUpNodes includes every node that the command has declared lost.
+	GivenUpNodes []uint32
 }
 
 // CheckRecoveryOrder returns the refusal of a primary's recovery that is certain before any group has been re-formed.
@@ -62,6 +64,9 @@ func (t *transition) fenceForRecovery() {
 		t.supersede(wire.Fence_LOST_HISTORY)
 	}
 	state := t.edit()
+	if state.Allows(version.V4) {
+		state.AddGivenUpNodes(t.RecoveryOrder.GivenUpNodes)
+	}
 	state.Fence.HasRecoveredShards = state.Fence.HasRecoveredShards || hasNewShards
 	if state.Fence.IsRecovery, state.HasRecoveredControlGroup = isOnlyCause, false; isOnlyCause {
 		procedure := state.SiteProcedure
