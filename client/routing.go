@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -50,6 +51,10 @@ func buildRoutingTable(nodes []*node, superseded map[uint64]bool, previous *rout
 			standbys = append(standbys, n)
 		default:
 		}
+	}
+	// A removed node that was initialized again has a history as long as the primary's, so it would keep all requests if it answered first.
+	if slices.ContainsFunc(primaries, func(n *node) bool { return !n.topology.AwaitsStandby }) {
+		primaries = slices.DeleteFunc(primaries, func(n *node) bool { return n.topology.AwaitsStandby })
 	}
 	table.primary = buildSiteRoutes(primaries, table.shardCount, previous.primary.timeline)
 	table.standby = buildSiteRoutes(standbys, table.shardCount, table.primary.timeline)

@@ -2003,6 +2003,8 @@ type GetTopologyResponse struct {
 	Epoch uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The shards for whose direct reads this node should get a term probe.
 	ReplicaShards []uint32 `protobuf:"varint,30,rep,packed,name=replica_shards,json=replicaShards,proto3" json:"replica_shards,omitempty"`
+	// The site is newly initialized, and serves nothing until its standby has answered. Prefer any other primary.
+	AwaitsStandby bool `protobuf:"varint,31,opt,name=awaits_standby,json=awaitsStandby,proto3" json:"awaits_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2098,6 +2100,13 @@ func (x *GetTopologyResponse) GetReplicaShards() []uint32 {
 		return x.ReplicaShards
 	}
 	return nil
+}
+
+func (x *GetTopologyResponse) GetAwaitsStandby() bool {
+	if x != nil {
+		return x.AwaitsStandby
+	}
+	return false
 }
 
 type Error struct {
@@ -2854,7 +2863,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\vNodeAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12%\n" +
-	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\"\xc2\x02\n" +
+	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\"\xe9\x02\n" +
 	"\x13GetTopologyResponse\x12#\n" +
 	"\rdeployment_id\x18\x01 \x01(\tR\fdeploymentId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -2864,7 +2873,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x05nodes\x18\x06 \x03(\v2\x18.plimsoll.v1.NodeAddressR\x05nodes\x12#\n" +
 	"\rshard_leaders\x18\a \x03(\rR\fshardLeaders\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12%\n" +
-	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\"\xcf\x04\n" +
+	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\x12%\n" +
+	"\x0eawaits_standby\x18\x1f \x01(\bR\rawaitsStandby\"\xcf\x04\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.plimsoll.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +

@@ -37,17 +37,19 @@ func (p *publishedTopology) GetTopology() *pb.GetTopologyResponse {
 		ShardLeaders:  topology.ShardLeaders,
 		Epoch:         uint64(epoch),
 		ReplicaShards: topology.ReplicaShards,
+		AwaitsStandby: topology.AwaitsStandby,
 	}
 }
 
 func (g *Gateway) publishTopology() {
 	topology := &pb.GetTopologyResponse{
-		DeploymentId: g.config.DeploymentID,
-		NodeId:       uint32(g.config.NodeID),
-		Site:         g.site.GetSite(),
-		Role:         g.getRole().ToSiteRole(),
-		Timelines:    g.clientTimelines,
-		ShardLeaders: make([]uint32, g.config.ShardCount),
+		DeploymentId:  g.config.DeploymentID,
+		NodeId:        uint32(g.config.NodeID),
+		Site:          g.site.GetSite(),
+		Role:          g.getRole().ToSiteRole(),
+		Timelines:     g.clientTimelines,
+		ShardLeaders:  make([]uint32, g.config.ShardCount),
+		AwaitsStandby: g.site.IsAwaitingStandby(),
 	}
 	if g.site.IsFirstTimelineUnused() {
 		// A client would take a reinitialized site for a superseded one, and not ask it why it serves nothing.
