@@ -81,7 +81,7 @@ type standbyAge struct {
 }
 
 // viewSite runs read on the selected site.
-func viewSite(ctx context.Context, db *client.Client, standby bool, read func(*client.Txn) error) (age standbyAge, err error) {
+func (a *app) viewSite(ctx context.Context, db *client.Client, standby bool, read func(*client.Txn) error) (age standbyAge, err error) {
 	if !standby {
 		return age, db.View(ctx, read)
 	}
@@ -90,6 +90,9 @@ func viewSite(ctx context.Context, db *client.Client, standby bool, read func(*c
 		age.StandbyAgeMs = new(txn.ReadPoint().Age.Milliseconds())
 		return err
 	})
+	if err == nil && !a.isJSON() {
+		a.warnIfStale(ctx, time.Duration(*age.StandbyAgeMs)*time.Millisecond)
+	}
 	return age, err
 }
 
@@ -108,7 +111,7 @@ func newGetCommand(a *app) *cobra.Command {
 			return errors.New("--raw and --output json cannot be combined")
 		}
 		var value client.Value
-		age, err := viewSite(ctx, db, standby, func(txn *client.Txn) (err error) {
+		age, err := a.viewSite(ctx, db, standby, func(txn *client.Txn) (err error) {
 			value, err = txn.Get(arguments[0])
 			return err
 		})

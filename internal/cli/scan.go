@@ -90,7 +90,7 @@ func (s *scanCommand) run(ctx context.Context, db *client.Client, arguments [][]
 	}
 	var rows []client.Row
 	var nextKey []byte
-	age, err := viewSite(ctx, db, s.standby, func(txn *client.Txn) (err error) {
+	age, err := s.app.viewSite(ctx, db, s.standby, func(txn *client.Txn) (err error) {
 		rows, nextKey, err = readPage(txn, keyRange, s.limit)
 		return err
 	})

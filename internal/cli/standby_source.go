@@ -11,9 +11,13 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
-const maxAgeFlag = "max-age"
+const (
+	maxAgeFlag      = "max-age"
+	lagLimitTimeout = time.Second
+)
 
 // sourceFlags select the snapshot that a backup or an export copies.
 type sourceFlags struct {
@@ -46,6 +50,23 @@ func (a *app) withSource(ctx context.Context, flags sourceFlags, action func(con
 		}
 		return err
 	})
+}
+
+// warnIfStale reports on stderr that a standby read is older than the lag limit.
+func (a *app) warnIfStale(ctx context.Context, age time.Duration) {
+	if age <= timing.MinLagLimit {
+		return
+	}
+	// The primary is probably silent, and must not delay the result for long.
+	ctx, cancel := context.WithTimeout(ctx, lagLimitTimeout)
+	defer cancel()
+	limit, err := a.fetchLagLimit(ctx)
+	if err != nil {
+		limit = timing.DefaultLagLimit
+	}
+	if age > limit {
+		a.reportProgress("Warning: the standby's state is %v old; omit --standby to read the current one", age.Round(time.Second))
+	}
 }
 
 // fetchLagLimit returns the lowest lag limit that a node reports.

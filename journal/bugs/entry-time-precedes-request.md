@@ -16,5 +16,6 @@ that date each commit as the primary does. Packing those batches anew was reject
 
 **What remains.** The same comparison showed times that were early by 0.2 to 0.6 s, for commits during a sequencer's failover: the leader has no newer epoch to close.
 Closing its own last vote would date them, but would advance the resolved timestamp without the sequencer, for an advisory value. That was not tried, and the manual states the error.
+By reading, no promise depends on it: `estimateCommitTime` dates only lost batches and archive records, and an entry's time is only displayed. Feeds, `restore --to` and the loss window use the close records' own times.
 
 **Tests.** `sim`: `checkEntryTime`, in every run. `shardstate`: `TestLostBatchOfStandbyDatesCommitBeforeOutage`. `shard`: `TestCommitAtTheEndOfAStallHasItsOwnTime`.

@@ -72,7 +72,9 @@ func CheckDeployment(sites []*pb.SiteStatus) []Finding {
 	}
 	for _, site := range sites {
 		for _, finding := range CheckSite(site) {
-			if isReplacedPrimary(site, sites) {
+			if finding.Name == "no_control_leader" && site.GetRole() != pb.SiteRole_STANDBY && isSuperseded(site, sites) {
+				finding.NextStep = formerPrimaryMajorityStep
+			} else if isReplacedPrimary(site, sites) {
 				// Whatever lets the site accept more writes adds to the lost commits.
 				finding.NextStep = twoPrimariesStep
 			}

@@ -8,6 +8,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 )
 
+// formerPrimaryMajorityStep is for a superseded site without a control leader, which can neither fence itself nor rejoin.
+const formerPrimaryMajorityStep = "repair its network, and " + majorityStep + "; then run `plimsoll rejoin`"
+
 // isPartialView reports whether the node that answered cannot tell a failure of its site from its own isolation.
 func isPartialView(site *pb.SiteStatus) bool {
 	return site.GetNodeWithdrawn() || site.GetControlLeader() == 0 && len(listDeadNodes(site)) > 0
@@ -28,7 +31,12 @@ func checkMembership(site *pb.SiteStatus) (predicate, nextStep string) {
 
 // isReplacedPrimary reports whether site has the primary role, although another of sites has been promoted in its place.
 func isReplacedPrimary(site *pb.SiteStatus, sites []*pb.SiteStatus) bool {
-	return isPrimary(site) && slices.ContainsFunc(sites, func(other *pb.SiteStatus) bool {
+	return isPrimary(site) && isSuperseded(site, sites)
+}
+
+// isSuperseded reports whether another of sites has forked from the timeline of site.
+func isSuperseded(site *pb.SiteStatus, sites []*pb.SiteStatus) bool {
+	return slices.ContainsFunc(sites, func(other *pb.SiteStatus) bool {
 		return adminclient.IsSuperseded(site, []adminclient.Reply{{Status: other}})
 	})
 }

@@ -20,6 +20,8 @@ func TestCopyOfStaleStandbyNeedsAcceptableAge(t *testing.T) {
 
 	c.run("local", "link", "--cut")
 	c.waitForFailure("--max-age", "export", "--standby")
+	// Only the error of a failed command has its stderr.
+	c.expectFailure("Warning: the standby's state is", "get", "--standby", "order/2")
 	// A restarted standby must still know the age of its state.
 	c.run("local", "restart", "west")
 	c.waitForOutput("observers vouch", "status")
