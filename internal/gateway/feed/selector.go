@@ -64,6 +64,10 @@ func (s *sourceSelector) recordFailure(node kv.NodeID, status wire.Changes_Statu
 	}
 	if node == s.current && s.isWaiting {
 		s.isWaiting, s.mustMove, s.dueAt = false, true, now+timing.FeedRetryDelay
+		if status != wire.Changes_UNAVAILABLE {
+			// The node is not asked again, so the next request is no retry.
+			s.dueAt = now
+		}
 	}
 }
 
