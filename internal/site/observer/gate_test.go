@@ -380,6 +380,23 @@ func TestNodeBelowVersion4SendsNothingToPreviousRelease(t *testing.T) {
 	require.Empty(t, actortest.Take[*wire.ObserverRequest](env))
 }
 
+// A site that restarts from empty disks has version 3 at first, and sends that state to a node that it has not added.
+func TestSpareBelowVersion4AnswersWithoutHeartbeat(t *testing.T) {
+	state := newState(1, 2, listIDs(1, 3))
+	state.DeploymentVersion = uint32(version.V3)
+	for _, hasReplica := range []bool{false, true} {
+		log, env := memlog.New(), actortest.NewEnv(1)
+		if hasReplica {
+			log.Append(wal.Batch{Updates: []wal.Update{{Reset: &wal.Reset{ReplicaID: 1}}}}, nil)
+			log.Sync()
+		}
+		gate, err := NewGate(env, log, Config{Self: 4, GetStoredState: func() *wire.SiteState { return state }})
+		require.NoError(t, err)
+		env.Advance(gate, time.Second)
+		require.Equal(t, !hasReplica, gate.AdmitsMessage(1))
+	}
+}
+
 func TestEmptyExternalObserverDoesNotReplaceSilentOne(t *testing.T) {
 	c := newCluster(t, 1, 2, 3, 200, 201)
 	c.crash(1, 2, 3, 200)

@@ -30,7 +30,10 @@ func (g *Gate) isCheckingPeers() bool { return g.uncheckedPeers.Load() != nil }
 
 // openUnstamped takes the stored state. That of an empty or newly initialized disk has version 1.
 func (g *Gate) openUnstamped(state *wire.SiteState) {
-	if state.Version > 1 && !state.Allows(version.V4) {
+	// No peer sends heartbeats to a node that has not been added, so it would never answer the log queries for which
+	// a restored member waits. Without a replica, it can answer only what an empty disk would.
+	isSpare := !slices.Contains(state.ListLocalNodes(), g.config.Self) && len(g.log.GetGroups()) == 0
+	if state.Version > 1 && !state.Allows(version.V4) && !isSpare {
 		g.state = state
 		g.uncheckedPeers.Store(new(state.ListLocalNodes()))
 		g.admitPeer(g.config.Self)
