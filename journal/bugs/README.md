@@ -238,6 +238,8 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A repeated merge dropped an entry of undecided prepares](repeated-merge-drops-undecided-entry.md)
 - [A promotion after `node recover` dropped parts of lost transactions](kept-vote-drops-lost-part.md)
 - [A slow `node recover` dropped an intact shard's part of an acknowledged commit](recovered-shard-forgets-lost-vote.md)
+- [A request committed in two histories, and had two entries](request-commits-in-two-histories.md)
+- [A survivor that restarted during `node recover` cost intact shards their majority](restarted-survivor-distrusts-disk.md)
 - [A successful procedure was reported and audited as failed once a later one had replaced it](replaced-procedure-audited-as-failed.md)
 - [A standby that `standby attach` had replaced still confirmed commits, and took the change stream from the attached one](replaced-standby-stays-attached.md)
 - [A commit that was sent again without `repeatable` could get an error that advises a retry](resent-commit-is-refused.md)
