@@ -43,6 +43,12 @@ groups:
         annotations:
           summary: No node reports an available primary site.
 
+      - alert: PlimsollFailedOver
+        expr: time() - max(plimsoll_auto_failover_timestamp_seconds > 0) < 3600
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby took over {{ $value | humanizeDuration }} ago, because neither it nor the witness heard the primary. Next: `plimsoll status` shows the loss window."
+
       - alert: PlimsollTwoPrimaries
         expr: count(count by (site) (plimsoll_site_info{role="primary"})) > 1
         for: 30s

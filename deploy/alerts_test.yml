@@ -76,6 +76,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, site: east, kind: witness_unreachable, next_step: start it}
             exp_annotations: {summary: "Site east: witness_unreachable. Next: start it."}
+  - name: the standby promotes itself in the second minute
+    interval: 1m
+    input_series:
+      - {series: plimsoll_auto_failover_timestamp_seconds, values: 0 0 120x70}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: PlimsollFailedOver}
+      - eval_time: 3m
+        alertname: PlimsollFailedOver
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "The standby took over 1m 0s ago, because neither it nor the witness heard the primary. Next: `plimsoll status` shows the loss window."
+      - {eval_time: 65m, alertname: PlimsollFailedOver}
   - name: a continuous backup stops after 5 minutes
     interval: 1m
     input_series:

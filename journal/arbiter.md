@@ -26,9 +26,17 @@ For the witness's disk:
 | A started witness abstains until both sites have contacted it | A vote of its previous process can still be in flight. |
 | **The record names the witness's process** | Chosen. A restart, a replacement and an addition are one step, and the disk only speeds up refusals. |
 
-**The price:** a witness that restarts while a site is down needs the override. If any two arbiters decide, no protocol avoids that [after a long outage](proof-review.md). In run A the standby is dead and the witness
+**The price:** a witness that crashes while a site is down needs the override. If any two arbiters decide, no protocol avoids that [after a long outage](proof-review.md). In run A the standby is dead and the witness
 reboots. In run B the primary is cut off, the standby and the witness decide a promotion, and the witness returns with its earlier disk.
 The primary and the witness have the same disks and messages in both, so they must wait in A too.
+
+An orderly stop escapes that proof, because the process can write what no earlier disk has: a **seal** with its session, after its last vote. A sealed disk with the primary's record
+shows that the enrolled process has accepted no claim, so the primary enrolls the next one alone. Two limits keep a copy of that disk harmless:
+
+- Only the primary may do so. If both sites could, each would enroll a process from one copy.
+- It must have run since its last lease. Otherwise the standby may have had a true override while both were stopped.
+
+The review's other sketch, a second confirmation after the lease wait, would cover only crashes of under 3 s, and was not built.
 
 For a lifted limit without a witness, the gateways could have stayed exempt from the lease. Instead the control leader grants it to itself, which
 leaves one check in the gateways. It does so only while a process from before the last decision or grant runs. The leadership's continuity was the first guess,
@@ -38,7 +46,7 @@ Grants are not numbered to detect a primary that resumes from memory. Reordered 
 
 ## What the model found
 
-`internal/site/arbiter/arbiter.pml` also has automatic failover, which no code has yet. Each of these designs looked right, and spin refuted it.
+`internal/site/arbiter/arbiter.pml` also has [automatic failover](automatic-failover.md). Each of these designs looked right, and spin refuted it.
 
 | Wrong guess | Counterexample | Rule |
 |---|---|---|
@@ -61,7 +69,7 @@ An independent tester (a model) found what the model had assumed away: its overr
 
 | Trigger | Effect | Rule |
 |---|---|---|
-| The standby stops or is cut off during `promote`, and the operator lets the primary go on. | On its return, the stored procedure replaced that primary, and lost commits outside the reported window. | The promotion fails first. Its claim stays a vote, so the primary may be fenced for a moment, and then reclaims the record over the link. |
+| The standby stops or is cut off during `promote`, and the operator lets the primary go on. | On its return, the stored procedure replaced that primary, and lost commits outside the reported window. | The promotion fails first. Its claim stays a vote, so the primary may be fenced for a moment, until the standby [reinstates it](bugs/failed-promotion-fences-primary.md). |
 | The witness accepts the claim and stops too. The primary uses a true override. | Starting the witness fenced the primary. So did a disk from before both sites were initialized again. | Sites ignore that record, and a witness process drops it at its first enrollment. |
 | The standby has learned of such a claim. | A later `promote` needed no second arbiter. | A stored claim needs a confirmation. |
 

@@ -33,7 +33,7 @@ type AuditRecord struct {
 	Role string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
 	// The caller's network address.
 	Address string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
-	// The name of a method of Admin, or RecordCommandRequest.command.
+	// The name of a method of Admin, RecordCommandRequest.command, or "AutoFailover".
 	Command string `protobuf:"bytes,6,opt,name=command,proto3" json:"command,omitempty"`
 	// The request as JSON, or RecordCommandRequest.arguments. Like result, it is cut off after 1 KiB.
 	Arguments string `protobuf:"bytes,7,opt,name=arguments,proto3" json:"arguments,omitempty"`

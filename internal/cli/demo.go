@@ -17,8 +17,8 @@ func newDemoCommand(a *app) *cobra.Command {
 		Short: "Run both sites through a node failure and a site failover, and verify the result",
 		Long: `Run both sites through a node failure and a site failover, and verify the result.
 
-The demo starts six nodes on loopback in a temporary directory, sizes its load to
-this machine, takes less than a minute and removes everything afterwards.`,
+The demo starts six nodes and a witness on loopback in a temporary directory, sizes
+its load to this machine, takes less than a minute and removes everything afterwards.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if a.hasTarget() {

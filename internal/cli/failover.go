@@ -113,11 +113,12 @@ whole are left out, and go to the reconciliation log. The result names the time
 window that contains them. Run "plimsoll rejoin" when the old primary is back.
 Unless the old primary or the witness answers, the command needs
 --allow-unreported-loss if that site may be running without a read lease.
+It refuses that flag while it reaches that site as a working primary.
 
 A site with fewer replicas per shard than the old primary serves only reads until
 it has grown to that count. The command prints the window at once, and returns
-when writes work. It fails if the replicas do not fit the site, which remains the
-primary. --allow-fewer-replicas starts writes at once, also during that wait.`,
+when writes work, or as soon as it knows that the replicas do not fit the site.
+--allow-fewer-replicas starts writes at once, also during that wait.`,
 		Args: cobra.NoArgs,
 	}
 	p := newProcedureCommand(a, pb.ProcedureKind_PROMOTE, command, findSiteToPromote)

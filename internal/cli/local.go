@@ -82,6 +82,8 @@ func newClusterFlagSet(options *localcluster.Options) *pflag.FlagSet {
 	options.RereplicationDelay = flags.Duration("rereplication-delay", config.DefaultRereplicationDelay, "time until a dead node's replicas are rebuilt on others; 0 means never")
 	flags.DurationVar(&options.LagLimit, "lag-limit", timing.DefaultLagLimit, "standby lag before which writes are refused")
 	flags.DurationVar(&options.AutoSuspendDelay, "auto-suspend-delay", 0, "time without progress of the standby until the lag limit is lifted (default: never)")
+	flags.DurationVar(&options.AutoFailoverDelay, "auto-failover-delay", 0, "silence of the primary until the standby promotes itself (default: never)")
+	flags.BoolVar(&options.AllowFewerReplicas, "allow-fewer-replicas", false, "let that standby accept writes with fewer replicas than the primary has")
 	flags.Var(&options.RefillRate, "refill-rate", "bytes per second for refilling the standby (default: the link's spare bandwidth)")
 	flags.BoolVar(&options.UseTLS, "tls", false, "create certificates, and require TLS and authentication")
 	flags.TextVar(&options.LogLevel, "log-level", slog.LevelInfo, "`level` of the nodes' logs: debug, info, warn or error")

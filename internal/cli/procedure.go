@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,20 +56,32 @@ func (p *procedureCommand) run(ctx context.Context, site string) error {
 	if err != nil {
 		return err
 	}
+	var overrideError error
+	if p.request.Kind == pb.ProcedureKind_PROMOTE && p.request.AllowUnreportedLoss {
+		overrideError = adminclient.CheckPromotionOverride(ctx, clientConfig, site)
+		p.request.AllowUnreportedLoss = overrideError == nil
+	}
 	var lastProgress time.Time
 	var lastTimeline uint64
+	var lastMessage string
 	procedure, err := adminclient.RunProcedureVia(ctx, clientConfig, p.connection, site, p.request, func(procedure *pb.Procedure) {
 		// The first step on a new timeline has a promotion's loss window, and can last for hours.
 		if time.Since(lastProgress) >= progressInterval || procedure.Kind == pb.ProcedureKind_PROMOTE && procedure.Timeline != lastTimeline {
 			lastProgress, lastTimeline = time.Now(), procedure.Timeline
-			p.reportProgress("%s", procedure.Message)
+			if news := removeRepeatedClauses(procedure.Message, lastMessage); news != "" {
+				p.reportProgress("%s", news)
+			}
+			lastMessage = procedure.Message
 		}
 	})
-	if procedure.GetAwaitsOperator() && p.isJSON() {
-		// The result has the loss window.
-		err = errors.Join(err, p.printLine(procedure, ""))
-	}
-	if err != nil {
+	switch {
+	case procedure.GetAwaitsOperator() && procedure.Kind == pb.ProcedureKind_PROMOTE && procedure.Timeline != 0:
+		// The site is the primary, so a script must not take the command for failed. The message says what its writes wait for.
+	case overrideError != nil && (procedure.GetNeedsOverride() || procedure.GetAwaitsOperator()):
+		return overrideError
+	case procedure.GetAwaitsOperator() && p.isJSON():
+		return errors.Join(err, p.printLine(procedure, ""))
+	case err != nil:
 		return err
 	}
 	if p.request.DryRun {
@@ -78,6 +91,13 @@ func (p *procedureCommand) run(ctx context.Context, site string) error {
 		p.onSuccess(ctx)
 	}
 	return err
+}
+
+// removeRepeatedClauses returns message without those of its parts between semicolons that previous has.
+func removeRepeatedClauses(message, previous string) string {
+	const separator = "; "
+	isRepeated := func(clause string) bool { return slices.Contains(strings.Split(previous, separator), clause) }
+	return strings.Join(slices.DeleteFunc(strings.Split(message, separator), isRepeated), separator)
 }
 
 func (a *app) fetchStatuses(ctx context.Context) ([]adminclient.Reply, error) {

@@ -86,6 +86,12 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus, availability str
 	if wait := site.GetRedundancyWait(); wait != "" && site.GetRole() == plimsollv1.SiteRole_STANDBY {
 		writeField("Failover", "%s", wait)
 	}
+	if state := health.DescribeAutoFailover(site); state != "" {
+		writeField("Auto failover", "%s", state)
+	}
+	if failover := health.DescribeLastAutoFailover(site); failover != "" {
+		writeField("Last failover", "%s", failover)
+	}
 	if window := health.DescribeLossWindow(site); window != "" {
 		writeField("Loss window", "%s", window)
 	}

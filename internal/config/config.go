@@ -60,6 +60,12 @@ type Config struct {
 	// the primary writing without an operator, but leaves a forced failover's loss unbounded, so the default is
 	// zero, for never. Set it where availability matters more. See journal/standby-machines.md.
 	AutoSuspendDelay Duration `toml:"auto_suspend_delay"`
+	// AutoFailoverDelay is how long neither the standby nor the witness must have heard the primary until the standby promotes
+	// itself. Clients then commit again within 2 s, but up to one lag limit of acknowledged commits goes to the reconciliation log,
+	// so the default is zero, for never. Set it where an outage costs more. See journal/automatic-failover.md.
+	AutoFailoverDelay Duration `toml:"auto_failover_delay"`
+	// AllowFewerReplicas lets that standby accept writes with fewer replicas per shard than the primary has.
+	AllowFewerReplicas bool `toml:"allow_fewer_replicas"`
 	// Budgets applies to every node that does not set its own. See BudgetsOf.
 	Budgets Budgets `toml:"budgets"`
 	// Sites has one primary and at most one standby.

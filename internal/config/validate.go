@@ -67,6 +67,9 @@ func (c *Config) Validate() error {
 	if delay := c.AutoSuspendDelay; delay.Duration != 0 && delay.Duration < time.Second {
 		v.reject("auto_suspend_delay", "%v is below the minimum of 1s; \"0s\" turns automatic suspension off", delay)
 	}
+	if delay := c.AutoFailoverDelay; delay.Duration != 0 && delay.Duration < timing.MinAutoFailoverDelay {
+		v.reject("auto_failover_delay", "%v is below the minimum of %v; \"0s\" turns automatic failover off", delay, timing.MinAutoFailoverDelay)
+	}
 	if minRate := 64 * KiB; c.RefillRate != 0 && c.RefillRate < minRate {
 		v.reject("refill_rate", "%v is below the minimum of %v; omit the field for no limit", c.RefillRate, minRate)
 	}

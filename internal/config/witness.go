@@ -60,6 +60,9 @@ func (v *validator) checkWitness(c *Config) {
 			v.reject("auto_suspend_delay", "it needs a [witness] section, because both sites could otherwise accept writes; when upgrading, "+
 				"delete the line, and set it again after `plimsoll upgrade finalize` and `plimsoll witness add`")
 		}
+		if c.AutoFailoverDelay.Duration != 0 {
+			v.reject("auto_failover_delay", "it needs a [witness] section, because two sites cannot tell a lost primary from a cut link")
+		}
 		return
 	}
 	if len(c.Sites) < 2 {

@@ -84,6 +84,8 @@ type epochFetcher struct {
 
 	// newest is the highest epoch seen in the site's timeline.
 	newest kv.Epoch
+	// handoverAgeMs is that of the last served fetch.
+	handoverAgeMs *uint64
 	// used covers newest and the local shard leaders' timestamps.
 	used kv.UsedEpoch
 	// history has about one sample per second, with the time of its receipt.
@@ -326,6 +328,7 @@ func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSampl
 	}
 	f.served = number
 	f.isSequencerFenced = leader.IsFenced
+	f.handoverAgeMs = leader.HandoverAgeMs
 	f.used.RecordEpoch(leader.Timeline, kv.Epoch(leader.Epoch))
 	f.recordEpoch(kv.Epoch(leader.Epoch), f.env.Now())
 	return epochSample{kv.Epoch(leader.Epoch), answered.startTime}, true

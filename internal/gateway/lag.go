@@ -49,6 +49,12 @@ func (m *lagMeter) advanceCut(visibleCut kv.Timestamp) {
 	}
 }
 
+// measureFrom takes a time before the start of the timeline, at which the standby had every commit.
+// The new primary of a switchover then accepts writes even if the link fails before the first cut.
+func (m *lagMeter) measureFrom(startTime time.Duration) {
+	m.samples, m.isMeasured = append([]epochSample{{time: startTime}}, m.samples[max(len(m.samples)-maxLagSampleCount+1, 0):]...), true
+}
+
 // getAge returns the age of timestamp, or that of the oldest sample if timestamp is below it.
 func (m *lagMeter) getAge(timestamp kv.Timestamp, now time.Duration) time.Duration {
 	if len(m.samples) == 0 {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -121,11 +122,15 @@ func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
 	wasExemptionOver := !g.admission.isLimitStateCurrent(g.env.Now())
 	g.admission.lastFetchTime, g.admission.lastFetchRoundTrip = sample.time, g.env.Now()-sample.time
 	g.admission.lag.addSample(sample)
+	isFirstMeasurement := g.epochs.handoverAgeMs != nil && !g.admission.lag.isMeasured
+	if isFirstMeasurement {
+		g.admission.lag.measureFrom(sample.time - time.Duration(*g.epochs.handoverAgeMs)*time.Millisecond)
+	}
 	g.lease.grants.addSample(sample)
 	g.epochs.announceResult(sample.epoch)
 	g.coordinator.sendLatePrepares(g.epochs.served, sample.epoch)
 	g.timestamps.resumeEpochWaiters(sample.epoch)
-	if wasExemptionOver {
+	if wasExemptionOver || isFirstMeasurement {
 		g.resumeLagWaiters()
 	}
 }

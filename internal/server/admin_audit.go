@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/admin/health"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
 	"github.com/jinhai-freight/plimsoll/internal/server/audit"
@@ -38,6 +39,8 @@ type auditor struct {
 	node   kv.NodeID
 	logger *slog.Logger
 	log    *audit.Log
+	// autoFailoverUnixMs identifies the last automatic failover that this process has recorded.
+	autoFailoverUnixMs int64
 
 	mutex    sync.Mutex
 	lastTime int64
@@ -136,6 +139,19 @@ func (a *auditor) recordCommand(ctx context.Context, command, arguments string) 
 	}
 	a.writeRecord("administrative command received", record)
 	return record
+}
+
+// recordAutoFailover runs on one goroutine. The record has the failover's time, so that of a later process replaces it.
+func (a *auditor) recordAutoFailover(site *pb.SiteStatus) {
+	failover := site.LastAutoFailover
+	if failover.GetPromotedSite() != site.Site || failover.UnixMs == a.autoFailoverUnixMs {
+		return
+	}
+	a.autoFailoverUnixMs = failover.UnixMs
+	a.writeRecord(health.DescribeLastAutoFailover(site), &pb.AuditRecord{
+		UnixNs: time.UnixMilli(failover.UnixMs).UnixNano(), NodeId: uint32(a.node), Role: security.RoleAdmin.String(),
+		Command: "AutoFailover", Arguments: describeRequest(failover), Result: "ok",
+	})
 }
 
 // recordResult leaves the result empty if err does not show that the command has failed.

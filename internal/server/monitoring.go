@@ -34,6 +34,7 @@ func (s *server) addMonitoringRoutes(mux *http.ServeMux) {
 	go runPeriodically(lifetime, statuspage.SampleInterval, func() {
 		if status, err := s.getSiteStatus(lifetime); err == nil {
 			page.RecordSample(status)
+			s.auditor.recordAutoFailover(status)
 			findings.Record(time.Now(), health.CheckSite(status))
 		}
 	})

@@ -314,6 +314,7 @@ func (s *server) startActors() (err error) {
 		GetWorkerMemoryLimit: s.workerMemory.GetLimitBytes, RowCacheBytes: s.budgets.rowCacheBytes, RequestBytes: int(s.budgets.requestBytes),
 		GetUnsentPercent: func() int { return s.frontend.getUnsentPercent() }, RereplicationDelay: s.deployment.RereplicationDelay.Duration,
 		RefillBytesPerSecond: uint64(s.deployment.RefillRate), AutoSuspendDelay: s.deployment.AutoSuspendDelay.Duration,
+		AutoFailoverDelay: s.deployment.AutoFailoverDelay.Duration, AllowsFewerReplicas: s.deployment.AllowFewerReplicas,
 		FeedBytes: int(s.budgets.feedBytes), CommitArchiveBytes: uint64(s.budgets.CommitArchive), OutageLogBytes: s.budgets.GetOutageLogBytes(),
 	}, node.Host{
 		GetEnv: s.getEnv, DeliverRelay: relays.deliver, Forwarder: s.runtime.Forwarder,

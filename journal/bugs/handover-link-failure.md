@@ -14,4 +14,4 @@ and the new primary would refuse writes at its lag limit 8 s later. An operator 
 **What changed.** `switchover` and `status` name the commands. The offer follows the standby's confirmation of the last commit, so promoting the standby loses nothing.
 The promotion changes nothing if that site has taken over already, and `standby suspend` then lets it write without the link.
 
-**Tests.** `TestWitnessDecidesHandoverWithoutLink` and the scenario `handover-with-witness`, in which one site wrote after 2 to 3 s. A standby that has taken over still needs `auto_suspend_delay` or `standby suspend`, because its own standby is silent. Without a witness, `handover-link-failure` shows the stall, and `handover-names-remedy` follows the advice.
+**Tests.** `TestWitnessDecidesHandoverWithoutLink` and the scenario `handover-with-witness`, in which one site wrote after 2 to 3 s. Either site [writes until its lag limit](../automatic-failover.md#a-handover-without-the-link), as after any link failure. Without a witness, `handover-link-failure` shows the stall, and `handover-names-remedy` follows the advice.

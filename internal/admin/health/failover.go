@@ -24,7 +24,7 @@ func formatSuspensionAdvice(site *pb.SiteStatus) string {
 	switch {
 	case site.GetStandby().IsLimitLifted() || lacksLeader(site):
 		return ""
-	case site.GetLinkSilent():
+	case site.GetLinkSilent() && !IsWitnessVoting(site.GetWitness()):
 		return fmt.Sprintf("; if you are sure that site %s has not been promoted, `plimsoll standby suspend` keeps writes going, with an unbounded loss window; "+
 			"it needs --allow-unreported-loss if that site does not answer", site.GetOtherSite())
 	default:
@@ -44,6 +44,9 @@ func checkLink(site *pb.SiteStatus) (predicate, nextStep string) {
 	predicate = "has lost contact with site " + site.GetOtherSite()
 	if isPrimary(site) {
 		return predicate + ", so new commits have no second copy", "start that site's nodes with `plimsoll start`, or repair the link" + formatSuspensionAdvice(site)
+	}
+	if site.GetAutoFailover().GetArmed() {
+		return predicate, "repair the link; this site takes over by itself if the witness does not hear the primary either"
 	}
 	return predicate, fmt.Sprintf("repair the link or, if the primary is lost, run `plimsoll promote --dry-run --site %s`", site.GetSite())
 }
@@ -108,13 +111,16 @@ func checkProcedures(site *pb.SiteStatus) (predicate, nextStep string) {
 	return "", ""
 }
 
+func formatUnixMs(unixMs int64) string {
+	return time.UnixMilli(unixMs).UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
 // DescribeLossWindow returns the times between which the site's promotion may have lost
 // acknowledged commits. It is empty unless that promotion is the site's latest procedure.
 func DescribeLossWindow(site *pb.SiteStatus) string {
-	formatTime := func(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format("2006-01-02T15:04:05.000Z") }
 	window, start := site.GetSiteProcedure().GetLossWindow(), "an unknown start"
 	if window.GetStartUnixMs() > 0 {
-		start = formatTime(window.StartUnixMs)
+		start = formatUnixMs(window.StartUnixMs)
 	}
 	if site.GetSiteProcedure().GetKind() == pb.ProcedureKind_REJOIN {
 		return ""
@@ -127,7 +133,7 @@ func DescribeLossWindow(site *pb.SiteStatus) string {
 	case pb.LossWindow_OPEN_ENDED:
 		return "from " + start + ", without a known end"
 	default:
-		return "from " + start + " to " + formatTime(window.EndUnixMs)
+		return "from " + start + " to " + formatUnixMs(window.EndUnixMs)
 	}
 }
 

@@ -43,6 +43,7 @@ var siteRules = []siteRule{
 	{Kind{"writes_refused_for_redundancy", Problem}, checkRedundancyRefusal},
 	{Kind{"commit_archive_full", Problem}, checkFullArchive},
 	{Kind{"standby_not_promotable", Problem}, checkPromotability},
+	{Kind{"auto_failover_not_armed", Warning}, checkAutoFailover},
 	{Kind{"refill_running", Warning}, checkRefill},
 	{Kind{"procedure_running", Warning}, checkProcedures},
 	{Kind{"primary_not_redundant", Warning}, checkPrimaryRedundancy},

@@ -31,4 +31,6 @@ const (
 	PreferredSwitchoverLag = 400 * time.Millisecond
 	// SwitchoverTimeout bounds the primary's drain and, separately, the standby's takeover.
 	SwitchoverTimeout = 2 * time.Second
+	// SwitchoverStallTimeout is how long the command waits for the old primary to follow the new one.
+	SwitchoverStallTimeout = 15 * time.Second
 )

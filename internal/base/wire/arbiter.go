@@ -1,5 +1,7 @@
 package wire
 
+import pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+
 func init() {
 	register[ArbiterRequest](ToAgent, ControlLane)
 	register[ArbiterReply](ToAgent, ControlLane)
@@ -15,6 +17,11 @@ func (*ArbiterReply) Kind() Kind { return 235 }
 
 // GetArbiterRecord returns the latest decided record that the site knows, or nil. state may be nil.
 func (state *SiteState) GetArbiterRecord() *ArbiterRecord { return state.GetArbitration().GetRecord() }
+
+// GetLastAutoFailover returns the automatic failover that has started the site's timeline, or nil.
+func (state *SiteState) GetLastAutoFailover() *pb.AutoFailover {
+	return state.Timelines[len(state.Timelines)-1].AutoFailover
+}
 
 // HasShortLease reports whether the site's leases last at most timing.WitnessLeaseDuration. That begins with the proposal
 // to enroll a witness, because the other site may accept it and be promoted before this one hears of either. state may be nil.

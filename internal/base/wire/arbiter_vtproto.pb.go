@@ -147,6 +147,7 @@ func (m *ArbiterReply) CloneVT() *ArbiterReply {
 	r.WitnessTime = m.WitnessTime
 	r.OtherSiteSilenceMs = m.OtherSiteSilenceMs
 	r.FencedClaimId = m.FencedClaimId
+	r.SealedSession = m.SealedSession
 	if rhs := m.LeaseEpoch; rhs != nil {
 		tmpVal := *rhs
 		r.LeaseEpoch = &tmpVal
@@ -546,6 +547,12 @@ func (m *ArbiterReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SealedSession != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SealedSession))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.FencedClaimId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FencedClaimId))
@@ -775,6 +782,9 @@ func (m *ArbiterReply) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OtherSiteSilenceMs))
 	}
 	if m.FencedClaimId != 0 {
+		n += 9
+	}
+	if m.SealedSession != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -1885,6 +1895,16 @@ func (m *ArbiterReply) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FencedClaimId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedSession", wireType)
+			}
+			m.SealedSession = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SealedSession = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -3020,6 +3040,16 @@ func (m *ArbiterReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FencedClaimId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedSession", wireType)
+			}
+			m.SealedSession = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SealedSession = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

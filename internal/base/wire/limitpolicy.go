@@ -51,6 +51,14 @@ func (state *SiteState) HasOtherSite() bool {
 	return slices.ContainsFunc(state.GetMembers(), func(member *Member) bool { return member.Site != state.Site })
 }
 
+// GetOtherSiteName returns the name of the attached site, or "".
+func (state *SiteState) GetOtherSiteName() string {
+	if members := state.ListMembers(false); len(members) > 0 {
+		return members[0].Site
+	}
+	return ""
+}
+
 // GetIrrevocableTimestamp returns the highest timestamp that no failover can lose, or zero if that is unknown.
 // progress is nil, or a primary's progress on its current timeline.
 //

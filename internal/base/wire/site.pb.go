@@ -3043,7 +3043,7 @@ type EpochResponse struct {
 	Continuation uint64 `protobuf:"fixed64,400,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	// See SiteState.HasShortLease.
 	HasShortLease bool `protobuf:"varint,301,opt,name=has_short_lease,json=hasShortLease,proto3" json:"has_short_lease,omitempty"`
-	// After a switchover, until the new standby confirms a cut: an upper bound on the age of the timeline.
+	// For one lag limit after a switchover: an upper bound on the age of the timeline.
 	HandoverAgeMs *uint64 `protobuf:"varint,320,opt,name=handover_age_ms,json=handoverAgeMs,proto3,oneof" json:"handover_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -23,9 +23,11 @@ const (
 
 // WitnessState is all that the witness stores.
 type WitnessState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stamps        *ObservedStamps        `protobuf:"bytes,20,opt,name=stamps,proto3" json:"stamps,omitempty"`
-	Record        *ArbiterRecord         `protobuf:"bytes,10,opt,name=record,proto3" json:"record,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stamps *ObservedStamps        `protobuf:"bytes,20,opt,name=stamps,proto3" json:"stamps,omitempty"`
+	Record *ArbiterRecord         `protobuf:"bytes,10,opt,name=record,proto3" json:"record,omitempty"`
+	// A session that has stopped in order, so that record is at least the last one that it has accepted. Zero if there is none.
+	SealedSession uint64 `protobuf:"fixed64,11,opt,name=sealed_session,json=sealedSession,proto3" json:"sealed_session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,7 +76,14 @@ func (x *WitnessState) GetRecord() *ArbiterRecord {
 	return nil
 }
 
-// WitnessProbe goes from every node to the witness. It serves the status, and keeps the connection open.
+func (x *WitnessState) GetSealedSession() uint64 {
+	if x != nil {
+		return x.SealedSession
+	}
+	return 0
+}
+
+// WitnessProbe goes from every node to the witness. It serves the status, shows that its site is not lost, and keeps the connection open.
 type WitnessProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -204,11 +213,12 @@ var File_internal_base_wire_witness_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_witness_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/witness.proto\x12\rplimsoll.wire\x1a internal/base/wire/arbiter.proto\x1a!internal/base/wire/observer.proto\"{\n" +
+	" internal/base/wire/witness.proto\x12\rplimsoll.wire\x1a internal/base/wire/arbiter.proto\x1a!internal/base/wire/observer.proto\"\xa2\x01\n" +
 	"\fWitnessState\x125\n" +
 	"\x06stamps\x18\x14 \x01(\v2\x1d.plimsoll.wire.ObservedStampsR\x06stamps\x124\n" +
 	"\x06record\x18\n" +
-	" \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\"?\n" +
+	" \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\x12%\n" +
+	"\x0esealed_session\x18\v \x01(\x06R\rsealedSession\"?\n" +
 	"\fWitnessProbe\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
 	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\"\x9b\x01\n" +

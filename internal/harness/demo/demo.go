@@ -50,7 +50,7 @@ type Report struct {
 	// LongestStallMs is the stall after the node kill.
 	LongestStallMs float64 `json:"longest_stall_ms"`
 
-	// PromotionMs runs from the request to the first commit on the new primary.
+	// PromotionMs runs from the loss of the primary site to the first commit on the new primary.
 	PromotionMs int64 `json:"promotion_ms"`
 	// LostCommitCount counts the acknowledged commits that the failover lost.
 	LostCommitCount int `json:"lost_commit_count"`
@@ -95,7 +95,7 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 		{"Commit freight transactions", d.runHealthyLoad},
 		{"Kill a node under load", d.killNode},
 		{"Lose the primary site under load", d.loseSite},
-		{"Promote the standby", d.promoteStandby},
+		{"Wait for the standby to take over", d.waitForFailover},
 		{"Bring the old primary back as the standby", d.rejoinSite},
 		{"Read the reconciliation log", d.readReconciliationLog},
 		{"Verify", d.verify},

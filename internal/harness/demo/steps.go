@@ -11,6 +11,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/admin/health"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/harness/bench"
 	"github.com/jinhai-freight/plimsoll/internal/harness/linkemu"
@@ -23,18 +24,20 @@ const (
 	healthyDuration   = 2 * time.Second
 	nodeDownDuration  = 1500 * time.Millisecond
 	linkCutDuration   = time.Second
+	autoFailoverDelay = 5 * time.Second
 	promotionProbeKey = "demo/promotion"
 )
 
 func (d *demo) startCluster(ctx context.Context) (err error) {
-	if d.cluster, err = localcluster.Start(ctx, localcluster.Options{Binary: d.Binary}); err != nil {
+	options := localcluster.Options{Binary: d.Binary, HasWitness: true, AutoFailoverDelay: autoFailoverDelay, AllowFewerReplicas: true}
+	if d.cluster, err = localcluster.Start(ctx, options); err != nil {
 		return err
 	}
 	cfg := d.cluster.Config()
 	for _, site := range cfg.Sites {
 		d.printDetail("%s is the %s: %d processes, %d shards, replica count %d", site.Name, site.Role, len(cfg.NodesOf(site.Name)), cfg.ShardCount, site.ReplicaCount)
 	}
-	d.printDetail("The link between them has a delay of %s each way.", formatDuration(localcluster.DefaultLinkDelay))
+	d.printDetail("The link between them has a delay of %s each way. A witness runs in a third location.", formatDuration(localcluster.DefaultLinkDelay))
 	if d.clientConfig, err = d.cluster.LoadClientConfig(); err != nil {
 		return err
 	}
@@ -99,6 +102,11 @@ func (d *demo) killNode(ctx context.Context) error {
 }
 
 func (d *demo) loseSite(ctx context.Context) error {
+	if _, err := d.waitForStatus(ctx, localcluster.West, "an armed automatic failover", func(status *pb.SiteStatus) bool {
+		return status.AutoFailover.GetArmed()
+	}); err != nil {
+		return err
+	}
 	point, err := d.database.WaitForStandby(ctx, client.Result{})
 	if err != nil {
 		return err
@@ -117,25 +125,27 @@ func (d *demo) loseSite(ctx context.Context) error {
 	return d.cluster.Kill(d.cluster.NodeIDsOf(localcluster.East)...)
 }
 
-func (d *demo) promoteStandby(ctx context.Context) error {
-	d.printDetail("$ plimsoll promote --force")
+func (d *demo) waitForFailover(ctx context.Context) error {
 	start := time.Now()
-	procedure, err := d.runProcedure(ctx, localcluster.West, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true})
+	status, err := d.waitForStatus(ctx, localcluster.West, "an automatic failover", func(status *pb.SiteStatus) bool {
+		return status.LastAutoFailover != nil
+	})
 	if err != nil {
 		return err
 	}
-	d.fork.Timestamp = client.Timestamp(procedure.GetForkTimestamp())
+	d.printDetail("Without a command, %s.", health.DescribeLastAutoFailover(status))
+	d.fork.Timestamp = client.Timestamp(status.SiteProcedure.GetForkTimestamp())
 	if err := d.database.Put(ctx, []byte(promotionProbeKey), nil); err != nil {
 		return err
 	}
 	promotionTime := time.Since(start)
 	d.report.PromotionMs = promotionTime.Milliseconds()
-	d.printDetail("The same client committed on %s after %s, without a restart.", localcluster.West, formatDuration(promotionTime))
+	d.printDetail("The same client committed on %s %s after the loss, without a restart.", localcluster.West, formatDuration(promotionTime))
 	return nil
 }
 
 func (d *demo) rejoinSite(ctx context.Context) error {
-	d.printDetail("$ plimsoll local link --heal; plimsoll local restart %s; plimsoll rejoin", localcluster.East)
+	d.printDetail("$ plimsoll local link --heal; plimsoll local restart %s", localcluster.East)
 	start := time.Now()
 	if err := d.cluster.SetLink(ctx, localcluster.DefaultLink()); err != nil {
 		return err
@@ -144,10 +154,9 @@ func (d *demo) rejoinSite(ctx context.Context) error {
 	if err := d.cluster.StartNodes(ctx, oldPrimary...); err != nil {
 		return err
 	}
-	if err := d.cluster.WaitUntil(ctx, oldPrimary, checkFenced); err != nil {
-		return err
-	}
-	if _, err := d.runProcedure(ctx, localcluster.East, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REJOIN}); err != nil {
+	if _, err := d.waitForStatus(ctx, localcluster.East, "a finished rejoin", func(status *pb.SiteStatus) bool {
+		return status.SiteProcedure.GetKind() == pb.ProcedureKind_REJOIN && status.SiteProcedure.State == pb.Procedure_SUCCEEDED
+	}); err != nil {
 		return err
 	}
 	d.printDetail("%s fenced itself, rolled back to the fork and caught up in %s.", localcluster.East, formatDuration(time.Since(start)))
@@ -156,15 +165,15 @@ func (d *demo) rejoinSite(ctx context.Context) error {
 	return nil
 }
 
-func checkFenced(status *pb.SiteStatus) error {
-	if status.GetRole() != pb.SiteRole_FENCED {
-		return fmt.Errorf("has role %s, expected fenced", adminclient.FormatRole(status.GetRole()))
-	}
-	return nil
-}
-
-func (d *demo) runProcedure(ctx context.Context, site string, request *pb.ProcedureRequest) (*pb.Procedure, error) {
-	return adminclient.RunProcedure(ctx, d.clientConfig, site, request, func(*pb.Procedure) {})
+// waitForStatus returns the first status of a node of site for which isExpected holds. description names that in errors.
+func (d *demo) waitForStatus(ctx context.Context, site, description string, isExpected func(*pb.SiteStatus) bool) (last *pb.SiteStatus, err error) {
+	err = d.cluster.WaitUntil(ctx, d.cluster.NodeIDsOf(site)[:1], func(status *pb.SiteStatus) error {
+		if last = status; !isExpected(status) {
+			return fmt.Errorf("has role %s, and does not report %s", adminclient.FormatRole(status.GetRole()), description)
+		}
+		return nil
+	})
+	return last, err
 }
 
 // sleep returns early if ctx ends, which the next call with ctx then reports.

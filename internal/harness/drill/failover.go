@@ -83,36 +83,51 @@ func (t *trial) promoteStandby(bytesBefore int64, silenceStart time.Duration, on
 	// The promotion time excludes the growth of a smaller standby, which depends on the data size.
 	oldTimeline, isSmaller := client.TimelineID(status.Timeline), status.RedundancyWait != ""
 	t.liftLimit()
+	start, onFork := t.getTime(), sync.OnceFunc(onFork)
+	var procedure *pb.Procedure
+	end := t.waitForNewTimeline(oldTimeline, func() {
+		request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowFewerReplicas: isSmaller}
+		var err error
+		procedure, err = t.followProcedure(t.standbySite, request, func(step *pb.Procedure) {
+			if step.Timeline != 0 {
+				onFork()
+			}
+		})
+		t.require(err)
+		onFork()
+	})
+	t.primarySite, t.standbySite = t.standbySite, t.primarySite
+	raiseFigure(&t.report.PromotionMs, new(toMilliseconds(end-start)))
+	remainingLease := max(silenceStart+t.getMaxLeaseWait()-start, 0)
+	t.report.addTarget("promotion_ms", toMilliseconds(end-start), promotionTargetMs+toMilliseconds(remainingLease))
+	return t.recordFork(oldTimeline, procedure, bytesBefore)
+}
+
+// recordFork follows promotion, which has ended oldTimeline.
+func (t *trial) recordFork(oldTimeline client.TimelineID, promotion *pb.Procedure, bytesBefore int64) *fork {
+	f := &fork{
+		point:      workload.CommitPoint{Timeline: oldTimeline, Timestamp: client.Timestamp(promotion.ForkTimestamp)},
+		lossWindow: t.convertLossWindow(promotion.LossWindow), bytesBefore: bytesBefore, shippedBefore: t.countShippedBytes(),
+	}
+	t.forks = append(t.forks, f)
+	return f
+}
+
+// waitForNewTimeline runs step, and returns the time of the first acknowledgment from another timeline than oldTimeline.
+func (t *trial) waitForNewTimeline(oldTimeline client.TimelineID, step func()) (commitTime time.Duration) {
 	ctx, cancel := context.WithTimeout(t.ctx, waitTimeout)
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	defer cancel()
-	start, firstCommit := t.getTime(), make(chan time.Duration, 1)
+	firstCommit := make(chan time.Duration, 1)
 	probes.Go(func() { t.probeForNewTimeline(ctx, oldTimeline, firstCommit) })
-	onFork = sync.OnceFunc(onFork)
-	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowFewerReplicas: isSmaller}
-	procedure, err := t.followProcedure(t.standbySite, request, func(step *pb.Procedure) {
-		if step.Timeline != 0 {
-			onFork()
-		}
-	})
-	t.require(err)
-	onFork()
-	t.primarySite, t.standbySite = t.standbySite, t.primarySite
+	step()
 	select {
-	case end := <-firstCommit:
-		raiseFigure(&t.report.PromotionMs, new(toMilliseconds(end-start)))
-		remainingLease := max(silenceStart+t.getMaxLeaseWait()-start, 0)
-		t.report.addTarget("promotion_ms", toMilliseconds(end-start), promotionTargetMs+toMilliseconds(remainingLease))
+	case commitTime = <-firstCommit:
 	case <-ctx.Done():
 		t.fail("wait for a commit on the promoted site: %w", ctx.Err())
 	}
-	f := &fork{
-		point:      workload.CommitPoint{Timeline: oldTimeline, Timestamp: client.Timestamp(procedure.ForkTimestamp)},
-		lossWindow: t.convertLossWindow(procedure.LossWindow), bytesBefore: bytesBefore, shippedBefore: t.countShippedBytes(),
-	}
-	t.forks = append(t.forks, f)
-	return f
+	return commitTime
 }
 
 // probeForNewTimeline starts a commit every promotionProbeInterval, so that none's backoff

@@ -72,9 +72,17 @@ func requestCloseRecords(ctx context.Context, database *client.Client) {
 // recordRecovery records how long after faultOffset, a time of t.load, the commit
 // rate was back at 90% of the offered rate for half a second.
 func (t *trial) recordRecovery(faultOffset time.Duration) {
-	const windowLength, target = 5, 2 * time.Second
+	const target = 2 * time.Second
+	offset, _ := t.findRecovery(faultOffset, 0.9)
+	t.report.addTarget("recovery_ms", toMilliseconds(offset-faultOffset), toMilliseconds(target))
+}
+
+// findRecovery returns the first time of t.load after faultOffset from which the commit
+// rate has been at the given share of the offered rate for half a second, or else a lower bound.
+func (t *trial) findRecovery(faultOffset time.Duration, share float64) (offset time.Duration, isFound bool) {
+	const windowLength = 5
 	timeline := t.load.GetTimeline()
-	required := 0.9 * t.options.Rate * bench.TimelineInterval.Seconds()
+	required := share * t.options.Rate * bench.TimelineInterval.Seconds()
 	index := int(faultOffset/bench.TimelineInterval) + 1
 	for ; index+windowLength <= len(timeline); index++ {
 		window := timeline[index : index+windowLength]
@@ -83,7 +91,7 @@ func (t *trial) recordRecovery(faultOffset time.Duration) {
 			break
 		}
 	}
-	t.report.addTarget("recovery_ms", toMilliseconds(time.Duration(index)*bench.TimelineInterval-faultOffset), toMilliseconds(target))
+	return time.Duration(index) * bench.TimelineInterval, index+windowLength <= len(timeline)
 }
 
 // measureCommitRate returns the rate of acknowledged freight commits in the next duration.

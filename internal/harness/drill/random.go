@@ -22,8 +22,11 @@ var randomScenarios = []Scenario{
 		},
 	},
 	{
-		Name: "random-failover", Description: "the same between switchovers and forced failovers, with 3 replicas in both sites", script: runRandomFailovers,
-		configure: func(options *localcluster.Options) { options.StandbyReplicaCount = config.DefaultPrimaryReplicaCount },
+		Name: "random-failover", Description: "the same between partitions of the three locations and changes of the primary", script: runRandomFailovers,
+		configure: func(options *localcluster.Options) {
+			options.StandbyReplicaCount = config.DefaultPrimaryReplicaCount
+			options.HasWitness, options.AutoFailoverDelay = true, automaticDelay
+		},
 	},
 }
 
@@ -53,6 +56,14 @@ func runRandomFailovers(t *trial) {
 			t.runForcedFailover(t.getLagLimit()/5 + t.drawDuration(t.getLagLimit()/2))
 		}
 	}
+	for end := t.getTime() + randomDurationFactor*t.options.FaultDuration/2; t.getTime() < end; {
+		t.runRandomRound()
+		if t.random.IntN(3) > 0 {
+			t.runRandomPartition()
+		} else {
+			t.runAutoFailover([]siteLoss{killSite, pauseSite}[t.random.IntN(2)])
+		}
+	}
 }
 
 func (t *trial) drawDuration(limit time.Duration) time.Duration {
@@ -69,6 +80,7 @@ func (t *trial) runRandomRound() {
 		t.waitUntilHealthy()
 	}
 	var heals []func()
+	roundStart := t.getTime()
 	if t.hasWitness() && t.random.IntN(3) == 0 {
 		t.injectWitnessFault(witnessFaults[t.random.IntN(len(witnessFaults))])
 		heals = append(heals, t.healWitness)
@@ -103,6 +115,7 @@ func (t *trial) runRandomRound() {
 		heals[index]()
 		t.sleep(t.drawDuration(t.options.FaultDuration / 8))
 	}
+	t.followUnplannedFailover(roundStart)
 	if t.random.IntN(2) == 0 {
 		t.measureResolution(t.getTime(), t.listPrimaryNodes()[0])
 	}

@@ -3,6 +3,7 @@
 package drill_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,12 +13,12 @@ import (
 )
 
 // TestTimeLimits runs drills with the probe's default timeout, and allows no repeated switchover
-// and no refusal after the loss of the witness. Each needs four idle cores.
+// and no refusal after the loss of the witness or the standby. Each needs four idle cores.
 func TestTimeLimits(t *testing.T) {
 	scenarios := []drill.Scenario{drill.OrphansAtDefaultLagLimitScenario}
 	for _, name := range []string{
 		"rolling-restart", "rereplication", "slow-refill", "pinned-snapshots", "large-reads", "large-writes", "invalid-requests",
-		"low-disk-restart", "restart-standby-node", "remove-standby-node", "auto-suspend", "switchover", "lose-witness",
+		"low-disk-restart", "restart-standby-node", "remove-standby-node", "auto-suspend", "switchover", "lose-witness", "lose-standby-site",
 	} {
 		scenario, err := drill.FindScenario(name)
 		require.NoError(t, err)
@@ -29,7 +30,7 @@ func TestTimeLimits(t *testing.T) {
 			report, description := drilltest.RunTrial(t, scenario, 0)
 			require.True(t, report.Verified, description)
 			for _, target := range report.Targets {
-				isRequired := target.Name == "switchover_refusal_count" || target.Name == "refusals_without_witness"
+				isRequired := target.Name == "switchover_refusal_count" || strings.HasPrefix(target.Name, "refusals_without_")
 				require.False(t, isRequired && !target.IsMet, description)
 			}
 		})

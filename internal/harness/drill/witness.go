@@ -91,9 +91,12 @@ func (t *trial) waitForWitness(isVoting bool) {
 	}
 }
 
+func (t *trial) countLagRefusals() float64 {
+	return t.fetchMetric(t.listPrimaryNodes(), "throttled_requests_total", "lag")
+}
+
 func runLoseWitness(t *trial) {
-	countRefusals := func() float64 { return t.fetchMetric(t.listPrimaryNodes(), "throttled_requests_total", "lag") }
-	refusalsBefore := countRefusals()
+	refusalsBefore := t.countLagRefusals()
 	t.runProbed(func() {
 		for index, fault := range witnessFaults {
 			t.injectWitnessFault(fault)
@@ -107,5 +110,5 @@ func runLoseWitness(t *trial) {
 			t.waitForWitness(true)
 		}
 	})
-	t.report.addTarget("refusals_without_witness", countRefusals()-refusalsBefore, 0)
+	t.report.addTarget("refusals_without_witness", t.countLagRefusals()-refusalsBefore, 0)
 }

@@ -50,9 +50,10 @@ type Options struct {
 	LagLimit                                 time.Duration
 	// RereplicationDelay is rereplication_delay. Nil selects the default.
 	RereplicationDelay *time.Duration
-	// RefillRate and AutoSuspendDelay are as in config.Config.
-	AutoSuspendDelay time.Duration
-	RefillRate       config.ByteSize
+	// These are as in config.Config.
+	AutoSuspendDelay, AutoFailoverDelay time.Duration
+	AllowFewerReplicas                  bool
+	RefillRate                          config.ByteSize
 	// FailureDomainCount, unless it is zero, divides the nodes of each site among that many racks.
 	FailureDomainCount int
 	// Link defaults to DefaultLink.
@@ -105,6 +106,7 @@ func (o Options) buildConfig(directory string, layouts []siteLayout, ports portR
 	cfg.LagLimit.Duration = cmp.Or(o.LagLimit, cfg.LagLimit.Duration)
 	cfg.LogLevel, cfg.Debug = o.LogLevel, o.Debug
 	cfg.RefillRate, cfg.AutoSuspendDelay.Duration = o.RefillRate, o.AutoSuspendDelay
+	cfg.AutoFailoverDelay.Duration, cfg.AllowFewerReplicas = o.AutoFailoverDelay, o.AllowFewerReplicas
 	if o.RereplicationDelay != nil {
 		cfg.RereplicationDelay.Duration = *o.RereplicationDelay
 	}

@@ -26,7 +26,8 @@ var ErrOutdatedReport = errors.New("the node has run since its disk was inspecte
 // nodes of that site can be added later with empty disks. Its TLS directory is still that of previous.
 func (p *Plan) NewConfig(previous *config.Config, site, deploymentID string) *config.Config {
 	next := *previous
-	next.DeploymentID, next.Witness, next.AutoSuspendDelay, next.Nodes = deploymentID, nil, config.Duration{}, nil
+	next.DeploymentID, next.Witness, next.Nodes = deploymentID, nil, nil
+	next.AutoSuspendDelay, next.AutoFailoverDelay = config.Duration{}, config.Duration{}
 	next.Sites = []config.Site{{Name: site, Role: config.Primary, ReplicaCount: 1}}
 	if p.GetReadOnlyCause() == wire.ReadOnlyCause_READ_ONLY_NONE {
 		next.Sites[0].ReplicaCount = min(max(int(p.ReplicaCount), 1), len(p.LogPositions))

@@ -55,6 +55,8 @@ type Config struct {
 	RefillBytesPerSecond uint64
 	OutageLogBytes       uint64
 	AutoSuspendDelay     time.Duration
+	AutoFailoverDelay    time.Duration
+	AllowsFewerReplicas  bool
 	// GetUnsentPercent is that of gateway.Config.
 	GetUnsentPercent func() int
 	// ShardStats, which may be nil, receives the statistics of the workers.
@@ -140,6 +142,7 @@ func (n *Node) createAgent(config Config, host Host) (err error) {
 		Self: config.Self, InitialState: config.InitialState, LagLimit: config.LagLimit, GetCounters: n.getCounters,
 		Member: config.Member, Build: config.Build, BinaryVersion: config.BinaryVersion, RereplicationDelay: config.RereplicationDelay,
 		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelay: config.AutoSuspendDelay, ConfiguredNodes: config.ConfiguredNodes,
+		AutoFailoverDelay: config.AutoFailoverDelay, AllowsFewerReplicas: config.AllowsFewerReplicas,
 		OutageLogBytes: config.OutageLogBytes, ListHeldSnapshots: n.ShardStats.Snapshots.List, StartGate: n.StartGate, Forwarder: host.Forwarder,
 	})
 	if err != nil {

@@ -23,10 +23,12 @@ type siteView struct {
 	IsServing    bool                `json:"serving"`
 	Availability health.Availability `json:"availability"`
 	// IsFromNonMember means that Status has nothing current about the site.
-	IsFromNonMember bool   `json:"from_non_member"`
-	Pin             string `json:"pin"`
-	LossWindow      string `json:"loss_window"`
-	Witness         string `json:"witness"`
+	IsFromNonMember  bool   `json:"from_non_member"`
+	Pin              string `json:"pin"`
+	LossWindow       string `json:"loss_window"`
+	Witness          string `json:"witness"`
+	AutoFailover     string `json:"auto_failover"`
+	LastAutoFailover string `json:"last_auto_failover"`
 	// NodeStates is parallel to the nodes of Status.
 	NodeStates [][]string `json:"node_states"`
 }
@@ -83,7 +85,8 @@ func newSiteView(document siteDocument) siteView {
 	view := siteView{
 		Name: status.Site, siteDocument: document, IsFromNonMember: health.IsFromNonMember(status),
 		IsServing: health.IsServing(status), Pin: health.DescribePin(status.Standby), LossWindow: health.DescribeLossWindow(status),
-		Witness: health.DescribeWitness(status),
+		Witness: health.DescribeWitness(status), AutoFailover: health.DescribeAutoFailover(status),
+		LastAutoFailover: health.DescribeLastAutoFailover(status),
 	}
 	for _, node := range status.Nodes {
 		view.NodeStates = append(view.NodeStates, health.DescribeNode(status, node))

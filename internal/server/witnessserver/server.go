@@ -4,7 +4,7 @@
 // Invariants:
 //   - A data directory is used by one process at a time, and only by the deployment that wrote it.
 //   - The process dials nothing. With TLS, only nodes of the deployment reach the actor.
-//   - Every reply follows its sync, so any exit is safe and none needs to drain.
+//   - Every reply follows its sync, so any exit is safe. An orderly one also seals the state.
 package witnessserver
 
 import (
@@ -87,9 +87,23 @@ func Run(ctx context.Context, deployment *config.Config) error {
 	select {
 	case <-ctx.Done():
 		s.logger.Info("witness stopping")
-		return nil
+		return s.seal()
 	case <-s.runtime.Context().Done():
 		return fmt.Errorf("the witness stopped: %w", context.Cause(s.runtime.Context()))
+	}
+}
+
+// seal returns once the disk has the final state of this process.
+func (s *server) seal() error {
+	ctx, cancel := context.WithTimeout(s.runtime.Context(), timing.WitnessSealTimeout)
+	defer cancel()
+	s.runtime.GetLoop(actor.Agent).Post(s.witness.Seal)
+	for ; ; time.Sleep(timing.TickInterval) {
+		if isSynced, err := queryActor(ctx, s, s.witness.IsSynced); isSynced {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("seal the state of the witness: %w", context.Cause(ctx))
+		}
 	}
 }
 
@@ -145,12 +159,17 @@ func (s *server) serveHealth(writer http.ResponseWriter, request *http.Request) 
 func (s *server) getStats(ctx context.Context) (witness.Stats, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.MetricsStatusTimeout)
 	defer cancel()
-	result := make(chan witness.Stats, 1)
-	s.runtime.GetLoop(actor.Agent).Post(func() { result <- s.witness.GetStats() })
+	return queryActor(ctx, s, s.witness.GetStats)
+}
+
+// queryActor returns the result of query, which runs on the witness's event loop.
+func queryActor[T any](ctx context.Context, s *server, query func() T) (value T, err error) {
+	result := make(chan T, 1)
+	s.runtime.GetLoop(actor.Agent).Post(func() { result <- query() })
 	select {
-	case stats := <-result:
-		return stats, nil
+	case value = <-result:
+		return value, nil
 	case <-ctx.Done():
-		return witness.Stats{}, fmt.Errorf("the witness's event loop does not answer: %w", ctx.Err())
+		return value, fmt.Errorf("the witness's event loop does not answer: %w", ctx.Err())
 	}
 }

@@ -3,6 +3,7 @@ package arbiter
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -17,6 +18,9 @@ type Acceptor struct {
 	hasBeenEnrolled bool
 	// lastGrant is the time of the last lease, and lastReplacedGrant that of the last one for an earlier claim.
 	lastGrant, lastReplacedGrant time.Duration
+	// fencedClaimID is wire.ArbiterReply.FencedClaimId before fencedUntil.
+	fencedClaimID uint64
+	fencedUntil   time.Duration
 }
 
 // NewAcceptor takes a random session other than zero, and the stored record or nil.
@@ -38,12 +42,18 @@ func (a *Acceptor) AnswerRequest(request *wire.ArbiterRequest, now time.Duration
 	if isFirstEnrollment || Compare(vote.GetRecord(), a.record) > 0 {
 		a.adoptRecord(vote.Record, now)
 	}
-	if a.IsEnrolled() && vote.GetProposal() != nil && Compare(vote.Record, a.record) == 0 && !changesWitness(vote) {
+	if a.IsEnrolled() && vote.GetProposal() != nil && Compare(vote.Record, a.record) == 0 && !changesWitness(vote) && !isLateClaim(request, now) {
 		a.adoptRecord(vote.Proposal, now)
 	}
 	reply := &wire.ArbiterReply{
 		Record: a.record, LeaderTerm: request.LeaderTerm, SendTime: request.SendTime, Session: a.session,
-		ReplacedGrantAgeMs: uint64((now - a.lastReplacedGrant).Milliseconds()),
+		ReplacedGrantAgeMs: uint64((now - a.lastReplacedGrant).Milliseconds()), WitnessTime: int64(now),
+	}
+	if request.AwaitsReinstatement && Compare(vote.GetRecord(), a.record) == 0 {
+		a.fencedClaimID, a.fencedUntil = vote.GetClaimId(), now+timing.LinkTimeout
+	}
+	if now < a.fencedUntil {
+		reply.FencedClaimId = a.fencedClaimID
 	}
 	// The standby may have accepted a pending removal of this witness, and would then not wait for its leases.
 	isSettled := Compare(GetLastVote(vote), a.record) == 0
@@ -57,8 +67,14 @@ func (a *Acceptor) adoptRecord(record *wire.ArbiterRecord, now time.Duration) {
 	if record.ClaimId != a.record.GetClaimId() {
 		a.lastReplacedGrant = a.lastGrant
 	}
-	a.record = record.CloneVT()
+	a.record, a.fencedUntil = record.CloneVT(), 0
 	a.hasBeenEnrolled = a.hasBeenEnrolled || a.IsEnrolled()
+}
+
+// isLateClaim reports whether the proposal in request would replace the primary, and may have waited in a connection that was cut.
+// Its promotion has then failed, and accepting it would fence a working primary.
+func isLateClaim(request *wire.ArbiterRequest, now time.Duration) bool {
+	return request.Vote.Proposal.ClaimId != request.Vote.Record.ClaimId && now-time.Duration(request.KnownWitnessTime) > timing.MaxClaimDelay
 }
 
 // changesWitness reports whether the proposal in vote changes who votes. Only the other site may accept that. Otherwise

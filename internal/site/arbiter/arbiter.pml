@@ -41,6 +41,7 @@ short record[2] = FIRST_RECORD;
 short proposal[2];
 mtype role[2] = STANDBY;
 bool is_lifted[2];
+bool has_returned_claim[2];
 /* The sites' volatile state. is_continuous: the site has run since it last heard the other one. */
 bool is_running[2] = true;
 bool is_continuous[2] = true;
@@ -50,6 +51,8 @@ byte lease[2];
 short witness_record = FIRST_RECORD;
 byte witness_session = 1;
 bool is_witness_running = true, has_been_enrolled = (FIRST_SESSION == 1);
+/* The disk had the final state of the previous session. Clearing this once it has no effect saves states. */
+bool is_sealed;
 
 short sent_record[2] = FIRST_RECORD, sent_proposal[2], sent_witness_record;
 
@@ -83,7 +86,7 @@ bool has_offered, is_handover_accepted, has_overridden_since_contact[2];
 #define CHANGES_WITNESS(successor, r) (SESSION(successor) != SESSION(r))
 #endif
 #define MAY_CHANGE (is_running[self] && NEXT_GENERATION(own) <= MAX_GENERATION)
-#define HAS_UNUSED_CLAIM (PRIMARY(own) == self && TERM(own) > claim_term[self] && IS_LIFTED(own))
+#define HAS_UNUSED_CLAIM (PRIMARY(own) == self && TERM(own) > claim_term[self] && IS_LIFTED(own) && !has_returned_claim[self])
 #define MAY_PROPOSE (MAY_CHANGE && proposal[self] == 0)
 #define UPDATE(session, lifted, cancelled) \
 	RECORD(TERM(own), NEXT_GENERATION(own), self, session, lifted, ((lifted) && (session) == 0), cancelled)
@@ -93,7 +96,12 @@ bool has_offered, is_handover_accepted, has_overridden_since_contact[2];
 #else
 #define IS_WITNESS_ANSWERING (is_witness_running && SESSION(own) + SESSION(proposal[self]) != 0)
 #endif
-#define SKIPPED_TERMS RECORD(2, 0, 0, 0, 0, 0, 0)
+#ifdef BROKEN_AUTOMATIC_FAILOVER_IGNORES_LIFT
+#define MAY_BE_AUTOMATIC (SESSION(own) != 0 && PRIMARY(own) != self)
+#else
+#define MAY_BE_AUTOMATIC (SESSION(own) != 0 && PRIMARY(own) != self && !IS_LIFTED(own))
+#endif
+#define SKIPPED_TERMS RECORD(3, 0, 0, 0, 0, 0, 0)
 #define SKIPPED_GENERATIONS (proposal[self] != 0 -> RECORD(0, 1, 0, 0, 0, 0, 0) : 0)
 /* A later record that names the other site is compatible with the override if that site has not used the claim. */
 #define IS_HARMLESS(r) ((r) <= own || PRIMARY(r) == self || TERM(r) > claim_term[other])
@@ -122,6 +130,7 @@ inline adopt(newer) {
 		:: else -> role[self] = (IS_CLAIMING(self) || role[self] == HANDOVER_OFFERED && PRIMARY(newer) != self -> STANDBY : role[self])
 		fi;
 		proposal[self] = 0;
+		has_returned_claim[self] = has_returned_claim[self] && TERM(newer) == TERM(own);
 		own = newer;
 		is_exempt[self] = is_exempt[self] && IS_WAIVED(own) && PRIMARY(own) == self;
 		is_lifted[self] = is_lifted[self] && (IS_LIFTED(own) || PRIMARY(own) != self);
@@ -211,6 +220,16 @@ end:
 	:: d_step { MAY_PROPOSE && IS_PRIMARY(self) && PRIMARY(own) == self && SESSION(own) != witness_session ->
 		update(witness_session, IS_LIFTED(own), IS_CANCELLED(own)) }
 	:: d_step { MAY_PROPOSE && IS_PRIMARY(self) && PRIMARY(own) == self && SESSION(own) != 0 -> update(0, IS_LIFTED(own), IS_CANCELLED(own)) }
+	/* A sealed disk proves that its session has accepted no claim, and a lease since the site's start that no override was true. */
+	:: d_step { MAY_CHANGE && IS_PRIMARY(self) && PRIMARY(own) == self && is_witness_running && witness_record == own &&
+			SESSION(own) != 0 && SESSION(own) == witness_session - 1 && !(proposal[self] != 0 && CHANGES_WITNESS(proposal[self], own))
+#ifndef BROKEN_UNSEALED_DISK_SUFFICES
+			&& is_sealed
+#endif
+#ifndef BROKEN_RESTARTED_PRIMARY_ENROLLS
+			&& lease[self] != NO_LEASE
+#endif
+			-> scratch = UPDATE(witness_session, IS_LIFTED(own), IS_CANCELLED(own)) + SKIPPED_GENERATIONS; decide_alone() }
 
 	/* Promotion. Without an enrolled witness, a standby that has not stopped is the only arbiter of a primary that needs its lease. */
 	:: d_step { MAY_PROPOSE && role[self] == STANDBY && !HAS_UNUSED_CLAIM -> role[self] = MANUAL_CLAIM;
@@ -223,13 +242,10 @@ end:
 			&& is_continuous[self]
 #endif
 			-> scratch = CLAIM(0, 1); decide_alone()
-		:: else -> proposal[self] = CLAIM(SESSION(own), 1)
+		:: else -> proposal[self] = CLAIM(SESSION(own), 1);
+			/* Every claim that could be automatic counts as one, which only adds an assertion. */
+			role[self] = (MAY_BE_AUTOMATIC -> AUTOMATIC_CLAIM : MANUAL_CLAIM)
 		fi }
-	:: d_step { MAY_PROPOSE && role[self] == STANDBY && SESSION(own) != 0 && PRIMARY(own) != self
-#ifndef BROKEN_AUTOMATIC_FAILOVER_IGNORES_LIFT
-			&& !IS_LIFTED(own)
-#endif
-			-> role[self] = AUTOMATIC_CLAIM; proposal[self] = CLAIM(SESSION(own), 1) }
 
 	/* A repeated command uses the claim of a promotion that has failed, once a second arbiter confirms it. */
 	:: d_step { is_running[self] && role[self] == STANDBY && HAS_UNUSED_CLAIM
@@ -237,6 +253,12 @@ end:
 			&& (is_running[other] && record[other] == own || is_witness_running && IS_ENROLLED && witness_record == own)
 #endif
 			-> take_over(own) }
+	/* Or the standby reinstates the primary, which continues its timeline without a lease wait. */
+	:: d_step { MAY_PROPOSE && role[self] == STANDBY && HAS_UNUSED_CLAIM && record[other] >= own ->
+#ifndef BROKEN_RETURNED_CLAIM_IS_USED
+		has_returned_claim[self] = true;
+#endif
+		proposal[self] = RECORD(TERM(own) + 1, NEXT_GENERATION(own), other, SESSION(own), 1, SESSION(own) == 0, 1) }
 
 	/* One handover from site 0, which cancels it through the record. */
 	:: d_step { self == 0 && is_running[self] && role[self] == WRITABLE && !has_offered && claim_term[self] == 1 ->
@@ -277,6 +299,7 @@ inline receive_request(sender) {
 	witness_record = (sent_record[sender] > witness_record || !has_been_enrolled && SESSION(sent_record[sender]) == witness_session
 		-> sent_record[sender] : witness_record);
 	has_been_enrolled = has_been_enrolled || IS_ENROLLED;
+	is_sealed = is_sealed && SESSION(witness_record) == witness_session - 1;
 	if
 #ifdef BROKEN_WITNESS_VOTES_TWICE
 	:: IS_ENROLLED && sent_proposal[sender] > witness_record -> witness_record = sent_proposal[sender]
@@ -296,11 +319,13 @@ end:
 	:: d_step { is_witness_running -> receive_request(0) }
 	:: d_step { is_witness_running -> receive_request(1) }
 	:: d_step { is_witness_running && (witness_record > record[0] || witness_record > record[1]) -> sent_witness_record = witness_record }
-	:: d_step { is_witness_running -> is_witness_running = false; has_been_enrolled = false }
+	:: d_step { is_witness_running -> is_witness_running = false; has_been_enrolled = false; is_sealed = false;
+		/* Forgetting the disk of the last session saves states, if it has nothing new. */
+		witness_record = (witness_session == MAX_SESSION && witness_record <= record[0] && witness_record <= record[1] -> 0 : witness_record) }
 	/* An empty disk, the oldest one, or its own. Delayed requests supply the records in between. */
 	:: d_step { MAY_START_WITNESS -> witness_session++; is_witness_running = true; witness_record = 0 }
 	:: d_step { MAY_START_WITNESS -> witness_session++; is_witness_running = true; witness_record = FIRST_RECORD }
-	:: d_step { MAY_START_WITNESS -> witness_session++; is_witness_running = true }
+	:: d_step { MAY_START_WITNESS -> witness_session++; is_witness_running = true; is_sealed = SESSION(witness_record) != 0 }
 	od
 }
 

@@ -25,7 +25,7 @@ func newRacingSites() (east, west *wire.Arbitration) {
 }
 
 func requestLease(acceptor *Acceptor, site *wire.Arbitration, now time.Duration) *wire.ArbiterReply {
-	return acceptor.AnswerRequest(&wire.ArbiterRequest{Vote: GetVote(site), LeaseEpoch: new(uint64(1))}, now)
+	return acceptor.AnswerRequest(&wire.ArbiterRequest{Vote: GetVote(site), LeaseEpoch: new(uint64(1)), KnownWitnessTime: int64(now)}, now)
 }
 
 func TestWitnessAcceptsFirstProposalOnly(t *testing.T) {

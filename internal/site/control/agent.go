@@ -52,6 +52,9 @@ type Config struct {
 	OutageLogBytes uint64
 	// AutoSuspendDelay is auto_suspend_delay in the configuration file.
 	AutoSuspendDelay time.Duration
+	// These are auto_failover_delay and allow_fewer_replicas there.
+	AutoFailoverDelay   time.Duration
+	AllowsFewerReplicas bool
 	// Build is the version of the binary, for the status.
 	Build string
 	// GetCounters, which may be nil, returns the node's counters for the status.

@@ -76,6 +76,7 @@ func newLeader(node *nodeView, g *group) *leader {
 	l.monitor = shardMonitor{nodeView: node, group: g, table: make(shardTable, len(node.state.Shards))}
 	l.merges = mergeSupervisor{nodeView: node, monitor: &l.monitor, term: l.term}
 	l.sequencer.RaiseFloor(kv.Epoch(max(g.machine.EpochCeiling, l.state.EpochFloor, l.state.RestoredEpoch)))
+	l.sequencer.SetHandover(l.handover)
 	l.lag.timeline, l.nodes = l.state.Mode.Timeline, l.surveyNodes()
 	if l.hasUncheckedProcess() {
 		l.monitor.renewHistoryChallenge()
@@ -198,6 +199,7 @@ func (l *leader) observe() failover.Observation {
 		RemoteCut: kv.Timestamp(l.link.getStandbyProgress(l.state.Mode.Timeline).GetCut()), DivergedShards: l.monitor.listDivergedShards(),
 		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.monitor.shards.StagedCount > 0,
 		Remote:              remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),
+		RemoteNodeSilence:  l.detector.GetClock() - l.link.probedAt,
 		HasLostAttachment:  remote != nil && failover.HasLostAttachment(l.state, l.link.heartbeat),
 		RemoteUnreadyCount: int(l.link.heartbeat.GetUnreadyGroupCount()), IsStandbyEmpty: l.link.heartbeat.GetEmpty(),
 		Nodes: l.nodes, IsBehind: l.link.heartbeat.GetStandbyBehind(), StandbyStallTime: l.standbyStall.update(l.progress, now),
@@ -226,6 +228,10 @@ func (l *leader) proposeState(next *wire.SiteState) {
 		next.OutageLogs = nil
 	}
 	next.ExportHolders = l.getMembershipView().ListExportHolders(next)
+	if failover.CompletesHandover(l.state, next) {
+		l.handover = sequencer.Handover{Timeline: next.Mode.Timeline, ProposalTime: l.env.Now()}
+		l.sequencer.SetHandover(l.handover)
+	}
 	recordReplacedProcedures(l.state, next)
 	failover.StampSummary(l.state, next)
 	l.isProposingState = l.group.propose(&wire.ControlRecord{State: next, MinStateVersion: getMinStateVersion(l.state, next)})

@@ -32,6 +32,8 @@ type link struct {
 	unknownSiteHeardAt time.Duration
 	// nextLinkProbe is the earliest time of this node's next wire.LinkProbe.
 	nextLinkProbe time.Duration
+	// probedAt is the arrival of the other site's last wire.LinkProbe, on the detector's clock, which excludes stalls of this process.
+	probedAt time.Duration
 }
 
 type crossSiteHeartbeatSchedule struct {

@@ -36,6 +36,7 @@ func (a *Agent) receiveLinkProbe(from kv.NodeID, probe *wire.LinkProbe) {
 			a.detector.RecordStandbyNode(from)
 		}
 	} else {
+		a.link.probedAt = a.detector.GetClock()
 		a.env.Send(from, &wire.LinkProbe{IsReply: true})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/detector"
 	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
+	"github.com/jinhai-freight/plimsoll/internal/site/sequencer"
 )
 
 // nodeView is what a node knows about itself, its site and the other site. It
@@ -56,6 +57,8 @@ type nodeView struct {
 	// recheck has the watermark that a restored standby must reach, or is nil.
 	recheck    *wire.SiteProgress
 	leaseTimes leaseTimes
+	// handover outlasts the leadership that has proposed it, because a new timeline raises the term.
+	handover sequencer.Handover
 }
 
 // GetState returns the newest state that the node knows. Callers must not modify it.

@@ -200,7 +200,7 @@ func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wi
 	l.monitor.aggregateShards()
 	l.updateProgress()
 	observation := l.observe()
-	observation.MayWait = mayWait
+	observation.MayWait, observation.Nodes.LowOnDiskSpace = mayWait, l.listNodesLowOnDiskSpace()
 	return failover.Start(l.state, request, observation)
 }
 

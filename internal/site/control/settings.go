@@ -20,7 +20,8 @@ func newNodeSettings(config Config, processID uint64) *wire.NodeSettings {
 		Node: uint32(config.Self), BinaryVersion: uint32(cmp.Or(config.BinaryVersion, version.Latest)),
 		LagLimitMs: uint64(config.LagLimit.Milliseconds()), RereplicationDelayMs: uint64(config.RereplicationDelay.Milliseconds()),
 		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelayMs: uint64(config.AutoSuspendDelay.Milliseconds()), ProcessId: processID,
-		OutageLogBytes: config.OutageLogBytes,
+		OutageLogBytes:      config.OutageLogBytes,
+		AutoFailoverDelayMs: uint64(config.AutoFailoverDelay.Milliseconds()), AllowsFewerReplicas: config.AllowsFewerReplicas,
 	}
 }
 
@@ -70,6 +71,19 @@ func (n *nodeView) surveyNodes() failover.Nodes {
 	return nodes
 }
 
+func (n *nodeView) listNodesLowOnDiskSpace() (nodes []kv.NodeID) {
+	var own Counters
+	if n.config.GetCounters != nil {
+		own = n.config.GetCounters()
+	}
+	for _, node := range n.listNodeStatuses(own) {
+		if node.Admission.GetLowDiskSpace() {
+			nodes = append(nodes, kv.NodeID(node.Id))
+		}
+	}
+	return nodes
+}
+
 // findSafestDelay returns the longest delay of an automatic action, or zero if a node has turned that off.
 func findSafestDelay(all []*wire.NodeSettings, getMilliseconds func(*wire.NodeSettings) uint64) (delay time.Duration) {
 	for _, settings := range all {
@@ -106,6 +120,7 @@ func (n *nodeView) listDifferingSettings() (differing []*pb.DifferingSetting) {
 	compareField("refill_rate", n.listSettings(), (*wire.NodeSettings).GetRefillBytesPerSecond)
 	withAutoSuspension := slices.DeleteFunc(n.listSettings(), func(settings *wire.NodeSettings) bool { return settings.AutoSuspendDelayMs == 0 })
 	compareField("auto_suspend_delay", withAutoSuspension, (*wire.NodeSettings).GetAutoSuspendDelayMs)
+	compareField("auto_failover_delay", n.listSettings(), (*wire.NodeSettings).GetAutoFailoverDelayMs)
 	return differing
 }
 

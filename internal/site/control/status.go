@@ -25,8 +25,9 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	status.PrimaryLostHistory = failover.HasPrimaryLostHistory(state)
 	status.SiteProcedure = mergeProcedure(failover.DescribeSiteProcedure(state), status.SiteProcedure)
 	status.MembershipProcedure = mergeProcedure(state.MembershipProcedure, status.MembershipProcedure)
-	if remote := state.ListMembers(false); len(remote) > 0 {
-		status.OtherSite = remote[0].Site
+	status.OtherSite, status.LastAutoFailover = state.GetOtherSiteName(), state.GetLastAutoFailover()
+	if status.AutoFailover.GetArmed() && (!isCurrent || status.ControlLeader == 0) {
+		status.AutoFailover.Armed, status.AutoFailover.Obstacle = false, fmt.Sprintf("node %d has no current report of a control leader", a.config.Self)
 	}
 	if state.IsAwaitingStandby() && state.Fence == nil {
 		status.Available, status.FenceReason = false, wire.AwaitingStandbyReason
@@ -161,6 +162,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 	status.RereplicationObstacle, status.DifferingSettings = l.membership.GetRereplicationObstacle(), l.listDifferingSettings()
 	status.PromotionObstacle = failover.DescribePromotionObstacle(l.state, l.observe())
 	status.RedundancyWait = failover.DescribeRedundancyWait(l.state, l.observe())
+	status.AutoFailover = failover.DescribeAutoFailover(l.state, l.observe())
 	status.AwaitsRecoveryCut = failover.AwaitsRecoveryCut(l.state, l.monitor.shards)
 	status.DivergedShards = l.monitor.listDivergedShards()
 	status.LaggingControlNodes = placement.Subtract(l.state.Control.Nodes, l.group.replica.ListMembers().CurrentVoters)
@@ -173,7 +175,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 	status.PendingLostTransactionCount, status.LinkSilent = l.merges.getPendingEntryCount(), l.isLinkSilent()
 	if wire.IsRunning(l.state.SiteProcedure) {
 		status.SiteProcedure = withMessage(l.state.SiteProcedure, failover.DescribeStep(l.state, l.observe()))
-		status.SiteProcedure.AwaitsOperator = l.state.SiteProcedure.Kind == pb.ProcedureKind_PROMOTE && failover.AwaitsOperator(l.state, l.observe())
+		status.SiteProcedure.AwaitsOperator = failover.AwaitsOperator(l.state, l.observe())
 	}
 	if wire.IsRunning(l.state.MembershipProcedure) {
 		status.MembershipProcedure = l.membership.DescribeProcedure(l.getMembershipView())

@@ -38,12 +38,16 @@ func (l *leader) maybeAskWitness() {
 	if state.Witness == nil || !state.Allows(version.V4) {
 		return
 	}
-	request := &wire.ArbiterRequest{Vote: arbiter.GetVote(state.Arbitration), LeaderTerm: l.term, SendTime: int64(now)}
+	request := &wire.ArbiterRequest{
+		Vote: arbiter.GetVote(state.Arbitration), LeaderTerm: l.term, SendTime: int64(now), Site: state.Site,
+		KnownWitnessTime: exchange.reply.GetWitnessTime(), AwaitsReinstatement: failover.AwaitsReinstatement(state),
+	}
 	if state.Mode.Role == wire.Role_ROLE_PRIMARY {
 		request.LeaseEpoch = new(l.getLeaseEpoch())
 	}
-	if state.Mode.Role == wire.Role_ROLE_STANDBY && request.Vote != nil {
-		// The claim of a failed promotion would fence the primary, which can reclaim the record only over the link.
+	hasAbandonedClaim := state.Mode.Role == wire.Role_ROLE_STANDBY && request.Vote.GetProposal().GetPrimarySite() == state.Site
+	if hasAbandonedClaim && exchange.reply.GetFencedClaimId() == 0 {
+		// It would fence a working primary. For a fenced one it must be decided, because the reinstatement is its successor.
 		request.Vote.Proposal = nil
 	}
 	l.env.Send(kv.WitnessNode, request)
@@ -71,6 +75,8 @@ func (l *leader) receiveWitnessReply(reply *wire.ArbiterReply) {
 func (l *leader) observeArbiters() failover.Arbiters {
 	now := l.env.Now()
 	arbiters := failover.Arbiters{HasRecentGrant: now < l.leases.grantRecentUntil, IsRequestPending: now < l.leases.requestPendingUntil}
+	// No disk has the progress: a started process gets it only from one that runs.
+	arbiters.HasRunSinceGrant = l.progress.LeaseEpoch != 0
 	if l.followWitnessAddress(); now-l.leases.witness.minSendTime < timing.LinkTimeout {
 		arbiters.Witness = l.leases.witness.reply
 	}

@@ -18,6 +18,8 @@ type Arbiters struct {
 	Witness *wire.ArbiterReply
 	// HasRecentGrant means that one of them has granted a lease to this leader within timing.LinkTimeout.
 	HasRecentGrant bool
+	// HasRunSinceGrant means that the site has had a lease on its timeline, and has not stopped since.
+	HasRunSinceGrant bool
 	// IsRequestPending means that an operator's request waits for a decision, and is about to be repeated.
 	IsRequestPending bool
 }
@@ -93,7 +95,7 @@ func (t *transition) newClaim(parentTimeline uint64, liftsLimit bool) arbiter.Ch
 		record.Term, record.ClaimId = max(record.Term, uint64(len(state.Timelines)))+1, claimID
 		record.PrimarySite, record.ParentTimeline, record.IsLimitLifted = state.Site, parentTimeline, liftsLimit
 		record.PrimaryInstanceId, record.StandbyInstanceId = state.InstanceId, state.Attachment.GetInstanceId()
-		record.CancelledHandover, record.Witness = 0, state.Witness
+		record.CancelledHandover, record.EndedPromotionId, record.Witness = 0, 0, state.Witness
 	}
 }
 
@@ -142,7 +144,7 @@ func (t *transition) advanceContinuity() {
 
 func (t *transition) listLocalProcessIDs() (processIDs []uint64) {
 	for _, node := range t.Nodes.Live {
-		if t.state.FindMember(node.Node).GetSite() == t.state.Site {
+		if t.isLocalNode(node.Node) {
 			processIDs = append(processIDs, node.ProcessId)
 		}
 	}
@@ -176,14 +178,14 @@ func (t *transition) maybeResume() {
 }
 
 // maybeReclaimRecord runs on a fenced primary that could resume if it held the record. That is so after
-// a promotion that has failed since its claim, or after the rejoin of a sibling whose claim had prevailed.
+// the rejoin of a sibling whose claim had prevailed, or if the site's own claim has lost against a reinstatement.
 func (t *transition) maybeReclaimRecord() {
 	record, remoteVote := t.getRecord(), t.Remote.GetVote()
 	if t.Remote.GetRole() != wire.Role_ROLE_STANDBY || t.getProposal() != nil || arbiter.Compare(remoteVote.GetRecord(), record) != 0 {
 		return
 	}
-	// Otherwise the claim is that of `node recover`, or of a promotion that the standby's disks have forgotten.
-	isClaimUnused := record.ParentTimeline != t.state.Mode.Timeline || remoteVote.ClaimId == record.ClaimId
+	// Otherwise the claim is that of `node recover`, or of a promotion that the standby may repeat or its disks have forgotten.
+	isClaimUnused := record.ParentTimeline != t.state.Mode.Timeline
 	if t.state.IsAwaitingStandby() {
 		isClaimUnused = t.IsStandbyEmpty
 	}
@@ -198,8 +200,18 @@ func (t *transition) maintainRecord() {
 	if t.getRecord() == nil || t.getRole() != wire.Role_ROLE_PRIMARY || t.isChanged {
 		return
 	}
+	if t.mayEnrollSealedWitness() {
+		t.enrollWitnessAlone()
+		return
+	}
 	change := arbiter.Change(func(record *wire.ArbiterRecord) {
 		record.PrimaryInstanceId = t.state.InstanceId
+		if t.state.Remote.GetPromotionId() == 0 {
+			record.EndedPromotionId = 0
+		}
+		if t.state.LimitState == wire.LimitState_LIMIT_SUSPENDED && t.mayDropSilentWitness() {
+			record.WitnessSession = 0
+		}
 		if !t.isWitnessOfOtherSites() {
 			record.WitnessSession = cmp.Or(t.Arbiters.Witness.GetSession(), record.WitnessSession)
 		}

@@ -22,9 +22,9 @@ type OverrideError struct {
 	AnnouncementID uint64
 }
 
-// maxUnusedClaimCount is how many claims of the other site the witness may have accepted without a new timeline:
-// one for a handover, and one for a promotion. A promotion with the override must outrank them.
-const maxUnusedClaimCount = 2
+// maxUnusedClaimCount is how many terms of the other site the witness may have accepted without a new timeline:
+// those of a reinstatement, a handover and a promotion. A promotion with the override must outrank them.
+const maxUnusedClaimCount = 3
 
 var errAwaitingWitness = TransientError{errors.New("the witness has not recorded the change yet: repeat the command")}
 
@@ -63,7 +63,7 @@ func (t *transition) isChangingWitness() bool {
 	return t.getProposal() != nil && t.getProposal().WitnessSession != t.getRecord().GetWitnessSession()
 }
 
-// enrollWitnessAlone is the whole effect of the override while a restarted witness answers. The other
+// enrollWitnessAlone also is the whole effect of the override while a restarted witness answers. The other
 // site may have voted for its enrollment before it stopped, so that witness must order the sites' proposals.
 func (t *transition) enrollWitnessAlone() {
 	t.decideAlone(func(record *wire.ArbiterRecord) { record.WitnessSession = t.Arbiters.Witness.Session })

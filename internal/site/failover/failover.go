@@ -21,6 +21,7 @@
 //     standby has a part of its timeline that it lacks; it serves again only after a rejoin.
 //   - A handover is offered only while every shard has accepted its standby's history.
 //   - A site is the primary, and lifts its lag limit, only while the arbiter record that it knows says so.
+//   - No automatic failover has an open-ended loss window.
 //   - A newly initialized primary serves nothing until its standby has reported
 //     that it is empty, or an operator has suspended the standby.
 package failover
@@ -124,7 +125,9 @@ type Observation struct {
 	Remote        *wire.SiteSummary
 	RemoteMembers []*wire.Member
 	LinkSilence   time.Duration
-	Arbiters      Arbiters
+	// RemoteNodeSilence is a lower bound on the time since any node of a primary has reached this one.
+	RemoteNodeSilence time.Duration
+	Arbiters          Arbiters
 	// HasLostAttachment is the result of that function for the sender of Remote.
 	HasLostAttachment bool
 	// RemoteUnreadyCount is the number of the standby's groups that could not take over now.
@@ -191,6 +194,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	if t.state.Remote != nil {
 		t.reactToRemote()
 	}
+	t.advanceReinstatement()
 	t.cancelReplacedRecovery()
 	if procedure := t.state.SiteProcedure; procedure.GetState() == pb.Procedure_RUNNING {
 		switch procedure.Kind {
@@ -213,6 +217,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	if !t.state.HasStartedShards && t.Shards.PendingCount == 0 {
 		t.edit().HasStartedShards = true
 	}
+	t.advanceAutoFailover()
 	return t.getResult()
 }
 
@@ -301,6 +306,7 @@ func Summarize(state *wire.SiteState) *wire.SiteSummary {
 	summary.ExportHolders = state.ExportHolders
 	summary.RecoveryHold = state.RecoveryHold
 	summary.OutageLogShardCount, summary.EvacuatedNodes = state.CountOutageLogShards(), state.ListEvacuatedNodes()
+	summary.AutoFailover = state.AutoFailover
 	summarizeRedundancy(state, summary)
 	if count := state.Attachment.GetRemoteCount(); count > 0 {
 		summary.KnownAttachmentCount, summary.KnownInstanceId = count, state.Attachment.InstanceId
@@ -337,6 +343,10 @@ func (t *transition) getResult() *wire.SiteState {
 }
 
 func (t *transition) getRole() wire.Role { return t.state.Mode.Role }
+
+func (t *transition) isLocalNode(node uint32) bool {
+	return t.state.FindMember(node).GetSite() == t.state.Site
+}
 
 // setRole starts a new Mode, which no shard has applied yet.
 func (t *transition) setRole(role wire.Role) {

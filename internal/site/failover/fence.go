@@ -51,7 +51,7 @@ func (t *transition) reactToRemote() {
 func (t *transition) reactToStandby() {
 	remote, fence := t.state.Remote, t.state.Fence
 	switch cause := fence.GetCause(); {
-	case remote.PromotionId != 0:
+	case remote.PromotionId > t.getRecord().GetEndedPromotionId():
 		t.fenceForPromotion()
 	case cause == wire.Fence_PROMOTION && remote.Version > fence.PromotionId && remote.Role == wire.Role_ROLE_STANDBY,
 		cause == wire.Fence_SIBLING && remote.Role.IsStandby():

@@ -83,6 +83,9 @@ func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure
 	if err := t.authorizeLift(request); err != nil {
 		return nil, err
 	}
+	if err := t.requireLeasesWithoutStandby(); err != nil && !request.DryRun {
+		return nil, err
+	}
 	if t.continueWithoutStandby(); isAlreadyLifted {
 		return newSuccess("the lag limit is already lifted: %s", t.state.LimitLiftedReason), nil
 	}

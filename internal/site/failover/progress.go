@@ -27,9 +27,12 @@ func (t *transition) describeStep() string {
 		}
 		return fmt.Sprintf("waiting for %d shards without a leader, shard %d among them; if their disks are lost, %s",
 			len(t.Shards.Leaderless), t.Shards.Leaderless[0], remedy)
-	case t.isRunning(pb.ProcedureKind_PROMOTE) && t.getRole() == wire.Role_ROLE_PRIMARY && t.state.AwaitsRedundancy:
+	case t.isRunning(pb.ProcedureKind_PROMOTE) && t.getRole() == wire.Role_ROLE_PRIMARY && t.state.AwaitsRedundancy && t.Shards.PendingCount == 0:
 		return fmt.Sprintf("site %q is the primary from timestamp %v; %s; %s",
 			t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp), describeLoss(t.state.SiteProcedure.LossWindow), t.describeRedundancyWait())
+	case t.isSwitchoverStalled():
+		return fmt.Sprintf("site %[1]q has won the primary role, and refuses writes at the lag limit until site %[2]q follows it: "+
+			"see `plimsoll status`, or run `plimsoll standby suspend --site %[1]s`", t.state.GetOtherSiteName(), t.state.Site)
 	case t.Shards.PendingCount > 0:
 		return fmt.Sprintf("waiting for %d shards to change their role, shard %d among them", t.Shards.PendingCount, t.Shards.FirstPending)
 	case t.isAwaitingArbiters():

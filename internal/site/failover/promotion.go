@@ -51,7 +51,7 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 		t.state.Site, t.Shards.ResolvedTimestamp, describeLoss(procedure.LossWindow))
 	procedure.Message += rollbackPlan
 	procedure.AllowsFewerReplicas, procedure.AllowsUnreportedLoss = request.AllowFewerReplicas, request.AllowUnreportedLoss
-	if wait := t.describeRedundancyWait(); wait != "" && !request.AllowFewerReplicas {
+	if wait := t.describeRedundancyWait(); wait != "" && !request.AllowFewerReplicas && request.DryRun {
 		procedure.Message += "; " + wait
 	}
 	switch {
@@ -116,7 +116,7 @@ func (t *transition) failPromotion(err error) {
 }
 
 func (t *transition) completePromotion() {
-	if err := cmp.Or(t.requireCompleteCut(), t.requireRevocableLeases(t.state.SiteProcedure.AllowsUnreportedLoss)); err != nil {
+	if err := cmp.Or(t.requireCompleteCut(), t.requireRevocableLeases(t.state.SiteProcedure.AllowsUnreportedLoss), t.recheckAutomaticPromotion()); err != nil {
 		t.failPromotion(err)
 		return
 	}
@@ -137,6 +137,7 @@ func (t *transition) completePromotion() {
 	leaseWait := max(t.computeLeaseWait(), t.computeOwnLeaseWait())
 	isRecovery, awaitedRedundancy := isRecoveryFence(t.state), t.state.AwaitsRedundancy
 	t.startTimeline(false)
+	t.maybeRecordAutoFailover()
 	t.beginLeaseWait(leaseWait)
 	if !isRecovery || awaitedRedundancy {
 		t.beginRedundancyWait(requiredCount)
@@ -156,7 +157,8 @@ func (t *transition) findRemoteFence() *wire.Fence {
 		// The site may have been restored or initialized again, and its fence says nothing about the commits before that.
 		return nil
 	}
-	if relation == same && fence.GetDrained() && !t.isRemoteSummaryOutdated() && (fence.PromotionId == t.state.SiteProcedure.Id || t.hasHandoverOffer()) {
+	isAnswer := t.isRunning(pb.ProcedureKind_PROMOTE) && fence.GetPromotionId() == t.state.SiteProcedure.Id
+	if relation == same && fence.GetDrained() && !t.isRemoteSummaryOutdated() && (isAnswer || t.hasHandoverOffer()) {
 		return fence
 	}
 	return nil
@@ -191,6 +193,10 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 		// The primary measures lag from the visible cut that it last heard of. That can be above Applied after a restart.
 		// If the site's disks have been rolled back, it can be above ResolvedTimestamp too, but it precedes this leader.
 		cutWallTime := max(t.Shards.ResolvedWallTime, t.getLeadershipWallTime())
+		if timeline := t.state.Timelines[len(t.state.Timelines)-1]; timeline.Lossless {
+			// Until it hears of a cut, the new primary of a switchover measures lag from the start of its timeline.
+			cutWallTime = max(cutWallTime, timeline.StartWallTime+int64(wallTimeMargin))
+		}
 		window.Bound, window.EndUnixMs = pb.LossWindow_LAG_LIMIT, time.Unix(0, cutWallTime).Add(t.getRemoteLagLimit()).UnixMilli()+1
 	}
 	return window

@@ -81,9 +81,12 @@ func (t *transition) describeFewerReplicas() string {
 	return fmt.Sprintf("site %q accepts writes without waiting for more replicas", t.state.Site)
 }
 
-// AwaitsOperator reports whether the site's wait for an arbiter or for replicas needs a command.
+// AwaitsOperator reports whether the running procedure's wait for an arbiter, the other site or replicas needs a command.
 func AwaitsOperator(state *wire.SiteState, observation Observation) bool {
 	t := &transition{Observation: observation, state: state}
+	if !t.isRunning(pb.ProcedureKind_PROMOTE) {
+		return t.isSwitchoverStalled()
+	}
 	if t.isAwaitingArbiters() {
 		return t.areArbitersSilent() && !state.SiteProcedure.AllowsUnreportedLoss
 	}
@@ -123,5 +126,9 @@ func (t *transition) describeRedundancy() string {
 	if t.state.ReplicaCount > 1 {
 		return ""
 	}
-	return singleReplicaAdvice
+	remedy := "run `plimsoll site set-replicas 3`"
+	if nodeCount := len(t.state.ListLocalNodes()); nodeCount < 3 {
+		remedy = fmt.Sprintf("grow it from %d to 3 nodes with `plimsoll node add`, and then %s", nodeCount, remedy)
+	}
+	return singleReplicaAdvice + remedy + " before a disk fails"
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// singleReplicaAdvice ends the result of a promotion.
-const singleReplicaAdvice = "; the site has one replica per shard, so run `plimsoll site set-replicas 3` before a disk fails"
+// singleReplicaAdvice starts the last part of the result of a promotion.
+const singleReplicaAdvice = "; the site has one replica per shard, so "
 
 // DescribePromotionObstacle returns why a standby's data would make it refuse a forced promotion, or "".
 func DescribePromotionObstacle(state *wire.SiteState, observation Observation) string {
@@ -23,7 +23,7 @@ func DescribePromotionObstacle(state *wire.SiteState, observation Observation) s
 
 // DescribeSiteProcedure returns the latest site procedure, or nil, without advice that no longer applies.
 func DescribeSiteProcedure(state *wire.SiteState) *pb.Procedure {
-	message, hasAdvice := strings.CutSuffix(state.SiteProcedure.GetMessage(), singleReplicaAdvice)
+	message, _, hasAdvice := strings.Cut(state.SiteProcedure.GetMessage(), singleReplicaAdvice)
 	if !hasAdvice || state.ReplicaCount == 1 && state.Mode.Role == wire.Role_ROLE_PRIMARY {
 		return state.SiteProcedure
 	}

@@ -38,6 +38,10 @@ func (t *transition) startSwitchover(request *pb.ProcedureRequest) (*pb.Procedur
 		return nil, TransientError{fmt.Errorf("the standby has %d replicas per shard and the primary %s %d: "+
 			"run `plimsoll site set-replicas` on the standby first, or pass --allow-fewer-replicas", remote, verb, local)}
 	}
+	if nodes := t.Nodes.LowOnDiskSpace; len(nodes) > 0 {
+		return nil, fmt.Errorf("nodes %v have too little disk space to follow as the standby, so the other site would refuse writes at the lag limit: "+
+			"free some, or run `plimsoll promote --force`, which lifts that limit and first lets this site ship its last commits", nodes)
+	}
 	if err := cmp.Or(t.requireShardLeaders(), t.requireCurrentStandby()); err != nil {
 		return nil, TransientError{err}
 	}
@@ -164,13 +168,23 @@ func (t *transition) advanceTakeover() {
 	}
 }
 
+// CompletesHandover reports whether next makes the site the primary by a switchover, with a witness that can grant its leases.
+func CompletesHandover(current, next *wire.SiteState) bool {
+	return next.Mode.Timeline != current.Mode.Timeline && next.Mode.Role == wire.Role_ROLE_PRIMARY &&
+		next.Timelines[len(next.Timelines)-1].Lossless && next.HasShortLease()
+}
+
+// isSwitchoverStalled reports whether the other site has taken over, and this one has not followed in time.
+// The new primary then refuses writes at the lag limit, so the command must return and say that.
+func (t *transition) isSwitchoverStalled() bool {
+	hasRemoteTakenOver := t.getRole() == wire.Role_ROLE_STANDBY || t.state.Fence.GetCause() == wire.Fence_HANDOVER && !arbiter.IsHolder(t.state)
+	return t.isRunning(pb.ProcedureKind_SWITCHOVER) && hasRemoteTakenOver && t.ProcedureTime >= timing.SwitchoverStallTimeout
+}
+
 // describeHandoverRemedy names the commands that end a handover without the link. The old primary
 // cannot resume by itself, because a lost offer and a lost acceptance look the same to it.
 func describeHandoverRemedy(state *wire.SiteState) string {
-	other := "SITE"
-	if members := state.ListMembers(false); len(members) > 0 {
-		other = members[0].Site
-	}
+	other := cmp.Or(state.GetOtherSiteName(), "SITE")
 	return fmt.Sprintf("to accept writes without the link, run `plimsoll promote --force --site %[1]s` and `plimsoll standby suspend --site %[1]s`, "+
 		"because that site has confirmed the last commit; if it is lost, run `plimsoll promote --force --site %[2]s --allow-unreported-loss`", other, state.Site)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
 
 // addWitness records the address. maintainRecord then enrolls the process that answers there.
@@ -60,4 +61,34 @@ func (t *transition) changeWitness(address *pb.WitnessAddress, isDryRun bool) er
 	}
 	t.requestChange(func(record *wire.ArbiterRecord) { record.Witness, record.WitnessSession = address.CloneVT(), 0 })
 	return TransientError{errors.New("the other site has not voted for the change of the witness yet, which takes effect when it does")}
+}
+
+// mayEnrollSealedWitness reports whether this primary may enroll the restarted witness without its standby.
+//
+// The seal proves that the enrolled process has ended without accepting a claim. A standby has no such right, so a
+// copy of the sealed disk cannot vote with both sites. An override needs this site to have stopped, which it has not.
+func (t *transition) mayEnrollSealedWitness() bool {
+	witness, record := t.Arbiters.Witness, t.getRecord()
+	isSuccessor := record.HasEnrolledWitness() && witness.GetSealedSession() == record.WitnessSession && arbiter.Compare(witness.Record, record) == 0
+	return isSuccessor && t.Arbiters.HasRunSinceGrant && !t.isChangingWitness()
+}
+
+// mayDropSilentWitness reports whether the standby would vote to go on without a witness that does not answer.
+// Under a lifted limit, this site then grants its own leases, and enrolls the witness again when it returns.
+func (t *transition) mayDropSilentWitness() bool {
+	isSilent := t.Arbiters.Witness == nil && t.LeadershipTime >= timing.ControlWarmUpTime
+	return isSilent && t.LinkSilence < timing.PrimarySilenceTimeout && t.Arbiters.HasRecentGrant
+}
+
+// requireLeasesWithoutStandby returns an error until a primary whose record lifts the limit would serve while its standby is down.
+// An operator suspends the standby in order to stop it, and a silent witness would then leave nobody to grant a lease.
+func (t *transition) requireLeasesWithoutStandby() error {
+	record := t.getRecord()
+	if !record.HasEnrolledWitness() || t.isWitnessVoting() && arbiter.Compare(t.Arbiters.Witness.Record, record) == 0 {
+		return nil
+	}
+	if t.mayDropSilentWitness() {
+		t.requestChange(func(record *wire.ArbiterRecord) { record.WitnessSession = 0 })
+	}
+	return errAwaitingWitness
 }

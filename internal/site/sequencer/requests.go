@@ -65,6 +65,7 @@ func (q *RequestQueue) AnswerRequests(env actor.Env, replica *multiraft.Replica,
 			response.Epoch, response.Voters, response.Timeline = uint64(s.next), voters, mode.Timeline
 			response.RequiresReadLease = state.RequiresReadLease()
 			response.HasShortLease = state.HasShortLease()
+			response.HandoverAgeMs = s.getHandoverAgeMs(state)
 			response.IsFenced = mode.Role == wire.Role_ROLE_FENCED_PRIMARY
 			response.Continuation = wire.GetLastContinuation(state.Timelines).GetId()
 			s.next++

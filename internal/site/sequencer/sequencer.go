@@ -21,6 +21,7 @@ type Sequencer struct {
 
 	next, limit kv.Epoch
 	isReserving bool
+	handover    Handover
 	// termRequests are in the order of their rounds.
 	termRequests []termRequest
 }

@@ -11,6 +11,7 @@ type voter struct {
 	witness  *Witness
 	section  *section
 	acceptor *arbiter.Acceptor
+	isSealed bool
 }
 
 func newVoter(w *Witness) voter {
@@ -18,8 +19,13 @@ func newVoter(w *Witness) voter {
 }
 
 func (v *voter) answerRequest(from kv.NodeID, request *wire.ArbiterRequest) {
+	if v.isSealed {
+		return
+	}
 	w := v.witness
 	reply := v.acceptor.AnswerRequest(request, w.env.Now())
+	reply.OtherSiteSilenceMs = uint64(w.contacts.recordContact(request.Site, w.env.Now()).Milliseconds())
+	reply.SealedSession = w.state.SealedSession
 	if record := reply.Record; record != w.state.Record {
 		w.state.Record = record
 		v.section.markChanged()
@@ -27,4 +33,13 @@ func (v *voter) answerRequest(from kv.NodeID, request *wire.ArbiterRequest) {
 			"is_limit_lifted", record.IsLimitLifted, "is_enrolled", v.acceptor.IsEnrolled())
 	}
 	v.section.sendWhenSynced(from, reply)
+}
+
+// seal ends the process's votes. One that has cast none passes its predecessor's seal on.
+func (v *voter) seal() {
+	v.isSealed = true
+	if v.acceptor.IsEnrolled() {
+		v.witness.state.SealedSession = v.acceptor.GetSession()
+		v.section.markChanged()
+	}
 }

@@ -23,6 +23,7 @@ func newProbeResponder(w *Witness) probeResponder {
 // answerProbe stays silent while the disk hangs, because the witness cannot vote then, and the status must show that.
 func (p *probeResponder) answerProbe(from kv.NodeID, probe *wire.WitnessProbe) {
 	w := p.witness
+	w.contacts.recordContact(probe.Site, w.env.Now())
 	if index := slices.Index(w.config.Sites, probe.Site); index >= 0 {
 		p.contactTimes[index] = w.env.Now()
 	}

@@ -36,6 +36,8 @@ type Witness struct {
 	probes probeResponder
 	voter  voter
 	stamps stampKeeper
+
+	contacts contactTable
 }
 
 var _ actor.Actor = (*Witness)(nil)
@@ -70,6 +72,13 @@ func (w *Witness) Tick() { w.stamps.maybeMarkChanged(false) }
 
 // Flush implements actor.Actor.
 func (w *Witness) Flush() { w.store.maybeStartWrite() }
+
+// Seal prepares an orderly stop. Once IsSynced holds, the disk proves that it has every vote of
+// this process, which lets the primary enroll the next one while the standby is down.
+func (w *Witness) Seal() { w.voter.seal() }
+
+// IsSynced reports whether the disk has the whole state.
+func (w *Witness) IsSynced() bool { return w.store.syncedChange == w.store.lastChange }
 
 // Stats describes a running witness.
 type Stats struct {

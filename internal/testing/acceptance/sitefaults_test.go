@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/server/faults"
 	"github.com/jinhai-freight/plimsoll/internal/testing/acceptance/history"
@@ -157,7 +158,9 @@ func (r *run) changePrimary(crashes bool, arguments ...string) {
 func (r *run) formatPromotion(lacksLeaseProof bool) []string {
 	arguments := []string{"promote", "--force", "--site", r.standby}
 	if lacksLeaseProof && !r.hasWitness {
-		return append(arguments, "--allow-unreported-loss")
+		// The command refuses the override if it reaches a working primary.
+		endpoints := strings.Join(config.ClientAddresses(r.cluster.Config().NodesOf(r.standby)), ",")
+		return append(arguments, "--allow-unreported-loss", "--endpoints", endpoints)
 	}
 	return arguments
 }
@@ -301,7 +304,7 @@ func (r *run) promoteBothSites() {
 		}
 		return nil
 	})
-	r.changePrimary(false, "promote", "--force", "--site", r.standby, "--allow-unreported-loss")
+	r.promoteWithoutLeaseProof()
 	r.hold()
 	r.changeLink("--reset")
 	r.waitForRole(r.primary, "FENCED")

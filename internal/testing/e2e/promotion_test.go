@@ -20,8 +20,8 @@ func TestStandbyThatCannotGrowWritesOnlyAfterOperatorAllowsIt(t *testing.T) {
 	c.run("local", "link", "--cut")
 	c.run("put", "order/2", "lost")
 	c.run("local", "kill", "east")
-	c.expectFailure("may be lost", "promote", "--force")
-	c.expectFailure(remedy, "promote", "--force", "--site", "west")
+	c.expectOutput("may be lost", "promote", "--force")
+	c.expectOutput(remedy, "promote", "--force", "--site", "west")
 	c.expectOutput("accepted", "get", "order/1")
 	c.expectFailure(remedy, "put", "--timeout", "5s", "order/1", "shipped")
 	c.waitForOutput("available for reads, refusing writes", "status")
@@ -33,6 +33,7 @@ func TestStandbyThatCannotGrowWritesOnlyAfterOperatorAllowsIt(t *testing.T) {
 	// Without --site, the command would promote the new standby.
 	c.expectFailure("choose one with --site", "promote", "--force", "--allow-fewer-replicas")
 	c.expectOutput("may be lost", "promote", "--force", "--allow-fewer-replicas", "--site", "west")
+	c.waitForOutput("from 2 to 3 nodes", "status")
 	c.run("put", "order/1", "shipped")
 	c.waitForOutput("order/2", "reconcile", "list")
 }

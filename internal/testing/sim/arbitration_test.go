@@ -67,30 +67,11 @@ func (s *simulation) requireNoService(p *process, site string) {
 	}
 }
 
-// isolateSite cuts site off from the other site and from the witness.
-func (s *simulation) isolateSite(site string) (heal func()) {
-	return s.dropMessages(func(from, to *machine, _ wire.Message) bool {
-		return (from.settings.Site == site) != (to.settings.Site == site)
-	})
-}
-
 // isVoteOrGrant selects the sites' messages as arbiters. Without those, they still vouch for each other's disks.
 func isVoteOrGrant(_, _ *machine, message wire.Message) bool {
 	_, isGrant := message.(*wire.LeaseGrant)
 	_, isHeartbeat := message.(*wire.CrossSiteHeartbeat)
 	return isGrant || isHeartbeat
-}
-
-func (s *simulation) stopWholeSite(site string) (restart func()) {
-	machines := s.listMachines(site)
-	for _, m := range machines {
-		m.crash(true)
-	}
-	return func() {
-		for _, m := range machines {
-			m.start()
-		}
-	}
 }
 
 func TestPromotionThroughWitnessWritesWithinFourSeconds(t *testing.T) {
@@ -274,7 +255,6 @@ func TestSitePromotedLastStaysThePrimary(t *testing.T) {
 func TestWitnessDecidesHandoverWithoutLink(t *testing.T) {
 	for _, primary := range []string{east, west} {
 		runArbiterScript(t, true, func(s *simulation, p *process) {
-			setAutoSuspendDelay(p, autoSuspendDelay, s.listBothSites()...)
 			// The link fails with the offer in flight, or just after its arrival.
 			isCut := func() bool {
 				state := s.monitor.siteStates[primary]
@@ -294,6 +274,12 @@ func TestWitnessDecidesHandoverWithoutLink(t *testing.T) {
 				s.fail("availability", "the first write came %v after the link had failed", s.now-cutTime)
 			}
 			s.requireNoService(p, getOtherSite(primary))
+			if s.tryPut(p, s.listMachines(primary)[0], formatKey(paddingPrefix, 0)) {
+				s.fail("P6 lag", "site %s acknowledges a write %v after the link has failed", primary, s.now-cutTime)
+			}
+			if procedure := s.machines[0].getStatus().SiteProcedure; procedure.State == pb.Procedure_RUNNING && !procedure.AwaitsOperator {
+				s.fail("procedure", "the command still waits for {%v}", procedure)
+			}
 			heal()
 			s.waitForCondition(p, "the return of the standby", func() bool {
 				return s.monitor.siteStates[getOtherSite(primary)].Mode.Role == wire.Role_ROLE_STANDBY && s.monitor.siteStates[primary].IsLimitEnforced()

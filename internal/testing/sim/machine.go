@@ -64,7 +64,10 @@ type instance struct {
 
 func newMachine(s *simulation, settings config.Node, initialState *wire.SiteState) *machine {
 	m := &machine{sim: s, settings: settings, initialState: initialState, hasLogGap: map[uint32]bool{}, logger: s.logger.With("node", settings.ID)}
-	m.startSettings = startSettings{binaryVersion: s.options.initialBinaryVersion, lagLimit: s.scenario.deployment.LagLimit.Duration}
+	m.startSettings = startSettings{
+		binaryVersion: s.options.initialBinaryVersion, lagLimit: s.scenario.deployment.LagLimit.Duration,
+		autoFailoverDelay: s.options.autoFailoverDelay, allowsFewerReplicas: s.options.autoFailoverDelay != 0,
+	}
 	m.disk = newDisk(m)
 	if !settings.JoinsLater {
 		m.disk.appendDurably(node.Bootstrap(settings.ID, initialState))
@@ -83,6 +86,7 @@ func (m *machine) start() {
 	m.assignment = actor.NewAssignment(m.settings.ID, m.initialState, s.scenario.workerCount)
 	i.node, err = node.New(node.Config{
 		Self: m.settings.ID, DeploymentID: s.scenario.deployment.DeploymentID, InitialState: m.initialState,
+		AutoFailoverDelay: i.settings.autoFailoverDelay, AllowsFewerReplicas: i.settings.allowsFewerReplicas,
 		LagLimit: i.settings.lagLimit, AutoSuspendDelay: i.settings.autoSuspendDelay, BinaryVersion: i.settings.binaryVersion, ConfiguredNodes: m.listConfiguredNodes(),
 		Assignment: m.assignment, WorkerMemoryBytes: s.scenario.workerMemoryBytes, RereplicationDelay: s.options.rereplicationDelay,
 		OutageLogBytes: s.getOutageLogBytes(),

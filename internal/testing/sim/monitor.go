@@ -35,6 +35,7 @@ type timeline struct {
 	lineage []*wire.Timeline
 	// lossWindow is what the promotion that started the timeline reported.
 	lossWindow *pb.LossWindow
+	startClock time.Duration
 	// epochs are the issued epochs in ascending order.
 	epochs []issuedEpoch
 	// sequencerTerm is the highest term that has issued one.
@@ -181,11 +182,12 @@ func (s *simulation) hasNodeWithNewerState(state *wire.SiteState) bool {
 
 func (s *simulation) addTimeline(state *wire.SiteState) {
 	monitor := &s.monitor
-	t := &timeline{lineage: state.Timelines, lossWindow: state.SiteProcedure.GetLossWindow()}
+	t := &timeline{lineage: state.Timelines, lossWindow: state.SiteProcedure.GetLossWindow(), startClock: s.getClock()}
 	monitor.timelines[t.getID()], monitor.timelineOrder = t, append(monitor.timelineOrder, t)
 	for _, ancestor := range monitor.timelineOrder {
 		s.checkConfirmedCut(ancestor)
 	}
+	s.checkAutoFailover(state)
 	if t.lineage[len(t.lineage)-1].Lossless {
 		s.counts["timeline by switchover"]++
 	} else if len(t.lineage) > 1 {
@@ -241,6 +243,10 @@ func (s *simulation) checkLag(m *machine, t *timeline, commitTimestamp kv.Timest
 		return
 	}
 	oldest := s.getClock() - m.instance.settings.lagLimit
+	if t.lineage[len(t.lineage)-1].Lossless && t.startClock >= oldest {
+		// The other site has every commit from before the switchover.
+		return
+	}
 	for _, issued := range slices.Backward(epochs[:countEpochsUpTo(epochs, t.visibleCut.Epoch())]) {
 		if issued.clock >= oldest {
 			return

@@ -13,8 +13,9 @@ const finalizeInterval = 300 * time.Millisecond
 
 // startSettings are what a machine's next process reads from its binary and its configuration file.
 type startSettings struct {
-	binaryVersion              version.Deployment
-	lagLimit, autoSuspendDelay time.Duration
+	binaryVersion                                 version.Deployment
+	lagLimit, autoSuspendDelay, autoFailoverDelay time.Duration
+	allowsFewerReplicas                           bool
 }
 
 // changeLagLimit gives one site or both another lag_limit and auto_suspend_delay, and restarts most of their nodes.

@@ -10,7 +10,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
-	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // runScriptOnSeed runs script as the first phase of a deployment, which then gets all usual checks.
@@ -104,9 +103,4 @@ func (s *simulation) requireProcedure(p *process, m *machine, kind pb.ProcedureK
 	if procedure := s.runProcedure(p, m, kind); procedure.GetState() != pb.Procedure_SUCCEEDED {
 		s.fail("procedure", "%v on node %d ended as {%v}", kind, m.settings.ID, procedure)
 	}
-}
-
-// dropMessages loses the messages that matches selects, until the returned function is called.
-func (s *simulation) dropMessages(matches func(from, to *machine, message wire.Message) bool) (heal func()) {
-	return s.network.addRule(&networkRule{lossChance: 1, matches: matches})
 }

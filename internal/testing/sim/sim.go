@@ -32,6 +32,8 @@ type Options struct {
 	rereplicationDelay time.Duration
 	// outageLogBytes, unless nil, replaces defaultOutageLogBytes as the budget of every node.
 	outageLogBytes *uint64
+	// autoFailoverDelay is that of every node, which then also has allow_fewer_replicas. Zero means never.
+	autoFailoverDelay time.Duration
 	// initialBinaryVersion is what all nodes support at the start. Zero means version.Latest.
 	initialBinaryVersion version.Deployment
 	// watchesFeed adds consumers of the change feed, and lets some nodes keep their whole log.

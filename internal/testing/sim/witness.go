@@ -66,6 +66,12 @@ func (w *witnessMachine) crash(closesConnections bool) {
 	}
 }
 
+// seal begins the orderly stop of the running process.
+func (w *witnessMachine) seal() {
+	loop := w.instance.loops[actor.Agent]
+	loop.Post(loop.actor.(*witness.Witness).Seal)
+}
+
 // pause stops the running process, if there is one, until the first call of resume.
 func (w *witnessMachine) pause() (resume func()) {
 	i := w.instance

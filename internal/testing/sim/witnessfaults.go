@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -33,7 +34,15 @@ func (s *simulation) drawWitnessKinds(candidates []faultKind) []faultKind {
 }
 
 func (s *simulation) crashWitness() bool {
-	s.witness.crash(s.drawChance(0.5))
+	if closesConnections := s.drawChance(0.5); closesConnections && s.witness.instance != nil {
+		// The process is killed at about the end of its last write, so the seal may be missing.
+		s.witness.seal()
+		crash := sync.OnceFunc(func() { s.witness.crash(true) })
+		s.schedule(3*s.scenario.syncLatency, crash)
+		s.scheduleUndo(func() { crash(); s.witness.start() })
+		return true
+	}
+	s.witness.crash(false)
 	s.scheduleUndo(s.witness.start)
 	return true
 }
@@ -73,18 +82,46 @@ func (s *simulation) changeWitness() bool {
 	return isFound && s.startProcedure(site, request)
 }
 
-// partitionLocations cuts any subset of the six directions between the sites and the witness.
 func (s *simulation) partitionLocations() bool {
-	var cutRoutes [][2]string
+	cutRoutes := s.drawCutRoutes()
+	return len(cutRoutes) > 0 && s.addNetworkFault(newRouteCut(cutRoutes))
+}
+
+// drawCutRoutes returns any subset of the six directions between the sites and the witness.
+func (s *simulation) drawCutRoutes() (cutRoutes [][2]string) {
 	for _, link := range [][2]string{{east, west}, {east, witnessLocation}, {west, witnessLocation}} {
 		reverse := [2]string{link[1], link[0]}
 		choices := [][][2]string{nil, nil, {link, reverse}, {link, reverse}, {link}, {reverse}}
 		cutRoutes = append(cutRoutes, drawElement(s, choices...)...)
 	}
 	s.logger.Info("partitioning the locations", "cut_routes", cutRoutes)
-	return len(cutRoutes) > 0 && s.addNetworkFault(&networkRule{lossChance: 1, matches: func(from, to *machine, _ wire.Message) bool {
+	return cutRoutes
+}
+
+// newRouteCut takes pairs of a sending and a receiving location.
+func newRouteCut(cutRoutes [][2]string) *networkRule {
+	return &networkRule{lossChance: 1, matches: func(from, to *machine, _ wire.Message) bool {
 		return slices.Contains(cutRoutes, [2]string{from.settings.Site, to.settings.Site})
-	}})
+	}}
+}
+
+// isolateSite cuts site off from the other site and from the witness.
+func (s *simulation) isolateSite(site string) (heal func()) {
+	return s.dropMessages(func(from, to *machine, _ wire.Message) bool {
+		return (from.settings.Site == site) != (to.settings.Site == site)
+	})
+}
+
+func (s *simulation) stopWholeSite(site string) (restart func()) {
+	machines := s.listMachines(site)
+	for _, m := range machines {
+		m.crash(true)
+	}
+	return func() {
+		for _, m := range machines {
+			m.start()
+		}
+	}
 }
 
 // contestDecision cuts the link, and lets both sites ask the witness at nearly the same time: one to continue alone, and one to be promoted.
@@ -109,4 +146,9 @@ func (s *simulation) checkWitnessVotes() error {
 		}
 	}
 	return nil
+}
+
+// dropMessages loses the messages that matches selects, until the returned function is called.
+func (s *simulation) dropMessages(matches func(from, to *machine, message wire.Message) bool) (heal func()) {
+	return s.network.addRule(&networkRule{lossChance: 1, matches: matches})
 }

@@ -38,7 +38,7 @@ is_control_run || write_padding
 run_step run_cli local link --cut
 revert_disks 1
 run_step run_cli local restart 1
-wait_until run_cli promote --force --site east --allow-unreported-loss
+wait_until run_cli_in_site east promote --force --site east --allow-unreported-loss
 run_step run_cli local link --heal
 cli_timeout_seconds=120 wait_until run_cli rejoin --site west
 poll_until 8 has_entry || has_value order/1 first ||

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
-# The standby loses the witness as its promotion starts, and the promotion fails. Its claim stays, so the witness
-# accepts it when that link returns. CONTROL=1 leaves out the promotion.
-# expected-failure: a failed promotion has fenced the primary
-# intermittent: the promotion must start before the standby has noticed that the witness is silent
+# The standby loses the witness as its promotion starts, and the promotion fails. Its claim reaches the witness
+# when that link returns. CONTROL=1 leaves out the promotion.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 is_east_fenced() { run_cli status | grep -q 'Site east: fenced'; }
 is_witness_voting() { [ "$(run_cli status | grep -c ', voting,')" = 2 ]; }

@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# The link fails after a switchover's handover offer, in a deployment with a witness and auto_suspend_delay.
+# The link fails after a switchover's handover offer, in a deployment with a witness.
 # The offer is lost in the first run, and has arrived in the second. CONTROL=1 leaves out the link failure.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 has_offered_handover() { run_cli status | grep -q 'has offered the primary role'; }
 
 for delay_seconds in 0 0.35; do
-	run_step run_cli local up --memory 512MiB --shards 4 --standby-replicas 3 --witness --auto-suspend-delay 3s
+	run_step run_cli local up --memory 512MiB --shards 4 --standby-replicas 3 --witness
 	# The delay makes the round trip after the offer long enough for the next commands.
 	run_step run_cli local link --delay 300ms
 	run_step run_cli put order/1 accepted

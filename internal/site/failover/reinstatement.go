@@ -1,0 +1,71 @@
+package failover
+
+import (
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
+)
+
+// A promotion can fail after it has fenced the primary. The standby then proposes a reinstatement: a record that names the
+// primary's claim again. Either other arbiter accepts it, so the primary resumes even if the sites cannot reach each other.
+//
+// The primary must not take the record back by itself. A repeated command could use the
+// standby's claim at the same moment, and the primary would serve beside that site's lease.
+
+// AwaitsReinstatement reports whether the site of state would resume as the primary after a reinstatement.
+func AwaitsReinstatement(state *wire.SiteState) bool {
+	return state.Fence.GetCause() == wire.Fence_PROMOTION && state.Arbitration.GetProposal() == nil &&
+		state.SiteProcedure.GetState() != pb.Procedure_RUNNING
+}
+
+func (t *transition) advanceReinstatement() {
+	switch record := t.getRecord(); {
+	case record == nil:
+	case t.getRole() == wire.Role_ROLE_STANDBY && !t.isRunning(pb.ProcedureKind_PROMOTE) && t.getProposal() == nil:
+		if claimID := t.findFencedClaim(); claimID != 0 {
+			t.proposeReinstatement(claimID)
+		}
+	case AwaitsReinstatement(t.state) && arbiter.IsHolder(t.state) && record.EndedPromotionId >= max(t.state.Fence.PromotionId, 1):
+		// A later promotion may rely on the fence for its loss window, and waits for no lease.
+		t.maybeResume()
+	}
+}
+
+// getEndedPromotionID returns a value other than zero that is at least the ID of each promotion that this standby has run.
+func (t *transition) getEndedPromotionID() uint64 { return max(t.state.SiteProcedure.GetId(), 1) }
+
+// findFencedClaim returns the claim of a primary that knows this standby's record and that only a failed promotion keeps fenced, or zero.
+// Without such a primary the site keeps its claim, with which a repeated command reports a bounded loss window.
+func (t *transition) findFencedClaim() uint64 {
+	if t.Remote != nil {
+		relation, _ := t.compareWithRemote()
+		cause, vote := t.Remote.Fence.GetCause(), t.Remote.Vote
+		mayResume := (cause == wire.Fence_PROMOTION || cause == wire.Fence_SIBLING) && (relation == same || relation == descendant) &&
+			t.Remote.LimitState != wire.LimitState_LIMIT_AWAITING_STANDBY
+		if mayResume && t.hasUnusedClaim() && arbiter.Compare(arbiter.GetLastVote(vote), t.getRecord()) == 0 {
+			return vote.ClaimId
+		}
+		return 0
+	}
+	// The witness does not know the sites' timelines, so only the claim tells the primary from an old copy of its disks.
+	claimID := t.Arbiters.Witness.GetFencedClaimId()
+	isReinstated := t.getRecord().EndedPromotionId >= t.getEndedPromotionID()
+	if claimID == 0 || claimID != t.getReplacedRecord().GetClaimId() || isReinstated {
+		return 0
+	}
+	if !t.mayWitnessAcceptClaim() || !t.isRecordConfirmed() || t.isCutUnchecked() {
+		return 0
+	}
+	return claimID
+}
+
+// proposeReinstatement raises the term, so that the proposal differs from any of the primary's for the same generation.
+func (t *transition) proposeReinstatement(claimID uint64) {
+	// The witness may accept the proposal unnoticed, so the site's own claim ends now.
+	t.editArbitration().ClaimId = 0
+	t.requestChange(func(record *wire.ArbiterRecord) {
+		record.Term, record.ClaimId, record.ParentTimeline = record.Term+1, claimID, 0
+		record.PrimarySite, record.EndedPromotionId = t.state.GetOtherSiteName(), t.getEndedPromotionID()
+		record.PrimaryInstanceId, record.StandbyInstanceId = t.state.Attachment.GetInstanceId(), t.state.InstanceId
+	})
+}

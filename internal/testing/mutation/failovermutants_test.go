@@ -1,0 +1,46 @@
+package mutation
+
+func init() {
+	mutants = append(mutants, []mutant{
+		{
+			name: "A5 a failover ignores what the witness hears", test: "TestPrimaryThatIsHeardIsNotReplaced",
+			original:    `t.RemoteNodeSilence, witnessSilence) >= delay`,
+			replacement: `t.RemoteNodeSilence, witnessSilence+delay) >= delay`,
+		},
+		{
+			name: "A5 a failover counts only the control leader's messages", test: "TestPrimaryThatIsHeardIsNotReplaced",
+			original:    `a.link.probedAt = a.detector.GetClock()`,
+			replacement: `a.link.probedAt = 0`,
+		},
+		{
+			name: "A5 the witness counts its own outage as silence", test: "TestPrimaryThatIsHeardIsNotReplaced",
+			original:    `return now - max(c[0].firstTime, c[1].lastTime)`,
+			replacement: `return now - c[1].lastTime`,
+		},
+		{
+			name: "A5 a failover replaces a primary that has continued alone", test: "TestStandbyWithObstacleIsNotPromotedAutomatically",
+			original:    `case t.computeLossWindow().Bound == pb.LossWindow_OPEN_ENDED:`,
+			replacement: `case false:`,
+		},
+		{
+			name: "A1 the witness accepts a late claim", test: "TestLateClaimFencesNoPrimary",
+			original:    `&& !isLateClaim(request, now)`,
+			replacement: `&& true`,
+		},
+		{
+			name: "A1 a standby uses a claim that it has returned", test: "TestStandbyUsesNoClaimThatItHasReturned",
+			original:    `t.editArbitration().ClaimId = 0`,
+			replacement: `t.editArbitration()`,
+		},
+		{
+			name: "A2 a restarted primary enrolls a sealed witness", test: "TestRestartedPrimaryEnrollsNoSealedWitness",
+			original:    `isSuccessor && t.Arbiters.HasRunSinceGrant`,
+			replacement: `isSuccessor`,
+		},
+		{
+			name: "A2 the seal of any session suffices", test: "TestOldSealEnablesNoSecondPrimary",
+			original:    `witness.GetSealedSession() == record.WitnessSession`,
+			replacement: `witness.GetSealedSession() != 0`,
+		},
+	}...)
+}

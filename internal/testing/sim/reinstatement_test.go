@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+func (s *simulation) waitForFailedPromotion(p *process) {
+	s.waitForCondition(p, "the failure of the promotion", func() bool { return s.monitor.siteStates[west].SiteProcedure.GetState() == pb.Procedure_FAILED })
+}
+
+// The claim has waited in a connection that was cut.
+func TestLateClaimFencesNoPrimary(t *testing.T) {
+	runArbiterScript(t, true, func(s *simulation, p *process) {
+		s.cutLocations(east, west)
+		var lateRequest *wire.ArbiterRequest
+		heal := s.dropMessages(func(from, to *machine, message wire.Message) bool {
+			if request, _ := message.(*wire.ArbiterRequest); lateRequest == nil && request.GetVote().GetProposal() != nil {
+				lateRequest = request
+			}
+			return lateRequest != nil && from.settings.Site == west && to.isWitness()
+		})
+		s.startProcedure(west, newPromotion())
+		s.waitForFailedPromotion(p)
+		p.sleep(time.Second)
+		modeVersion, loop := s.monitor.siteStates[east].Mode.Version, s.witness.instance.loops[actor.Agent]
+		loop.Post(func() { loop.actor.Receive(s.listMachines(west)[0].settings.ID, lateRequest) })
+		heal()
+		if p.sleep(2 * time.Second); s.monitor.siteStates[east].Mode.Version != modeVersion {
+			s.fail("availability", "the claim of a failed promotion has fenced the primary")
+		}
+	})
+}
+
+// failPromotionAfterFence leaves the primary fenced and the link cut. If reachesPrimary, the request to fence has crossed the link first.
+func (s *simulation) failPromotionAfterFence(p *process, reachesPrimary bool) {
+	s.faults.hasChangedRoles = true
+	isFenced := func() bool { return s.monitor.siteStates[east].Fence != nil }
+	hasBeenFenced := false
+	s.dropMessages(func(from, to *machine, message wire.Message) bool {
+		hasBeenFenced = hasBeenFenced || isFenced()
+		return isBetweenSites(from, to, message) && (hasBeenFenced || !reachesPrimary)
+	})
+	defer s.dropMessages(func(from, to *machine, _ wire.Message) bool {
+		return from.isWitness() && to.settings.Site == west || reachesPrimary && from.settings.Site == west && to.isWitness()
+	})()
+	s.startProcedure(west, newPromotion())
+	s.waitForFailedPromotion(p)
+	s.waitForCondition(p, "the fence", isFenced)
+}
+
+func TestFailedPromotionReinstatesPrimaryThroughWitness(t *testing.T) {
+	for _, reachesPrimary := range []bool{false, true} {
+		runArbiterScript(t, true, func(s *simulation, p *process) {
+			s.requireDecision(p, east, newSuspension())
+			s.failPromotionAfterFence(p, reachesPrimary)
+			sendUnixMs := s.commitInEast(p)
+			s.requireInWindow(s.requireDecision(p, west, newPromotion()).LossWindow, sendUnixMs)
+			s.requireNoService(p, east)
+		})
+	}
+}
+
+// The witness accepts the reinstatement, and the operator repeats the command before the standby has heard of that.
+func TestStandbyUsesNoClaimThatItHasReturned(t *testing.T) {
+	runArbiterScript(t, true, func(s *simulation, p *process) {
+		s.failPromotionAfterFence(p, false)
+		s.dropMessages(func(_, to *machine, message wire.Message) bool {
+			reply, _ := message.(*wire.ArbiterReply)
+			return to.settings.Site == west && reply.GetRecord().GetPrimarySite() == east
+		})
+		s.waitForCondition(p, "the reinstatement", func() bool { return s.monitor.siteStates[west].Arbitration.GetProposal().GetPrimarySite() == east })
+		s.requireOverrideRefusal(p, west, newPromotion())
+	})
+}
