@@ -45,8 +45,7 @@ func (l *leader) maybeAskWitness() {
 	if state.Mode.Role == wire.Role_ROLE_PRIMARY {
 		request.LeaseEpoch = new(l.getLeaseEpoch())
 	}
-	hasAbandonedClaim := state.Mode.Role == wire.Role_ROLE_STANDBY && request.Vote.GetProposal().GetPrimarySite() == state.Site
-	if hasAbandonedClaim && exchange.reply.GetFencedClaimId() == 0 {
+	if failover.HasAbandonedClaim(state) && exchange.reply.GetFencedClaimId() == 0 {
 		// It would fence a working primary. For a fenced one it must be decided, because the reinstatement is its successor.
 		request.Vote.Proposal = nil
 	}

@@ -170,6 +170,8 @@ func (t *transition) maybeResume() {
 	switch record := t.getRecord(); {
 	case !arbiter.IsHolder(t.state):
 		t.maybeReclaimRecord()
+	case t.hasUnusedClaim() && t.state.Remote.GetVote().GetRecord().GetClaimId() != record.ClaimId:
+		// The site's own promotion has failed. The other site may have been promoted between its last summary and that claim.
 	case record != nil && !t.state.IsLimitEnforced() && (!record.IsLimitLifted || t.getProposal() != nil):
 		t.requestChange(recordLiftedLimit)
 	default:

@@ -24,7 +24,7 @@ func (t *transition) advanceAutoFailover() {
 		return
 	}
 	switch t.recordAutoFailoverPolicy(); {
-	case t.isChanged || t.state.SiteProcedure.GetState() == pb.Procedure_RUNNING:
+	case t.isChanged || wire.IsRunning(t.state.SiteProcedure):
 	case t.getRole() == wire.Role_ROLE_STANDBY && t.isPrimaryLost() && t.requireArmed() == nil:
 		t.startAutomatically(&pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowFewerReplicas: t.allowsFewerReplicas()})
 	case t.wasReplacedAutomatically():
@@ -96,7 +96,7 @@ func (t *transition) requireArmed() error {
 		return errors.New("not every node of the other site is known to run with auto_failover_delay")
 	case requiredCount > 0 && !t.allowsFewerReplicas():
 		return fmt.Errorf("it needs the primary's %d replicas per shard, or allow_fewer_replicas = true on every node", requiredCount)
-	case t.state.SiteProcedure.GetState() == pb.Procedure_RUNNING:
+	case wire.IsRunning(t.state.SiteProcedure):
 		return errors.New("the site has not finished its last change of role")
 	case !t.mayWitnessAcceptClaim():
 		return errors.New("no witness votes with this site")

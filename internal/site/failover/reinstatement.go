@@ -14,14 +14,23 @@ import (
 
 // AwaitsReinstatement reports whether the site of state would resume as the primary after a reinstatement.
 func AwaitsReinstatement(state *wire.SiteState) bool {
-	return state.Fence.GetCause() == wire.Fence_PROMOTION && state.Arbitration.GetProposal() == nil &&
-		state.SiteProcedure.GetState() != pb.Procedure_RUNNING
+	t := &transition{state: state}
+	hasUsedClaim := state.Arbitration.GetClaimId() != 0 && t.getProposal() == nil && !t.hasUnusedClaim()
+	return state.Fence.GetCause() == wire.Fence_PROMOTION && hasUsedClaim && !wire.IsRunning(state.SiteProcedure)
+}
+
+// HasAbandonedClaim reports whether the site's proposal is the claim of a role change that has failed.
+func HasAbandonedClaim(state *wire.SiteState) bool {
+	t := &transition{state: state}
+	return t.getProposal().GetParentTimeline() != 0 && !arbiter.IsHolder(state) && !t.isAwaitingArbiters()
 }
 
 func (t *transition) advanceReinstatement() {
+	// A former primary has fenced the site that had replaced it if its own promotion has failed.
+	hasFencedSuccessor := t.state.Fence != nil && t.hasUnusedClaim() && t.getReplacedRecord().GetPrimarySite() == t.state.GetOtherSiteName()
 	switch record := t.getRecord(); {
 	case record == nil:
-	case t.getRole() == wire.Role_ROLE_STANDBY && !t.isRunning(pb.ProcedureKind_PROMOTE) && t.getProposal() == nil:
+	case (t.getRole() == wire.Role_ROLE_STANDBY || hasFencedSuccessor) && !t.isRunning(pb.ProcedureKind_PROMOTE) && t.getProposal() == nil:
 		if claimID := t.findFencedClaim(); claimID != 0 {
 			t.proposeReinstatement(claimID)
 		}
@@ -42,6 +51,9 @@ func (t *transition) findFencedClaim() uint64 {
 		cause, vote := t.Remote.Fence.GetCause(), t.Remote.Vote
 		mayResume := (cause == wire.Fence_PROMOTION || cause == wire.Fence_SIBLING) && (relation == same || relation == descendant) &&
 			t.Remote.LimitState != wire.LimitState_LIMIT_AWAITING_STANDBY
+		if t.getRole().IsPrimary() {
+			mayResume = cause == wire.Fence_PROMOTION && vote.GetClaimId() == t.getReplacedRecord().ClaimId
+		}
 		if mayResume && t.hasUnusedClaim() && arbiter.Compare(arbiter.GetLastVote(vote), t.getRecord()) == 0 {
 			return vote.ClaimId
 		}

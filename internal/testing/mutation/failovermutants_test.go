@@ -33,6 +33,11 @@ func init() {
 			replacement: `t.editArbitration()`,
 		},
 		{
+			name: "A1 an unused claim continues a replaced timeline", test: "TestFailedPromotionOfReplacedPrimaryResumesNoOldTimeline",
+			original:    `case t.hasUnusedClaim() && t.state.Remote`,
+			replacement: `case false && t.state.Remote`,
+		},
+		{
 			name: "A2 a restarted primary enrolls a sealed witness", test: "TestRestartedPrimaryEnrollsNoSealedWitness",
 			original:    `isSuccessor && t.Arbiters.HasRunSinceGrant`,
 			replacement: `isSuccessor`,

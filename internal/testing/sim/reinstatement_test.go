@@ -77,3 +77,20 @@ func TestStandbyUsesNoClaimThatItHasReturned(t *testing.T) {
 		s.requireOverrideRefusal(p, west, newPromotion())
 	})
 }
+
+// The last summary that east has shows west as its standby, although west has been promoted and has committed since.
+func TestFailedPromotionOfReplacedPrimaryResumesNoOldTimeline(t *testing.T) {
+	for _, lostRoute := range [][2]string{{witnessLocation, east}, {east, witnessLocation}} {
+		runArbiterScript(t, true, func(s *simulation, p *process) {
+			s.cutLocations(east, west)
+			s.requireDecision(p, west, newPromotion())
+			s.requireService(p, west)
+			heal := s.network.addRule(newRouteCut([][2]string{lostRoute}))
+			s.requireOverrideRefusal(p, east, newPromotion())
+			heal()
+			p.sleep(2 * time.Second)
+			s.requireNoService(p, east)
+			s.requireService(p, west)
+		})
+	}
+}
