@@ -99,6 +99,11 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A multi-key Get with a small value before large ones loaded up to 256 MiB at once](get-many-exceeds-memory.md)
 - [The resume token that `feed.proto` described skipped the second of two requests with one ID](grpc-token-recipe-skips-transaction.md)
 - [A link failure after a switchover's handover offer leaves no site that accepts writes](handover-link-failure.md)
+- [A failed promotion fences the primary until the sites meet](failed-promotion-fences-primary.md)
+- [A primary stops during its suspended standby's reboot if the witness is down](suspension-without-witness-stops-primary.md)
+- [`promote` accepts the override although the old primary answers it](override-beside-answering-primary.md)
+- [A switchover from a primary with full disks hangs](switchover-from-full-primary.md)
+- [A replaced primary resumes its old timeline after its own promotion fails](failed-promotion-resumes-old-timeline.md)
 - [Health watches without credentials took a node to twice its memory budget](health-watches-memory.md)
 - [A node with a failed disk answered HTTP 503 for writes that had committed](http-503-for-applied-write.md)
 - [HTTP refused a correctly encoded key if the path also had a literal brace](http-literal-brace.md)
