@@ -103,7 +103,7 @@ type Budgets struct {
 	OutageLog *ByteSize `toml:"outage_log"`
 }
 
-// DefaultOutageLog covers about 17 hours of a dead standby node in the deployment of docs/operate/sizing.md.
+// DefaultOutageLog covers about 18 hours of a dead standby node in the deployment of docs/operate/sizing.md.
 const DefaultOutageLog = 512 * GiB
 
 // GetOutageLogBytes returns OutageLog or its default.

@@ -96,7 +96,7 @@ func (l *standbyLeader) isStagedDiffUseful(staged kv.Timestamp) bool {
 // mayInstallRefill is false for a shard that has passed the round's timestamp. Its diff would put it above the round's cut.
 func (l *standbyLeader) mayInstallRefill() bool {
 	progress := l.getProgress()
-	if l.hasOutageLogs() && l.receiver.GetAccepted() < kv.Timestamp(progress.GetCut()) {
+	if l.hasOutageLogs() && (l.outage.hasGap || l.receiver.GetAccepted() < kv.Timestamp(progress.GetCut())) {
 		return true
 	}
 	return l.state.IsStale() || progress.GetRefillsStaged() && (progress.RefillTimestamp == 0 || l.getRefillTimestamp() != 0)
@@ -134,7 +134,8 @@ func (i *importer) startRefill(l *standbyLeader) {
 	}
 	c.refill.timestamp = max(c.refill.timestamp, l.lostRowsBarrier)
 	if l.hasOutageLogs() {
-		c.refill.timestamp = max(c.refill.timestamp, kv.Timestamp(l.getProgress().GetCut()))
+		// The rows must also replace any batches above the cut that a lost outage log has left uncompared.
+		c.refill.timestamp = max(c.refill.timestamp, kv.Timestamp(l.getProgress().GetCut()), l.receiver.GetAccepted()+1)
 	}
 	i.fetchRefill(c, l.receiver.GetSource())
 }

@@ -222,6 +222,36 @@ func TestReturningDiskMakesStandbyPromotableWithoutPrimary(t *testing.T) {
 	})
 }
 
+func (m *machine) deleteOutageLogs() {
+	segments, _ := m.disk.engine.ListOutageSegments()
+	for _, segment := range segments {
+		_ = m.disk.engine.DeleteOutageSegment(segment.OutageSegmentID)
+	}
+}
+
+func isOutageLogStart(_, _ *machine, message wire.Message) bool {
+	ack, _ := message.(*wire.StreamAck)
+	return ack.GetStartsOutageLog()
+}
+
+// The isolated replica regains the stream while the holder is down, and passes the cut with batches that no log can confirm.
+func TestReplicaAboveCutRefillsAfterLostOutageLog(t *testing.T) {
+	runOutageScript(t, Options{}, func(o standbyOutage) {
+		heal := o.isolateFromSite(o.failed)
+		holder := o.getHolder()
+		o.process.sleep(time.Second)
+		holder.crash(true)
+		holder.deleteOutageLogs()
+		allowStart := o.dropMessages(isOutageLogStart)
+		o.process.sleep(3 * time.Second)
+		holder.start()
+		heal()
+		o.waitForCatchUp()
+		allowStart()
+		o.requireMovingCut()
+	})
+}
+
 func TestOutageLogOutlastsItsHolder(t *testing.T) {
 	for name, isWiped := range map[string]bool{"restarted": false, "wiped": true} {
 		t.Run(name, func(t *testing.T) {
@@ -230,10 +260,7 @@ func TestOutageLogOutlastsItsHolder(t *testing.T) {
 				holder := o.getHolder()
 				o.process.sleep(2 * time.Second)
 				if holder.crash(true); isWiped {
-					segments, _ := holder.disk.engine.ListOutageSegments()
-					for _, segment := range segments {
-						_ = holder.disk.engine.DeleteOutageSegment(segment.OutageSegmentID)
-					}
+					holder.deleteOutageLogs()
 				}
 				holder.start()
 				o.sleepPastLagLimit()
@@ -302,10 +329,7 @@ func TestReturningReplicaRollsBackBatchesOfLostHistory(t *testing.T) {
 
 func TestUncheckedPrimaryStartsNoOutageLog(t *testing.T) {
 	runOutageScript(t, Options{}, func(o standbyOutage) {
-		allowStart := o.dropMessages(func(_, _ *machine, message wire.Message) bool {
-			ack, _ := message.(*wire.StreamAck)
-			return ack.GetStartsOutageLog()
-		})
+		allowStart := o.dropMessages(isOutageLogStart)
 		o.failed.crash(true)
 		holder := o.getHolder()
 		o.crashPrimary()
@@ -317,6 +341,34 @@ func TestUncheckedPrimaryStartsNoOutageLog(t *testing.T) {
 			o.fail("H3 challenge", "the restarted primary ships shard 0, whose history it has not compared with the standby's")
 		}
 		o.failed.start()
+		o.waitForCatchUp()
+	})
+}
+
+func TestReplicaThatFallsBehindItsOutageLogThrottlesWrites(t *testing.T) {
+	runOutageScript(t, Options{}, func(o standbyOutage) {
+		o.failed.crash(true)
+		o.process.sleep(3 * time.Second)
+		// Each request is answered with one batch, and only every fourth one.
+		requestCount := 0
+		heal := o.dropMessages(func(from, to *machine, message wire.Message) bool {
+			page, isPage := message.(*wire.OutageLogPage)
+			if isPage && page.Shard == 0 {
+				if requestCount++; requestCount%4 == 1 {
+					page = page.CloneVT()
+					page.Batches = page.Batches[:1]
+					to.instance.deliver(from.settings.ID, page)
+				}
+			}
+			return isPage && page.Shard == 0
+		})
+		o.failed.start()
+		refusalCount := o.countRefusals()
+		o.process.sleep(20 * time.Second)
+		if o.sleepPastLagLimit(); o.countRefusals() == refusalCount {
+			o.fail("P6 lag", "the primary has refused no write, although a running replica falls ever further behind")
+		}
+		heal()
 		o.waitForCatchUp()
 	})
 }
