@@ -29,7 +29,7 @@ No old file changes. The new bases start as hard links, and three renames exchan
 The machine of the lowest node ID alone stores the plan, because two copies of the directory would otherwise become two deployments.
 
 The result is writable if nothing else can write: all of the site's disks are converted, and there is no other site, or it has recorded that it refuses a promotion. Otherwise the override must say so.
-The witness is not asked, so a silent other site needs the override even with one.
+The witness records nothing about it, so a silent other site needs the override, and [a stopped witness](bugs/detach-beside-arbiters.md).
 
 ## Wrong guesses
 

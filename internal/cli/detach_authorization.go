@@ -3,11 +3,13 @@ package cli
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -47,8 +49,11 @@ func (d *detachCommand) authorize(ctx context.Context, state *wire.SiteState, is
 	if otherSite != "" {
 		request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_RECORD_OTHER_SITE_DETACHED, DryRun: isDryRun}
 		if _, err := adminclient.RunProcedure(ctx, clientConfig, otherSite, request, func(*pb.Procedure) {}); err != nil {
-			obstacle = fmt.Sprintf("site %q has not agreed (%v)", otherSite, err)
+			// It may be promoting itself at this moment.
+			return fmt.Sprintf("site %q is running, and has not agreed (%v)", otherSite, err), ctx.Err()
 		}
+	} else if d.isWitnessRunning(ctx, state) {
+		return "the other site does not answer, and could serve through the running witness after its next start: start that site, or stop the witness", ctx.Err()
 	} else if state.HasOtherSite() || len(d.previous.Sites) > 1 {
 		// The disks may precede `standby attach`, and that standby may have been promoted since.
 		obstacle = "the other site does not answer"
@@ -58,6 +63,22 @@ func (d *detachCommand) authorize(ctx context.Context, state *wire.SiteState, is
 		return "", ctx.Err()
 	}
 	return obstacle + detachOverrideAdvice, ctx.Err()
+}
+
+// isWitnessRunning reports whether the witness of state or of the configuration file accepts a connection.
+// Once it and a site have both stopped, it never votes with that site alone again.
+func (d *detachCommand) isWitnessRunning(ctx context.Context, state *wire.SiteState) bool {
+	dialer := net.Dialer{Timeout: timing.AdminStatusTimeout}
+	return slices.ContainsFunc([]*pb.WitnessAddress{state.Witness, d.previous.Witness.GetAddress()}, func(witness *pb.WitnessAddress) bool {
+		if witness == nil {
+			return false
+		}
+		connection, err := dialer.DialContext(ctx, "tcp", witness.PeerAddress)
+		if err == nil {
+			_ = connection.Close()
+		}
+		return err == nil
+	})
 }
 
 // findUnprovenStop returns what may be running although the other site agrees, or "".

@@ -93,6 +93,12 @@ func (t *transition) requireWaivableRestore(isOverridden bool) error {
 		return errors.New("the restored disks may be older than `plimsoll standby attach`, so promote the other site. If that is stopped or " +
 			"was never attached, and has not been promoted, run `plimsoll standby suspend --allow-unreported-loss`")
 	}
+	// The disks may have lost this site's vote for a promotion or for the witness's removal, of which the witness need not have heard.
+	isUnchecked := t.Shards.RestoredCount > 0 && t.hasUnwaivedRestore() && t.requireLink() != nil
+	if isUnchecked && t.getRecord().HasEnrolledWitness() && !isOverridden {
+		return OverrideError{error: fmt.Errorf("site %q is on restored disks, so only the other site can tell that it has not been promoted. If that site is stopped, "+
+			"and has neither been promoted nor continued alone, run `plimsoll standby suspend --allow-unreported-loss`", t.state.Site)}
+	}
 	return t.requireWholeRestore()
 }
 

@@ -38,6 +38,11 @@ func init() {
 			replacement: `case false && t.state.Remote`,
 		},
 		{
+			name: "A1 restored disks vote again", test: "TestRestoredPrimaryDecidesNothingWithWitnessAlone",
+			original:    `if isUnchecked && t.getRecord().HasEnrolledWitness()`,
+			replacement: `if isUnchecked && false`,
+		},
+		{
 			name: "A2 a restarted primary enrolls a sealed witness", test: "TestRestartedPrimaryEnrollsNoSealedWitness",
 			original:    `isSuccessor && t.Arbiters.HasRunSinceGrant`,
 			replacement: `isSuccessor`,

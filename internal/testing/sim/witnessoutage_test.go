@@ -82,3 +82,23 @@ func (w *witnessMachine) stopInOrder(p *process) {
 	p.sleep(pollInterval)
 	w.crash(true)
 }
+
+// The two sites have decided a promotion while the witness was cut off, and the restored disks have lost that vote.
+func TestRestoredPrimaryDecidesNothingWithWitnessAlone(t *testing.T) {
+	runArbiterScript(t, true, func(s *simulation, p *process) {
+		machines, first := s.listMachines(east), s.monitor.timelineOrder[0]
+		backups := s.copyDisks(p, machines, false)
+		s.cutLocations(west, witnessLocation)
+		healEast := s.cutLocations(east, witnessLocation)
+		s.requireDecision(p, west, newPromotion())
+		s.cutLocations(east, west)
+		p.sleep(time.Second)
+		s.stopWholeSite(east)
+		s.recordHistoryLoss(&historyLoss{survivor: west, cut: first.cut, sequencerTerm: first.sequencerTerm})
+		startFromBackups(machines, diskRestored, backups)
+		healEast()
+		p.sleep(5 * time.Second)
+		s.requireOverrideRefusal(p, east, newSuspension())
+		s.requireNoService(p, east)
+	})
+}
