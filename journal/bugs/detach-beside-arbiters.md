@@ -1,4 +1,4 @@
-# A true override of `site detach` leaves two writable sites
+# `site detach` leaves two writable sites
 
 **Found by** an independent tester (a model), on automatic failover.
 
@@ -6,7 +6,8 @@
 |---|---|---|
 | Stopping the primary for the command starts an automatic failover. | The standby refused its consent, and the override cancelled that refusal. | The override covers no site that answers. |
 | The stopped primary boots again after the standby was detached. | The witness had kept running, and granted it leases. | The result is read-only while the other site is silent and the witness accepts connections. |
+| A link heals after the standby has given its consent. | A heartbeat from before the stop withdrew the consent, and an automatic failover followed. | Only a summary that returns a later notice withdraws it. |
 
 A record of the detachment in the witness was rejected: its disk is not trusted, and a stop ends its vote just as well.
 
-**Tests.** The scenarios `detach-overrides-refusal` and `detach-ignores-witness`.
+**Tests.** `TestOnlyRunningSiteEndsConsentToItsDetachment`, and the scenarios `detach-overrides-refusal` and `detach-ignores-witness`.

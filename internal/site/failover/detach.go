@@ -54,12 +54,14 @@ func (t *transition) recordOtherSiteDetached(*pb.ProcedureRequest) (*pb.Procedur
 		return nil, TransientError{fmt.Errorf("site %q still hears from the site that is being detached", t.state.Site)}
 	}
 	t.edit().IsOtherSiteDetached = true
+	t.renewNotice()
 	return newSuccess("site %q refuses a promotion from now on", t.state.Site), nil
 }
 
 // advanceOtherSiteDetached withdraws that consent if the other site runs again in this deployment, because its detachment was undone.
 func (t *transition) advanceOtherSiteDetached() {
-	if t.state.IsOtherSiteDetached && t.Remote != nil && t.requireLink() == nil {
+	// A link that heals can deliver a summary from before that site's stop. Only a later one returns the notice.
+	if t.state.IsOtherSiteDetached && t.Remote != nil && t.Remote.Suspension.GetKnownNoticeId() == t.state.Suspension.GetNoticeId() {
 		t.edit().IsOtherSiteDetached = false
 	}
 }

@@ -43,6 +43,11 @@ func init() {
 			replacement: `if isUnchecked && false`,
 		},
 		{
+			name: "A5 a late heartbeat ends the consent to a detachment", test: "TestOnlyRunningSiteEndsConsentToItsDetachment",
+			original:    `&& t.Remote.Suspension.GetKnownNoticeId() == t.state.Suspension.GetNoticeId()`,
+			replacement: `&& true`,
+		},
+		{
 			name: "A2 a restarted primary enrolls a sealed witness", test: "TestRestartedPrimaryEnrollsNoSealedWitness",
 			original:    `isSuccessor && t.Arbiters.HasRunSinceGrant`,
 			replacement: `isSuccessor`,

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -192,5 +194,28 @@ func TestAutoFailoverIsRepeatedAfterLostReply(t *testing.T) {
 		s.waitForFailedPromotion(p)
 		heal()
 		s.requireService(p, west)
+	})
+}
+
+// The link delivers a heartbeat from before the primary's stop, after the standby has agreed to that site's detachment.
+func TestOnlyRunningSiteEndsConsentToItsDetachment(t *testing.T) {
+	runArmedScript(t, "late heartbeat", siteShape{1, 1}, func(s *simulation, p *process) {
+		var lateHeartbeat *wire.CrossSiteHeartbeat
+		heal := s.dropMessages(func(from, to *machine, message wire.Message) bool {
+			if heartbeat, _ := message.(*wire.CrossSiteHeartbeat); heartbeat.GetSite() == east {
+				lateHeartbeat = heartbeat
+			}
+			return isBetweenSites(from, to, message)
+		})
+		p.sleep(300 * time.Millisecond)
+		restartEast := s.stopWholeSite(east)
+		s.requireDecision(p, west, &pb.ProcedureRequest{Kind: pb.ProcedureKind_RECORD_OTHER_SITE_DETACHED})
+		loop := s.listMachines(west)[0].instance.loops[actor.Agent]
+		loop.Post(func() { loop.actor.Receive(s.machines[0].settings.ID, lateHeartbeat) })
+		s.requireNoFailover(p)
+		s.requireObstacle("has been detached")
+		heal()
+		restartEast()
+		s.waitUntilArmed(p, west)
 	})
 }
