@@ -82,7 +82,7 @@ func (q *spoolQueue) tryAppend(from kv.NodeID, request *wire.DivergedExport, don
 	q.lastSequence++
 	q.pageCount.Add(1)
 	id := storage.SpoolPageID{Shard: q.shard, Sequence: q.lastSequence}
-	page := append([]byte{spoolFormatVersion}, wire.Marshal(&wire.DivergedExport{Batches: request.Batches})...)
+	page := EncodeSpoolPage(request.Batches)
 	q.run(func() error { return q.disk.WriteSpoolPage(id, page) }, func() {
 		q.sequences, q.appendedRequests[from] = append(q.sequences, id.Sequence), requestID
 		done()
@@ -126,6 +126,11 @@ func (q *spoolQueue) readFirstPage() {
 			request.Shard, request.RequestId, q.request = uint32(q.shard), q.env.Random(), request
 		}
 	})
+}
+
+// EncodeSpoolPage returns the page from which a worker hands batches to their shard's leader.
+func EncodeSpoolPage(batches []*wire.LostBatch) []byte {
+	return append([]byte{spoolFormatVersion}, wire.Marshal(&wire.DivergedExport{Batches: batches})...)
 }
 
 func readSpoolPage(disk storage.Spool, id storage.SpoolPageID) (*wire.DivergedExport, error) {

@@ -83,7 +83,7 @@ func (p *Plan) Convert(disk Disk, deployment *config.Config) (wal.Batch, error) 
 	for _, page := range pages {
 		err = errors.Join(err, disk.Engine.DeleteSpoolPage(page))
 	}
-	return node.Bootstrap(disk.Node, state), err
+	return node.Bootstrap(disk.Node, state), errors.Join(err, p.spoolOutageLogs(disk.Engine))
 }
 
 func (p *Plan) convertReplica(disk Disk, shard kv.ShardID, mode *wire.Mode) (err error) {

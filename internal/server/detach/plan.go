@@ -22,6 +22,8 @@ type Plan struct {
 	LogPositions map[kv.NodeID]uint64 `json:"log_positions"`
 	// Shards is indexed by shard.
 	Shards []ShardPlan `json:"shards"`
+	// OutageLogs are those of the site's newest state.
+	OutageLogs []*wire.OutageLog `json:"outage_logs,omitempty"`
 	// Cut is the highest timestamp whose commits stay live. Without a common cut it is Start.
 	Cut kv.Timestamp `json:"cut,string"`
 	// Start is at least every timestamp on the disks.
@@ -139,6 +141,7 @@ func NewPlan(reports Reports, shardCount int, timeline uint64) *Plan {
 			}
 		}
 	}
+	plan.addOutageLogs(state)
 	plan.setCut(search)
 	return plan
 }

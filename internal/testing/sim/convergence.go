@@ -202,7 +202,8 @@ func (s *simulation) releaseSnapshots(site string) {
 // checkExportFinished returns an error unless the shards report no lost batches for longer than a report takes.
 func (s *simulation) checkExportFinished(p *process) error {
 	const pollCount = 8
-	if len(s.monitor.timelineOrder) == 1 {
+	// A detached site starts with a fork.
+	if timelines := s.monitor.timelineOrder; len(timelines) == 1 && len(timelines[0].lineage) == 1 {
 		return nil
 	}
 	s.waitForRoles(p)

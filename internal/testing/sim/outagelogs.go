@@ -18,6 +18,13 @@ const (
 type outageMonitor struct {
 	// logs is keyed by ID.
 	logs map[uint64]*storedOutageLog
+	// replicaCuts has the highest cut that a node has had without a log of the shard. Restored disks can bring back a log from before it.
+	replicaCuts map[timelineShard]uint64
+}
+
+type timelineShard struct {
+	timeline uint64
+	shard    kv.ShardID
 }
 
 type storedOutageLog struct {
@@ -38,19 +45,31 @@ func (s *simulation) observeOutageLogs(from *machine, message wire.Message) {
 			s.readOutageLogEnd(log)
 		}
 	case *wire.SiteProgress:
-		for _, log := range state.GetOutageLogs() {
-			if message.Timeline != state.Mode.Timeline || log != state.FindOpenOutageLog(kv.ShardID(log.Shard)) || message.Cut <= log.Start {
-				continue
-			}
-			if s.counts[loggedCutCountName]++; s.readOutageLogEnd(log) < message.Cut {
-				s.fail(outageLogCheck, "node %d has the cut %d and the outage log {%v}, whose holder has synced only the batches up to %d",
-					from.settings.ID, message.Cut, log, s.readOutageLogEnd(log))
-			}
+		if state.GetMode().GetRole().IsStandby() && message.Timeline == state.Mode.Timeline {
+			s.checkLoggedCut(from, state, message.Cut)
 		}
 	case *wire.SiteState:
 		previous := s.monitor.siteStates[message.Site]
 		if message.Mode.Role.IsPrimary() && s.monitor.timelines[message.Mode.Timeline] == nil && len(previous.GetOutageLogs()) > 0 {
 			s.fail(outageLogCheck, "site %q has become the primary with the outage logs %v", message.Site, previous.OutageLogs)
+		}
+	}
+}
+
+func (s *simulation) checkLoggedCut(from *machine, state *wire.SiteState, cut uint64) {
+	m := &s.network.proofs.outages
+	if m.replicaCuts == nil {
+		m.replicaCuts = map[timelineShard]uint64{}
+	}
+	for index := range state.Shards {
+		key := timelineShard{state.Mode.Timeline, kv.ShardID(index)}
+		if log := state.FindOpenOutageLog(key.shard); log == nil {
+			m.replicaCuts[key] = max(m.replicaCuts[key], cut)
+		} else if cut > max(log.Start, m.replicaCuts[key]) {
+			if s.counts[loggedCutCountName]++; s.readOutageLogEnd(log) < cut {
+				s.fail(outageLogCheck, "node %d has the cut %d and the outage log {%v}, whose holder has synced only the batches up to %d",
+					from.settings.ID, cut, log, s.readOutageLogEnd(log))
+			}
 		}
 	}
 }

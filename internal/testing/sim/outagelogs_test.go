@@ -372,3 +372,25 @@ func TestReplicaThatFallsBehindItsOutageLogThrottlesWrites(t *testing.T) {
 		o.waitForCatchUp()
 	})
 }
+
+func TestDetachmentExportsOutageLogs(t *testing.T) {
+	for _, name := range []string{"short outage", "long outage", "lost disk"} {
+		t.Run(name, func(t *testing.T) {
+			runOutageScript(t, Options{}, func(o standbyOutage) {
+				o.failed.crash(true)
+				if o.process.sleep(3 * time.Second); name == "long outage" {
+					o.runWithCheckpoints(o.process)
+				}
+				cut, disks := o.monitor.timelineOrder[0].cut, []*disk(nil)
+				for _, m := range o.listMachines(west) {
+					if m != o.failed || name != "lost disk" {
+						disks = append(disks, m.disk.clone())
+					}
+				}
+				start := kv.Timestamp(o.getState().FindOpenOutageLog(0).Start)
+				o.checkDetachment(disks, func(t *transaction) bool { return start < t.commitTimestamp && t.commitTimestamp <= cut })
+				panic(endOfScript)
+			})
+		})
+	}
+}

@@ -1,0 +1,72 @@
+package detach
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+)
+
+// An outage log has confirmed commits whose rows are on another machine, so no step of a detachment can apply
+// them. Its holder spools them instead, and the new deployment merges them into the reconciliation log.
+
+const outagePageBytes = 2 << 20
+
+// addOutageLogs takes the site's newest state, or nil.
+func (p *Plan) addOutageLogs(state *wire.SiteState) {
+	if p.OutageLogs = state.GetOutageLogs(); len(p.OutageLogs) > 0 {
+		p.Warnings = append(p.Warnings, fmt.Sprintf("%d shards have not caught up from their outage logs, whose commits go to the reconciliation log; "+
+			"to keep those live, first run the site's nodes until `plimsoll status` shows no outage log", state.CountOutageLogShards()))
+	}
+}
+
+// outageSpooler turns the segments of one disk into spooled pages.
+type outageSpooler struct {
+	engine       storage.Engine
+	lastSequence uint64
+}
+
+// spoolOutageLogs replaces the outage logs of engine, whose spool must be empty.
+func (p *Plan) spoolOutageLogs(engine storage.Engine) error {
+	segments, err := engine.ListOutageSegments()
+	spooler := outageSpooler{engine: engine}
+	for _, segment := range segments {
+		if index := slices.IndexFunc(p.OutageLogs, func(log *wire.OutageLog) bool { return log.Id == segment.LogID }); index >= 0 {
+			liveUpTo := cmp.Or(uint64(min(p.Cut, p.Shards[segment.Shard].CompleteUpTo)), p.OutageLogs[index].Start)
+			if err := spooler.spoolSegment(segment.OutageSegmentID, liveUpTo); err != nil {
+				return fmt.Errorf("export the outage log of shard %d: %w", segment.Shard, err)
+			}
+		}
+		err = errors.Join(err, engine.DeleteOutageSegment(segment.OutageSegmentID))
+	}
+	return err
+}
+
+func (s *outageSpooler) spoolSegment(id storage.OutageSegmentID, liveUpTo uint64) (err error) {
+	var page []*wire.LostBatch
+	byteCount := 0
+	writePage := func() {
+		s.lastSequence++
+		err = s.engine.WriteSpoolPage(storage.SpoolPageID{Shard: id.Shard, Sequence: s.lastSequence}, shard.EncodeSpoolPage(page))
+		page, byteCount = nil, 0
+	}
+	readErr := s.engine.ReadOutageRecords(id, 0, func(record []byte) bool {
+		batch := &wire.ChangeBatch{}
+		if err = batch.UnmarshalVT(record); err == nil && len(batch.Commits) > 0 && batch.UpTo > liveUpTo {
+			batch.History = nil
+			page = append(page, &wire.LostBatch{ForkTimestamp: liveUpTo, Batch: batch})
+			if byteCount += len(record); byteCount >= outagePageBytes {
+				writePage()
+			}
+		}
+		return err == nil
+	})
+	if err == nil && len(page) > 0 {
+		writePage()
+	}
+	return errors.Join(readErr, err)
+}
