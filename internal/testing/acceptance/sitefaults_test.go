@@ -314,8 +314,8 @@ func (r *run) promoteBothSites() {
 	r.rejoinStandby(false)
 }
 
-// lostShardRefusal matches the errors of a standby that has lost a shard's majority, or the commits up to its cut.
-var lostShardRefusal = regexp.MustCompile(`has no complete cut|shards of site \S+ have no leader`)
+// lostShardRefusal matches the errors of a standby that has lost the majority of a shard or of its control group, a shard's rows, or the commits up to its cut.
+var lostShardRefusal = regexp.MustCompile(`has no complete cut|shards of site \S+ have no leader|control group has no reachable leader|logs \d+ shards without their rows`)
 
 // promoteDamagedStandby tries to promote a standby that has lost a disk and cannot refill. Only one without three replicas may refuse.
 func (r *run) promoteDamagedStandby() {
