@@ -67,3 +67,36 @@ The page lacked that limit, the witness's restart, the deployment version, the w
 
 The other changes follow a deleted path with a test of its refusal, add the override where the manual requires it, or are stricter.
 Three deleted scenarios, `dismissed-undecided-entry-returns`, `restored-entries-never-joined` and `restored-shard-reverses-entries`, needed a fork below the confirmed cut. They have no replacement on processes.
+
+## Second review of changed tests
+
+Another model compared the checks with their earlier versions and with the guarantees. It ran the two seeds below, and judged the rest by reading.
+
+| Change | Finding | Now |
+|---|---|---|
+| `hasRollbackRemovedParts` excuses a partial transaction. | It is the failure model's unnoticed revert, and uses the fault's logs as evidence. It missed a case: see seed 120179. | Extended by that case |
+| `isAbandoned` in `checkCommittedEntry` | Sound. It affects only the first sync of a returned backup, and entries without an intact holder. | Unchanged |
+| `hasLostDisk` in `reinitializeSite`, the wait in `splitFirstShard`, the placements in `startEarlyCommit` | Setup only. Each makes the fixture match its description. | Unchanged |
+| `divergence_leader` expects one more message. `isUndecidablePrepare` and the excuse in the two-majorities test are gone. | Stricter | Unchanged |
+| Two tests of cut links drop forwarded messages. | Equal: forwarding would otherwise hide their fault. | Unchanged |
+| `released-client-leaks-snapshots` uses the client of cf0baf1d, and `cutstall_test.go` is deleted. | Stricter for that client. Looser for that of 148423d, whose workaround was deleted, so its timed-out snapshots stay pinned until their TTL ends. No promise covers that. | Open |
+| `mayPromotionNeedOverride` | Stricter than its predecessor, but any earlier restart of an arbiter excuses a refusal, even after the sites have met again. That can hide only an outage. | Open |
+| `feedexpiry.go` | The excuse needs the simulator's own record that all primary nodes were down. Expiry after lost history is unchecked, and P11 permits that error. | Unchanged |
+| The wait in the `busy-node` drill, the polling in `TestCommitIsAtomicAcrossCrash`, the setups of `detach-damaged-table` and restore-primary | Setup only. The conditions are the same. | Unchanged |
+| The two `-lifted` scenarios pass a false override. | Equal. Nothing else still gives two serving primaries. | Unchanged |
+| `-detach-seeds` | Equal: the default stays 24. | Unchanged |
+| Mutant A1 has a unit test. | It covers both outcomes of the rule, but no restart during a recovery. | Unchanged |
+| The zero refusals of `lose-witness` moved to `TestTimeLimits`. | The same limit, on idle cores only | Unchanged |
+| `lostShardRefusal` | A standby with fewer than three replicas can also lose its control group's majority, or have only an outage log of a shard. | It accepts both refusals. Three replicas still excuse none. |
+
+**`TestChangeFeedsAfterLostHistory`, seed 231875 at 2587ef16** is outside the promises: the standby was promoted under a false override while the primary ran suspended.
+The check missed that, because a node returned from the lost history and published a state with a higher version and an enforced limit.
+`isLeasePromised` now ignores a state that lacks the answering node's continuation. After a false override it also excuses a site with an enrolled witness, which keeps granting leases.
+
+**`TestLostHistory`, seed 120179 at c57cea32** is the unnoticed revert. The first guess, that only one rolled-back log lacked the part, was wrong.
+Both had the prepare and lacked its commit record. The intact participant garbage-collected the outcome after its retention, and answered `FORGOTTEN`.
+The rolled-back shard aborted, and its part was exported. The check now excuses a log with the prepare only after that answer, and only if it follows `OutcomeRetention`.
+
+**Range deletes** can run in any sweep, through `Options.hasRangeDeletes`. No replay covers a history that was given up, so its entries must only have the request's puts, and deletions within its ranges.
+With them, seed 1 of `TestShardThatMovedInALostHistoryKeepsBothMajorities` fails: two control leaders alternate, and both rolled-back replicas are rebuilt after their exports.
+The cause is unknown, so `selectSeed` does not set that option yet.

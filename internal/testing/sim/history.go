@@ -32,8 +32,6 @@ type history struct {
 	assignedIDs []kv.TxnID
 	// requestCounts has the number of transactions with each ID.
 	requestCounts map[kv.TxnID]int
-	// hasRangeDeletes adds them to the workload. Their check needs every commit of a timeline, which excludes lost history.
-	hasRangeDeletes bool
 	// isClosed drops the commit requests that are still in flight.
 	isClosed bool
 }
@@ -158,6 +156,10 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 		s.recordRepeatedCall(c)
 	case s.isRefusedForLostEpoch(c):
 	case code == pb.Error_INVALID_ARGUMENT && c.request.Scan.GetReverse() && !c.machine.instance.gatewayState.Allows(version.V4):
+	case code == pb.Error_INVALID_ARGUMENT && hasRangeDelete(c.request.Commit) && !c.machine.instance.gatewayState.Allows(version.V4):
+		if response.Error.Aborted {
+			s.recordAbort(t, response)
+		}
 	case code == pb.Error_INVALID_ARGUMENT && t != nil && s.history.requestCounts[t.id] > 1:
 		s.counts["request refused for a reused ID"]++
 		s.recordAbort(t, response)

@@ -8,8 +8,18 @@ import (
 
 // isLeasePromised reports whether m must give no stale answer now. The site's state decides that, whatever m knows of it.
 func (s *simulation) isLeasePromised(m *machine) bool {
-	state := s.monitor.siteStates[m.settings.Site]
-	return state.RequiresReadLease() || state.GetArbiterRecord() != nil && !s.monitor.arbitration.hasFalseOverride
+	state, nodeState := s.monitor.siteStates[m.settings.Site], s.monitor.nodeStates[m.settings.ID]
+	// A node that has missed a rollback publishes a state of the lost history, which lacks the suspension that has continued m's.
+	isOfLostHistory := s.faults.historyLoss != nil && len(state.Timelines) == 1 && len(nodeState.GetTimelines()) == 1 &&
+		len(state.Timelines[0].Continuations) < len(nodeState.Timelines[0].Continuations)
+	if isOfLostHistory {
+		state = nodeState
+	}
+	if s.monitor.arbitration.hasFalseOverride {
+		// A witness that the override has falsely declared stopped keeps granting leases.
+		return state.RequiresReadLease() && !state.GetArbiterRecord().HasEnrolledWitness()
+	}
+	return state.RequiresReadLease() || state.GetArbiterRecord() != nil
 }
 
 // markReplacedTimelines follows the first acknowledgment of t.

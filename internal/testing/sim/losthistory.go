@@ -60,6 +60,8 @@ type historyLoss struct {
 	endAbsence func()
 	// rolledBackLogs are the logs with which that majority has started.
 	rolledBackLogs []*memlog.Log
+	// forgottenClocks has the clock at which a shard first reported a transaction's outcome as garbage-collected after the loss.
+	forgottenClocks map[kv.TxnID]time.Duration
 	// thirdInstance is the process of thirdNode, if that has kept running.
 	thirdInstance *instance
 }
@@ -295,7 +297,7 @@ func (s *simulation) stopPrimary(p *process, sparesThirdNode bool) *historyLoss 
 
 func (s *simulation) recordHistoryLoss(loss *historyLoss) {
 	loss.earlier, loss.timelines, loss.readCount = map[*transaction]*transaction{}, slices.Clone(s.monitor.timelineOrder), len(s.history.reads)
-	loss.earlierIDs = map[kv.TxnID]bool{}
+	loss.earlierIDs, loss.forgottenClocks = map[kv.TxnID]bool{}, map[kv.TxnID]time.Duration{}
 	for _, t := range s.history.transactionOrder {
 		loss.earlier[t], t.isFinal, loss.earlierIDs[t.id] = new(*t), true, true
 	}

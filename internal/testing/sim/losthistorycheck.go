@@ -7,9 +7,11 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
@@ -191,15 +193,17 @@ func (s *simulation) checkAmbiguousOutcome(t *transaction, final *timeline, live
 
 // hasRollbackRemovedParts is the failure model's case of a revert that no observer sees. Each part of t that is not live must
 // be on a shard whose majority was rolled back to logs without that part, and the final timeline must continue those logs.
+// A log may have the prepare only if the outcome is past its retention and garbage-collected, so that the lost commit record was its last copy.
 func (s *simulation) hasRollbackRemovedParts(t *transaction, live map[string]kv.Timestamp) bool {
 	loss := s.faults.historyLoss
 	if !loss.isEarlier(t) || !loss.isSecondHistoryKept() {
 		return false
 	}
+	isForgotten := loss.forgottenClocks[t.id]-t.submitClock >= timing.OutcomeRetention
 	for _, key := range listMarkers(t) {
 		version, isLive := live[key]
 		// Only a commit up to commonEnd can have left a log for the tables.
-		if isLive && version <= loss.commonEnd || !isLive && s.countRolledBackLogsWithout([]byte(key)) <= safeReplicaCount/2 {
+		if isLive && version <= loss.commonEnd || !isLive && s.countRolledBackLogsWithout([]byte(key), isForgotten) <= safeReplicaCount/2 {
 			return false
 		}
 	}
@@ -207,8 +211,12 @@ func (s *simulation) hasRollbackRemovedParts(t *transaction, live map[string]kv.
 	return true
 }
 
-// countRolledBackLogsWithout counts the rolled-back replicas of the shard of marker in which no entry contains it.
-func (s *simulation) countRolledBackLogsWithout(marker []byte) (logCount int) {
+func (loss *historyLoss) recordForgottenOutcome(id kv.TxnID, clock time.Duration) {
+	loss.forgottenClocks[id] = cmp.Or(loss.forgottenClocks[id], clock)
+}
+
+// countRolledBackLogsWithout counts the rolled-back replicas of the shard of marker in which no entry contains it, or all of them with isForgotten.
+func (s *simulation) countRolledBackLogsWithout(marker []byte, isForgotten bool) (logCount int) {
 	shard := kv.ShardOfKey(marker, s.scenario.deployment.ShardCount)
 	for _, log := range s.faults.historyLoss.rolledBackLogs {
 		state, hasReplica := log.GetGroup(shard)
@@ -219,7 +227,8 @@ func (s *simulation) countRolledBackLogsWithout(marker []byte) (logCount int) {
 				s.fail("setup", "read the rolled-back log of shard %d: %v", shard, err)
 			}
 		}
-		if hasReplica && !slices.ContainsFunc(entries, func(entry wal.Entry) bool { return bytes.Contains(entry.Data, marker) }) {
+		hasPrepare := slices.ContainsFunc(entries, func(entry wal.Entry) bool { return bytes.Contains(entry.Data, marker) })
+		if hasReplica && (!hasPrepare || isForgotten) {
 			logCount++
 		}
 	}
@@ -234,7 +243,7 @@ func listCommittedParts(t *transaction, versions map[string]kv.Timestamp) (parts
 	}
 	for _, timestamp := range slices.Compact(slices.Sorted(maps.Values(timestampsByTag))) {
 		if timestamp != 0 {
-			mutations := slices.DeleteFunc(slices.Clone(t.request.Mutations), func(m *pb.Mutation) bool { return timestampsByTag[getTag(m.Key)] != timestamp })
+			mutations := slices.DeleteFunc(splitRangeDeletes(t.request.Mutations), func(m *pb.Mutation) bool { return timestampsByTag[getTag(m.Key)] != timestamp })
 			parts = append(parts, &transaction{id: t.id, request: &pb.CommitRequest{Mutations: mutations}, timeline: t.timeline, commitTimestamp: timestamp, isPart: true})
 		}
 	}

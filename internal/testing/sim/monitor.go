@@ -132,6 +132,10 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 		}
 	case *wire.Raft:
 		s.observeRaft(from, to, message)
+	case *wire.Vote:
+		if loss := s.faults.historyLoss; loss != nil && message.State == wire.TxnState_TXN_STATE_FORGOTTEN && loss.earlierIDs[message.TxnID()] {
+			loss.recordForgottenOutcome(message.TxnID(), s.getClock())
+		}
 	case *wire.InDoubt:
 		s.observeInDoubt(requestKey{message.TxnID(), message.Fingerprint})
 	case *wire.DiffResponse:

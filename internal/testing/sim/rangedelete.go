@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 const (
@@ -14,20 +15,20 @@ const (
 	lostRangeDeleteCountName = "lost range delete"
 )
 
-// rangeDeleteOperations replaces clientOperations with history.hasRangeDeletes.
+// rangeDeleteOperations replaces clientOperations with Options.hasRangeDeletes.
 var rangeDeleteOperations = slices.Concat(clientOperations, slices.Repeat([]func(*client){
 	(*client).deleteRange, (*client).insertIntoRanges, (*client).insertIntoRanges,
 }, 5))
 
 func (s *simulation) listOperations() []func(*client) {
-	if s.history.hasRangeDeletes {
+	if s.options.hasRangeDeletes {
 		return rangeDeleteOperations
 	}
 	return clientOperations
 }
 
 func hasRangeDelete(request *pb.CommitRequest) bool {
-	return slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return mutation.Kind == pb.Mutation_DELETE_RANGE })
+	return slices.ContainsFunc(request.GetMutations(), func(mutation *pb.Mutation) bool { return mutation.Kind == pb.Mutation_DELETE_RANGE })
 }
 
 func (c *client) drawRangePuts(maxCount int) (puts []*pb.Mutation) {
@@ -42,6 +43,9 @@ func (c *client) insertIntoRanges() { c.commit(&pb.CommitRequest{Mutations: c.dr
 // deleteRange deletes the rows of one tag or of all, possibly between Puts to them, after a read or on a condition.
 func (c *client) deleteRange() {
 	s := c.sim
+	if !s.monitor.siteStates[c.primarySite].Allows(version.V4) {
+		return
+	}
 	keys := kv.PrefixRange(drawElement(s, c.drawKeys(rangePrefix, 1)[0], []byte(rangePrefix)))
 	deletion := []*pb.Mutation{{Kind: pb.Mutation_DELETE_RANGE, Range: &pb.KeyRange{Start: keys.Start, End: keys.End}}}
 	request := &pb.CommitRequest{Mutations: slices.Concat(drawElement(s, nil, c.drawRangePuts(2)), deletion, drawElement(s, nil, c.drawRangePuts(2)))}
@@ -71,14 +75,59 @@ func listWrittenTags(mutation *pb.Mutation) (tags []byte) {
 	return tags
 }
 
+// splitRangeDeletes returns mutations with one range delete per hash tag, whose Key is set to the start of its range.
+func splitRangeDeletes(mutations []*pb.Mutation) (split []*pb.Mutation) {
+	for _, mutation := range mutations {
+		if mutation.Range == nil {
+			split = append(split, mutation)
+			continue
+		}
+		for _, tag := range listWrittenTags(mutation) {
+			keys := kv.PrefixRange(formatKey(rangePrefix, int(tag-'0')))
+			split = append(split, &pb.Mutation{Kind: mutation.Kind, Key: keys.Start, Range: &pb.KeyRange{Start: keys.Start, End: keys.End}})
+		}
+	}
+	return split
+}
+
+// checkExportedRangeDelete requires entry to have the writes of t, and deletions only in its ranges.
+// Only a replay of t shows which rows existed, and none covers a history that was given up.
+func (s *simulation) checkExportedRangeDelete(t *transaction, entry *pb.LostTransaction) {
+	t.uncheckedEntry = entry
+	if loss := s.faults.historyLoss; loss.isEarlier(t) && loss.earlier[t].commitTimestamp == kv.Timestamp(entry.CommitTimestamp) {
+		loss.earlier[t].uncheckedEntry = entry
+	}
+	claimed, expanded := &model{versions: map[string][]rowVersion{}}, *t
+	claimed.addKeys(t.request)
+	for _, mutation := range entry.Mutations {
+		claimed.versions[string(mutation.Key)] = []rowVersion{{exists: true}}
+	}
+	expanded.request, expanded.isExpanded = claimed.expandRequest(t.request), true
+	s.checkExportedMutations(&expanded, entry)
+}
+
 // expandRangeDeletes replaces the mutations of t by their net effect on the state that directly
 // precedes it. That is what later reads, the feed and the reconciliation log must show.
 func (s *simulation) expandRangeDeletes(m *model, t *transaction) {
 	if !hasRangeDelete(t.request) {
 		return
 	}
+	expanded := m.expandRequest(t.request)
+	for _, mutation := range expanded.Mutations {
+		if mutation.Kind == pb.Mutation_DELETE {
+			s.counts[rangeDeleteCountName]++
+		}
+	}
+	if t.request, t.isExpanded = expanded, true; t.uncheckedEntry != nil {
+		s.counts[lostRangeDeleteCountName]++
+		s.checkExportedMutations(t, t.uncheckedEntry)
+	}
+}
+
+// expandRequest returns a copy of request with its net effect on the latest state.
+func (m *model) expandRequest(request *pb.CommitRequest) *pb.CommitRequest {
 	effects := map[string]*pb.Mutation{}
-	for _, mutation := range t.request.Mutations {
+	for _, mutation := range request.Mutations {
 		if mutation.Range == nil {
 			effects[string(mutation.Key)] = mutation
 			continue
@@ -86,18 +135,14 @@ func (s *simulation) expandRangeDeletes(m *model, t *transaction) {
 		for _, key := range m.listKeys(kv.Range{Start: mutation.Range.Start, End: mutation.Range.End}) {
 			if effects[key] != nil || m.getLatest([]byte(key)).exists {
 				effects[key] = &pb.Mutation{Kind: pb.Mutation_DELETE, Key: []byte(key)}
-				s.counts[rangeDeleteCountName]++
 			}
 		}
 	}
-	expanded := t.request.CloneVT()
+	expanded := request.CloneVT()
 	// The history identifies a read point by its address.
-	expanded.ReadPoint, expanded.Mutations = t.request.ReadPoint, nil
+	expanded.ReadPoint, expanded.Mutations = request.ReadPoint, nil
 	for _, key := range slices.Sorted(maps.Keys(effects)) {
 		expanded.Mutations = append(expanded.Mutations, effects[key])
 	}
-	if t.request, t.isExpanded = expanded, true; t.uncheckedEntry != nil {
-		s.counts[lostRangeDeleteCountName]++
-		s.checkExportedMutations(t, t.uncheckedEntry)
-	}
+	return expanded
 }

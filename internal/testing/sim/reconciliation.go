@@ -116,7 +116,7 @@ func (s *simulation) mayBeCheckpointed(origin, final *timeline) bool {
 // checkExportedMutations requires an entry that claims to be complete to have exactly t's writes.
 func (s *simulation) checkExportedMutations(t *transaction, entry *pb.LostTransaction) {
 	if hasRangeDelete(t.request) {
-		t.uncheckedEntry = entry
+		s.checkExportedRangeDelete(t, entry)
 		return
 	}
 	sortByKey := func(mutations []*pb.Mutation) []*pb.Mutation {

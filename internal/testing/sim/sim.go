@@ -24,6 +24,8 @@ type Options struct {
 	standbyShapes []siteShape
 	// hasWitness gives a deployment with two sites a witness from its start.
 	hasWitness bool
+	// hasRangeDeletes adds them to the workload, once the deployment version permits that.
+	hasRangeDeletes bool
 	// hasLargePrimary selects 5 to 7 nodes, enough for leader shedding, and up to 12 shards.
 	hasLargePrimary bool
 	// shardCount, unless zero, replaces the drawn one.
