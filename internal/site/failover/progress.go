@@ -37,6 +37,8 @@ func (t *transition) describeStep() string {
 		return fmt.Sprintf("waiting for %d shards to change their role, shard %d among them", t.Shards.PendingCount, t.Shards.FirstPending)
 	case t.isAwaitingArbiters():
 		return t.describeArbiterWait()
+	case t.isRunning(pb.ProcedureKind_PROMOTE) && t.awaitsRevocation():
+		return "waiting until both other arbiters have stopped granting leases to the given-up nodes"
 	case t.isFetchingCommits():
 		return errFetchingCommits.Error()
 	case t.state.Fence != nil && t.Shards.InDoubtCount > 0:

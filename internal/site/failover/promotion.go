@@ -125,7 +125,7 @@ func (t *transition) completePromotion() {
 		t.finishProcedure(pb.Procedure_FAILED, "%s", DescribeFence(t.state))
 		return
 	}
-	if !t.authorizePromotion() {
+	if !t.authorizePromotion() || t.awaitsRevocation() {
 		return
 	}
 	if t.state.Fence.GetCause() == wire.Fence_SIBLING {
@@ -183,6 +183,8 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 	relation, _ := t.compareWithRemote()
 	switch fence := t.findRemoteFence(); {
 	case t.mayRemoteHaveLiftedLimit(), t.isRemoteSummaryOutdated():
+	case t.mayRemoteHaveSecondMajority() && t.getRecord().HasEnrolledWitness():
+		// That majority can lift its limit through the witness, of which the summary says nothing.
 	case fence != nil && kv.Timestamp(fence.LastCommitTimestamp) <= t.Shards.ResolvedTimestamp:
 		return &pb.LossWindow{Bound: pb.LossWindow_EMPTY}
 	case fence != nil:

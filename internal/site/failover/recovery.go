@@ -103,9 +103,39 @@ func (t *transition) mayHaveSecondMajority() bool {
 	return t.RecoveryOrder.HasSilentMajority && t.state.Fence.FollowsRecovery()
 }
 
+// mayRemoteHaveSecondMajority is mayHaveSecondMajority as a standby sees it. The vote of such a site does not bind its other nodes.
+func (t *transition) mayRemoteHaveSecondMajority() bool {
+	fence := t.state.Remote.GetFence()
+	// Until it is drained, the fence of a re-formed control group may not show the recovery.
+	mayFollowRecovery := fence.FollowsRecovery() || fence.GetCause() == wire.Fence_LOST_HISTORY && !fence.Drained
+	return t.getRole().IsStandby() && (mayFollowRecovery || len(fence.GetSplitShards()) > 0)
+}
+
+// awaitsRevocation reports whether an arbiter that could grant leases to a second majority lacks the claim. The
+// other two have decided it, but the recovered site's vote stands for only one of its majorities.
+func (t *transition) awaitsRevocation() bool {
+	record, isOverridden := t.getRecord(), t.state.SiteProcedure.GetAllowsUnreportedLoss()
+	if !t.hasUnusedClaim() || !t.mayHaveSecondMajority() && !t.mayRemoteHaveSecondMajority() {
+		return false
+	}
+	mayWitnessGrant := record.HasEnrolledWitness() && !isOverridden
+	if t.isWitnessVoting() {
+		mayWitnessGrant = t.Arbiters.Witness.Record.GetClaimId() != record.ClaimId
+	}
+	mayStandbyGrant := t.getRole().IsPrimary() && !isOverridden && t.state.GetRemoteHold() == nil &&
+		t.state.Remote.GetVote().GetRecord().GetClaimId() != record.ClaimId
+	return mayWitnessGrant || mayStandbyGrant
+}
+
 // requireRevocableLeases needs every arbiter, because a second majority could get its leases from any one of them.
 func (t *transition) requireRevocableLeases(allowsUnreportedLoss bool) error {
 	hasWitnessVote := !t.getRecord().HasEnrolledWitness() || t.isWitnessVoting()
+	lacksWitness := !hasWitnessVote && t.LeadershipTime >= timing.ControlWarmUpTime
+	mayLackLease := t.getReplacedRecord().IsLeaseWaived() && len(t.state.Remote.GetFence().GetSplitShards()) == 0
+	if t.mayRemoteHaveSecondMajority() && (lacksWitness || mayLackLease) && !allowsUnreportedLoss {
+		return OverrideError{error: fmt.Errorf("site %q cannot take over, because nodes that the other site has given up may still serve, "+
+			"and no witness ends their leases. If they are stopped, pass --allow-unreported-loss", t.state.Site)}
+	}
 	if allowsUnreportedLoss || !t.mayHaveSecondMajority() || hasWitnessVote && canRevokeLeases(t.state, t.requireLink() == nil) {
 		return nil
 	}

@@ -48,6 +48,16 @@ func init() {
 			replacement: `&& true`,
 		},
 		{
+			name: "A1 the witness need not know the claim of a recovery", test: "TestGivenUpMajorityWithWitnessBlocksRecoveryAndPromotion",
+			original:    `!t.authorizePromotion() || t.awaitsRevocation()`,
+			replacement: `!t.authorizePromotion()`,
+		},
+		{
+			name: "A1 a recovered site votes for its given-up nodes", test: "TestGivenUpMajorityWithWitnessBlocksRecoveryAndPromotion",
+			original:    `return t.getRole().IsStandby() && (mayFollowRecovery`,
+			replacement: `return false && (mayFollowRecovery`,
+		},
+		{
 			name: "A2 a restarted primary enrolls a sealed witness", test: "TestRestartedPrimaryEnrollsNoSealedWitness",
 			original:    `isSuccessor && t.Arbiters.HasRunSinceGrant`,
 			replacement: `isSuccessor`,

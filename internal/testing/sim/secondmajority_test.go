@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// Nodes 1 and 2 reach only each other and the witness, and `node recover` gives them up. The witness loses
+// everybody else as the survivor makes its claim, so it learns of nothing that the survivor and the standby decide.
+func TestGivenUpMajorityWithWitnessBlocksRecoveryAndPromotion(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkScriptAlone(Options{Seed: 1, hasWitness: true, standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
+		machines := s.listMachines(east)
+		if len(machines) != 3 {
+			s.fail("setup", "the primary has %d nodes, expected 3", len(machines))
+		}
+		givenUp, survivor, first := machines[:2], machines[2], s.monitor.timelineOrder[0]
+		hasClaimed := false
+		s.dropMessages(func(from, to *machine, _ wire.Message) bool {
+			hasClaimed = hasClaimed || s.monitor.nodeStates[survivor.settings.ID].Arbitration.GetProposal().GetParentTimeline() != 0
+			isFromGivenUp, isToGivenUp := slices.Contains(givenUp, from), slices.Contains(givenUp, to)
+			if from.isWitness() || to.isWitness() {
+				return !isFromGivenUp && !isToGivenUp && hasClaimed
+			}
+			return isFromGivenUp != isToGivenUp
+		})
+		p.sleep(2 * time.Second)
+		s.recordHistoryLoss(&historyLoss{survivor: east, cut: first.cut, sequencerTerm: first.sequencerTerm, isSplit: true})
+		for deadline := s.now + recoveryTimeout; survivor.getStatus().SiteProcedure.GetState() <= pb.Procedure_RUNNING && s.now < deadline; p.sleep(5 * pollInterval) {
+			s.sendRecoveryOrder(machines[2:], &pb.ReformGroupsRequest{LostNodes: []uint32{1, 2}, RequestId: 1}, func(_ *machine, err error) {
+				s.fail("setup", "the order is refused: %v", err)
+			})
+		}
+		if procedure := survivor.getStatus().SiteProcedure; !procedure.GetNeedsOverride() {
+			s.fail("arbiter's consent", "the recovery ended as {%v}, although the witness grants leases to nodes 1 and 2", procedure)
+		}
+		s.requireOverrideRefusal(p, west, newPromotion())
+	}))
+}
