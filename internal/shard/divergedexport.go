@@ -45,6 +45,8 @@ type divergedExport struct {
 	commits  *changehistory.LostReader
 	rows     changeReader
 	snapshot *storage.Snapshot
+	// unknownUpTo is the highest version of a row whose commit the leader's history may have.
+	unknownUpTo kv.Timestamp
 }
 
 // mayExportDiverged reports whether the replica can have the last copy of a commit. That depends on its own role, not on its site's.
@@ -150,6 +152,9 @@ func (e *divergedExport) openSources(logTail *shardstate.LogTail, kept *wire.His
 		return
 	}
 	isUnknown := incarnation.MayShareUnknownCommits(own, kept)
+	if e.unknownUpTo = 0; isUnknown {
+		e.unknownUpTo = kv.MaxTimestamp
+	}
 	for _, lost := range slices.Concat(wrapBatches(e.state.PackDelta(e.common)), logTail.PackVotes(e.common)) {
 		// In a diverged batch, OutcomeUnknown means that the commits may be live. An undecided prepare only lacks the proof of its commit.
 		lost.OutcomeUnknown, lost.Uncertain = isUnknown, lost.Uncertain || lost.OutcomeUnknown
@@ -209,28 +214,36 @@ func (e *divergedExport) readPage() {
 			if !hasMore {
 				e.endCommits()
 			}
-			e.queuePage(batches)
+			e.queuePage(wrapBatches(batches))
 		})
 	case e.rows != nil:
-		batch, scratch := &wire.ChangeBatch{WallTime: e.state.GetWallTime(e.snapshot.Timestamp())}, e.scratch.Clone()
-		e.jobs.run(func() error {
-			changes, more, err := e.rows.ReadPage(lostRowPageBytes)
-			if encoded := encodeLostChanges(changes); len(encoded) > 0 {
-				batch.Commits = scratch.Compress(nil, encoded)
-				batches = append(batches, batch)
-			}
-			hasMore = more
-			return err
-		}, func() {
-			if !hasMore {
-				e.close()
-			}
-			e.queuePage(batches)
-		})
+		e.startRowPageJob()
 	default:
 		e.env.Logger().Warn("the commits of another history have been handed to the shard's leader", "shard", e.shard, "leader", e.leader, "common_timestamp", e.common)
 		e.onFinished()
 	}
+}
+
+func (e *divergedExport) startRowPageJob() {
+	var page []*wire.LostBatch
+	var hasMore bool
+	wallTime, scratch := e.state.GetWallTime(e.snapshot.Timestamp()), e.scratch.Clone()
+	e.jobs.run(func() error {
+		changes, more, err := e.rows.ReadPage(lostRowPageBytes)
+		lost, unknown := splitUnknownChanges(changes, e.unknownUpTo)
+		for index, part := range [][]storage.Change{lost, unknown} {
+			if encoded := encodeLostChanges(part); len(encoded) > 0 {
+				page = append(page, &wire.LostBatch{OutcomeUnknown: index > 0, Batch: &wire.ChangeBatch{WallTime: wallTime, Commits: scratch.Compress(nil, encoded)}})
+			}
+		}
+		hasMore = more
+		return err
+	}, func() {
+		if !hasMore {
+			e.close()
+		}
+		e.queuePage(page)
+	})
 }
 
 func (e *divergedExport) endCommits() {
@@ -246,8 +259,8 @@ func (e *divergedExport) openRows() {
 	e.rows = e.snapshot.NewChangeReader(e.common)
 }
 
-func (e *divergedExport) queuePage(batches []*wire.ChangeBatch) {
-	for _, lost := range wrapBatches(batches) {
+func (e *divergedExport) queuePage(page []*wire.LostBatch) {
+	for _, lost := range page {
 		e.queueBatch(lost)
 	}
 	e.readPage()

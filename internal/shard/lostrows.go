@@ -84,7 +84,7 @@ func (l *standbyLeader) openLostRows(pacers *rowdiff.Pacers, stats *Stats) *lost
 			localShard: l.localShard, pacers: pacers, stats: stats, findSource: l.findSource, snapshot: snapshot, lostTimeline: staleness.LostTimeline,
 		}
 		rows.reader = rows.comparison
-	} else if staleness.Fork != nil && (!staleness.IsDiverged || staleness.Fork.Rollback != nil) {
+	} else if staleness.Fork != nil {
 		rows.commits = changehistory.NewLostReader(staleness.Fork, l.store, l.raft.GetAppliedLog(), l.scratch.Clone())
 	}
 	// The collector may still hold a sequence number of an earlier leader on this node.
@@ -193,11 +193,11 @@ func (rows *lostRows) startPageJob(sequence uint64) {
 	})
 }
 
-// splitUnknownChanges separates the application's changes with a version up to unknownUpTo. The primary may have had
-// their commits and overwritten the rows since, so their entries must not claim a loss.
+// splitUnknownChanges separates the application's changes whose version is unknown, or at most unknownUpTo.
+// The primary may have their commits, so their entries must not claim a loss.
 func splitUnknownChanges(changes []storage.Change, unknownUpTo kv.Timestamp) (lost, unknown []storage.Change) {
 	for _, change := range changes {
-		if change.Version <= unknownUpTo && !kv.IsSystemKey(change.Key) {
+		if mayBeLive := change.IsVersionUnknown || change.Version <= unknownUpTo; mayBeLive && !kv.IsSystemKey(change.Key) {
 			unknown = append(unknown, change)
 		} else {
 			lost = append(lost, change)

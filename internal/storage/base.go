@@ -92,8 +92,14 @@ type KeyList interface {
 	// false at the end. It returns ErrNoKeyHistory if the list has been discarded.
 	Next() (key []byte, ok bool, err error)
 	// GetMaxVersion bounds the version of the change to the key that Next has returned.
-	// It is the version of a deletion that was recorded with one, or else the timestamp of the list.
-	GetMaxVersion() kv.Timestamp
+	// It is exact for a deletion that was recorded with a version, and otherwise the timestamp of the list.
+	GetMaxVersion() VersionBound
+}
+
+// VersionBound is an upper bound of a version.
+type VersionBound struct {
+	Version kv.Timestamp
+	IsExact bool
 }
 
 // Batch is one atomic write of any size. It ends with Commit or Abort.
@@ -127,7 +133,9 @@ type Meta struct {
 // Change is the net effect of one or more mutations of a key.
 type Change struct {
 	Kind kv.MutationKind
-	Key  []byte
+	// IsVersionUnknown marks a deletion from a ChangeReader whose Version is only an upper bound.
+	IsVersionUnknown bool
+	Key              []byte
 	// Value is set for a Put.
 	Value []byte
 	// Amount is set for an Add. Sums wrap around, because a partial sum may

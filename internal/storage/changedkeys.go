@@ -13,13 +13,13 @@ const lookaheadKeyCount = 64
 // changedKeys iterates in order over a superset of the keys of a snapshot that
 // changed after since. It merges the base's key lists and the delta.
 type changedKeys struct {
-	since kv.Timestamp
-	lists keyListHeap
+	since, upTo kv.Timestamp
+	lists       keyListHeap
 	// position is a lower bound of every key that has not been skipped.
 	position []byte
 	// upcoming is the next keys, and maxVersions has the highest KeyList.GetMaxVersion of each.
 	upcoming    [][]byte
-	maxVersions []kv.Timestamp
+	maxVersions []VersionBound
 	// prefetch, if not nil, is called with each refill of upcoming.
 	prefetch func(keys [][]byte)
 }
@@ -33,7 +33,7 @@ func (snapshot *Snapshot) openChangedKeys(since kv.Timestamp) (*changedKeys, err
 		}
 		lists = append(lists, baseLists...)
 	}
-	keys := &changedKeys{since: since}
+	keys := &changedKeys{since: since, upTo: snapshot.Timestamp()}
 	for _, list := range lists {
 		key, ok, err := list.Next()
 		if err != nil {
@@ -63,10 +63,16 @@ func (keys *changedKeys) seek(start []byte) (key []byte, ok bool, err error) {
 }
 
 // getMaxVersion bounds the version of the last change to the key that seek has returned.
-func (keys *changedKeys) getMaxVersion() kv.Timestamp { return keys.maxVersions[0] }
+func (keys *changedKeys) getMaxVersion() VersionBound {
+	// The lists of an abandoned history can have timestamps above the refill that has undone it.
+	if keys.maxVersions[0].Version > keys.upTo {
+		return VersionBound{Version: keys.upTo}
+	}
+	return keys.maxVersions[0]
+}
 
 func (keys *changedKeys) refillUpcoming() error {
-	keys.upcoming, keys.maxVersions = make([][]byte, 0, lookaheadKeyCount), make([]kv.Timestamp, 0, lookaheadKeyCount)
+	keys.upcoming, keys.maxVersions = make([][]byte, 0, lookaheadKeyCount), make([]VersionBound, 0, lookaheadKeyCount)
 	if _, err := keys.skipListedKeys(keys.position); err != nil {
 		return err
 	}
@@ -85,12 +91,14 @@ func (keys *changedKeys) refillUpcoming() error {
 }
 
 // skipListedKeys advances all lists to end, and returns the highest KeyList.GetMaxVersion of the keys below it.
-func (keys *changedKeys) skipListedKeys(end []byte) (maxVersion kv.Timestamp, err error) {
+func (keys *changedKeys) skipListedKeys(end []byte) (maxVersion VersionBound, err error) {
 	for len(keys.lists) > 0 && bytes.Compare(keys.lists[0].key, end) < 0 {
 		head, ok := &keys.lists[0], false
-		maxVersion = max(maxVersion, head.list.GetMaxVersion())
+		if bound := head.list.GetMaxVersion(); bound.Version > maxVersion.Version {
+			maxVersion = bound
+		}
 		if head.key, ok, err = head.list.Next(); err != nil {
-			return 0, err
+			return VersionBound{}, err
 		}
 		if ok {
 			heap.Fix(&keys.lists, 0)
@@ -112,7 +120,9 @@ func (list *deltaKeyList) Next() ([]byte, bool, error) {
 	return change.Key, ok, nil
 }
 
-func (list *deltaKeyList) GetMaxVersion() kv.Timestamp { return list.version }
+func (list *deltaKeyList) GetMaxVersion() VersionBound {
+	return VersionBound{Version: list.version, IsExact: true}
+}
 
 type keyListHead struct {
 	key  []byte

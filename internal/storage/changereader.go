@@ -11,8 +11,8 @@ import (
 // It is not safe for concurrent use, and lasts as long as its Snapshot.
 //
 // It follows the changed-key lists, so its cost does not depend on the size of the
-// base. A deletion from a row diff, or from before deployment version 4, has no version
-// there: it gets the timestamp of its list, and may be older than since. Where the
+// base. A deletion that precedes deployment version 4, or undoes a lost Put, has no version
+// there: it gets the timestamp of its list, and Change.IsVersionUnknown. Where the
 // lists do not reach, it scans all rows and finds no deletions.
 type ChangeReader struct {
 	snapshot *Snapshot
@@ -72,8 +72,8 @@ func (reader *ChangeReader) readListedKeys(byteLimit int) (changes []Change, mor
 		}
 		if exists {
 			changes = reader.appendIfNewer(changes, row)
-		} else if version := min(reader.changed.getMaxVersion(), reader.snapshot.Timestamp()); version > reader.since {
-			changes = append(changes, Change{Kind: kv.Delete, Key: bytes.Clone(key), Version: version})
+		} else if bound := reader.changed.getMaxVersion(); bound.Version > reader.since {
+			changes = append(changes, Change{Kind: kv.Delete, Key: bytes.Clone(key), Version: bound.Version, IsVersionUnknown: !bound.IsExact})
 		}
 		reader.start, byteCount = kv.GetSuccessor(key), byteCount+len(key)+len(row.Value)
 	}

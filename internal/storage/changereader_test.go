@@ -51,14 +51,14 @@ func TestChangeReaderReportsVersionsOfDeletions(t *testing.T) {
 		t.Cleanup(func() { require.NoError(t, engine.Close()) })
 		return engine
 	}
-	exactVersions := map[string]kv.Timestamp{"later": 4, "twice": 7}
+	exactVersions := map[string]storage.VersionBound{"later": {Version: 4, IsExact: true}, "twice": {Version: 7, IsExact: true}}
 	for name, test := range map[string]struct {
 		engine   storage.Engine
-		expected map[string]kv.Timestamp
+		expected map[string]storage.VersionBound
 	}{
 		"membase":   {membase.NewEngine(), exactVersions},
 		"version 4": {openDiskEngine(version.V4), exactVersions},
-		"version 3": {openDiskEngine(version.V3), map[string]kv.Timestamp{"earlier": 5, "later": 5, "twice": 8}},
+		"version 3": {openDiskEngine(version.V3), map[string]storage.VersionBound{"earlier": {Version: 5}, "later": {Version: 5}, "twice": {Version: 8}}},
 	} {
 		store, _ := openStore(t, test.engine, 0)
 		for index, key := range []string{"twice", "earlier", "put", "later", "put", "put", "twice", "put"} {
@@ -71,16 +71,40 @@ func TestChangeReaderReportsVersionsOfDeletions(t *testing.T) {
 				runCheckpoint(t, store, timestamp)
 			}
 		}
-		changes, _, err := store.Freeze().NewChangeReader(2).ReadPage(1 << 20)
-		require.NoError(t, err)
-		actual := map[string]kv.Timestamp{}
-		for _, change := range changes {
-			if change.Kind == kv.Delete {
-				actual[string(change.Key)] = change.Version
-			}
-		}
-		require.Equal(t, test.expected, actual, name)
+		require.Equal(t, test.expected, readDeletions(t, store, 2), name)
 	}
+}
+
+func TestRowDiffCopiesVersionsOfDeletions(t *testing.T) {
+	source, _ := openStore(t, membase.NewEngine(), 0)
+	target, _ := openStore(t, membase.NewEngine(), 0)
+	for _, store := range []*storage.Store{source, target} {
+		store.Apply(newCommit(1, newPut("kept", "1"), newPut("lost", "1")))
+		runCheckpoint(t, store, 1)
+	}
+	target.Apply(newCommit(2, newPut("abandoned", "1"), newPut("lost", "2")))
+	runCheckpoint(t, target, 2)
+	source.Apply(newCommit(3, kv.Mutation{Kind: kv.Delete, Key: []byte("kept")}))
+	source.Apply(newCommit(5, kv.Mutation{Kind: kv.Delete, Key: []byte("lost")}))
+	runCheckpoint(t, source, 6)
+
+	diff := target.NewImport(1)
+	stageDiff(t, source.Freeze(), diff)
+	require.NoError(t, diff.Install(nil))
+	target.FinishImport(diff)
+	require.Equal(t, map[string]storage.VersionBound{"abandoned": {Version: 6}, "lost": {Version: 5, IsExact: true}}, readDeletions(t, target, 4))
+}
+
+func readDeletions(t *testing.T, store *storage.Store, since kv.Timestamp) map[string]storage.VersionBound {
+	changes, _, err := store.Freeze().NewChangeReader(since).ReadPage(1 << 20)
+	require.NoError(t, err)
+	versions := map[string]storage.VersionBound{}
+	for _, change := range changes {
+		if change.Kind == kv.Delete {
+			versions[string(change.Key)] = storage.VersionBound{Version: change.Version, IsExact: !change.IsVersionUnknown}
+		}
+	}
+	return versions
 }
 
 func readChanges(t testContext, reader *storage.ChangeReader, pageBytes int) (rows []kv.Row, deletedKeys map[string]bool) {

@@ -193,6 +193,7 @@ func (export *Export) serveChangedRows(request *diffpb.ChangedRowsRequest, respo
 			return err
 		}
 		isExtra := len(extraKeys) > 0 && (!ok || bytes.Compare(extraKeys[0], key) <= 0)
+		isListed := ok && (!isExtra || bytes.Equal(extraKeys[0], key))
 		if isExtra {
 			key, ok, extraKeys = extraKeys[0], true, extraKeys[1:]
 		}
@@ -206,6 +207,9 @@ func (export *Export) serveChangedRows(request *diffpb.ChangedRowsRequest, respo
 		// The oldest list also has keys from before since, which the target has.
 		if isExtra || !exists || row.Version > since {
 			response.addRow(kv.Row{Key: bytes.Clone(key), Value: row.Value, Version: row.Version})
+		}
+		if !exists && isListed && export.changed.getMaxVersion().IsExact {
+			response.Rows[len(response.Rows)-1].DeletionVersion = uint64(export.changed.getMaxVersion().Version)
 		}
 		r.Start = kv.GetSuccessor(key)
 	}

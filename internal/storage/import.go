@@ -333,7 +333,7 @@ func (s *Store) FinishImport(installed *Import) {
 // newChange converts a received row.
 func newChange(row *diffpb.Row) Change {
 	if row.Version == 0 {
-		return Change{Kind: kv.Delete, Key: row.Key}
+		return Change{Kind: kv.Delete, Key: row.Key, Version: kv.Timestamp(row.DeletionVersion)}
 	}
 	return Change{Kind: kv.Put, Key: row.Key, Value: row.Value, Version: kv.Timestamp(row.Version)}
 }

@@ -27,9 +27,23 @@ and a kept deletion or an overwritten row got an incomplete entry. That had two 
 | Sparing the inherited commits in `discard-archive` | Any leader change can be the restore, so the archive would need holes. Deletions below an ordinary fork would still be exported. |
 | Hashes of the inherited keys in each incarnation | Their size is unbounded, and every checkpoint rewrites the incarnations. |
 
-Only the chosen one was built. Where it has no proof it exports the row: for a deletion that a row diff has copied or that precedes deployment version 4,
-after a second rollback, and above `shared_up_to` if the restored log was the longer one. Whole commits in that last range get unknown outcomes too.
+Only the chosen one was built.
+
+**Row diffs and repeated rollbacks.** A row diff now copies each deletion's version. A second rollback, or a fork after a rollback, discarded what the primary shares and exported all rows as lost.
+The replica now combines the records, and exports whole commits. The export of a [diverged replica](../../internal/shard/divergedexport.go) also claimed a loss for rows of an unproven history.
+
+**Where the stored data cannot tell,** the entry has an unknown outcome. In each case, a history that has lost the write and one that has kept it leave the same data:
+
+| Case | The two histories |
+|---|---|
+| A deletion from before deployment version 4 | A list at 8 names the key, and the fork is 5. Deletions at 4 and at 6 give the same list. An earlier list at 7 proves nothing, because a row diff repeats older deletions and its list looks like a checkpoint's. |
+| A deletion by which a refill has undone a put | No commit has made it, and its list entry equals that of the first case. |
+| A row up to `max_shared_timestamp` and above `shared_up_to` | The rollback has hashes of transaction IDs, and the row has none. An inherited prepare and a lost commit can write the same version. Before version 4, no first close record bounds that prepare, so every row is affected. |
+| A second rollback whose unknown range reaches the first one's common timestamp | The first has truncated the incarnations, so the record is the same whichever of them the primary has. |
+
+The primary's row does not decide these either, once it has been deleted or overwritten. `apply` refuses a single row in any case.
 
 **Cost.** One read per exported row of a diverged base, and at most 12 bytes per deleted key in a key list.
 
-**Tests.** `live-commit-exported-as-row`, `live-deletion-exported-as-row`, `TestDivergedRowGetsNoEntryOnlyIfThePrimaryHasItsVersionAndValue`, and those of `internal/shard/divergedarchive_test.go`.
+**Tests.** `live-commit-exported-as-row`, `live-deletion-exported-as-row`, `TestDivergedRowGetsNoEntryOnlyIfThePrimaryHasItsVersionAndValue`,
+`TestRowDiffCopiesVersionsOfDeletions`, `TestDeletionWithoutVersionHasUnknownOutcome`, `TestExportAfterRepeatedRollback`, and those of `internal/shard/divergedarchive_test.go`.

@@ -757,8 +757,10 @@ type Rollback struct {
 	SharedUpTo uint64 `protobuf:"varint,5,opt,name=shared_up_to,json=sharedUpTo,proto3" json:"shared_up_to,omitempty"`
 	// Ascending hashes. The commits among them up to unknown_up_to are shared too.
 	InheritedCommits []uint64 `protobuf:"fixed64,6,rep,packed,name=inherited_commits,json=inheritedCommits,proto3" json:"inherited_commits,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From deployment version 4: no commit among shared_commits is above this timestamp. Zero if no such bound is known.
+	MaxSharedTimestamp uint64 `protobuf:"varint,7,opt,name=max_shared_timestamp,json=maxSharedTimestamp,proto3" json:"max_shared_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Rollback) Reset() {
@@ -831,6 +833,13 @@ func (x *Rollback) GetInheritedCommits() []uint64 {
 		return x.InheritedCommits
 	}
 	return nil
+}
+
+func (x *Rollback) GetMaxSharedTimestamp() uint64 {
+	if x != nil {
+		return x.MaxSharedTimestamp
+	}
+	return 0
 }
 
 // Recovery is the first record of a primary shard that `node recover` has continued from a minority. The shard may lack
@@ -1185,7 +1194,7 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\x0fHistoryMismatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x120\n" +
-	"\ahistory\x18\x03 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\xeb\x01\n" +
+	"\ahistory\x18\x03 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\x9d\x02\n" +
 	"\bRollback\x12)\n" +
 	"\x10common_timestamp\x18\x01 \x01(\x04R\x0fcommonTimestamp\x12\"\n" +
 	"\runknown_up_to\x18\x02 \x01(\x04R\vunknownUpTo\x12%\n" +
@@ -1193,7 +1202,8 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12 \n" +
 	"\fshared_up_to\x18\x05 \x01(\x04R\n" +
 	"sharedUpTo\x12+\n" +
-	"\x11inherited_commits\x18\x06 \x03(\x06R\x10inheritedCommits\"\xc6\x01\n" +
+	"\x11inherited_commits\x18\x06 \x03(\x06R\x10inheritedCommits\x120\n" +
+	"\x14max_shared_timestamp\x18\a \x01(\x04R\x12maxSharedTimestamp\"\xc6\x01\n" +
 	"\bRecovery\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12&\n" +
 	"\x0fcommitted_up_to\x18\x02 \x01(\x04R\rcommittedUpTo\x12%\n" +

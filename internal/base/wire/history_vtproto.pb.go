@@ -233,6 +233,7 @@ func (m *Rollback) CloneVT() *Rollback {
 	r.UnknownUpTo = m.UnknownUpTo
 	r.Timeline = m.Timeline
 	r.SharedUpTo = m.SharedUpTo
+	r.MaxSharedTimestamp = m.MaxSharedTimestamp
 	if rhs := m.SharedCommits; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -937,6 +938,11 @@ func (m *Rollback) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxSharedTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSharedTimestamp))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.InheritedCommits) > 0 {
 		for iNdEx := len(m.InheritedCommits) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1444,6 +1450,9 @@ func (m *Rollback) SizeVT() (n int) {
 	}
 	if len(m.InheritedCommits) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.InheritedCommits)*8)) + len(m.InheritedCommits)*8
+	}
+	if m.MaxSharedTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxSharedTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3085,6 +3094,25 @@ func (m *Rollback) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field InheritedCommits", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSharedTimestamp", wireType)
+			}
+			m.MaxSharedTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxSharedTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -5164,6 +5192,25 @@ func (m *Rollback) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field InheritedCommits", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSharedTimestamp", wireType)
+			}
+			m.MaxSharedTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxSharedTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

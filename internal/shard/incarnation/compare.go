@@ -86,6 +86,9 @@ func PlanRollback(standbySite string, standby, primary *wire.History) *wire.Roll
 	restored, original := chooseRestoredBranch(standbySite, standbyBranch, primaryBranch)
 	common := min(standbyBranch.start, primaryBranch.start)
 	rollback := &wire.Rollback{CommonTimestamp: uint64(common), SharedCommits: restored.first.GetInheritedCommits()}
+	if firstClose := restored.first.GetFirstClose(); firstClose != 0 {
+		rollback.MaxSharedTimestamp = max(firstClose, restored.first.InheritedUpTo)
+	}
 	if restored.start > common {
 		// The disks had log entries that the other branch has dropped. Only what it has inherited is certainly in both.
 		rollback.SharedUpTo, rollback.UnknownUpTo = min(original.first.GetInheritedUpTo(), uint64(restored.start)), uint64(restored.start)

@@ -81,14 +81,7 @@ func (s *State) applyRollback(rollback *wire.Rollback) error {
 	s.saveCommits(lost, loss{timeline: rollback.Timeline, forkTimestamp: common, isDiverged: true})
 	if hasLostRows := s.CheckpointTimestamp() > common; hasLostRows || s.staleness != nil {
 		if s.markStale(common); hasLostRows {
-			rollbackEnd := kv.MaxTimestamp
-			if earlier := s.staleness.Fork; earlier != nil {
-				rollbackEnd = earlier.Timestamp
-			}
-			// A second rollback lacks the first one's list of shared commits, so only rows are exported.
-			if s.staleness.Fork = s.staleness.Fork.getLower(passed); !s.staleness.IsDiverged {
-				s.staleness.Fork.Rollback, s.staleness.Fork.rollbackEnd = rollback, rollbackEnd
-			}
+			s.staleness.Fork = s.staleness.Fork.addRollback(passed, rollback)
 			s.staleness.LostTimeline, s.staleness.IsDiverged = rollback.Timeline, true
 		}
 	}

@@ -153,7 +153,8 @@ func TestRollbackOmitsAPrepareThatBothHistoriesCommitted(t *testing.T) {
 	requireExported(t, restored, 16)
 }
 
-func TestRollbackKeepsExportOfInheritedCommitAboveFork(t *testing.T) {
+// openCheckpointedPrimary returns a primary that was restored at timestamp 10, and its checkpointed commits 11 and 13, which it has inherited.
+func openCheckpointedPrimary(t *testing.T) (*shardstate.State, []*wire.ChangeBatch) {
 	state, store := openStateAndStore(t, membase.NewEngine())
 	apply(t, state, addPrimaryMode)
 	apply(t, state, func(b *shardstate.EntryBuilder) {
@@ -171,6 +172,11 @@ func TestRollbackKeepsExportOfInheritedCommitAboveFork(t *testing.T) {
 		t.Fatal(err)
 	}
 	store.FinishCheckpoint(checkpoint)
+	return state, archived
+}
+
+func TestRollbackKeepsExportOfInheritedCommitAboveFork(t *testing.T) {
+	state, archived := openCheckpointedPrimary(t)
 	// Both histories had the commits 11 and 13, but the promotion has kept only 11.
 	primary := &wire.History{Incarnations: []*wire.Incarnation{{Id: 1}, {Id: 3, Site: "west", Start: 12}}, End: 30}
 	apply(t, state, func(b *shardstate.EntryBuilder) {

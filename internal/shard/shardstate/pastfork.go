@@ -1,6 +1,7 @@
 package shardstate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -13,10 +14,12 @@ import (
 // so only the archive and the log still have them whole. It is immutable.
 type PassedFork struct {
 	Timestamp kv.Timestamp
-	// Rollback is nil unless that record, and no other since, has set Timestamp.
+	// Rollback is the last such record, or nil.
 	Rollback *wire.Rollback
-	// rollbackEnd is the timestamp of an earlier fork, or kv.MaxTimestamp. That fork has lost every later commit, even one that Rollback lists as shared.
+	// rollbackEnd is the timestamp of the lowest fork, or kv.MaxTimestamp. That fork has lost every later commit, even one that Rollback lists as shared.
 	rollbackEnd kv.Timestamp
+	// isLossUnproven means that the primary may have any commit up to rollbackEnd.
+	isLossUnproven bool
 	// modeVersion is that of the last Mode before the fork, and logIndex describes the log up to it.
 	modeVersion uint64
 	logIndex    logIndex
@@ -27,7 +30,28 @@ func (fork *PassedFork) getLower(later *PassedFork) *PassedFork {
 	if fork == nil {
 		return later
 	}
-	return &PassedFork{Timestamp: min(fork.Timestamp, later.Timestamp), modeVersion: fork.modeVersion, logIndex: fork.logIndex}
+	combined := *fork
+	combined.Timestamp, combined.rollbackEnd = min(fork.Timestamp, later.Timestamp), min(fork.rollbackEnd, later.Timestamp)
+	return &combined
+}
+
+// addRollback is getLower for a later fork that is the common timestamp of rollback.
+func (fork *PassedFork) addRollback(later *PassedFork, rollback *wire.Rollback) *PassedFork {
+	combined := *fork.getLower(later)
+	combined.Rollback = rollback
+	switch {
+	case fork == nil:
+		combined.rollbackEnd = kv.MaxTimestamp
+	case fork.Rollback == nil:
+		combined.rollbackEnd = fork.Timestamp
+	default:
+		// rollback was planned from a history that ends at fork.Timestamp, but the base has later commits too.
+		// Its hashes hold for those. Its SharedUpTo holds only as far as the earlier rollback confirms it.
+		combined.rollbackEnd, combined.Rollback = fork.rollbackEnd, rollback.CloneVT()
+		combined.Rollback.SharedUpTo = min(rollback.SharedUpTo, max(uint64(fork.Timestamp), fork.Rollback.SharedUpTo))
+		combined.isLossUnproven = kv.Timestamp(rollback.UnknownUpTo) >= fork.Timestamp
+	}
+	return &combined
 }
 
 // GetKeptTimestamp returns how far the primary has every commit of the base, so that no row or deletion with such a version is lost.
@@ -39,12 +63,21 @@ func (staleness *Staleness) GetKeptTimestamp() kv.Timestamp {
 	return max(fork.Timestamp, min(kv.Timestamp(fork.Rollback.GetSharedUpTo()), fork.rollbackEnd))
 }
 
-// GetUnknownTimestamp returns how far the primary may have the commits of the base although nothing proves it, or zero.
+// GetUnknownTimestamp returns the highest version of a row whose commit the primary may have, or zero.
 func (staleness *Staleness) GetUnknownTimestamp() kv.Timestamp {
-	if fork := staleness.Fork; fork != nil {
-		return min(kv.Timestamp(fork.Rollback.GetUnknownUpTo()), fork.rollbackEnd)
+	fork := staleness.Fork
+	if fork == nil || fork.Rollback == nil {
+		return 0
 	}
-	return 0
+	if fork.isLossUnproven {
+		return fork.rollbackEnd
+	}
+	end := kv.Timestamp(fork.Rollback.UnknownUpTo)
+	if len(fork.Rollback.SharedCommits) > 0 {
+		// A row has no transaction ID, so it can be from any of these.
+		end = max(end, cmp.Or(kv.Timestamp(fork.Rollback.MaxSharedTimestamp), kv.MaxTimestamp))
+	}
+	return min(end, fork.rollbackEnd)
 }
 
 // SelectLostBatches returns the lost batches for batches, which have the commits above the fork, on timeline.
@@ -60,6 +93,9 @@ func (fork *PassedFork) SelectLostBatches(batches []*wire.ChangeBatch, timeline 
 		}
 		count := sort.Search(len(commits), func(index int) bool { return commits[index].Timestamp > fork.rollbackEnd })
 		unknown, lost := selectRolledBackCommits(fork.Rollback, commits[:count])
+		if fork.isLossUnproven {
+			unknown, lost = slices.Concat(unknown, lost), nil
+		}
 		lost = append(lost, commits[count:]...)
 		for index, part := range [][]kv.Commit{unknown, lost} {
 			var encoded []byte

@@ -659,12 +659,14 @@ func (x *MetaEntry) GetValue() []byte {
 
 // Row has version zero if the key does not exist.
 type Row struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The version of the commit that has deleted the key, if the source knows it. It is stored from deployment version 4.
+	DeletionVersion uint64 `protobuf:"varint,4,opt,name=deletion_version,json=deletionVersion,proto3" json:"deletion_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
@@ -714,6 +716,13 @@ func (x *Row) GetValue() []byte {
 func (x *Row) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Row) GetDeletionVersion() uint64 {
+	if x != nil {
+		return x.DeletionVersion
 	}
 	return 0
 }
@@ -915,11 +924,12 @@ const file_internal_storage_diffpb_diff_proto_rawDesc = "" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01B\b\n" +
-	"\x06_value\"G\n" +
+	"\x06_value\"r\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xbb\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12)\n" +
+	"\x10deletion_version\x18\x04 \x01(\x04R\x0fdeletionVersion\"\xbb\x01\n" +
 	"\aArchive\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12A\n" +

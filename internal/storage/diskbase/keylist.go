@@ -140,8 +140,8 @@ type keyListReader struct {
 	timestamp, deletionVersion kv.Timestamp
 }
 
-func (reader *keyListReader) GetMaxVersion() kv.Timestamp {
-	return cmp.Or(reader.deletionVersion, reader.timestamp)
+func (reader *keyListReader) GetMaxVersion() storage.VersionBound {
+	return storage.VersionBound{Version: cmp.Or(reader.deletionVersion, reader.timestamp), IsExact: reader.deletionVersion != 0}
 }
 
 func (reader *keyListReader) readUvarint() uint64 {

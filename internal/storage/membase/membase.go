@@ -191,8 +191,8 @@ func (list *keyList) Next() ([]byte, bool, error) {
 	return list.current.key, true, nil
 }
 
-func (list *keyList) GetMaxVersion() kv.Timestamp {
-	return cmp.Or(list.current.deletionVersion, list.timestamp)
+func (list *keyList) GetMaxVersion() storage.VersionBound {
+	return storage.VersionBound{Version: cmp.Or(list.current.deletionVersion, list.timestamp), IsExact: list.current.deletionVersion != 0}
 }
 
 // state is immutable, so it also serves as a storage.View.

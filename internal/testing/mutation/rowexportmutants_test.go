@@ -21,12 +21,27 @@ var rowExportMutants = []mutant{
 	},
 	{
 		name: "P8 a deletion below the fork is exported", test: "TestDeletionBelowForkIsNotExportedAsRow",
-		original:    `min(reader.changed.getMaxVersion(), reader.snapshot.Timestamp())`,
-		replacement: `reader.snapshot.Timestamp()`,
+		original:    `bound.Version > reader.since`,
+		replacement: `bound.Version > 0`,
 	},
 	{
 		name: "H5 a row of an unproven history counts as lost", test: "TestOverwrittenRowOfUnprovenHistoryHasUnknownOutcome",
 		original:    `rows.staleness.GetUnknownTimestamp()`,
 		replacement: `0`,
+	},
+	{
+		name: "P8 a row diff drops the versions of deletions", test: "TestRowDiffCopiesVersionsOfDeletions",
+		original:    `kv.Timestamp(row.DeletionVersion)`,
+		replacement: `0`,
+	},
+	{
+		name: "P8 a deletion without a version counts as lost", test: "TestDeletionWithoutVersionHasUnknownOutcome",
+		original:    `change.IsVersionUnknown || `,
+		replacement: ``,
+	},
+	{
+		name: "H4 a second rollback claims a loss above the history that it has compared", test: "TestExportAfterRepeatedRollback",
+		original:    `kv.Timestamp(rollback.UnknownUpTo) >= fork.Timestamp`,
+		replacement: `false`,
 	},
 }
