@@ -103,6 +103,12 @@ func withDeploymentVersion(deployment version.Deployment) func(*Config, *wire.Si
 	return func(_ *Config, site *wire.SiteState) { site.DeploymentVersion = uint32(deployment) }
 }
 
+func TestReverseScanOnEmptiedStandbyIsRetryable(t *testing.T) {
+	h := newHarness(t, withDeploymentVersion(version.V3), func(_ *Config, site *wire.SiteState) { site.Mode.Role = wire.Role_ROLE_STANDBY })
+	request := &pb.ScanRequest{Reverse: true, ReadPoint: &pb.ReadPoint{Standby: true}}
+	h.requireError(h.submitWithoutEpoch(&pb.Request{Scan: request}), pb.Error_UNAVAILABLE, "deployment version")
+}
+
 func TestReverseScanNeedsVersion4(t *testing.T) {
 	h := newHarness(t, withDeploymentVersion(version.V3))
 	h.requireError(h.submit(&pb.Request{Scan: &pb.ScanRequest{Reverse: true}}), pb.Error_INVALID_ARGUMENT, "upgrade finalize")

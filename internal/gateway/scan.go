@@ -161,7 +161,12 @@ func (p planner) planScan(call *Call, request *pb.ScanRequest) *pb.Error {
 func (scan *scanOperation) start(s *services, call *Call) {
 	// A shard of the previous release ignores wire.Read.reverse, and its first rows would be merged as its last.
 	if scan.direction == kv.Descending && !s.site.Allows(version.V4) {
-		s.calls.finishCall(call, newUnfinalizedError("a reverse scan", version.V4))
+		failure := newUnfinalizedError("a reverse scan", version.V4)
+		if call.readPoint.GetStandby() && s.progress.GetVisibleCut() == 0 {
+			// An emptied standby starts at the lowest version.
+			failure = newError(pb.Error_UNAVAILABLE, "the standby has no cut yet, and may not know the deployment version")
+		}
+		s.calls.finishCall(call, failure)
 		return
 	}
 	if scan.isBound {
