@@ -8,6 +8,9 @@
 
 **Fix.** The site's state lists the nodes that any recovery has declared lost, and only those distrust their disks. A control leader that has no order lists all nodes.
 
-**What remains.** From one trace: if a group needs a distrusted disk, a learner on a lost node can be its best survivor. That node gets no order, so nobody re-forms the group.
+**A lost node that runs again.** Its replica can be a group's best survivor, because it answers surveys. It got no order, so nobody re-formed the group. The command now sends it one as soon as it has a control leader.
+Ignoring its replica was rejected: an overlapping command without `--lost` would let two replicas re-form the group.
 
-**Test.** `TestSurvivorThatRestartsDuringRecoveryKeepsItsVotes`, with a mutant.
+**What remains.** If that replica is the control group's, its node has no control leader and gets no order. The command times out, and must be repeated without that node in `--lost`.
+
+**Tests.** `TestSurvivorThatRestartsDuringRecoveryKeepsItsVotes`, with a mutant, and `TestRecoveryOrderReachesActiveLostNode`.

@@ -82,23 +82,29 @@ func omitActiveNodes(replies []Reply, lostNodes []uint32) []uint32 {
 }
 
 // RecoverQuorums repeats order, which expires, until isRecovered holds for a survivor.
-// It omits from order.LostNodes the nodes that are active at its start.
+// A lost node that is or becomes active is omitted from order.LostNodes, and gets the order too.
 func RecoverQuorums(ctx context.Context, config client.Config, order *plimsollv1.ReformGroupsRequest, isRecovered func(Reply) bool) error {
 	order = order.CloneVT()
 	order.RequestId = rand.Uint64() | 1
-	lostNodes, isFirstAttempt := order.LostNodes, true
+	lostNodes := order.LostNodes
 	for deadline := time.Now().Add(timing.NodeRecoveryTimeout); time.Now().Before(deadline); time.Sleep(timing.NodeRecoveryPollInterval) {
 		replies := FetchAllStatuses(ctx, AddMissingNodes(ctx, config))
 		survivors, err := requireSurvivors(replies, lostNodes)
 		if err != nil {
 			return err
 		}
-		if isFirstAttempt {
-			order.LostNodes, isFirstAttempt = omitActiveNodes(replies, lostNodes), false
-		}
+		order.LostNodes = omitActiveNodes(replies, order.LostNodes)
 		for _, survivor := range survivors {
 			if _, err := SendQuorumRecoveryOrder(ctx, config, survivor.Endpoint, order); err != nil {
 				return err
+			}
+		}
+		// Such a node can have the most current replica of a group, which only it would re-form.
+		// The survivors have their order already, so none of them still takes its silence for a loss.
+		for _, reply := range replies {
+			if node := reply.Status.GetNodeId(); slices.Contains(lostNodes, node) && !slices.Contains(order.LostNodes, node) {
+				// It may have just started. The next attempt repeats a refused order.
+				_, _ = SendQuorumRecoveryOrder(ctx, config, reply.Endpoint, order)
 			}
 		}
 		// The order comes first, because a leader that has just lost its majority still looks recovered.
