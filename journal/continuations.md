@@ -21,7 +21,7 @@ Only the last was built. The others were rejected by reading the code.
 
 ## Design
 
-A **continuation** is a random ID and a start timestamp, nested in its base timeline. Read points, the topology, the status, feeds and reconciliation entries name it. Shards, change streams and the arbiters do not,
+A **continuation** is a random ID and a start timestamp, nested in its base timeline. Read points, prepares, the topology, the status, feeds and reconciliation entries name it. Shard logs, change streams and the arbiters do not,
 so the comparison with the standby still fences a primary that has lost history. It is part of the state that lets the site serve, and the sequencer's answers name it, so no gateway serves the new history under the old ID.
 
 | Starts one | Does not |

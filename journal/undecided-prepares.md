@@ -27,6 +27,9 @@ The tombstone sweep deletes the rest, because it runs only once both sites have 
 A transaction can have a kept vote and commit above the fork. Suppose that all of its shards lose their majority, that neither a survivor nor the standby has a decision or a later vote,
 and that the survivor does not get the commits up to the fork. Its kept part then gets no entry, where it had one that `apply` refused. Commits that the same survivor never received have none either.
 
+A second reader (a model) found that this falls short of P8, which promises an incomplete entry when any part survives. Row versions could narrow the gap:
+a primary's row that is older than the kept vote proves that the transaction is not live, and P8 allows an entry that may have aborted. That is not built.
+
 An unknown outcome remains where only lost replicas had the deciding vote. That transaction may have aborted.
 
 ## Options

@@ -51,11 +51,11 @@ func (c *coordinator) startCommit(t *transaction, prepares []wire.Prepare, lateF
 	}
 	c.transactions[t.transactionKey] = t
 	c.preparing.schedule(&t.link, t, c.env.Now())
-	participants := t.encodeParticipants()
+	participants, continuation := t.encodeParticipants(), wire.GetLastContinuation(c.site.GetTimelines()).GetId()
 	for index := range prepares {
 		p, prepare := &t.participants[index], &prepares[index]
 		prepare.IdHigh, prepare.IdLow, prepare.Fingerprint = t.id.High, t.id.Low, uint64(t.fingerprint)
-		prepare.Timeline, prepare.Participants = t.timeline, participants
+		prepare.Timeline, prepare.Continuation, prepare.Participants = t.timeline, continuation, participants
 		p.hasReads = len(prepare.ReadKeys)+len(prepare.ReadRanges) > 0
 		c.router.routes[p.shard].window.pendingCount++
 		p.message, p.isInWindow, p.isLarge = prepare, true, len(prepare.Mutations)+measureRanges(prepare.ReadRanges) > minLargePrepareBytes

@@ -31,3 +31,14 @@ func TestNoLatePrepareFollowsContinuation(t *testing.T) {
 	takeMessages[*wire.Prepare](h, 0)
 	takeMessages[*wire.Query](h, 2)
 }
+
+func TestPrepareNamesContinuation(t *testing.T) {
+	h := newHarness(t)
+	h.gateway.coordinator.site = h.site.CloneVT()
+	h.gateway.coordinator.site.Timelines[0].Continuations = []*wire.Continuation{{Id: testTimeline + 1}}
+	_, request := h.newCommit(0)
+	h.submit(request)
+	if prepare := takeMessages[*wire.Prepare](h, 1)[0].Message; prepare.Continuation != testTimeline+1 {
+		t.Errorf("the prepare is {%v}, expected continuation %d", prepare, testTimeline+1)
+	}
+}

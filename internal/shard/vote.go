@@ -35,6 +35,10 @@ func (l *primaryLeader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 	if l.transactions.isLogSaturated() {
 		return
 	}
+	if !l.isOnContinuationOf(request) {
+		// Either node can be the outdated one. The gateway repeats the prepare unless it is.
+		return
+	}
 	t := l.transactions.recycled.Take()
 	*t = transaction{id: id, fingerprint: fingerprint, request: request, coordinator: from, claim: newClaim(request)}
 	if l.isRecordingDeletions() {
@@ -47,6 +51,17 @@ func (l *primaryLeader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 	}
 	l.tryVote(t, nil)
 	t.isRecyclable = t.vote != 0
+}
+
+// isOnContinuationOf reports whether this node and the sender of request serve the same client timeline (C10).
+// A gateway pauses with a queued request, a majority loses that request's first commit, and the site starts a
+// continuation. The gateway resumes and sends the prepare before it learns of that, so the request would commit twice.
+func (l *primaryLeader) isOnContinuationOf(request *wire.Prepare) bool {
+	if l.site.GetMode().GetTimeline() != request.Timeline {
+		// The log is on a timeline that this node has not heard of yet.
+		return request.Continuation == 0
+	}
+	return request.Continuation == wire.GetLastContinuation(l.site.GetTimelines()).GetId()
 }
 
 // isRecordingDeletions reports whether deletions must leave tombstones. The log
@@ -136,7 +151,7 @@ func (l *primaryLeader) needsEpochToReport(t *transaction, failure wire.Failure)
 
 func (l *primaryLeader) checkAdmission(t *transaction) wire.Failure {
 	switch {
-	case !l.isInRole(wire.Role_ROLE_PRIMARY):
+	case !l.isInRole(wire.Role_ROLE_PRIMARY), !l.isOnContinuationOf(t.request):
 		return wire.Failure_FAILURE_WRONG_MODE
 	case l.entry.Len() >= maxUnproposedBytes || l.waiters.count+len(l.awaitingEpoch) >= maxWaiterCount || l.reads.loads.isFull():
 		return wire.Failure_FAILURE_OVERLOADED

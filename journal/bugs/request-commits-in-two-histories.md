@@ -5,7 +5,7 @@
 **How it showed.** One request had two decided entries, or was live and had a complete entry. Nothing kept `reconcile apply` from repeating it.
 
 **Cause.** A gateway was paused while a majority was reverted unnoticed. When it resumed, a new leader's announcement made it repeat prepares that were seconds past their timeout.
-It also sent a late prepare after it had learned of the continuation, which shards do not check. The reverted majority lacked the first commit, and voted again.
+It also sent a late prepare after it had learned of the continuation, which shards did not check. The reverted majority lacked the first commit, and voted again.
 
 **Fix.** A gateway sends no prepare after its timeout or after a continuation. `Summarize` and every apply also join the entries with one ID and fingerprint.
 They keep the settled entry, or else the one that was merged first, because a concurrent apply may know only that one.
@@ -17,7 +17,7 @@ They keep the settled entry, or else the one that was merged first, because a co
 
 **Cost.** One more scan of the log for each of those calls, and two from a million entries on. It was not measured.
 
-**What remains.** From reading the code: a request that waited at the paused gateway can reach the reverted majority before the gateway learns of a continuation.
-If a promotion keeps its first commit, the second one gets an entry.
+**Queued requests.** A request that had waited at the paused gateway could still reach a shard before the gateway learned of the continuation. A prepare could also wait at the shard for its first epoch, and commit afterwards.
+Shard tests showed both. A prepare now names its continuation, in 10 bytes. A shard ignores one that names another, because its own node may be the outdated one, and aborts one that was already waiting.
 
-**Tests.** `TestPausedGatewayRepeatsNoExpiredPrepare`, `TestNoLatePrepareFollowsContinuation` and `TestRequestThatCommittedInTwoHistoriesTakesEffectOnce`, each with a mutant.
+**Tests.** `TestPausedGatewayRepeatsNoExpiredPrepare`, `TestNoLatePrepareFollowsContinuation`, `TestShardIgnoresPrepareOfOtherContinuation`, `TestWaitingPrepareAbortsAfterContinuation` and `TestRequestThatCommittedInTwoHistoriesTakesEffectOnce`, each with a mutant.

@@ -1197,8 +1197,10 @@ type Prepare struct {
 	CheckedKeys [][]byte `protobuf:"bytes,51,rep,name=checked_keys,json=checkedKeys,proto3" json:"checked_keys,omitempty"`
 	// With lock_owner: the client has sent no priority, so each of its attempts has a higher one.
 	HasDefaultPriority bool `protobuf:"varint,52,opt,name=has_default_priority,json=hasDefaultPriority,proto3" json:"has_default_priority,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From deployment version 4: the ID of the last Continuation of timeline that the sender knows, or zero (C10).
+	Continuation  uint64 `protobuf:"fixed64,53,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
@@ -1362,6 +1364,13 @@ func (x *Prepare) GetHasDefaultPriority() bool {
 		return x.HasDefaultPriority
 	}
 	return false
+}
+
+func (x *Prepare) GetContinuation() uint64 {
+	if x != nil {
+		return x.Continuation
+	}
+	return 0
 }
 
 // Query asks for a transaction's replicated state. A shard without a record
@@ -2156,7 +2165,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1b\n" +
 	"\trow_count\x18\x05 \x01(\x04R\browCount\x12\x19\n" +
-	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\x87\x05\n" +
+	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\xab\x05\n" +
 	"\aPrepare\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -2181,7 +2190,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\rpending_fetch\x18\x1e \x01(\x04R\fpendingFetch\x12\x14\n" +
 	"\x05steps\x182 \x01(\fR\x05steps\x12!\n" +
 	"\fchecked_keys\x183 \x03(\fR\vcheckedKeys\x120\n" +
-	"\x14has_default_priority\x184 \x01(\bR\x12hasDefaultPriority\"\x8b\x01\n" +
+	"\x14has_default_priority\x184 \x01(\bR\x12hasDefaultPriority\x12\"\n" +
+	"\fcontinuation\x185 \x01(\x06R\fcontinuation\"\x8b\x01\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +

@@ -341,6 +341,7 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.Fingerprint = m.Fingerprint
 	r.PendingFetch = m.PendingFetch
 	r.HasDefaultPriority = m.HasDefaultPriority
+	r.Continuation = m.Continuation
 	if rhs := m.Participants; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1521,6 +1522,14 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Continuation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Continuation))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.HasDefaultPriority {
 		i--
@@ -2727,6 +2736,9 @@ func (m *Prepare) SizeVT() (n int) {
 	}
 	if m.HasDefaultPriority {
 		n += 3
+	}
+	if m.Continuation != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5623,6 +5635,16 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDefaultPriority = bool(v != 0)
+		case 53:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Continuation", wireType)
+			}
+			m.Continuation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Continuation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9548,6 +9570,16 @@ func (m *Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasDefaultPriority = bool(v != 0)
+		case 53:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Continuation", wireType)
+			}
+			m.Continuation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Continuation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

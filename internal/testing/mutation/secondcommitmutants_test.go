@@ -15,6 +15,16 @@ var secondCommitMutants = []mutant{
 		replacement: ``,
 	},
 	{
+		name: "C10 a shard votes on a prepare of another continuation", test: "TestShardIgnoresPrepareOfOtherContinuation",
+		original:    `request.Continuation == wire.GetLastContinuation(l.site.GetTimelines()).GetId()`,
+		replacement: `true`,
+	},
+	{
+		name: "C10 a waiting prepare outlasts its continuation", test: "TestWaitingPrepareAbortsAfterContinuation",
+		original:    `, !l.isOnContinuationOf(t.request)`,
+		replacement: ``,
+	},
+	{
 		name: "P8 both commits of one request are applied", test: "TestRequestThatCommittedInTwoHistoriesTakesEffectOnce",
 		original:    `repairAll(ctx, log, groups, log.joinRequestEntries)`,
 		replacement: `repairAll(ctx, log, groups[:0], log.joinRequestEntries)`,
