@@ -33,6 +33,8 @@ type feedConsumer struct {
 type refusal struct {
 	*delivery
 	origin
+	// hasVoidLease means that a false override had declared the witness stopped, which kept granting leases to the node.
+	hasVoidLease bool
 }
 
 // origin describes the node that has answered a consumer.
@@ -199,7 +201,8 @@ func (c *feedConsumer) recordFailure(m *machine, from origin, failure *pb.Error)
 	switch failure.GetCode() {
 	case pb.Error_HISTORY_DIVERGED:
 		s.counts[divergedFeedCountName]++
-		c.refusals, c.last = append(c.refusals, refusal{c.last, from}), nil
+		hasVoidLease := s.monitor.arbitration.hasFalseOverride && s.monitor.nodeStates[m.settings.ID].GetArbiterRecord().HasEnrolledWitness()
+		c.refusals, c.last = append(c.refusals, refusal{c.last, from, hasVoidLease}), nil
 	case pb.Error_HISTORY_EXPIRED:
 		s.counts[expiredFeedCountName]++
 		s.checkExpiry(m, failure)

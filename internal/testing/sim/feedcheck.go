@@ -145,6 +145,9 @@ func (s *simulation) checkRefusal(r refusal) {
 	}
 	limit, fork := r.timeline.getSharedLimit(line)
 	reverseLimit, _ := line.getSharedLimit(r.timeline)
+	if isSuccessor := line != r.timeline && reverseLimit != 0; isSuccessor && r.hasVoidLease {
+		return
+	}
 	if isSibling := limit == 0 && fork == nil && reverseLimit == 0; !isSibling && (fork == nil || fork.Lossless || fork.KeepsAllCommits || r.position.Timestamp <= limit) {
 		s.fail("F3 token", "the token %+v was refused on timeline %x, although it is above no fork", r.position, r.timeline.getID())
 	}
