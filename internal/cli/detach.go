@@ -60,7 +60,7 @@ copy OUTPUT_DIRECTORY and repeat it. Repeat it after an interruption too.`,
 	flags.UintSliceVar(&d.lostNodes, "lost", nil, "`IDs` of the site's nodes whose disks are gone or are not to be used")
 	flags.BoolVar(&d.isForced, "force", false, "convert the data directories")
 	flags.BoolVar(&d.allowsUnreportedLoss, "allow-unreported-loss", false,
-		"state that the lost nodes and a silent other site are stopped, and have neither been promoted nor continued alone")
+		"state that the lost nodes, a silent other site and its witness are stopped, and have neither been promoted nor continued alone")
 	flags.BoolVar(&d.allowsFewerReplicas, "allow-fewer-replicas", false, "accept writes at once, with one replica per shard until site set-replicas")
 	return command
 }
@@ -167,8 +167,13 @@ func (d *detachCommand) decide(ctx context.Context) (*detachDecision, error) {
 	}
 	// Only one machine decides, so that copies of the output directory do not become different deployments.
 	mayDecide := d.localNodes[d.survivors[0]] != nil
+	var original originalDeployment
 	if plan.CutObstacle == "" {
-		if plan.AuthorizationObstacle, err = d.authorize(ctx, reports.FindNewestState(), !d.isForced || !mayDecide); err != nil {
+		state := reports.FindNewestState()
+		if original, err = d.findOriginalDeployment(state); err != nil {
+			return nil, err
+		}
+		if plan.AuthorizationObstacle, err = d.authorize(ctx, state, original, !d.isForced || !mayDecide); err != nil {
 			return nil, err
 		}
 	}
@@ -179,7 +184,7 @@ func (d *detachCommand) decide(ctx context.Context) (*detachDecision, error) {
 		}
 		return nil, d.printResult(result)
 	}
-	decision := &detachDecision{DeploymentID: config.NewDeploymentID(), Plan: plan, AllowsUnreportedLoss: d.allowsUnreportedLoss}
+	decision := &detachDecision{DeploymentID: config.NewDeploymentID(), Plan: plan, AllowsUnreportedLoss: d.allowsUnreportedLoss, Original: original}
 	if err := d.workspace.saveDecision(decision); err != nil {
 		return nil, err
 	}

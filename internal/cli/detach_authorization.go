@@ -3,13 +3,11 @@ package cli
 import (
 	"context"
 	"fmt"
-	"net"
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -17,7 +15,7 @@ const detachOverrideAdvice = "; if whatever does not answer is stopped, and has 
 
 // authorize returns why the old deployment may accept writes beside the new one, or "". state is the newest on the disks.
 // Unless isDryRun is set, a running other site records that it must not be promoted.
-func (d *detachCommand) authorize(ctx context.Context, state *wire.SiteState, isDryRun bool) (obstacle string, err error) {
+func (d *detachCommand) authorize(ctx context.Context, state *wire.SiteState, original originalDeployment, isDryRun bool) (obstacle string, err error) {
 	clientConfig, err := d.loadClientConfig()
 	if err != nil {
 		return "", fmt.Errorf("load the credentials for the old deployment, which is asked whether it still runs: %w", err)
@@ -27,12 +25,13 @@ func (d *detachCommand) authorize(ctx context.Context, state *wire.SiteState, is
 			clientConfig.Endpoints = append(clientConfig.Endpoints, member.ClientAddress)
 		}
 	}
-	if state.IsOtherSiteDetached {
+	if original.IsOtherSiteDetached {
 		return "the other site has been detached as a writable deployment", nil
 	}
 	// The override speaks only for those that do not answer.
 	var otherSite string
-	for _, reply := range adminclient.FetchAllStatuses(ctx, clientConfig) {
+	replies := adminclient.FetchAllStatuses(ctx, clientConfig)
+	for _, reply := range replies {
 		switch status := reply.Status; {
 		case status == nil || adminclient.IsFromNonMember(status):
 		case status.Site == d.site:
@@ -46,14 +45,22 @@ func (d *detachCommand) authorize(ctx context.Context, state *wire.SiteState, is
 	if obstacle = d.findUnprovenStop(state); obstacle != "" && !d.allowsUnreportedLoss {
 		return obstacle + detachOverrideAdvice, ctx.Err()
 	}
+	silentAddresses := slices.Clone(original.SiteAddresses)
+	if otherSite == "" {
+		silentAddresses = append(silentAddresses, original.ArbiterAddresses...)
+	}
+	silentAddresses = slices.DeleteFunc(silentAddresses, func(address string) bool {
+		return slices.ContainsFunc(replies, func(reply adminclient.Reply) bool { return reply.Endpoint == address && reply.Status != nil })
+	})
+	if running := findRunningProcesses(ctx, silentAddresses); running != "" {
+		return running, ctx.Err()
+	}
 	if otherSite != "" {
 		request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_RECORD_OTHER_SITE_DETACHED, DryRun: isDryRun}
 		if _, err := adminclient.RunProcedure(ctx, clientConfig, otherSite, request, func(*pb.Procedure) {}); err != nil {
 			// It may be promoting itself at this moment.
 			return fmt.Sprintf("site %q is running, and has not agreed (%v)", otherSite, err), ctx.Err()
 		}
-	} else if d.isWitnessRunning(ctx, state) {
-		return "the other site does not answer, and could serve through the running witness after its next start: start that site, or stop the witness", ctx.Err()
 	} else if state.HasOtherSite() || len(d.previous.Sites) > 1 {
 		// The disks may precede `standby attach`, and that standby may have been promoted since.
 		obstacle = "the other site does not answer"
@@ -63,22 +70,6 @@ func (d *detachCommand) authorize(ctx context.Context, state *wire.SiteState, is
 		return "", ctx.Err()
 	}
 	return obstacle + detachOverrideAdvice, ctx.Err()
-}
-
-// isWitnessRunning reports whether the witness of state or of the configuration file accepts a connection.
-// Once it and a site have both stopped, it never votes with that site alone again.
-func (d *detachCommand) isWitnessRunning(ctx context.Context, state *wire.SiteState) bool {
-	dialer := net.Dialer{Timeout: timing.AdminStatusTimeout}
-	return slices.ContainsFunc([]*pb.WitnessAddress{state.Witness, d.previous.Witness.GetAddress()}, func(witness *pb.WitnessAddress) bool {
-		if witness == nil {
-			return false
-		}
-		connection, err := dialer.DialContext(ctx, "tcp", witness.PeerAddress)
-		if err == nil {
-			_ = connection.Close()
-		}
-		return err == nil
-	})
 }
 
 // findUnprovenStop returns what may be running although the other site agrees, or "".

@@ -48,9 +48,10 @@ type detachFile struct {
 
 // detachDecision is final, because some nodes may have been converted by it.
 type detachDecision struct {
-	DeploymentID         string       `json:"new_deployment_id"`
-	AllowsUnreportedLoss bool         `json:"allows_unreported_loss"`
-	Plan                 *detach.Plan `json:"plan"`
+	DeploymentID         string             `json:"new_deployment_id"`
+	AllowsUnreportedLoss bool               `json:"allows_unreported_loss"`
+	Plan                 *detach.Plan       `json:"plan"`
+	Original             originalDeployment `json:"original_deployment"`
 }
 
 func (w detachWorkspace) getConfigPath() string { return filepath.Join(w.directory, config.FileName) }
@@ -77,26 +78,51 @@ func (w detachWorkspace) saveFile(name string, content any) error {
 	return fsutil.ReplaceFile(filepath.Join(w.directory, name), append(text, '\n'), 0o644)
 }
 
+func readDetachFile(path string) (file detachFile, _ error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return file, err
+	}
+	switch err := json.Unmarshal(text, &file); {
+	case file.FormatVersion > detachFormatVersion:
+		return file, fmt.Errorf("%s has format version %d, and this binary reads up to %d", path, file.FormatVersion, detachFormatVersion)
+	case err != nil || file.Checksum != xxhash.Sum64(file.Content):
+		return file, fmt.Errorf("%s is damaged or has been edited: copy it again from the machine that wrote it", path)
+	}
+	return file, nil
+}
+
 // loadFile leaves content unchanged if the file does not exist.
 func (w detachWorkspace) loadFile(name string, content any) error {
 	path := filepath.Join(w.directory, name)
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	file, err := readDetachFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return nil
-	} else if err != nil {
+	case err != nil:
 		return err
-	}
-	var file detachFile
-	switch err := json.Unmarshal(text, &file); {
-	case file.FormatVersion > detachFormatVersion:
-		return fmt.Errorf("%s has format version %d, and this binary reads up to %d", path, file.FormatVersion, detachFormatVersion)
-	case err != nil || file.Checksum != xxhash.Sum64(file.Content):
-		return fmt.Errorf("%s is damaged or has been edited: copy it again from the machine that wrote it", path)
 	case file.detachOrigin != w.origin:
 		return fmt.Errorf("%s is about site %q of deployment %q, not site %q of %q: pass the old configuration, or name a new output directory",
 			path, file.Site, file.DeploymentID, w.origin.Site, w.origin.DeploymentID)
 	}
 	return json.Unmarshal(file.Content, content)
+}
+
+// loadOriginalDeployment reads the decision that has created deploymentID, from the directory of configPath.
+func loadOriginalDeployment(configPath, deploymentID string) (originalDeployment, error) {
+	var decision detachDecision
+	path := filepath.Join(filepath.Dir(configPath), detachDecisionFileName)
+	file, err := readDetachFile(path)
+	if err == nil {
+		err = json.Unmarshal(file.Content, &decision)
+	}
+	if err == nil && decision.DeploymentID != deploymentID {
+		err = fmt.Errorf("%s is for deployment %q, expected %q", path, decision.DeploymentID, deploymentID)
+	}
+	if err != nil {
+		return originalDeployment{}, fmt.Errorf("copy %s from the previous output directory to that of the configuration: %w", detachDecisionFileName, err)
+	}
+	return decision.Original, nil
 }
 
 func formatReportFileName(node kv.NodeID) string { return fmt.Sprintf("detach-node-%d.json", node) }
