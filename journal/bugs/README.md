@@ -137,6 +137,8 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [`reconcile export` and `list` answered from a replaced primary at random, with an empty log](list-from-replaced-primary.md)
 - [`site detach` moves a commit that a feed has delivered into the reconciliation log](detach-retracts-delivered-commit.md)
 - [`site detach` drops the outage logs](detach-drops-outage-logs.md)
+- [`site detach` leaves two writable sites](detach-beside-arbiters.md)
+- [The override of `site detach` covers a running primary](second-detach-ignores-primary.md)
 - [A standby that has migrated from 4d6bfe6 exports a row that was never lost](migrated-standby-exports-live-row.md)
 - [A restored standby node waits forever for a running node that was never added](spare-ignores-log-queries.md)
 - [After `node recover --allow-partial-transactions`, a commit that is live also has a pending entry](live-commit-exported-as-row.md)
