@@ -60,3 +60,21 @@ It may only be cut off from its site, and in any case has batches above the log'
 A holder has no digest of the shard at the start, and a new control leader has none either. Replicating a position per shard with every cut would tax the main job.
 So the primary vouches: only a leader whose process has been checked against the standby (H3) serves a log's first batch. If that leader's node has restarted since the standby node died,
 and before the log began, writes stop as before. The replica compares the digests when it returns.
+
+## Results
+
+**Without a fault.** `bench --workload freight --rate 50000 --scale 0.2 --duration 20s --timeout 5s` on a 32-core virtual machine, alternately. All runs verified.
+
+| Commit | CPU per commit, µs | Disk bytes per commit |
+|---|---|---|
+| 3ad1ccbf, the parent | 253, 226, 232, 231 | 3,886, 3,977, 3,974, 3,961 |
+| a0f3908c | 231, 246, 238, 212 | 3,946, 3,954, 3,935, 3,949 |
+
+The median CPU rose by 1.2%, which is far inside the spread. Three runs each at 150,000/s showed nothing, because the host was busy and both versions were overloaded (241 to 255 µs against 190 to 259).
+
+## Wrong guesses
+
+- A replica whose log was lost asked for the rows at the cut. One that had been cut off had regained the stream while the holder was down, and was above the cut. It discarded that refill as obsolete, for ever
+  (`TestStandbyOutages`, 1 seed in 1,000). It now asks for rows above its own batches.
+- I expected an operator to let the site catch up before `site detach`, and left the logs out of it. That [lost confirmed commits](bugs/detach-drops-outage-logs.md).
+- The simulator's check of the holders' disks twice failed a correct run. Restored control disks can bring back a log that was dropped, and a wiped holder can then write the same segment again.

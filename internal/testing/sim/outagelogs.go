@@ -30,7 +30,8 @@ type timelineShard struct {
 type storedOutageLog struct {
 	// end is how far the holder's disk has had every batch from the log's start on.
 	end uint64
-	// readBytes has the part of each segment that end covers.
+	// readBytes has the part of each segment of disk that end covers.
+	disk      *disk
 	readBytes map[storage.OutageSegmentID]int64
 }
 
@@ -81,9 +82,13 @@ func (s *simulation) readOutageLogEnd(log *wire.OutageLog) uint64 {
 		m.logs = map[uint64]*storedOutageLog{}
 	}
 	if m.logs[log.Id] == nil {
-		m.logs[log.Id] = &storedOutageLog{end: log.Start, readBytes: map[storage.OutageSegmentID]int64{}}
+		m.logs[log.Id] = &storedOutageLog{end: log.Start}
 	}
-	stored, engine := m.logs[log.Id], s.machines[log.Holder-1].disk.engine
+	stored := m.logs[log.Id]
+	if current := s.machines[log.Holder-1].disk; current != stored.disk {
+		stored.disk, stored.readBytes = current, map[storage.OutageSegmentID]int64{}
+	}
+	engine := stored.disk.engine
 	// An engine in memory returns no errors.
 	segments, _ := engine.ListOutageSegments()
 	for _, segment := range segments {
