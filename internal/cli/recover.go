@@ -80,16 +80,16 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 			return r.printLine(&pb.ReformGroupsResponse{}, "Done: site %q is available without its silent observers, and no group was re-formed.", survivors[0].Status.Site)
 		}
 	}
-	plan, err := r.fetchPlan(ctx, survivors[0].Endpoint)
-	if err != nil {
-		return err
-	}
 	site := survivors[0].Status
 	if site.Role == pb.SiteRole_STANDBY {
 		if later := findLaterStandby(site, adminclient.FetchAllStatuses(ctx, adminclient.AddMissingNodes(ctx, r.clientConfig))); later != nil {
 			return fmt.Errorf("the survivors of site %q have missed its promotion and would continue as a second standby, and site %q has the later commits: "+
 				"run `plimsoll promote --force --site %s`, and then repeat this command", site.Site, later.Site, later.Site)
 		}
+	}
+	plan, err := r.fetchPlan(ctx, survivors[0].Endpoint)
+	if err != nil {
+		return err
 	}
 	outcome := fmt.Sprintf("site %q is available. Wipe or remove node %s unless it already runs on a new disk, and run `plimsoll verify`", site.Site, health.FormatIDs(r.lostNodes))
 	if len(r.lostNodes) == 0 {

@@ -9,4 +9,6 @@ The model treats a site as one process, and could not show this.
 
 **Fix.** While a second majority may run, a timeline starts only once every arbiter that could grant its leases has the claim. The promotion's loss window is then open-ended.
 
-**Test.** `TestGivenUpMajorityWithWitnessBlocksRecoveryAndPromotion`.
+A re-formed standby had the same flaw: it granted leases while its given-up majority had failed over automatically. That majority could also do so later, so no reply of the witness proves anything, and the order now needs the override.
+
+**Tests.** `TestGivenUpMajorityWithWitnessBlocksRecoveryAndPromotion` and `TestRecoveryOfStandbyWithSilentMajorityNeedsOverride`.

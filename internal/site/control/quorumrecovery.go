@@ -34,7 +34,7 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 	}
 	// A node that is held, or has just started, has heard nobody. The command repeats its order.
 	isStarting := a.isHeld() || a.detector.GetClock() < timing.ControlWarmUpTime
-	switch err := a.checkPrimaryRecovery(request, response); {
+	switch err := a.checkRecovery(request, response); {
 	case err != nil && !isStarting:
 		return nil, err
 	case request.DryRun || a.isHeld():

@@ -53,6 +53,14 @@ func (n *nodeView) listGivenUpNodes() (nodes []uint32) {
 	return nodes
 }
 
+func (a *Agent) checkRecovery(request *pb.ReformGroupsRequest, plan *pb.ReformGroupsResponse) error {
+	if isStandby(a.state) {
+		isSilent := func(node kv.NodeID) bool { return !a.detector.HasAnswered(node) }
+		return failover.CheckStandbyRecoveryOrder(a.state, isSilent, request.AllowUnreportedLoss)
+	}
+	return a.checkPrimaryRecovery(request, plan)
+}
+
 // checkPrimaryRecovery refuses an order that would re-form groups of a primary which could not serve afterwards.
 func (a *Agent) checkPrimaryRecovery(request *pb.ReformGroupsRequest, plan *pb.ReformGroupsResponse) error {
 	order := failover.RecoveryOrder{
@@ -63,7 +71,7 @@ func (a *Agent) checkPrimaryRecovery(request *pb.ReformGroupsRequest, plan *pb.R
 		remote = a.link.heartbeat.Summary
 	}
 	mayRecoverShards := len(plan.MinorityShards) > 0 || len(request.LostNodes) == 0
-	if !a.state.Mode.Role.IsPrimary() || !mayRecoverShards && !plan.ControlGroup {
+	if !mayRecoverShards && !plan.ControlGroup {
 		return nil
 	}
 	if a.mayHaveMissedAttachment() {

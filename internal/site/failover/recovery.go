@@ -6,9 +6,11 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 // The nodes that `node recover` gives up may only be cut off, and still serve as a majority. So the re-formed groups of a
@@ -39,6 +41,16 @@ func CheckRecoveryOrder(state *wire.SiteState, remote *wire.SiteSummary, order R
 	default:
 		return nil
 	}
+}
+
+// CheckStandbyRecoveryOrder refuses to re-form the control group of a standby whose silent nodes are a majority of it. They
+// can be promoted through the witness or alone, while the re-formed group goes on granting leases to the old primary.
+func CheckStandbyRecoveryOrder(state *wire.SiteState, isSilent func(kv.NodeID) bool, allowsUnreportedLoss bool) error {
+	if allowsUnreportedLoss || !placement.IsMajority(state.Control, isSilent) {
+		return nil
+	}
+	return OverrideError{error: fmt.Errorf("the silent nodes of site %q are a majority, and may have been promoted. "+
+		"If they are stopped and have not been, pass --allow-unreported-loss", state.Site)}
 }
 
 // canRevokeLeases reports whether a second majority needs leases, and the other site, if any, can stop granting them.

@@ -58,6 +58,11 @@ func init() {
 			replacement: `return false && (mayFollowRecovery`,
 		},
 		{
+			name: "A3 a standby is re-formed beside its silent majority", test: "TestRecoveryOfStandbyWithSilentMajorityNeedsOverride",
+			original:    `if allowsUnreportedLoss || !placement.IsMajority(state.Control`,
+			replacement: `if true || !placement.IsMajority(state.Control`,
+		},
+		{
 			name: "A2 a restarted primary enrolls a sealed witness", test: "TestRestartedPrimaryEnrollsNoSealedWitness",
 			original:    `isSuccessor && t.Arbiters.HasRunSinceGrant`,
 			replacement: `isSuccessor`,

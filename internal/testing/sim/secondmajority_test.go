@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
 // Nodes 1 and 2 reach only each other and the witness, and `node recover` gives them up. The witness loses
@@ -42,4 +44,23 @@ func TestGivenUpMajorityWithWitnessBlocksRecoveryAndPromotion(t *testing.T) {
 		}
 		s.requireOverrideRefusal(p, west, newPromotion())
 	}))
+}
+
+// Two standby nodes reach only each other and the witness, and promote themselves. The third would grant leases to the old primary.
+func TestRecoveryOfStandbyWithSilentMajorityNeedsOverride(t *testing.T) {
+	runArmedScript(t, "partition", siteShape{3, 3}, func(s *simulation, p *process) {
+		machines := s.listMachines(west)
+		isWithWitness := func(m *machine) bool { return m.isWitness() || slices.Contains(machines[:2], m) }
+		s.dropMessages(func(from, to *machine, _ wire.Message) bool { return isWithWitness(from) != isWithWitness(to) })
+		p.sleep(autoFailoverDelay)
+		s.requireService(p, west)
+		var refusal error
+		order := &pb.ReformGroupsRequest{LostNodes: []uint32{uint32(machines[0].settings.ID), uint32(machines[1].settings.ID)}}
+		s.sendRecoveryOrder(machines[2:], order, func(_ *machine, err error) { refusal = err })
+		p.sleep(8 * time.Second)
+		s.requireNoService(p, east)
+		if _, needsOverride := errors.AsType[failover.OverrideError](refusal); !needsOverride {
+			s.fail("arbiter's consent", "the order got the error %v, expected one that names the override", refusal)
+		}
+	})
 }

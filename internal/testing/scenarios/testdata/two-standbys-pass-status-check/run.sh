@@ -23,7 +23,7 @@ if ! is_control_run; then
 	poll_until 20 has_two_standbys || report_failure "status does not report the two standbys"
 	check_step "the named alternative fails" run_cli promote --force --site east --allow-fewer-replicas
 fi
-check_step "node recover failed" run_cli node recover --lost 5,6 --force
+check_step "node recover failed" run_cli node recover --lost 5,6 --force --allow-unreported-loss
 run_step run_cli local restart 5 6
 poll_until 60 run_cli put order/3 accepted --timeout 10s || report_failure "no site accepts writes: $(get_last_line)"
 poll_until 20 has_value order/2 accepted || report_failure "the commit after the switchover is missing"
