@@ -89,9 +89,9 @@ func (a *Agent) maybeRecoverQuorum() {
 	a.env.Logger().Warn("re-forming the control group, which has lost its majority")
 	replica := a.lifecycle.group.replica
 	record := &wire.ControlRecord{FormatVersion: formatVersion, RecoversQuorum: true, State: a.state, ModeVersion: a.state.Mode.Version, MinStateVersion: replica.GetQuorumRecoveryTerm()}
-	// Without an order, a standby refills each shard that has lost its majority, so its shards prove its cut.
-	record.MarksRecovery = a.state.Allows(version.V4) && a.env.Now() < a.lifecycle.orderExpiry
-	if record.MarksRecovery {
+	// A standby needs the mark without an order too: a refill can end at the primary's checkpoint, below the cut that the lost disks have confirmed.
+	record.MarksRecovery = a.state.Allows(version.V4)
+	if record.MarksRecovery && a.env.Now() < a.lifecycle.orderExpiry {
 		record.GivenUpNodes = a.listGivenUpNodes()
 	}
 	if a.state.Mode.Role.IsPrimary() {

@@ -70,6 +70,8 @@ func (t *transition) startTimeline(isLossless bool) {
 	timeline.StartWallTime, timeline.IsRollback = t.WallTime.UnixNano(), t.state.Fence.FollowsRecovery()
 	timeline.KeepsAllCommits = t.state.Fence.GetDrained() && !timeline.IsRollback && !timeline.FollowsLostHistory
 	t.waiveRestoreChecks()
+	// A standby that takes a handover has the last commit, even if it has re-formed its control group since the offer.
+	t.edit().HasRecoveredControlGroup = false
 	if !isLossless {
 		timeline.Tombstones = wire.Timeline_RECORDING
 	}

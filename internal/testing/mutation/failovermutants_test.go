@@ -63,6 +63,11 @@ func init() {
 			replacement: `if true || !placement.IsMajority(state.Control`,
 		},
 		{
+			name: "H7 only an order marks a re-formed standby", test: "TestStandbyThatHasLostItsCutRequiresItAgain",
+			original:    `record.MarksRecovery = a.state.Allows(version.V4)`,
+			replacement: `record.MarksRecovery = a.state.Allows(version.V4) && a.env.Now() < a.lifecycle.orderExpiry`,
+		},
+		{
 			name: "A2 a restarted primary enrolls a sealed witness", test: "TestRestartedPrimaryEnrollsNoSealedWitness",
 			original:    `isSuccessor && t.Arbiters.HasRunSinceGrant`,
 			replacement: `isSuccessor`,
