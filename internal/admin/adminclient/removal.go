@@ -187,8 +187,8 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 	if isLogging {
 		return nil
 	}
-	return RecoverQuorums(ctx, config, &plimsollv1.ReformGroupsRequest{LostNodes: silentNodes, PrecedesRemoval: !request.Force},
-		func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
+	order := &plimsollv1.ReformGroupsRequest{LostNodes: silentNodes, PrecedesRemoval: !request.Force, AllowUnreportedLoss: request.AllowUnreportedLoss}
+	return RecoverQuorums(ctx, config, order, func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
 }
 
 // hasRoomInOutageLogs reports whether the standby of reply follows without its dead nodes.
