@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 const detachOverrideAdvice = "; if whatever does not answer is stopped, and has neither been promoted nor continued alone, pass --allow-unreported-loss"
@@ -46,7 +47,9 @@ func (d *detachCommand) authorize(ctx context.Context, state *wire.SiteState, or
 		return obstacle + detachOverrideAdvice, ctx.Err()
 	}
 	silentAddresses := slices.Clone(original.SiteAddresses)
-	if otherSite == "" {
+	// A majority of lost nodes that boots again would get its leases from a witness that has kept running.
+	isLost := func(node kv.NodeID) bool { return !slices.Contains(d.survivors, node) }
+	if otherSite == "" || placement.IsMajority(state.Control, isLost) {
 		silentAddresses = append(silentAddresses, original.ArbiterAddresses...)
 	}
 	silentAddresses = slices.DeleteFunc(silentAddresses, func(address string) bool {

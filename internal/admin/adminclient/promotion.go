@@ -13,7 +13,9 @@ import (
 func CheckPromotionOverride(ctx context.Context, config client.Config, site string) error {
 	for _, reply := range fetchStatuses(ctx, config, config.Endpoints, func(Reply) {}) {
 		other := reply.Status
-		if reply.Err == nil && other.Site != site && other.Role == plimsollv1.SiteRole_PRIMARY && other.ControlLeader != 0 {
+		procedure := other.GetSiteProcedure()
+		isBeingPromoted := procedure.GetKind() == plimsollv1.ProcedureKind_PROMOTE && procedure.State == plimsollv1.Procedure_RUNNING
+		if other.GetControlLeader() != 0 && other.Site != site && (other.Role == plimsollv1.SiteRole_PRIMARY || isBeingPromoted) {
 			return fmt.Errorf("site %q cannot take over: --allow-unreported-loss states that site %q is stopped, but its node %d answers as the primary. "+
 				"Stop that site's nodes, or repair the link", site, other.Site, other.NodeId)
 		}

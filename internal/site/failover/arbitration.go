@@ -48,7 +48,7 @@ func (t *transition) advanceArbitration() {
 	if record := t.Arbiters.Witness.GetRecord(); arbiter.Compare(record, previous) > 0 && t.mayLearnFromWitness() {
 		t.adoptRecord(record)
 	}
-	if record := arbiter.FindDecision(t.state.Arbitration, t.Remote.GetVote()); record != nil {
+	if record := arbiter.FindDecision(t.state.Arbitration, t.Remote.GetVote()); record != nil && !t.state.IsOtherSiteDetached {
 		t.adoptRecord(record)
 	}
 	t.advanceContinuity()

@@ -3,6 +3,7 @@ package failover
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -55,20 +56,23 @@ func (t *transition) recordOtherSiteDetached(*pb.ProcedureRequest) (*pb.Procedur
 	}
 	t.edit().IsOtherSiteDetached = true
 	t.renewNotice()
-	return newSuccess("site %q refuses a promotion from now on", t.state.Site), nil
+	return newSuccess("site %q refuses a promotion, votes and leases from now on", t.state.Site), nil
 }
 
 // advanceOtherSiteDetached withdraws that consent if the other site runs again in this deployment, because its detachment was undone.
 func (t *transition) advanceOtherSiteDetached() {
 	// A link that heals can deliver a summary from before that site's stop. Only a later one returns the notice.
-	if t.state.IsOtherSiteDetached && t.Remote != nil && t.Remote.Suspension.GetKnownNoticeId() == t.state.Suspension.GetNoticeId() {
+	// The nodes that the command has given up can send one too, but only an undo brings all nodes back.
+	isRemoteNode := func(node kv.NodeID) bool { return !t.isLocalNode(uint32(node)) }
+	isBack := t.state.IsOtherSiteDetached && t.Remote != nil && !slices.ContainsFunc(t.Nodes.Silent, isRemoteNode)
+	if isBack && t.Remote.Suspension.GetKnownNoticeId() == t.state.Suspension.GetNoticeId() {
 		t.edit().IsOtherSiteDetached = false
 	}
 }
 
 // requireNoSecondWriter refuses the procedures by which `site detach` would end in two writable deployments, or in one with partial transactions.
 func (t *transition) requireNoSecondWriter(kind pb.ProcedureKind) error {
-	if kind == pb.ProcedureKind_PROMOTE && t.state.IsOtherSiteDetached {
+	if (kind == pb.ProcedureKind_PROMOTE || kind == pb.ProcedureKind_RECORD_SUSPENSION) && t.state.IsOtherSiteDetached {
 		return fmt.Errorf("the other site has been detached, and accepts writes as a deployment of its own; "+
 			"to export the data of site %q, stop its nodes and run `plimsoll site detach`", t.state.Site)
 	}

@@ -13,6 +13,9 @@ import (
 // MayGrantLease reports whether a promotion that follows state would wait for a lease that answers request.
 func MayGrantLease(state *wire.SiteState, request *wire.LeaseRequest) bool {
 	t := &transition{state: state}
+	if state.IsOtherSiteDetached {
+		return false
+	}
 	if t.isRunning(pb.ProcedureKind_PROMOTE) || state.RecoveryHold != nil || !arbiter.MayGrantLease(state, request.Vote) {
 		return false
 	}

@@ -144,7 +144,7 @@ func (t *transition) hasHandoverOffer() bool {
 }
 
 func (t *transition) maybeAcceptHandover() {
-	if t.hasHandoverOffer() {
+	if t.hasHandoverOffer() && !t.state.IsOtherSiteDetached {
 		t.beginProcedure(pb.ProcedureKind_SWITCHOVER, "the standby takes over")
 		t.setRole(wire.Role_ROLE_FENCED_STANDBY)
 	}

@@ -215,6 +215,14 @@ func TestOnlyRunningSiteEndsConsentToItsDetachment(t *testing.T) {
 		s.requireNoFailover(p)
 		s.requireObstacle("has been detached")
 		heal()
+		// The nodes that the command was told are lost start again.
+		s.witness.crash(true)
+		s.witness.start()
+		for _, m := range s.listMachines(east)[1:] {
+			m.start()
+		}
+		p.sleep(3 * time.Second)
+		s.requireNoService(p, east)
 		restartEast()
 		s.waitUntilArmed(p, west)
 	})
