@@ -21,8 +21,8 @@ var rowExportMutants = []mutant{
 	},
 	{
 		name: "P8 a deletion below the fork is exported", test: "TestDeletionBelowForkIsNotExportedAsRow",
-		original:    `bound.Version > reader.since`,
-		replacement: `bound.Version > 0`,
+		original:    `reader.changed.getMaxVersion()`,
+		replacement: `(VersionBound{Version: reader.snapshot.Timestamp()})`,
 	},
 	{
 		name: "H5 a row of an unproven history counts as lost", test: "TestOverwrittenRowOfUnprovenHistoryHasUnknownOutcome",
