@@ -22,13 +22,21 @@ After 30 s a recovery fails and can be repeated. Deployment version 3 lacks that
 Its rows are merged, but no reader lists or counts them until another part proves the loss: a decided part, from either site, or a vote above the fork.
 The tombstone sweep deletes the rest, because it runs only once both sites have merged everything.
 
+**Row versions can list a kept vote.** A transaction can have a kept vote and commit above the fork, while all of its decisions and later votes are on lost disks.
+The first design gave it no entry, which a second reader (a model) found to break P8. The collector now reads the keys of each kept vote, and their tombstones, from the primary:
+
+| Last change of a key | Meaning |
+|---|---|
+| Of a put or deletion, from the vote to the fork | Not lost: a lost commit would have held that lock. This outranks the next row, unless the vote is uncertain. |
+| Below the vote, or none for a put or an `Add` | The write is missing, so the part is an entry with an unknown outcome (version 4). |
+
+Such an entry stays incomplete until another part proves the loss, because a live row that was deleted before the fork is missing too. The cost is one read per kept vote.
+`TestRejoinExportsLonePrepareOfLostTransaction` loses an acknowledged commit in this way.
+
 ## What this gives up
 
-A transaction can have a kept vote and commit above the fork. Suppose that all of its shards lose their majority, that neither a survivor nor the standby has a decision or a later vote,
-and that the survivor does not get the commits up to the fork. Its kept part then gets no entry, where it had one that `apply` refused. Commits that the same survivor never received have none either.
-
-A second reader (a model) found that this falls short of P8, which promises an incomplete entry when any part survives. Row versions could narrow the gap:
-a primary's row that is older than the kept vote proves that the transaction is not live, and P8 allows an entry that may have aborted. That is not built.
+A lost part still gets no entry if it only deletes absent keys, or if all of its keys have changed before the merge: by another `Add`, or by any write after the fork.
+A live commit leaves the same versions, so listing those parts would also list live transactions. One run had 153 live ones with kept votes.
 
 An unknown outcome remains where only lost replicas had the deciding vote. That transaction may have aborted.
 
@@ -37,7 +45,7 @@ An unknown outcome remains where only lost replicas had the deciding vote. That 
 | Option | Verdict |
 |---|---|
 | Drop kept votes at the merge | It [lost parts of entries](bugs/kept-vote-drops-lost-part.md) whose proof arrived later. |
-| Compare the prepare's keys with the primary's row versions | A later write or deletion hides the answer, and an older version does not separate an abort from a loss. |
+| Decide by the primary's row versions alone | A later write or deletion hides the answer, and an older version does not separate an abort from a loss. |
 | Ask the new primary for the outcome | It forgets outcomes after 30 s, long before its log loses them. |
 | Hold the cut below the vote of every commit that the standby has not received | It would give nothing up. Change batches would have to carry votes, and every cut would lag. Not built or measured. |
 | Delete kept votes in `Summarize` | It would depend on an operator's call, and on one node's view of the unmerged batches. |

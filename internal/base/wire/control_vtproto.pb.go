@@ -548,6 +548,7 @@ func (m *LostChunk) CloneVT() *LostChunk {
 	r.RestoreCount = m.RestoreCount
 	r.TimelineAbandoned = m.TimelineAbandoned
 	r.Uncertain = m.Uncertain
+	r.PrimaryLacksWrite = m.PrimaryLacksWrite
 	if rhs := m.Participants; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2362,6 +2363,16 @@ func (m *LostChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PrimaryLacksWrite {
+		i--
+		if m.PrimaryLacksWrite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Uncertain {
 		i--
 		if m.Uncertain {
@@ -3329,6 +3340,9 @@ func (m *LostChunk) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Uncertain {
+		n += 2
+	}
+	if m.PrimaryLacksWrite {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7822,6 +7836,26 @@ func (m *LostChunk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Uncertain = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryLacksWrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrimaryLacksWrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12687,6 +12721,26 @@ func (m *LostChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Uncertain = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryLacksWrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrimaryLacksWrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
@@ -96,8 +97,9 @@ type source struct {
 	digests    []uint64
 	// settled is nil until a commit of the next rows has failed a condition.
 	settled settledEntries
-	// filter must be empty before rows are committed.
-	filter liveRowFilter
+	// filter and keptVoteChecks must be empty before rows are committed.
+	filter         liveRowFilter
+	keptVoteChecks []*keptVoteCheck
 }
 
 // NewCollector returns an actor that commits through target, the gateway of node self.
@@ -191,6 +193,8 @@ func (c *Collector) advanceSources() {
 			c.finishBatches(s)
 		case s.sequence != 0 && c.commitCount < maxCommitsInFlight && len(s.filter.unchecked) > 0:
 			c.checkDivergedRows(s)
+		case s.sequence != 0 && c.commitCount < maxCommitsInFlight && len(s.keptVoteChecks) > 0:
+			c.checkKeptVote(s)
 		case s.sequence != 0 && c.commitCount < maxCommitsInFlight:
 			c.commitRows(s)
 		case s.sequence == 0 && activeCount < maxActiveSources:
@@ -248,12 +252,17 @@ func (c *Collector) decodeBatches(s *source, batches []*wire.LostBatch) {
 	var rows []*pb.Mutation
 	var digests []uint64
 	var divergedRows []divergedRow
+	var checks []*keptVoteCheck
 	var err error
+	checksKeptVotes := c.state.Allows(version.V4)
 	shard, timelines, abandoned := s.Shard, c.state.Timelines, s.AbandonedTimelines
 	s.sequence, s.batchCount, s.isBusy = batches[len(batches)-1].Sequence, uint32(len(batches)), true
 	c.env.Go(func() {
 		if rows, err = convertBatches(shard, batches, timelines, abandoned); err == nil {
 			divergedRows = listDivergedRows(batches)
+		}
+		if checksKeptVotes {
+			checks = listKeptVoteChecks(rows)
 		}
 		digests = listDigests(batches)
 	}, func() {
@@ -261,6 +270,7 @@ func (c *Collector) decodeBatches(s *source, batches []*wire.LostBatch) {
 			c.env.Logger().Error("cannot merge a lost batch into the reconciliation log", "shard", shard, "error", err)
 			s.sequence, s.nextStep = 0, c.env.Now()+timing.LostFetchTimeout
 		}
+		s.keptVoteChecks = checks
 		s.rows, s.digests, s.filter, s.isBusy = rows, digests, liveRowFilter{unchecked: divergedRows}, false
 		c.advanceSources()
 	})

@@ -14,7 +14,17 @@ import (
 // The only survivor has one shard's prepare, and neither the other vote nor a decision. It can fetch no commit.
 func TestRejoinExportsNoLonePrepareOfLiveTransaction(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
+	require.NoError(t, checkExportOfLonePrepare(false))
+}
+
+// The other vote is late, so the standby's cut lies between the two. The standby receives no part of the commit.
+func TestRejoinExportsLonePrepareOfLostTransaction(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkExportOfLonePrepare(true))
+}
+
+func checkExportOfLonePrepare(isLost bool) error {
+	return checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
 		keys := [][]byte{s.findKeyOfFirstShard(paddingPrefix)}
 		for tag := 0; len(keys) == 1; tag++ {
 			if key := formatKey(paddingPrefix, tag); kv.ShardOfKey(key, s.scenario.deployment.ShardCount) == 1 {
@@ -24,8 +34,19 @@ func TestRejoinExportsNoLonePrepareOfLiveTransaction(t *testing.T) {
 		survivor := s.machines[2]
 		lost := slices.DeleteFunc(s.listMembers(east), func(m *machine) bool { return m == survivor })
 		isDecided, isWiped, isExported := false, false, false
+		isPrepareDelayed, lastEpochTime := false, s.now+80*time.Millisecond
 		s.dropMessages(func(_, to *machine, message wire.Message) bool {
 			switch message := message.(type) {
+			case *wire.Prepare:
+				if isLost && message.Shard == 1 && !isPrepareDelayed {
+					isPrepareDelayed = true
+					return true
+				}
+			case *wire.EpochResponse:
+				// The leader of shard 0 closes a timestamp above its vote, and none above the commit.
+				return isLost && !isWiped && to == lost[0] && s.now > lastEpochTime
+			case *wire.ChangeBatch:
+				return isLost && !isWiped && len(message.Commits) > 0
 			case *wire.Decide:
 				isDecided = true
 			case *wire.Raft:
@@ -55,11 +76,21 @@ func TestRejoinExportsNoLonePrepareOfLiveTransaction(t *testing.T) {
 		s.rejoinEast(p)
 		p.sleep(15 * time.Second)
 		final := s.readConvergedState(p)
+		if isLost {
+			if entries := s.listEntriesOfKeys(final, keys...); len(entries) != 1 || !entries[0].OutcomeUnknown || final.countRows(keys) != 0 {
+				s.fail("P8 export", "the lost commit has %d rows and the entries %v, expected no row and one entry with an unknown outcome", final.countRows(keys), entries)
+			}
+			chunk := &wire.LostChunk{}
+			if err := chunk.UnmarshalVT(final.reconciliationRows[0].Value); err != nil || chunk.VoteTimestamp > s.monitor.siteStates[west].Mode.ForkTimestamp {
+				s.fail("setup", "the exported part is {%v} with the error %v, expected a vote at or below the fork", chunk, err)
+			}
+			return
+		}
 		if s.requireLiveWithoutEntry(final, keys); !isExported {
 			s.fail("setup", "the survivor has exported no prepare")
 		}
 		if rows := final.reconciliationRows; len(rows) > 0 {
 			s.fail("P8 export", "the sweep has left %d rows of kept votes", len(rows))
 		}
-	}))
+	})
 }
