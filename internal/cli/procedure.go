@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,15 +64,16 @@ func (p *procedureCommand) run(ctx context.Context, site string) error {
 	}
 	var lastProgress time.Time
 	var lastTimeline uint64
-	var lastMessage string
+	// A node reports the plan again whenever it lacks the control leader's current step.
+	var plan, lastMessage string
 	procedure, err := adminclient.RunProcedureVia(ctx, clientConfig, p.connection, site, p.request, func(procedure *pb.Procedure) {
 		// The first step on a new timeline has a promotion's loss window, and can last for hours.
 		if time.Since(lastProgress) >= progressInterval || procedure.Kind == pb.ProcedureKind_PROMOTE && procedure.Timeline != lastTimeline {
 			lastProgress, lastTimeline = time.Now(), procedure.Timeline
-			if news := removeRepeatedClauses(procedure.Message, lastMessage); news != "" {
+			if news := removeRepeatedClauses(procedure.Message, plan, lastMessage); news != "" {
 				p.reportProgress("%s", news)
 			}
-			lastMessage = procedure.Message
+			plan, lastMessage = cmp.Or(plan, procedure.Message), procedure.Message
 		}
 	})
 	switch {
@@ -93,10 +95,11 @@ func (p *procedureCommand) run(ctx context.Context, site string) error {
 	return err
 }
 
-// removeRepeatedClauses returns message without those of its parts between semicolons that previous has.
-func removeRepeatedClauses(message, previous string) string {
+// removeRepeatedClauses returns message without those of its parts between semicolons that one of previous has.
+func removeRepeatedClauses(message string, previous ...string) string {
 	const separator = "; "
-	isRepeated := func(clause string) bool { return slices.Contains(strings.Split(previous, separator), clause) }
+	known := strings.Split(strings.Join(previous, separator), separator)
+	isRepeated := func(clause string) bool { return slices.Contains(known, clause) }
 	return strings.Join(slices.DeleteFunc(strings.Split(message, separator), isRepeated), separator)
 }
 

@@ -43,9 +43,11 @@ func TestInvalidWitnessIsNamed(t *testing.T) {
 
 func TestUnsafeSettingsNameTheUpgradeStep(t *testing.T) {
 	for setting, expected := range map[string]string{
-		"allow_stale_reads = true":  "delete the line before upgrading",
-		"allow_stale_reads = false": "delete the line before upgrading",
-		`auto_suspend_delay = "5s"`: "set it again after `plimsoll upgrade finalize` and `plimsoll witness add`",
+		"allow_stale_reads = true":   "delete the line before upgrading",
+		"allow_stale_reads = false":  "delete the line before upgrading",
+		`auto_failover_delay = "5s"`: "cannot tell a lost primary from a cut link",
+		`auto_failover_delay = "1s"`: "below the minimum of 2s",
+		`auto_suspend_delay = "5s"`:  "set it again after `plimsoll upgrade finalize` and `plimsoll witness add`",
 	} {
 		_, err := Parse([]byte(setting+"\n"+minimalFile), "/")
 		require.ErrorContains(t, err, expected)

@@ -70,7 +70,11 @@ func checkLiftedLimit(site *pb.SiteStatus) (predicate, nextStep string) {
 	if !isPrimary(site) || reason == "" || site.GetOtherSite() == "" {
 		return "", ""
 	}
-	return "has no bound on the loss in a failover, because its lag limit is lifted: " + reason,
+	predicate = "has no bound on the loss in a failover, because its lag limit is lifted: " + reason
+	if site.GetLastAutoFailover() != nil && site.GetStandby().GetCut() == 0 {
+		return predicate, fmt.Sprintf("bring site %s back with `plimsoll start`; it rejoins by itself", site.GetOtherSite())
+	}
+	return predicate,
 		fmt.Sprintf("run `plimsoll rejoin --site %s` if that site is fenced, and otherwise `plimsoll standby resume` once the standby needs no more work", site.GetOtherSite())
 }
 
