@@ -44,6 +44,8 @@ but two elections in a row would then have stopped a healthy site.
 
 Grants are not numbered to detect a primary that resumes from memory. Reordered requests would fence healthy ones, and the lease bounds that case.
 
+A restored or re-formed site has lost or copied its vote, so it is no arbiter like the others: see [the restored primary](bugs/restored-primary-votes-twice.md) and [the recovered site](bugs/recovered-site-votes-twice.md).
+
 ## What the model found
 
 `internal/site/arbiter/arbiter.pml` also has [automatic failover](automatic-failover.md). Each of these designs looked right, and spin refuted it.
@@ -58,7 +60,7 @@ Grants are not numbered to detect a primary that resumes from memory. Reordered 
 
 The simulator found one more: feeds took a lease as proof that no other primary exists, which a self-granted one is not.
 
-With two successive decisions, one restart of the witness and any number of restarts of the sites, the complete search takes 47 million states and 6.6 GB, and took 8 minutes on a busy machine.
+With two successive decisions, one restart of the witness and any number of restarts of the sites, the complete search takes 47 million states, and took 4 minutes on a busy machine.
 It finds a violation in each of its broken variants.
 
 The model has no clocks, treats a site as one process, and reverts no site's disks. The simulator and the checks of started nodes cover those.
