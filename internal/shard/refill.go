@@ -21,7 +21,7 @@ type refill struct {
 	// replacement has fetched the diff in place of a leader, or is nil.
 	replacement *changestream.Receiver
 	timeline    uint64
-	// timestamp is that of the site's round of refills, or zero if there is no cut to preserve.
+	// timestamp is the lowest that the rows may have. In a round of refills, it is that of the round.
 	timestamp kv.Timestamp
 	// rowsTimestamp is that of the fetched rows, or zero until it is known. It is later if the primary has no pin at timestamp.
 	rowsTimestamp kv.Timestamp
@@ -134,8 +134,12 @@ func (i *importer) startRefill(l *standbyLeader) {
 	}
 	c.refill.timestamp = max(c.refill.timestamp, l.lostRowsBarrier)
 	if l.hasOutageLogs() {
-		// The rows must also replace any batches above the cut that a lost outage log has left uncompared.
-		c.refill.timestamp = max(c.refill.timestamp, kv.Timestamp(l.getProgress().GetCut()), l.receiver.GetAccepted()+1)
+		c.refill.timestamp = max(c.refill.timestamp, kv.Timestamp(l.getProgress().GetCut()))
+	}
+	// The rows must pass the log. The primary would otherwise serve its checkpoint, which waits for this shard's
+	// cut if only a digest is missing. They also replace any batches that a lost outage log has left uncompared.
+	if l.hasOutageLogs() || !l.state.IsStale() {
+		c.refill.timestamp = max(c.refill.timestamp, l.receiver.GetAccepted()+1)
 	}
 	i.fetchRefill(c, l.receiver.GetSource())
 }

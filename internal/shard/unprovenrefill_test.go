@@ -1,0 +1,40 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// A refill below version 4 leaves no digest, so the finalization makes the shard refill again. The primary's
+// checkpoint cannot pass the standby's cut, and therefore has only the rows that the shard has installed already.
+func TestRefillWithoutRoundPassesPreviousRefill(t *testing.T) {
+	c := newCluster(t, 1)
+	setVersion := func(deployment version.Deployment) {
+		for _, site := range []*testSite{c.standby, c.primary} {
+			c.updateSite(site, func(state *wire.SiteState) { state.DeploymentVersion = uint32(deployment) })
+		}
+	}
+	setVersion(version.V3)
+	c.crash(c.getNode(4))
+	limitState := c.primary.state.LimitState
+	c.liftLimit()
+	c.commit(newPut("key", "refilled"))
+	c.advance(7 * time.Minute)
+	c.updateSite(c.primary, func(state *wire.SiteState) { state.LimitState, state.LimitLiftedReason = limitState, "" })
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		batch, isBatch := message.(*wire.ChangeBatch)
+		return isBatch && batch.UpTo > batch.After
+	}
+	c.start(c.getNode(4))
+	c.advance(5 * time.Second)
+	c.requireStandbyValue(c.waitForLeader(c.standby), "key", "refilled")
+
+	setVersion(version.V4)
+	c.drops = nil
+	timestamp := c.commit(newPut("key", "streamed"))
+	c.waitUntil("the cut passes the commit", 10*time.Second, func() bool { return c.standby.progress.VisibleCut >= uint64(timestamp) })
+	c.requireStandbyValue(c.waitForLeader(c.standby), "key", "streamed")
+}
