@@ -32,6 +32,17 @@ would claim the next generation, as an operator's promotion does. A primary that
 "No second failover before the catch-up" needed no rule: a promotion lifts the lag limit, and a lifted limit disarms the standby.
 Each site replicates its nodes' settings, so that the standby still knows the primary's when that is gone.
 
+## Results
+
+`drill auto-failover` with a delay of 5 s, one run each, on 8 cores of a shared machine. Each run has a kill and a pause of the primary site, and the worse one counts. Both runs verified.
+
+| Offered commits/s | First commit | 95% of the rate |
+|---|---|---|
+| 20,000 | 5.5 s | 5.9 s |
+| 50,000 | 5.7 s | Not reached: those cores committed about 43,000 a second before the fault. |
+
+`drill lose-standby-site` at 20,000 a second refused no write. 32 blocking callers of one Go client were back at their rate within 7 s of a pause, each with one unknown outcome.
+
 ## A handover without the link
 
 A standby that had taken over through the witness refused writes, because its gateways had never measured a lag.
