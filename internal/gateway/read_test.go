@@ -104,7 +104,7 @@ func withDeploymentVersion(deployment version.Deployment) func(*Config, *wire.Si
 }
 
 func TestReverseScanOnEmptiedStandbyIsRetryable(t *testing.T) {
-	h := newHarness(t, withDeploymentVersion(version.V3), func(_ *Config, site *wire.SiteState) { site.Mode.Role = wire.Role_ROLE_STANDBY })
+	h := newHarness(t, withDeploymentVersion(version.V3), withStandbyRole)
 	request := &pb.ScanRequest{Reverse: true, ReadPoint: &pb.ReadPoint{Standby: true}}
 	h.requireError(h.submitWithoutEpoch(&pb.Request{Scan: request}), pb.Error_UNAVAILABLE, "deployment version")
 }

@@ -536,17 +536,17 @@ var mutants = []mutant{
 		replacement: `{}`,
 	},
 	{
-		name: "H4 diverged commits count as part of the timeline", test: "TestLostHistory",
+		name: "H4 diverged commits count as part of the timeline", test: "TestLostHistory/reinitialized_site",
 		original:    `!lost.Diverged && failover.IsInHistory`,
 		replacement: `failover.IsInHistory`,
 	},
 	{
-		name: "H4 diverged rows are not exported", test: "TestLostHistory",
+		name: "H4 diverged rows are not exported", test: "TestLostHistory/reinitialized_site",
 		original:    `s.staleness.LostTimeline, s.staleness.IsDiverged = rollback.Timeline, true`,
 		replacement: ``,
 	},
 	{
-		name: "H4 shared commits are exported", test: "TestLostHistory",
+		name: "H4 shared commits are exported", test: "TestExportAfterRepeatedRollback",
 		original:    `return incarnation.ContainsCommit(rollback.SharedCommits, commit)`,
 		replacement: `return false`,
 	},
@@ -701,7 +701,7 @@ var mutants = []mutant{
 		replacement: `!isDivergent`,
 	},
 	{
-		name: "P10 a shared term counts as a shared history", test: "TestScripts",
+		name: "P10 a shared term counts as a shared history", test: "TestHistoriesWithASharedTermDivergeEarlier",
 		original:    `|| haveDifferentTermEnds(left, right)`,
 		replacement: ``,
 	},

@@ -46,7 +46,7 @@ func buildTestBinary(t *testing.T, directory string, replaced sourceFiles) testB
 }
 
 func (b testBinary) runTest(t *testing.T, test string, flags ...string) (string, error) {
-	command := exec.CommandContext(t.Context(), b.path, append(flags, "-test.run", "^"+test+"$")...)
+	command := exec.CommandContext(t.Context(), b.path, append(flags, "-test.run", "^"+strings.ReplaceAll(test, "/", "$/^")+"$")...)
 	command.Dir = b.directory
 	output, err := command.CombinedOutput()
 	return string(output), err

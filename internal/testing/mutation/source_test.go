@@ -69,7 +69,8 @@ func (files sourceFiles) findOnlyMatch(t *testing.T, text string) string {
 
 func (files sourceFiles) findTestDirectory(t *testing.T, test string) string {
 	t.Helper()
-	return filepath.Dir(files.findOnlyMatch(t, "func "+test+"("))
+	function, _, _ := strings.Cut(test, "/")
+	return filepath.Dir(files.findOnlyMatch(t, "func "+function+"("))
 }
 
 func (m mutant) applyTo(content string) string {

@@ -254,6 +254,7 @@ var detachKinds = []detachKind{
 
 func TestDetachedSites(t *testing.T) {
 	t.Parallel()
+	root := t
 	for _, kind := range detachKinds {
 		t.Run(kind.name, func(t *testing.T) {
 			t.Parallel()
@@ -266,6 +267,9 @@ func TestDetachedSites(t *testing.T) {
 			for seed := range uint64(*detachSeedCount) {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					t.Parallel()
+					if root.Failed() && *maxFailures == 1 {
+						t.Skip("-max-failures is reached")
+					}
 					endOfScript := &Violation{}
 					err := checkScript(Options{Seed: seed, standbyShapes: []siteShape{{1, 1}, {2, 1}, {3, 3}}}, func(s *simulation, p *process) {
 						p.sleep(2 * time.Second)
@@ -282,5 +286,5 @@ func TestDetachedSites(t *testing.T) {
 	}
 }
 
-// detachSeedCount is separate from -seeds, because TestDetachedSites runs every seed of every kind even after a failure.
+// detachSeedCount is separate from -seeds, because TestDetachedSites runs the seeds of its kinds in no fixed order.
 var detachSeedCount = flag.Int("detach-seeds", 24, "number of seeds for each kind of TestDetachedSites")

@@ -255,8 +255,16 @@ func (s *simulation) maybeStopLastStream(p *process) (resume func()) {
 func (s *simulation) repairHistory(p *process) {
 	loss := s.faults.historyLoss
 	if site := getOtherSite(loss.survivor); s.drawChance(0.4) && s.checkReplicas(site) == nil && len(s.listMachines(site)) >= safeReplicaCount {
-		reconnect := s.isolateMachine(s.drawMachine(site))
+		isolated := s.drawMachine(site)
+		reconnect := sync.OnceFunc(s.isolateMachine(isolated))
 		defer reconnect()
+		if site == east {
+			operator := s.startProcess(func(p *process) {
+				s.waitUntilSoleAwaitedObserver(p, isolated)
+				reconnect()
+			})
+			defer operator.stop()
+		}
 	}
 	s.scenario.faultTime += s.now
 	faults := s.startProcess(func(p *process) { s.injectFaultsOf(p, s.drawFaultKinds(transientFaultKinds)) })
@@ -267,6 +275,19 @@ func (s *simulation) repairHistory(p *process) {
 	})
 	s.runWithCheckpoints(p)
 	s.runWithCheckpoints(p)
+}
+
+// waitUntilSoleAwaitedObserver returns once the faults have ended, and all of west waits for observer alone. That is
+// the manual's wait of a restarted site, if the other external observers have lost its stamps with their history.
+func (s *simulation) waitUntilSoleAwaitedObserver(p *process, observer *machine) {
+	isUnblocked := func(m *machine) bool {
+		return m.instance == nil || !slices.ContainsFunc(m.instance.node.StartGate.ListWaitingNodes(), func(node *pb.WaitingNode) bool {
+			return node.Id == uint32(m.settings.ID) && slices.Equal(node.AwaitedObservers, []uint32{uint32(observer.settings.ID)})
+		})
+	}
+	for s.now < s.scenario.faultTime || slices.ContainsFunc(s.listMachines(west), isUnblocked) {
+		p.sleep(5 * time.Second)
+	}
 }
 
 // runWithCheckpoints lets the clients commit, sometimes for long enough that only rows remain of their transactions.
