@@ -1,6 +1,7 @@
 package adminclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -261,8 +262,12 @@ func newUnexportedCommitsError(site string) error {
 
 // acceptIfAllExported reports whether primary knows of no unexported commit, and tells request so if it would know of any.
 func acceptIfAllExported(primary *plimsollv1.SiteStatus, request *plimsollv1.ProcedureRequest) bool {
-	if primary.LostBatchCount > 0 || primary.UnreportedShardCount > 0 {
+	if primary.LostBatchCount > 0 {
 		return false
+	}
+	if primary.UnreportedShardCount > 0 {
+		// A standby that loses its majority just after an election never corrects that count. Without a fork, its own check suffices.
+		return slices.Index(primary.Timelines, cmp.Or(primary.BaseTimeline, primary.Timeline)) == 0
 	}
 	// A primary that has not heard of the rejoin counts none either. A visible cut shows that it has, because each timeline starts without one.
 	request.HasExportedLostCommits = primary.Available && primary.GetStandby().GetVisibleCut() != 0

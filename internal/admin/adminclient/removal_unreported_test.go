@@ -39,3 +39,15 @@ func TestRemovalUsesCurrentCountOfUnreportedShards(t *testing.T) {
 	t.Run("reported", func(t *testing.T) { require.NoError(t, checkRemoval(t, newStatus(0))) })
 	t.Run("unreported", func(t *testing.T) { require.ErrorContains(t, checkRemoval(t, newStatus(4)), "may hold lost commits") })
 }
+
+// The standby's control leader has died right after its election, before its shards had reported to it.
+func TestRemovalIgnoresUnreportedShardsWithoutFork(t *testing.T) {
+	primary := &plimsollv1.SiteStatus{Timelines: []uint64{1, 2}, Timeline: 2, UnreportedShardCount: 3, Available: true, Standby: &plimsollv1.StandbyStatus{VisibleCut: 1}}
+	request := &plimsollv1.ProcedureRequest{}
+	require.False(t, acceptIfAllExported(primary, request))
+	primary.BaseTimeline = 1
+	require.True(t, acceptIfAllExported(primary, request))
+	require.False(t, request.HasExportedLostCommits)
+	primary.LostBatchCount = 1
+	require.False(t, acceptIfAllExported(primary, request))
+}
