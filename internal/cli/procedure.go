@@ -67,8 +67,9 @@ func (p *procedureCommand) run(ctx context.Context, site string) error {
 	// A node reports the plan again whenever it lacks the control leader's current step.
 	var plan, lastMessage string
 	procedure, err := adminclient.RunProcedureVia(ctx, clientConfig, p.connection, site, p.request, func(procedure *pb.Procedure) {
+		isDue := procedure.Message != lastMessage && time.Since(lastProgress) >= progressInterval
 		// The first step on a new timeline has a promotion's loss window, and can last for hours.
-		if time.Since(lastProgress) >= progressInterval || procedure.Kind == pb.ProcedureKind_PROMOTE && procedure.Timeline != lastTimeline {
+		if isDue || procedure.Kind == pb.ProcedureKind_PROMOTE && procedure.Timeline != lastTimeline {
 			lastProgress, lastTimeline = time.Now(), procedure.Timeline
 			if news := removeRepeatedClauses(procedure.Message, plan, lastMessage); news != "" {
 				p.reportProgress("%s", news)

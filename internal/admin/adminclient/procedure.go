@@ -34,10 +34,17 @@ func DescribeNodes(nodes []config.Node) []*plimsollv1.NodeDescription {
 func RunProcedure(ctx context.Context, config client.Config, site string, request *plimsollv1.ProcedureRequest,
 	onProgress func(*plimsollv1.Procedure),
 ) (*plimsollv1.Procedure, error) {
-	return RunProcedureVia(ctx, config, nil, site, request, onProgress)
+	var lastMessage string
+	return RunProcedureVia(ctx, config, nil, site, request, func(procedure *plimsollv1.Procedure) {
+		if onProgress != nil && procedure.Message != lastMessage {
+			onProgress(procedure)
+		}
+		lastMessage = procedure.Message
+	})
 }
 
 // RunProcedureVia is like RunProcedure, but first tries connection, unless that is nil, and closes it.
+// onProgress also gets the repetitions of a step, so that a caller which limits its output can print a skipped step later.
 func RunProcedureVia(ctx context.Context, config client.Config, connection *Connection, site string,
 	request *plimsollv1.ProcedureRequest, onProgress func(*plimsollv1.Procedure),
 ) (*plimsollv1.Procedure, error) {
@@ -60,12 +67,12 @@ func runOnSite(ctx context.Context, config client.Config, connection *Connection
 		request = request.CloneVT()
 		request.RequestId = rand.Uint64() | 1
 	}
-	lastReport, lastMessage, hasReportedWait := time.Now(), "", false
+	lastReport, hasReportedWait := time.Now(), false
 	report := func(procedure *plimsollv1.Procedure) {
-		if onProgress != nil && procedure.Message != lastMessage {
+		if onProgress != nil {
 			onProgress(procedure)
 		}
-		lastReport, lastMessage = time.Now(), procedure.Message
+		lastReport = time.Now()
 		// From now on a repeat only follows the procedure, which another request may have started.
 		request = request.CloneVT()
 		request.ProcedureId = procedure.Id
