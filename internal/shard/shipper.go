@@ -84,6 +84,7 @@ func (s *shipper) checkAck(from kv.NodeID, ack *wire.StreamAck) (history *wire.H
 	primary := changestream.Primary{
 		History: history, ForkTimestamp: kv.Timestamp(s.state.Mode().ForkTimestamp),
 		IsShippingHeld: s.isSiteUnchecked(), HasLastCommits: s.state.HasLastCommits(ack.LastCommits, kv.Timestamp(ack.Received)),
+		IsRecoveredWithoutHistory: s.state.IsRecoveredWithoutHistory(),
 	}
 	verdict := s.historyChecker.CheckAck(ack, primary)
 	switch verdict {

@@ -32,6 +32,9 @@ type Primary struct {
 	IsShippingHeld bool
 	// HasLastCommits means that the shard has the commits of wire.StreamAck.LastCommits.
 	HasLastCommits bool
+	// IsRecoveredWithoutHistory means that `node recover` has given up all of the shard's commits.
+	// History need not show that, because a survivor whose log has no Mode ignores the recovery's incarnation.
+	IsRecoveredWithoutHistory bool
 }
 
 // HistoryChecker compares the standby's history with that of one primary leader.
@@ -70,7 +73,7 @@ func (c *HistoryChecker) CheckAck(ack *wire.StreamAck, primary Primary) wire.His
 	// A promotion decides against whatever else the other site has up to the fork.
 	case uint64(received) > primary.History.End, isUnshipped, relation == incarnation.Diverged && kv.Timestamp(standby.End) > primary.ForkTimestamp:
 		c.verdict, c.lossRound = wire.HistoryCheck_HISTORY_LOST, c.leadership.ConfirmLeadership()
-		if incarnation.Chain(primary.History.Incarnations).IsSkippedByRecovery(received) {
+		if primary.IsRecoveredWithoutHistory || incarnation.Chain(primary.History.Incarnations).IsSkippedByRecovery(received) {
 			c.verdict = wire.HistoryCheck_HISTORY_LOST_BY_RECOVERY
 		}
 	case relation == incarnation.Prefix, relation == incarnation.Unknown && primary.HasLastCommits && uint64(received) == ack.Received:

@@ -33,6 +33,11 @@ func (s *State) GetRecoveredTimestamp() (kv.Timestamp, bool) {
 // IsRecovered returns the second result of GetRecoveredTimestamp.
 func (s *State) IsRecovered() bool { return s.recovery != nil }
 
+// IsRecoveredWithoutHistory reports whether `node recover` has continued the shard from a survivor that had resolved nothing.
+func (s *State) IsRecoveredWithoutHistory() bool {
+	return s.recovery != nil && s.recovery.completeUpTo == 0
+}
+
 // GetRollbackFloor returns the lowest timestamp at which a primary can fork and keep its base.
 func (s *State) GetRollbackFloor() kv.Timestamp {
 	if s.GetUnloggedCheckpoint() != 0 {
