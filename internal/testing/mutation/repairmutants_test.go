@@ -1,0 +1,9 @@
+package mutation
+
+func init() {
+	mutants = append(mutants, mutant{
+		name: "H7 an emptied standby trusts its first cut", test: "TestPromotionDuringStandbyRepairKeepsConfirmedCut",
+		original:    `= tracksRequiredCut(heartbeat.Summary)`,
+		replacement: `= false && tracksRequiredCut(heartbeat.Summary)`,
+	})
+}
