@@ -123,11 +123,13 @@ func (m *Machine) FilterIncoming(v *View, message *wire.Raft) (isAdmitted bool, 
 // BuildLogReport returns the replica's answer to query, which may be nil, without AcknowledgedIndex.
 func (m *Machine) BuildLogReport(v *View, query *wire.LogQuery) *wire.LogReport {
 	committed := EntryID{query.GetCommittedTerm(), query.GetCommittedIndex()}
+	// A voter that denies an entry which it has acknowledged would let the sender discard the history of their majority.
+	hasEntry := committed.Index != 0 && (v.provesEntry(committed) || v.hasPendingEntry(committed))
 	return &wire.LogReport{
 		Shard: uint32(v.Group), From: v.ID, Term: v.Term, LastTerm: v.Last.Term, LastIndex: v.Last.Index,
 		Applied:  &wire.LogPosition{Index: v.Applied.Index, Term: v.Applied.Term, Voters: v.Applied.Voters, Learners: v.Applied.Learners},
 		IsLeader: v.IsRaftLeader, IsSuspect: m.IsSuspect() || m.claim != nil, HasAdvanced: v.HasAdvanced,
-		IsDivergent: excludesEntry(v.Applied, committed), HasEntry: committed.Index != 0 && v.provesEntry(committed) && !haveDifferentTermEnds(v.Applied, query.GetApplied()),
+		IsDivergent: excludesEntry(v.Applied, committed), HasEntry: hasEntry && !haveDifferentTermEnds(v.Applied, query.GetApplied()),
 	}
 }
 

@@ -141,6 +141,12 @@ func (v *View) provesEntry(entry EntryID) bool {
 	return err == nil && term == entry.Term || entry.Index <= v.Applied.Index && containsEntry(v.Applied, entry)
 }
 
+// hasPendingEntry reports whether entry is in the part of the log that is not known to be durable.
+// A follower may have acknowledged it already, from the goroutine of its connection.
+func (v *View) hasPendingEntry(entry EntryID) bool {
+	return entry.Term == v.Last.Term && v.LastDurableIndex < entry.Index && entry.Index <= v.Last.Index
+}
+
 // hasOtherEntry reports whether the durable log has another term at the index of entry.
 func (v *View) hasOtherEntry(entry EntryID) bool {
 	term, err := v.Log.Term(entry.Index)

@@ -5,5 +5,9 @@ func init() {
 		name: "H7 an emptied standby trusts its first cut", test: "TestPromotionDuringStandbyRepairKeepsConfirmedCut",
 		original:    `= tracksRequiredCut(heartbeat.Summary)`,
 		replacement: `= false && tracksRequiredCut(heartbeat.Summary)`,
+	}, mutant{
+		name: "H9 a voter denies an entry whose write is pending", test: "TestReplicaKeepsEntryThatAVoterIsWriting",
+		original:    ` || v.hasPendingEntry(committed)`,
+		replacement: ``,
 	})
 }
