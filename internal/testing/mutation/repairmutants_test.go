@@ -2,7 +2,7 @@ package mutation
 
 func init() {
 	mutants = append(mutants, mutant{
-		name: "H7 an emptied standby trusts its first cut", test: "TestPromotionDuringStandbyRepairKeepsConfirmedCut",
+		name: "H7 an emptied standby trusts its first cut", test: "TestStandbyThatHasLostItsCutRequiresItAgain",
 		original:    `= tracksRequiredCut(heartbeat.Summary)`,
 		replacement: `= false && tracksRequiredCut(heartbeat.Summary)`,
 	}, mutant{
