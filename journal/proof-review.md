@@ -98,5 +98,18 @@ Both had the prepare and lacked its commit record. The intact participant garbag
 The rolled-back shard aborted, and its part was exported. The check now excuses a log with the prepare only after that answer, and only if it follows `OutcomeRetention`.
 
 **Range deletes** can run in any sweep, through `Options.hasRangeDeletes`. No replay covers a history that was given up, so its entries must only have the request's puts, and deletions within its ranges.
-With them, seed 1 of `TestShardThatMovedInALostHistoryKeepsBothMajorities` fails: two control leaders alternate, and both rolled-back replicas are rebuilt after their exports.
-The cause is unknown, so `selectSeed` does not set that option yet.
+Every third seed has them. They exposed [a bug](bugs/pending-write-gives-up-majority.md).
+
+## Third review of changed tests
+
+A third model compared these checks with the failure model, by reading.
+
+| Change | Finding |
+|---|---|
+| `isLeasePromised` and `hasVoidLease` | Within the case of a false override. That flag lasts for the run, so it also excuses later promotions of the same seed. |
+| `isForgotten` in `hasRollbackRemovedParts` | Within the unnoticed revert. It does not verify that the rolled-back logs lack the commit record. |
+| `checkExportedRangeDelete`, and the refusal below version 4 | Stricter, and equal. A missing deletion in an entry of a given-up history stays unchecked. |
+
+**`TestShardThatMovedInALostHistoryKeepsBothMajorities`, seed 130264 at bf50dbfc** fails, and no check excuses it. The two rolled-back nodes were a majority of the control group and of shard 1.
+They elected a control leader 2 ms after the reconnection, and 27 ms later one answered `Resolve` with an abort, for a commit of the other majority.
+That is the unnoticed revert: the two nodes would answer the same in a partition. The node had heard of a newer state, so a gateway that took no abort before `StateConfirmed` would narrow the case.

@@ -102,6 +102,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A restored primary continues through a witness that has missed a promotion](restored-primary-votes-twice.md)
 - [Nodes that `node recover` has given up keep serving through the witness](recovered-site-votes-twice.md)
 - [A re-formed standby is promoted below a cut that it has confirmed](promotion-below-forgotten-cut.md)
+- [A voter denies an entry that it is writing, and its majority is rebuilt](pending-write-gives-up-majority.md)
 - [A failed promotion fences the primary until the sites meet](failed-promotion-fences-primary.md)
 - [A primary stops during its suspended standby's reboot if the witness is down](suspension-without-witness-stops-primary.md)
 - [`promote` accepts the override although the old primary answers it](override-beside-answering-primary.md)

@@ -8,4 +8,5 @@
 
 **Fix.** Every re-formed or emptied standby must reach a watermark that the primary has sent since.
 
-**Test.** `TestStandbyThatHasLostItsCutRequiresItAgain`.
+**Test.** `TestStandbyThatHasLostItsCutRequiresItAgain`. The simulator had the assertion, but `TestStandbyDiskLosses` changes roles only after the repair.
+`TestPromotionDuringStandbyRepairKeepsConfirmedCut` restarts the primary and promotes as early as possible. Without the fix, 4 of its first 24 seeds failed.
