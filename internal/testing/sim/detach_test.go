@@ -215,7 +215,16 @@ var detachKinds = []detachKind{
 	}, true, false},
 	{"some disks of the primary", func(s *simulation, p *process) *detach.Plan {
 		s.runWithTransientFaults(p)
-		return s.checkDetachment(s.drawSurvivors(p, east), isNoTransaction)
+		plan := s.checkDetachment(s.drawSurvivors(p, east), isNoTransaction)
+		// Only 4% of the draws give a read-only deployment, so every fourth seed also detaches the disks that lack shard 0.
+		machines := slices.DeleteFunc(s.listMembers(east), func(m *machine) bool {
+			_, hasReplica := m.disk.GetGroup(0)
+			return hasReplica
+		})
+		if s.options.Seed%4 != 0 || len(machines) == 0 {
+			return plan
+		}
+		return s.checkDetachment(s.copyDisks(p, machines, false), isNoTransaction)
 	}, true, true},
 	{"all disks of the standby", func(s *simulation, p *process) *detach.Plan {
 		s.runWithCheckpoints(p)
