@@ -3,6 +3,7 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [A rejoin of 384 shards catches up for 40 s after its last refill (open)](backlog-share-slows-rejoin.md)
 - [Six reports were false or silent](false-reports-and-leaks.md)
 - [A merge that had filled the disk kept its deleted output open, so the disk stayed full](abandoned-merge-keeps-disk-full.md)
 - [The snapshots of timed-out `OpenSnapshot` calls took all pins after a short link failure](abandoned-snapshots-block-backup.md)
@@ -50,6 +51,10 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [One damaged block on a leader blocked a replica's rebuild, and the leader kept running](damaged-source-blocks-rebuild.md)
 - [Beside a dead node, a node that received no large packets kept the leaderships of healthy shards](dead-and-lossy-node-block-resolution.md)
 - [A row diff whose target had died kept the source's replaced tables for 5 minutes](dead-diff-target-holds-tables.md)
+- [A single site stays unavailable after a given-up disk returns beside a wiped node (open)](given-up-disk-beside-wiped-node.md)
+- [`node add` waited without naming a node that did not run](progress-drops-step.md)
+- [`node recover` left the site fenced if a survivor had died before its shard's first entry](recovery-from-empty-log.md)
+- [After an upgrade, standby shards fetched and cancelled refills forever](refill-repeats-checkpoint.md)
 - [SIGHUP ended services, and commands skipped their cleanup](signals-leave-state-behind.md)
 - [A node bound the loopback address of its own host name](host-name-binds-loopback.md)
 - [A slow gRPC lock owner without `priority` starves beside others without one](default-priority-owner-starves.md)
