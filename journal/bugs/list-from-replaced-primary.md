@@ -11,3 +11,4 @@
 **Cost.** One round trip to the other site, or 2 s if it is silent.
 
 **Tests.** Scenario `list-from-replaced-primary`.
+It sets `outage_log` to zero: with [outage logs](../outage-logs.md) the cut passed the killed node, all 12 commits survived, and there was no entry to list.
