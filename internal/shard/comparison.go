@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -9,7 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
 )
 
-// rowComparison finds the rows of a base that a refill would replace, by range digests. It serves
+// rowComparison finds the rows and deletions of a base that a refill would undo, by range digests. It serves
 // a base without a proven common timestamp, all of whose rows would otherwise count as lost.
 type rowComparison struct {
 	*localShard
@@ -24,9 +25,19 @@ type rowComparison struct {
 	target  *storage.Import
 	fetcher *rowdiff.Fetcher
 	// keys differ, and have not been read.
-	keys [][]byte
+	keys []differentKey
+	// deletions is at the last added key that has been read from the current transfer.
+	deletions *storage.ChangeReader
+	// maxSharedVersion is the highest version of a row of the primary that snapshot can have had.
+	maxSharedVersion kv.Timestamp
 	// onCompared is the callback of the running call of compareNextRange.
 	onCompared func()
+}
+
+type differentKey struct {
+	key []byte
+	// addedVersion is that of the primary's row if the base has none, or else zero.
+	addedVersion kv.Timestamp
 }
 
 // compareNextRange makes one exchange with the primary unless keys remain, and then calls done.
@@ -43,7 +54,13 @@ func (c *rowComparison) compareNextRange(done func()) {
 }
 
 func (c *rowComparison) startTransfer() {
-	c.target = c.store.NewComparison(func(key []byte) { c.keys = append(c.keys, bytes.Clone(key)) })
+	c.deletions, c.maxSharedVersion = c.snapshot.NewChangeReader(0), c.chooseTimestamp()
+	if staleness := c.state.GetStaleness(); staleness != nil && staleness.IsDiverged {
+		c.maxSharedVersion = min(c.maxSharedVersion, max(staleness.GetUnknownTimestamp(), staleness.GetKeptTimestamp()))
+	}
+	c.target = c.store.NewComparison(func(key []byte, addedVersion kv.Timestamp) {
+		c.keys = append(c.keys, differentKey{bytes.Clone(key), addedVersion})
+	})
 	c.fetcher = rowdiff.StartFetcher(c.env, c.jobs.runInfallible, rowdiff.Transfer{
 		Source: c.findSource(), Import: c.target, Pacer: c.pacers.GetCrossSite(),
 		Request: &wire.DiffRequest{
@@ -75,14 +92,33 @@ func (c *rowComparison) chooseTimestamp() kv.Timestamp {
 // ReadPage is like storage.ChangeReader.ReadPage. It blocks.
 func (c *rowComparison) ReadPage(byteLimit int) (changes []storage.Change, more bool, err error) {
 	for ; len(c.keys) > 0 && byteLimit > 0; c.keys = c.keys[1:] {
-		row, _, err := c.snapshot.Get(c.keys[0])
+		change, err := c.readChange(c.keys[0])
 		if err != nil {
 			return nil, false, err
 		}
-		changes = append(changes, storage.Change{Kind: kv.Put, Key: row.Key, Value: row.Value, Version: row.Version})
-		byteLimit -= len(row.Key) + len(row.Value)
+		if change.Version != 0 {
+			changes = append(changes, change)
+		}
+		byteLimit -= len(c.keys[0].key) + len(change.Value)
 	}
 	return changes, len(c.keys) > 0 || c.target == nil || !c.target.IsComplete(), nil
+}
+
+// readChange returns the base's last change of a key, which has version zero if the base has never had the key.
+func (c *rowComparison) readChange(different differentKey) (storage.Change, error) {
+	if different.addedVersion == 0 {
+		row, _, err := c.snapshot.Get(different.key)
+		return storage.Change{Kind: kv.Put, Key: row.Key, Value: row.Value, Version: row.Version}, err
+	}
+	deletion, err := c.deletions.FindDeletion(different.key)
+	if !errors.Is(err, storage.ErrNoKeyHistory) {
+		return deletion, err
+	}
+	if different.addedVersion > c.maxSharedVersion {
+		return storage.Change{}, nil
+	}
+	// Nothing tells a row that the base has deleted from one that it has never received.
+	return storage.Change{Kind: kv.Delete, Key: different.key, Version: c.snapshot.Timestamp(), IsVersionUnknown: true}, nil
 }
 
 // close must not run during compareNextRange or ReadPage. It blocks.

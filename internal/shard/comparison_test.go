@@ -6,20 +6,45 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // An abandoned sibling timeline has higher epochs than the primary's, and rejoins without a proven common timestamp.
 func TestBaseAboveAllTimestampsOfThePrimaryIsComparedByRows(t *testing.T) {
-	const epochGap = 1 << 30
+	lostKeys, unknownKeys := newCluster(t, 1).compareAfterLoss(newPut("lost", "2"))
+	require.Equal(t, []string{"lost"}, lostKeys)
+	require.Empty(t, unknownKeys)
+}
+
+func TestComparisonExportsLostDeletion(t *testing.T) {
+	t.Parallel()
+	lostKeys, unknownKeys := newCluster(t, 1).compareAfterLoss(newDelete("first"), newDelete("last"))
+	require.Equal(t, []string{"first", "last"}, lostKeys)
+	require.Empty(t, unknownKeys)
+}
+
+func TestComparisonWithoutKeyListsExportsDeletionWithUnknownOutcome(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1)
-	c.commit(newPut("kept", "1"))
+	for _, node := range c.primary.nodes {
+		node.engine.KeyListLimit = 0
+	}
+	lostKeys, unknownKeys := c.compareAfterLoss(newDelete("first"))
+	require.Empty(t, lostKeys)
+	require.Equal(t, []string{"first"}, unknownKeys)
+}
+
+// compareAfterLoss loses a checkpointed commit of mutations in a failover, and returns the keys that the old primary exports.
+func (c *testCluster) compareAfterLoss(mutations ...kv.Mutation) (lostKeys, unknownKeys []string) {
+	const epochGap = 1 << 30
+	c.commit(newPut("first", "1"), newPut("kept", "1"), newPut("last", "1"))
 	c.advance(time.Second)
 	c.crash(c.getNode(4))
 	c.liftLimit()
 	c.epoch += epochGap
-	c.commit(newPut("lost", "2"))
+	c.commit(mutations...)
 	c.advance(7 * time.Minute)
 	c.isCutFrozen = true
 	c.start(c.getNode(4))
@@ -31,10 +56,7 @@ func TestBaseAboveAllTimestampsOfThePrimaryIsComparedByRows(t *testing.T) {
 	c.forkSite(c.primary, wire.Role_ROLE_PRIMARY, cut)
 	c.forkSite(c.standby, wire.Role_ROLE_STANDBY, 0)
 	c.updateSite(c.standby, func(state *wire.SiteState) { state.Timelines = c.primary.state.Timelines })
-
-	lostKeys, unknownKeys := c.collectComparedRows()
-	require.Equal(t, []string{"lost"}, lostKeys)
-	require.Empty(t, unknownKeys)
+	return c.collectComparedRows()
 }
 
 func (c *testCluster) collectComparedRows() (lostKeys, unknownKeys []string) {
@@ -67,12 +89,17 @@ func TestOverwrittenRowOfUnprovenHistoryHasUnknownOutcome(t *testing.T) {
 	c.setIsolated(standby, true)
 	end := uint64(c.issueTimestamp())
 	c.commitIntoTables("overwritten")
+	lostKeys, unknownKeys := c.compareUnprovenHistory(standby, end)
+	require.Empty(t, lostKeys)
+	require.Equal(t, []string{"overwritten"}, unknownKeys)
+}
+
+// compareUnprovenHistory rolls the isolated standby back as if the primary's first incarnation started at end.
+func (c *testCluster) compareUnprovenHistory(standby *testNode, end uint64) (lostKeys, unknownKeys []string) {
 	c.send(standby, &wire.HistoryMismatch{Timeline: c.standby.state.Mode.Timeline, History: &wire.History{
 		End: end + 1, Incarnations: []*wire.Incarnation{{Id: 1, Start: end, IsAlwaysRecorded: true}},
 	}})
 	c.advance(time.Second)
 	c.setIsolated(standby, false)
-	lostKeys, unknownKeys := c.collectComparedRows()
-	require.Empty(t, lostKeys)
-	require.Equal(t, []string{"overwritten"}, unknownKeys)
+	return c.collectComparedRows()
 }

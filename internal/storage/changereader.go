@@ -42,7 +42,6 @@ func (reader *ChangeReader) ReadPage(byteLimit int) (changes []Change, more bool
 		if changes, more, err = reader.readListedKeys(byteLimit); !errors.Is(err, ErrNoKeyHistory) {
 			return changes, more, err
 		}
-		reader.usesScan = true
 	}
 	rows, nextKey, err := reader.snapshot.Scan(reader.getRange(), 0, LimitBytes(byteLimit))
 	for _, row := range rows {
@@ -54,15 +53,38 @@ func (reader *ChangeReader) ReadPage(byteLimit int) (changes []Change, more bool
 	return changes, nextKey != nil, err
 }
 
-func (reader *ChangeReader) readListedKeys(byteLimit int) (changes []Change, more bool, err error) {
-	if reader.changed == nil {
-		if reader.changed, err = reader.snapshot.openChangedKeys(reader.since); err != nil {
-			return nil, false, err
-		}
+// FindDeletion returns the deletion of absentKey, which has version zero if there was none, or ErrNoKeyHistory.
+// It replaces ReadPage, and the keys of its calls must ascend. It blocks.
+func (reader *ChangeReader) FindDeletion(absentKey []byte) (Change, error) {
+	key, ok, err := reader.seekListedKey(absentKey)
+	if err != nil || !ok || !bytes.Equal(key, absentKey) {
+		return Change{}, err
 	}
+	return newDeletion(key, reader.changed.getMaxVersion()), nil
+}
+
+func newDeletion(key []byte, bound VersionBound) Change {
+	return Change{Kind: kv.Delete, Key: bytes.Clone(key), Version: bound.Version, IsVersionUnknown: !bound.IsExact}
+}
+
+func (reader *ChangeReader) seekListedKey(start []byte) (key []byte, ok bool, err error) {
+	if reader.usesScan {
+		return nil, false, ErrNoKeyHistory
+	}
+	if reader.changed == nil {
+		reader.changed, err = reader.snapshot.openChangedKeys(reader.since)
+	}
+	if err == nil {
+		key, ok, err = reader.changed.seek(start)
+	}
+	reader.usesScan = errors.Is(err, ErrNoKeyHistory)
+	return key, ok, err
+}
+
+func (reader *ChangeReader) readListedKeys(byteLimit int) (changes []Change, more bool, err error) {
 	rows := reader.snapshot.newRowReader(reader.getRange())
 	for byteCount := 0; byteCount < byteLimit; {
-		key, ok, err := reader.changed.seek(reader.start)
+		key, ok, err := reader.seekListedKey(reader.start)
 		if err != nil || !ok || !reader.getRange().Contains(key) {
 			return changes, false, err
 		}
@@ -73,7 +95,7 @@ func (reader *ChangeReader) readListedKeys(byteLimit int) (changes []Change, mor
 		if exists {
 			changes = reader.appendIfNewer(changes, row)
 		} else if bound := reader.changed.getMaxVersion(); bound.Version > reader.since {
-			changes = append(changes, Change{Kind: kv.Delete, Key: bytes.Clone(key), Version: bound.Version, IsVersionUnknown: !bound.IsExact})
+			changes = append(changes, newDeletion(key, bound))
 		}
 		reader.start, byteCount = kv.GetSuccessor(key), byteCount+len(key)+len(row.Value)
 	}

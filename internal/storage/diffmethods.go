@@ -98,7 +98,7 @@ func (method *changedRowsMethod) accept(response *diffpb.Response, stage func(Ch
 type digestMethod struct {
 	own *Snapshot
 	// reportReplaced, if not nil, takes the place of staging.
-	reportReplaced func(key []byte)
+	reportReplaced func(key []byte, addedVersion kv.Timestamp)
 	// fine is ranges to compare and fetch.
 	fine []*diffpb.RangeDigest
 	// different is coarse ranges that are known to differ.
@@ -196,20 +196,32 @@ func (method *digestMethod) replaceRange(r kv.Range, rows []*diffpb.Row, stage f
 		changes = append(changes, newChange(rows[0]))
 	}
 	compareKey := func(change Change, key []byte) int { return bytes.Compare(change.Key, key) }
+	comparedCount := 0
 	err := method.own.visitRows(r, func(own kv.Row) bool {
 		index, found := slices.BinarySearchFunc(changes, own.Key, compareKey)
 		if !found {
 			changes = slices.Insert(changes, index, Change{Kind: kv.Delete, Key: bytes.Clone(own.Key)})
 		}
 		if method.reportReplaced != nil && (changes[index].Version != own.Version || !bytes.Equal(changes[index].Value, own.Value)) {
-			method.reportReplaced(own.Key)
+			method.reportReplaced(own.Key, 0)
 		}
+		method.reportAddedRows(changes[comparedCount:index])
+		comparedCount = index + 1
 		return true
 	})
+	if err == nil {
+		method.reportAddedRows(changes[comparedCount:])
+	}
 	for ; err == nil && method.reportReplaced == nil && len(changes) > 0; changes = changes[1:] {
 		err = stage(changes[0])
 	}
 	return rows, err
+}
+
+func (method *digestMethod) reportAddedRows(added []Change) {
+	for ; method.reportReplaced != nil && len(added) > 0; added = added[1:] {
+		method.reportReplaced(added[0].Key, added[0].Version)
+	}
 }
 
 // dropStagedRanges keeps only the fine ranges from resumeKey, which may be nil.

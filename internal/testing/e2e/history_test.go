@@ -182,6 +182,17 @@ func TestRestoredPrimaryRegainsReconciliationEntriesFromStandby(t *testing.T) {
 	s.expectRepair([]string{"common", "shipped"}, []string{"unshipped"})
 }
 
+func (s historyScenario) waitForCheckpoints(nodes []kv.NodeID, minCount float64) {
+	waitUntil(s.t, func() (bool, string) {
+		for _, node := range nodes {
+			if count, err := s.cluster.FetchMetric(node, "checkpoints_total"); count < minCount {
+				return false, fmt.Sprintf("node %d has %v checkpoints, error %v", node, count, err)
+			}
+		}
+		return true, ""
+	})
+}
+
 // The first release records no incarnations, so nothing proves which rows the sites have in common.
 func TestReleaseDataWithLostHistoryIsComparedByRows(t *testing.T) {
 	if getReleaseVersion(t) > version.V1 || *originBinary != "" {
@@ -193,19 +204,15 @@ func TestReleaseDataWithLostHistoryIsComparedByRows(t *testing.T) {
 	s := historyScenario{current, cluster, cluster.NodeIDsOf("east"), cluster.NodeIDsOf("west")}
 	s.putInBothSites("common")
 	s.putInBothSites("deleted")
-	waitUntil(t, func() (bool, string) {
-		for _, node := range s.east {
-			if count, err := cluster.FetchMetric(node, "checkpoints_total"); count < 4 {
-				return false, fmt.Sprintf("node %d has %v checkpoints, error %v", node, count, err)
-			}
-		}
-		return true, ""
-	})
+	s.waitForCheckpoints(s.east, 4)
+	s.waitForCheckpoints(s.west, 4)
 	require.NoError(t, cluster.Pause(s.east...))
 	s.saveDisks(s.east...)
 	require.NoError(t, cluster.Resume(s.east...))
 	s.run("delete", "deleted")
 	s.putInBothSites("later")
+	// Until its next checkpoint, west can serve the deleted row to the comparison, which proves that its put is not lost.
+	s.waitForCheckpoints(s.west, 8)
 	previous.run("local", "kill", "east", "west")
 	for _, node := range s.east {
 		require.NoError(t, cluster.RestoreDisk(node))

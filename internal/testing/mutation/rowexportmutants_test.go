@@ -5,6 +5,11 @@ func init() { mutants = append(mutants, rowExportMutants...) }
 // rowExportMutants each make an export of rows include a live change, or omit a lost one.
 var rowExportMutants = []mutant{
 	{
+		name: "P8 a comparison exports no deletion", test: "TestComparisonExportsLostDeletion",
+		original:    `method.reportAddedRows(changes[comparedCount:index])`,
+		replacement: ``,
+	},
+	{
 		name: "H4 the rows of inherited commits are exported", test: "TestKeptDeletionIsNotExportedWithoutLogOrArchive",
 		original:    `rows.staleness.GetKeptTimestamp()`,
 		replacement: `rows.staleness.ValidUpTo`,
