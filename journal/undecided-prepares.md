@@ -10,7 +10,7 @@ A fork after `node recover` exported every prepare that was still in doubt. Thre
 | `TestChangeFeedsAfterLostHistory` 31019, `TestLostHistory` 100007 and 100061, at 2587ef16 | It had all votes, but one was uncertain. The unobserved rollback that was first blamed only made the survivors outdated. |
 | `TestRecoveryExportsNoPrepareThatAnIntactShardLacks` | The fork waited 2 s for resolution, because a recovered shard's silence looked like a lost query. |
 
-Each made an entry from a lack of evidence. An entry now needs evidence.
+Each ignored evidence that existed, or did not wait for it.
 
 ## Design
 
@@ -18,25 +18,33 @@ Each made an entry from a lack of evidence. An entry now needs evidence.
 If no answer decides the transaction, the gateway reports it as unresolvable, as it does for destroyed shards. A recovery or rejoin waits for all other prepares.
 After 30 s a recovery fails and can be repeated. Deployment version 3 lacks that answer, and keeps the timeout.
 
-**A vote at or below the promotion's fork is no entry.** No cut passes an undecided vote, so the shard had decided this **kept vote**, and the survivor is outdated.
-Its rows are merged, but no reader lists or counts them until another part proves the loss: a decided part, from either site, or a vote above the fork.
-The tombstone sweep deletes the rest, because it runs only once both sites have merged everything.
+**A vote at or below the promotion's fork is an entry unless its loss is refuted.** No cut passes an undecided vote, so the shard had decided this **kept vote**, and the survivor is outdated.
+Its transaction is live, has aborted, or has committed above the fork.
 
-**Row versions can list a kept vote.** A transaction can have a kept vote and commit above the fork, while all of its decisions and later votes are on lost disks.
-The first design gave it no entry, which a second reader (a model) found to break P8. The collector now reads the keys of each kept vote, and their tombstones, from the primary:
-
-| Last change of a key | Meaning |
+| Evidence | Result |
 |---|---|
-| Of a put or deletion, from the vote to the fork | Not lost: a lost commit would have held that lock. This outranks the next row, unless the vote is uncertain. |
-| Below the vote, or none for a put or an `Add` | The write is missing, so the part is an entry with an unknown outcome (version 4). |
+| A decided part, from either site, or a vote above the fork | Lost. The kept votes complete its entry. |
+| Every participant has a certain kept vote | No entry: a commit is at the highest vote. |
+| A key that a certain kept vote puts or deletes has a row or tombstone with a version from the vote to the fork (version 4) | No entry for any part: a lost commit would have held that lock. The collector's check costs one read per vote. |
+| None of these | An incomplete entry with an unknown outcome. |
 
-Such an entry stays incomplete until another part proves the loss, because a live row that was deleted before the fork is missing too. The cost is one read per kept vote.
-`TestRejoinExportsLonePrepareOfLostTransaction` loses an acknowledged commit in this way.
+The tombstone sweep deletes refuted votes, because it runs only once both sites have merged everything.
 
-## What this gives up
+## Why the rest cannot be decided
 
-A lost part still gets no entry if it only deletes absent keys, or if all of its keys have changed before the merge: by another `Add`, or by any write after the fork.
-A live commit leaves the same versions, so listing those parts would also list live transactions. One run had 153 live ones with kept votes.
+Shard 0 votes at 150, the fork is 155, and only that vote survives. In one history shard 1 votes at 152, and the commit is live. In the other it votes at 156, and the commit is lost.
+The old primary's survivor is the same in both. The new primary forgets the outcome after 30 s, and the commit with its log. It then has only rows and tombstones, which name no transaction:
+
+| The part | Why both histories leave the same rows |
+|---|---|
+| Only reads, or deletes absent keys | It changes no row, and deletions before the fork leave no tombstones. |
+| All keys were written after the fork | A row has only its last version. |
+| Puts a key that is now absent | The first history may have deleted it at 154. |
+| Only adds | Adds share their lock, so the second history may have another `Add` of that amount at 152. |
+| Is uncertain | A later leader may have dropped it, let another transaction write the same values at 152, and voted again. |
+
+Any rule therefore either hides the lost commit or lists the live one. A needless entry costs a dismissal, and `apply` refuses it. A hidden one breaks P8.
+One run had 153 live transactions with kept votes. While the new primary's log reaches the vote, a search of it could refute more of them. That was not built.
 
 An unknown outcome remains where only lost replicas had the deciding vote. That transaction may have aborted.
 
@@ -45,6 +53,8 @@ An unknown outcome remains where only lost replicas had the deciding vote. That 
 | Option | Verdict |
 |---|---|
 | Drop kept votes at the merge | It [lost parts of entries](bugs/kept-vote-drops-lost-part.md) whose proof arrived later. |
+| List a kept vote only if another part proves the loss | The first design. `TestRejoinExportsLonePrepareOfLostTransaction` lost an acknowledged commit. |
+| Also list it if the primary lacks one of its writes | The second. `TestRejoinExportsLonePrepareOfOverwrittenTransaction` has no such write. |
 | Decide by the primary's row versions alone | A later write or deletion hides the answer, and an older version does not separate an abort from a loss. |
 | Ask the new primary for the outcome | It forgets outcomes after 30 s, long before its log loses them. |
 | Hold the cut below the vote of every commit that the standby has not received | It would give nothing up. Change batches would have to carry votes, and every cut would lag. Not built or measured. |
@@ -53,5 +63,6 @@ An unknown outcome remains where only lost replicas had the deciding vote. That 
 
 ## Changed tests
 
-- `TestKeptVoteStaysUntilAnotherPartProvesTheLoss` required a pending entry for a lone kept vote, which `TestKeptCommitOfLonePrepareHasNoEntry` forbids. It now requires none, and still the whole entry after the proof.
+- `TestKeptVoteStaysUntilAnotherPartProvesTheLoss` required no entry for a lone kept vote under the first two designs, and now again requires one.
+- `TestKeptCommitOfLonePrepareHasNoEntry` gave the primary no row of its live commit, which is also the state after a loss. It now has the row.
 - `TestRecoveryExportsNoPrepareThatAnIntactShardLacks` required a recovery to succeed while all queries are lost. They are now lost until the first attempt ends, and its repeat must succeed.

@@ -1769,10 +1769,10 @@ type LostChunk struct {
 	TimelineAbandoned bool `protobuf:"varint,12,opt,name=timeline_abandoned,json=timelineAbandoned,proto3" json:"timeline_abandoned,omitempty"`
 	// See LostBatch.uncertain. It implies outcome_unknown, until another part proves the commit.
 	Uncertain bool `protobuf:"varint,13,opt,name=uncertain,proto3" json:"uncertain,omitempty"`
-	// From deployment version 4: the history contains vote_timestamp, but the primary's rows lacked a write of the part when it was merged.
-	PrimaryLacksWrite bool `protobuf:"varint,14,opt,name=primary_lacks_write,json=primaryLacksWrite,proto3" json:"primary_lacks_write,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From deployment version 4: the history contains vote_timestamp, and the primary's rows have proved that no commit above the fork followed it.
+	LossRefuted   bool `protobuf:"varint,14,opt,name=loss_refuted,json=lossRefuted,proto3" json:"loss_refuted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostChunk) Reset() {
@@ -1896,9 +1896,9 @@ func (x *LostChunk) GetUncertain() bool {
 	return false
 }
 
-func (x *LostChunk) GetPrimaryLacksWrite() bool {
+func (x *LostChunk) GetLossRefuted() bool {
 	if x != nil {
-		return x.PrimaryLacksWrite
+		return x.LossRefuted
 	}
 	return false
 }
@@ -2277,7 +2277,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
 	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\x12W\n" +
 	"\x13finished_tombstones\x18\x03 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\x12finishedTombstones\x12#\n" +
-	"\rpending_count\x18( \x01(\x04R\fpendingCount\"\x95\x04\n" +
+	"\rpending_count\x18( \x01(\x04R\fpendingCount\"\x88\x04\n" +
 	"\tLostChunk\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12%\n" +
@@ -2293,8 +2293,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	" \x01(\x04R\x15originalForkTimestamp\x12#\n" +
 	"\rrestore_count\x18\v \x01(\rR\frestoreCount\x12-\n" +
 	"\x12timeline_abandoned\x18\f \x01(\bR\x11timelineAbandoned\x12\x1c\n" +
-	"\tuncertain\x18\r \x01(\bR\tuncertain\x12.\n" +
-	"\x13primary_lacks_write\x18\x0e \x01(\bR\x11primaryLacksWrite\"\xc7\x02\n" +
+	"\tuncertain\x18\r \x01(\bR\tuncertain\x12!\n" +
+	"\floss_refuted\x18\x0e \x01(\bR\vlossRefuted\"\xc7\x02\n" +
 	"\fApplyReceipt\x12%\n" +
 	"\x0eclient_version\x18\x01 \x01(\x04R\rclientVersion\x124\n" +
 	"\x16client_version_unknown\x18\x02 \x01(\bR\x14clientVersionUnknown\x121\n" +

@@ -548,7 +548,7 @@ func (m *LostChunk) CloneVT() *LostChunk {
 	r.RestoreCount = m.RestoreCount
 	r.TimelineAbandoned = m.TimelineAbandoned
 	r.Uncertain = m.Uncertain
-	r.PrimaryLacksWrite = m.PrimaryLacksWrite
+	r.LossRefuted = m.LossRefuted
 	if rhs := m.Participants; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2363,9 +2363,9 @@ func (m *LostChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PrimaryLacksWrite {
+	if m.LossRefuted {
 		i--
-		if m.PrimaryLacksWrite {
+		if m.LossRefuted {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3342,7 +3342,7 @@ func (m *LostChunk) SizeVT() (n int) {
 	if m.Uncertain {
 		n += 2
 	}
-	if m.PrimaryLacksWrite {
+	if m.LossRefuted {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7838,7 +7838,7 @@ func (m *LostChunk) UnmarshalVT(dAtA []byte) error {
 			m.Uncertain = bool(v != 0)
 		case 14:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryLacksWrite", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LossRefuted", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7855,7 +7855,7 @@ func (m *LostChunk) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.PrimaryLacksWrite = bool(v != 0)
+			m.LossRefuted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12723,7 +12723,7 @@ func (m *LostChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Uncertain = bool(v != 0)
 		case 14:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryLacksWrite", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LossRefuted", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -12740,7 +12740,7 @@ func (m *LostChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.PrimaryLacksWrite = bool(v != 0)
+			m.LossRefuted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

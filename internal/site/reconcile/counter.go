@@ -29,21 +29,19 @@ type pendingCounter struct {
 type countPass struct {
 	rowCount  int
 	remaining kv.Range
-	lastKey   []byte
+	group     rowGroup
 	count     uint64
 }
 
 func (pass *countPass) addRows(rows []*pb.Row) {
 	pass.rowCount += len(rows)
 	for _, row := range rows {
-		if isKeptVote(row) {
-			continue
-		}
-		if !isSameEntry(pass.lastKey, row.Key) {
-			pass.count++
-		}
-		if pass.lastKey = row.Key; isMark(row) {
+		// The count includes the last group's state so far, which row may change.
+		if pass.group.isPending() && isSameEntry(pass.group.lastKey, row.Key) {
 			pass.count--
+		}
+		if pass.group.addRow(row); pass.group.isPending() {
+			pass.count++
 		}
 	}
 }

@@ -3,7 +3,6 @@ package reconcile
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"iter"
 	"math"
@@ -84,7 +83,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 		if err != nil {
 			return nil, err
 		}
-		shard := kv.ShardID(binary.BigEndian.Uint16(row.Key[entryPrefixBytes:]))
+		shard := decodePartShard(row.Key)
 		if chunk.Uncertain && slices.Contains(completeShards, shard) {
 			// The certain copy of the part precedes this one.
 			continue

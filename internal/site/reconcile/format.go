@@ -11,7 +11,7 @@
 //     Undecided prepares lack that timestamp, so Summarize moves them to their commit's entry.
 //     It also joins the commits of one request in two histories, as does every apply.
 //   - A commit that the current timeline contains is never merged. One vote of a cross-shard
-//     transaction does not prove that, so its part is merged, but is no entry unless another part is lost.
+//     transaction does not prove that, so its part is merged, and is an entry unless the votes or the rows refute the loss.
 //   - A shard discards a lost batch only after both sites hold its rows. It replaces
 //     a base with lost rows only by one that makes its site's next cut include them.
 //   - An entry's mutations and its mark are written in one transaction, on the
@@ -121,6 +121,10 @@ func decodeKey(key []byte) (entryID, error) {
 		}
 	}
 	return entryID{}, fmt.Errorf("key %q of the reconciliation log is malformed", key)
+}
+
+func decodePartShard(key []byte) kv.ShardID {
+	return kv.ShardID(binary.BigEndian.Uint16(key[entryPrefixBytes:]))
 }
 
 // writesLog reports whether commit starts with a key of the log, as the export of such a row does.

@@ -36,12 +36,14 @@ func TestKeptVoteStaysUntilAnotherPartProvesTheLoss(t *testing.T) {
 					return s.mergeBatch(0, &wire.LostBatch{ForkTimestamp: firstFork}, 2, merge)
 				}
 				id := mergePart(test.keptShard, true, newWrite(keptFork-5, "add a 1"))
-				s.requirePendingCount(0, 0)
-				s.requireApply(ErrNoSuchEntry.Error(), true, id)
+				s.requirePendingCount(1, 1)
+				s.requireApply("incomplete", true, id)
 
 				id = mergePart(1-test.keptShard, test.isOtherUndecided, newWrite(test.otherTimestamp, "add b 1"))
 				if test.otherTimestamp <= keptFork {
 					s.requirePendingCount(0, 0)
+					s.requireCounterAndSweep(0)
+					s.requireApply(ErrNoSuchEntry.Error(), true, id)
 					return
 				}
 				s.requirePendingCount(1, 0)
@@ -60,20 +62,20 @@ func TestKeptCommitOfUndecidedPreparesHasNoEntry(t *testing.T) {
 	require.NoError(t, checkKeptCommit(t, 2))
 }
 
-// The other vote was only on lost disks, and may have been above the fork.
+// The other vote was only on lost disks, but the primary has the commit's row.
 func TestKeptCommitOfLonePrepareHasNoEntry(t *testing.T) {
-	require.NoError(t, checkKeptCommit(t, 1))
+	s := newSiteAfterPromotion(t)
+	s.mergeCheckedVote(t, newWrite(checkedVote, "put a 1"), map[string]uint64{"a": checkedVote})
+	s.requirePendingCount(0, 0)
 }
 
-// newSiteWithKeptVotes returns a site with loneCount kept votes that write the key "a", and then the entry id, which has a kept and a lost vote.
+// newSiteWithKeptVotes returns a site with loneCount kept votes of live transactions that write the key "a", and then the entry id, which has a kept and a lost vote.
 func newSiteWithKeptVotes(t *testing.T, loneCount int) (s *memorySite, id string) {
 	const keptFork = 155
 	s = newMemorySite(t)
 	s.timelines = []*wire.Timeline{{Id: 1}, {Id: 4, ForkTimestamp: keptFork, Tombstones: wire.Timeline_RECORDING}}
 	for index := range loneCount {
-		part := newWrite(keptFork-kv.Timestamp(index), "put a 1")
-		part.Participants = kv.ShardList(nil).Append(0).Append(1)
-		s.mergeBatch(0, &wire.LostBatch{ForkTimestamp: firstFork, OutcomeUnknown: true, Uncertain: index%2 == 1}, 1, part)
+		s.mergeCheckedVote(t, newWrite(keptFork-kv.Timestamp(index), "put a 1"), map[string]uint64{"a": keptFork})
 	}
 	s.mergePart(0, true, newWrite(keptFork, "put a 2"))
 	return s, s.mergePart(1, true, newWrite(keptFork+1, "put b 2"))

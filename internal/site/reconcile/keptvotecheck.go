@@ -9,33 +9,32 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
-// A transaction commits above the fork, and all replicas with its decision or its later votes are lost. No other part then
-// proves the loss, so the collector compares each kept vote with the primary's row versions before it merges the vote.
+// A live transaction leaves a kept vote, and all replicas with its decision or its other votes are lost. No other part then
+// refutes the loss, so the collector looks for a proof in the primary's row versions before it merges the vote.
 
 // keptVoteCheck is the comparison of one shard's kept vote.
 type keptVoteCheck struct {
 	// row writes chunk, the first one of the part.
 	row   *pb.Mutation
 	chunk *wire.LostChunk
-	// mutations have not been compared yet.
+	// mutations have exclusive locks, and have not been compared yet.
 	mutations []kv.Mutation
 	// versions answer a prefix of listKeys. An absent key has version zero.
-	versions []uint64
-	// lacksWrite means that a key has no change at or above the vote. isLossRefuted outranks it.
-	lacksWrite, isLossRefuted bool
+	versions      []uint64
+	isLossRefuted bool
 }
 
-// listKeptVoteChecks returns a check for each kept vote that rows write.
+// listKeptVoteChecks returns a check for each certain kept vote that rows write.
 func listKeptVoteChecks(rows []*pb.Mutation) (checks []*keptVoteCheck) {
 	const partPrefixBytes = entryPrefixBytes + 2
 	var parts []kv.Mutations
 	remainingCount := uint32(0)
 	for _, row := range rows {
-		stored := &pb.Row{Key: row.Key, Value: row.Value}
-		if row.Kind != pb.Mutation_PUT || !isKeptVote(stored) {
+		chunk, isKeptVote := decodeKeptVote(&pb.Row{Key: row.Key, Value: row.Value})
+		// A later leader may have dropped an uncertain vote, and its locks.
+		if row.Kind != pb.Mutation_PUT || !isKeptVote || chunk.Uncertain {
 			continue
 		}
-		chunk, _ := decodeChunk(stored)
 		if remainingCount == 0 || !bytes.HasPrefix(row.Key, checks[len(checks)-1].row.Key[:partPrefixBytes]) {
 			checks, parts, remainingCount = append(checks, &keptVoteCheck{row: row, chunk: chunk}), append(parts, nil), chunk.ChunkCount
 		}
@@ -43,11 +42,11 @@ func listKeptVoteChecks(rows []*pb.Mutation) (checks []*keptVoteCheck) {
 	}
 	for index, check := range checks {
 		// A lost merge can have split a large part over several batches. Nothing then refutes its loss.
-		if check.lacksWrite = parts[index].Validate() != nil; check.lacksWrite {
+		if parts[index].Validate() != nil {
 			continue
 		}
 		for mutation := range parts[index].All() {
-			if !kv.IsSystemKey(mutation.Key) {
+			if mutation.Kind != kv.Add && !kv.IsSystemKey(mutation.Key) {
 				check.mutations = append(check.mutations, mutation)
 			}
 		}
@@ -76,24 +75,19 @@ func (check *keptVoteCheck) addValues(values []*pb.Value, timelines []*wire.Time
 	if len(check.versions) <= 2*len(page) {
 		return false
 	}
-	for index, mutation := range page {
-		if version := max(check.versions[2*index], check.versions[2*index+1]); version < check.chunk.VoteTimestamp {
-			check.lacksWrite = check.lacksWrite || mutation.Kind != kv.Delete || check.versions[2*index] != 0
-		} else if mutation.Kind != kv.Add && failover.IsInHistory(timelines, check.chunk.Timeline, kv.Timestamp(version)) {
-			// A commit above the fork would have locked the key from its vote to the fork. Adds share their lock.
-			// A later leader may have dropped an uncertain vote, and its lock.
-			check.isLossRefuted = !check.chunk.Uncertain
+	// A commit above the fork would have locked these keys from its vote to the fork.
+	for _, version := range check.versions[:2*len(page)] {
+		if version >= check.chunk.VoteTimestamp && failover.IsInHistory(timelines, check.chunk.Timeline, kv.Timestamp(version)) {
+			check.isLossRefuted = true
 		}
 	}
 	if check.mutations, check.versions = check.mutations[len(page):], nil; len(check.mutations) > 0 {
 		return false
 	}
-	// A repeated merge must not hide an entry whose keys the clients have written since.
-	merged, err := decodeChunk(&pb.Row{Key: check.row.Key, Value: values[len(values)-1].Value})
-	if wasListed := err == nil && merged.PrimaryLacksWrite; wasListed || check.lacksWrite && !check.isLossRefuted {
-		check.chunk.PrimaryLacksWrite = true
-		check.row.Value = wire.Marshal(check.chunk)
-	}
+	// A repeated merge must keep a proof that the clients have overwritten since. That of a lost merge was for another fork.
+	merged, isMerged := decodeKeptVote(&pb.Row{Key: check.row.Key, Value: values[len(values)-1].Value})
+	check.chunk.LossRefuted = check.isLossRefuted || isMerged && merged.LossRefuted
+	check.row.Value = wire.Marshal(check.chunk)
 	return true
 }
 

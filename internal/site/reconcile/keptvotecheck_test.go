@@ -40,7 +40,7 @@ func (s *memorySite) mergeCheckedVote(t *testing.T, part kv.Commit, versions map
 	}
 }
 
-func TestKeptVoteIsListedIfPrimaryLacksItsWrite(t *testing.T) {
+func TestKeptVoteIsListedUnlessRowsRefuteItsLoss(t *testing.T) {
 	tombstone := string(kv.AppendTombstoneKey(nil, []byte("a")))
 	for name, test := range map[string]struct {
 		// kinds has the mutations of the keys a and b.
@@ -51,9 +51,13 @@ func TestKeptVoteIsListedIfPrimaryLacksItsWrite(t *testing.T) {
 		"older row":                {[]kv.MutationKind{kv.Put}, map[string]uint64{"a": checkedVote - 1}, 1},
 		"missing row":              {[]kv.MutationKind{kv.Add}, nil, 1},
 		"undeleted row":            {[]kv.MutationKind{kv.Delete}, map[string]uint64{"a": checkedVote - 1}, 1},
-		"deleted row":              {[]kv.MutationKind{kv.Delete}, nil, 0},
-		"row at the vote":          {[]kv.MutationKind{kv.Add}, map[string]uint64{"a": checkedVote}, 0},
-		"deletion after the fork":  {[]kv.MutationKind{kv.Put}, map[string]uint64{tombstone: checkedFork + 1}, 0},
+		"absent row":               {[]kv.MutationKind{kv.Delete}, nil, 1},
+		"add at the vote":          {[]kv.MutationKind{kv.Add}, map[string]uint64{"a": checkedVote}, 1},
+		"put at the vote":          {[]kv.MutationKind{kv.Put}, map[string]uint64{"a": checkedVote}, 0},
+		"put after the fork":       {[]kv.MutationKind{kv.Put}, map[string]uint64{"a": checkedFork + 1}, 1},
+		"only reads":               {nil, nil, 1},
+		"deletion up to the fork":  {[]kv.MutationKind{kv.Delete}, map[string]uint64{"a": checkedFork + 1, tombstone: checkedFork}, 0},
+		"deletion after the fork":  {[]kv.MutationKind{kv.Put}, map[string]uint64{tombstone: checkedFork + 1}, 1},
 		"other put up to the fork": {[]kv.MutationKind{kv.Put, kv.Put}, map[string]uint64{"b": checkedFork}, 0},
 		"other put after the fork": {[]kv.MutationKind{kv.Put, kv.Put}, map[string]uint64{"b": checkedFork + 1}, 1},
 		"other add up to the fork": {[]kv.MutationKind{kv.Put, kv.Add}, map[string]uint64{"b": checkedFork}, 1},
@@ -73,6 +77,7 @@ func TestKeptVoteIsListedIfPrimaryLacksItsWrite(t *testing.T) {
 			summary, err := s.log.Summarize(t.Context())
 			require.NoError(t, err)
 			require.EqualValues(t, test.entryCount, summary.PendingCount)
+			s.requireCounterAndSweep(test.entryCount)
 		})
 	}
 }
@@ -90,4 +95,33 @@ func TestListedKeptVoteHasUnknownOutcomeUntilAnotherPartProvesTheLoss(t *testing
 	s.requireApply("", true, s.mergeBatch(1, &wire.LostBatch{ForkTimestamp: firstFork, OutcomeUnknown: true}, 1, lost))
 	s.requireValue("a", "1")
 	s.requireValue("b", "1")
+}
+
+// requireCounterAndSweep requires the scans of the log, with one row per page, to find pendingCount entries.
+func (s *memorySite) requireCounterAndSweep(pendingCount uint64) {
+	s.t.Helper()
+	pass, sweep, isSwept := &countPass{}, &sweeper{}, true
+	for keys := KeyRange(); ; {
+		rows := s.scanRows(keys).Rows
+		if len(rows) == 0 {
+			break
+		}
+		keys.Start = kv.GetSuccessor(rows[0].Key)
+		pass.addRows(rows[:1])
+		isSwept = isSwept && sweep.skipSettledEntries(&pb.ScanResponse{Rows: rows[:1], NextKey: keys.Start})
+	}
+	require.Equal(s.t, pendingCount, pass.count)
+	require.Equal(s.t, pendingCount == 0, isSwept && sweep.skipSettledEntries(&pb.ScanResponse{}))
+}
+
+func TestRefutationCoversOtherPartsAndRepeatedMerges(t *testing.T) {
+	s, part := newSiteAfterPromotion(t), newWrite(checkedVote, "put a 1")
+	other := part
+	other.Participants = kv.ShardList(nil).Append(0).Append(1)
+	s.mergeBatch(1, &wire.LostBatch{ForkTimestamp: firstFork, OutcomeUnknown: true, Uncertain: true}, 1, other)
+	for _, step := range []struct{ version, entryCount uint64 }{{checkedFork + 1, 1}, {checkedFork, 0}, {checkedFork + 1, 0}} {
+		s.mergeCheckedVote(t, part, map[string]uint64{"a": step.version})
+		s.requirePendingCount(int(step.entryCount), int(step.entryCount))
+		s.requireCounterAndSweep(step.entryCount)
+	}
 }

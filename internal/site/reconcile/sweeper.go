@@ -20,8 +20,8 @@ type sweeper struct {
 	state wire.Timeline_TombstoneState
 	// remaining has the keys that the task has not finished.
 	remaining kv.Range
-	// lastRow is the row of the log before remaining, or nil.
-	lastRow *pb.Row
+	// group ends with the row of the log before remaining.
+	group rowGroup
 	// keptVoteKeys has the ascending keys of the kept votes before remaining, except those in settled entries.
 	// It is bounded by the prepares that were in doubt at a fork.
 	keptVoteKeys [][]byte
@@ -72,27 +72,27 @@ func (c *Collector) advanceSweep() {
 
 // skipSettledEntries returns false, and rewinds to the entry, if page shows a pending one.
 func (s *sweeper) skipSettledEntries(page *pb.ScanResponse) bool {
-	// The mark is the last row of a settled entry.
-	isOpen := func() bool { return s.lastRow != nil && !isMark(s.lastRow) }
-	hasPending := false
+	isGroupComplete := len(page.NextKey) == 0
 	for _, row := range page.Rows {
-		if isKeptVote(row) {
-			s.keptVoteKeys = append(s.keptVoteKeys, bytes.Clone(row.Key))
-			continue
-		}
-		if hasPending = isOpen() && !isSameEntry(s.lastRow.Key, row.Key); hasPending {
+		if s.group.isPending() && !isSameEntry(s.group.lastKey, row.Key) {
+			isGroupComplete = true
 			break
 		}
-		if s.lastRow = row; isMark(row) {
+		if isKeptVote := s.group.addRow(row); isKeptVote {
+			s.keptVoteKeys = append(s.keptVoteKeys, bytes.Clone(row.Key))
+		} else if s.group.isSettled {
 			s.forgetKeptVotesFrom(bytes.TrimSuffix(row.Key, []byte(markSuffix)))
 		}
 	}
-	if hasPending || isOpen() && len(page.NextKey) == 0 {
-		s.remaining.Start, s.lastRow = s.lastRow.Key, nil
-		s.forgetKeptVotesFrom(s.remaining.Start)
-		return false
+	if !isGroupComplete || !s.group.isPending() {
+		return true
 	}
-	return true
+	if s.remaining.Start = s.group.lastOtherKey; s.remaining.Start == nil {
+		s.remaining.Start = s.group.lastKey[:entryPrefixBytes]
+	}
+	s.group = rowGroup{}
+	s.forgetKeptVotesFrom(s.remaining.Start)
+	return false
 }
 
 func (s *sweeper) forgetKeptVotesFrom(start []byte) {
@@ -102,7 +102,12 @@ func (s *sweeper) forgetKeptVotesFrom(start []byte) {
 
 // deleteKeptVotes deletes the next page of s.keptVoteKeys. Every lost part has been merged and settled by then.
 func (c *Collector) deleteKeptVotes(s *sweeper) {
-	deletions := make([]*pb.Mutation, min(len(s.keptVoteKeys), sweepPageRows))
+	count := min(len(s.keptVoteKeys), sweepPageRows)
+	// The rest of a transaction's votes would be an entry.
+	for count < len(s.keptVoteKeys) && isSameEntry(s.keptVoteKeys[count-1], s.keptVoteKeys[count]) {
+		count++
+	}
+	deletions := make([]*pb.Mutation, count)
 	if len(deletions) == 0 {
 		return
 	}

@@ -967,8 +967,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P8 a kept vote is an entry", test: "TestRejoinExportsNoLonePrepareOfLiveTransaction",
-		original:    `return err == nil && hasKeptVote(chunk)`,
-		replacement: `return err != nil && hasKeptVote(chunk)`,
+		original:    `err == nil && hasKeptVote(chunk)`,
+		replacement: `err != nil && hasKeptVote(chunk)`,
 	},
 	{
 		name: "P8 rejoin --lost drops undecided prepares", test: "TestRejoinWithDestroyedShards",

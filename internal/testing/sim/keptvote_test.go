@@ -14,16 +14,22 @@ import (
 // The only survivor has one shard's prepare, and neither the other vote nor a decision. It can fetch no commit.
 func TestRejoinExportsNoLonePrepareOfLiveTransaction(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkExportOfLonePrepare(false))
+	require.NoError(t, checkExportOfLonePrepare(false, false))
 }
 
 // The other vote is late, so the standby's cut lies between the two. The standby receives no part of the commit.
 func TestRejoinExportsLonePrepareOfLostTransaction(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkExportOfLonePrepare(true))
+	require.NoError(t, checkExportOfLonePrepare(true, false))
 }
 
-func checkExportOfLonePrepare(isLost bool) error {
+// Clients write all keys of the lost commit before the rejoin, so the rows are those that a live commit would leave.
+func TestRejoinExportsLonePrepareOfOverwrittenTransaction(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkExportOfLonePrepare(true, true))
+}
+
+func checkExportOfLonePrepare(isLost, isOverwritten bool) error {
 	return checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
 		keys := [][]byte{s.findKeyOfFirstShard(paddingPrefix)}
 		for tag := 0; len(keys) == 1; tag++ {
@@ -73,12 +79,17 @@ func checkExportOfLonePrepare(isLost bool) error {
 		s.startLostNodes(order)
 		s.faults.historyLoss.survivor = west
 		s.promoteSurvivor(p)
+		expectedRowCount := 0
+		if isOverwritten {
+			s.requirePut(p, s.listMembers(west)[0], keys...)
+			expectedRowCount = len(keys)
+		}
 		s.rejoinEast(p)
 		p.sleep(15 * time.Second)
 		final := s.readConvergedState(p)
 		if isLost {
-			if entries := s.listEntriesOfKeys(final, keys...); len(entries) != 1 || !entries[0].OutcomeUnknown || final.countRows(keys) != 0 {
-				s.fail("P8 export", "the lost commit has %d rows and the entries %v, expected no row and one entry with an unknown outcome", final.countRows(keys), entries)
+			if entries := s.listEntriesOfKeys(final, keys...); len(entries) != 1 || !entries[0].OutcomeUnknown || final.countRows(keys) != expectedRowCount {
+				s.fail("P8 export", "the lost commit has %d rows and the entries %v, expected %d rows and one entry with an unknown outcome", final.countRows(keys), entries, expectedRowCount)
 			}
 			chunk := &wire.LostChunk{}
 			if err := chunk.UnmarshalVT(final.reconciliationRows[0].Value); err != nil || chunk.VoteTimestamp > s.monitor.siteStates[west].Mode.ForkTimestamp {
