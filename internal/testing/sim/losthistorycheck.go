@@ -122,7 +122,7 @@ func (s *simulation) checkHistoryLoss(final finalState) {
 
 // indexDivergedMarkers returns the markers in the reconciliation log by key.
 func (s *simulation) indexDivergedMarkers(final finalState) map[string]exportedMarker {
-	markers := map[string]exportedMarker{}
+	markers, live := map[string]exportedMarker{}, indexVersions(final)
 	for _, entry := range s.decodeEntries(final) {
 		id, _ := kv.DecodeTxnID(entry.TransactionId)
 		isRow := s.history.requestCounts[id] == 0
@@ -131,6 +131,10 @@ func (s *simulation) indexDivergedMarkers(final finalState) map[string]exportedM
 		}
 		for _, mutation := range entry.Mutations {
 			if !isMarker(mutation.Key) {
+				continue
+			}
+			if _, isLive := live[string(mutation.Key)]; isLive && s.hasOnlyUncertainKeptVote(final, entry, mutation.Key) {
+				s.counts["live marker of an uncertain vote"]++
 				continue
 			}
 			other, isRepeated := markers[string(mutation.Key)]
