@@ -60,10 +60,12 @@ func (reader *ChangeReader) FindDeletion(absentKey []byte) (Change, error) {
 	if err != nil || !ok || !bytes.Equal(key, absentKey) {
 		return Change{}, err
 	}
-	return newDeletion(key, reader.changed.getMaxVersion()), nil
+	return reader.newDeletion(key), nil
 }
 
-func newDeletion(key []byte, bound VersionBound) Change {
+// newDeletion takes the last result of seekListedKey.
+func (reader *ChangeReader) newDeletion(key []byte) Change {
+	bound := reader.changed.getMaxVersion()
 	return Change{Kind: kv.Delete, Key: bytes.Clone(key), Version: bound.Version, IsVersionUnknown: !bound.IsExact}
 }
 
@@ -94,8 +96,8 @@ func (reader *ChangeReader) readListedKeys(byteLimit int) (changes []Change, mor
 		}
 		if exists {
 			changes = reader.appendIfNewer(changes, row)
-		} else if bound := reader.changed.getMaxVersion(); bound.Version > reader.since {
-			changes = append(changes, newDeletion(key, bound))
+		} else if deletion := reader.newDeletion(key); deletion.Version > reader.since {
+			changes = append(changes, deletion)
 		}
 		reader.start, byteCount = kv.GetSuccessor(key), byteCount+len(key)+len(row.Value)
 	}
