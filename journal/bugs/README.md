@@ -149,6 +149,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [`site detach` leaves two writable sites](detach-beside-arbiters.md)
 - [The override of `site detach` covers a running primary](second-detach-ignores-primary.md)
 - [A standby that has migrated from 4d6bfe6 exports a row that was never lost](migrated-standby-exports-live-row.md)
+- [A comparison by rows exports no lost deletion](comparison-omits-deletions.md)
 - [A restored standby node waits forever for a running node that was never added](spare-ignores-log-queries.md)
 - [After `node recover --allow-partial-transactions`, a commit that is live also has a pending entry](live-commit-exported-as-row.md)
 - [A primary that was started from file-by-file copies of running nodes served partial transactions](live-copy-splits-transactions.md)
