@@ -89,6 +89,42 @@ tests:
             exp_annotations:
               summary: "The standby took over 1m 0s ago, because neither it nor the witness heard the primary. Next: `plimsoll status` shows the loss window."
       - {eval_time: 65m, alertname: PlimsollFailedOver}
+  - name: two nodes report one failover, and the other site takes over again after 70 minutes
+    interval: 1m
+    input_series:
+      - series: plimsoll_auto_failover_timestamp_seconds{instance="west-1"}
+        values: 0 0 120x67 0x5
+      - series: plimsoll_auto_failover_timestamp_seconds{instance="west-2"}
+        values: 0 0 120x73
+      - series: plimsoll_auto_failover_timestamp_seconds{instance="east-1"}
+        values: 0x69 4200x5
+    alert_rule_test:
+      - eval_time: 61m
+        alertname: PlimsollFailedOver
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "The standby took over 59m 0s ago, because neither it nor the witness heard the primary. Next: `plimsoll status` shows the loss window."
+      - {eval_time: 62m, alertname: PlimsollFailedOver}
+      - eval_time: 72m
+        alertname: PlimsollFailedOver
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "The standby took over 2m 0s ago, because neither it nor the witness heard the primary. Next: `plimsoll status` shows the loss window."
+  - name: automatic failover is not armed from the second to the fourth minute
+    interval: 1m
+    input_series:
+      - series: plimsoll_finding{instance="west-1", site="west", kind="auto_failover_not_armed", level="warning", next_step="remove that cause"}
+        values: _ 1 1 1 stale
+    alert_rule_test:
+      - {eval_time: 90s, alertname: PlimsollWarning}
+      - eval_time: 3m
+        alertname: PlimsollWarning
+        exp_alerts:
+          - exp_labels: {severity: warning, site: west, kind: auto_failover_not_armed, next_step: remove that cause}
+            exp_annotations: {summary: "Site west: auto_failover_not_armed. Next: remove that cause."}
+      - {eval_time: 5m, alertname: PlimsollWarning}
   - name: a continuous backup stops after 5 minutes
     interval: 1m
     input_series:

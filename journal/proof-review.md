@@ -113,3 +113,20 @@ A third model compared these checks with the failure model, by reading.
 **`TestShardThatMovedInALostHistoryKeepsBothMajorities`, seed 130264 at bf50dbfc** fails, and no check excuses it. The two rolled-back nodes were a majority of the control group and of shard 1.
 They elected a control leader 2 ms after the reconnection, and 27 ms later one answered `Resolve` with an abort, for a commit of the other majority.
 That is the unnoticed revert: the two nodes would answer the same in a partition. The node had heard of a newer state, so a gateway that took no abort before `StateConfirmed` would narrow the case.
+
+## Fourth review of changed tests
+
+A fourth model compared these checks with those of 2587ef16 and with the guarantees. It ran those that it changed, and judged the rest by reading.
+
+| Change | Finding | Now |
+|---|---|---|
+| A standby's override beside a witness set `mayExceedLagLimit`. | A false one is in the failure model. In a run with an upgrade, a true or ignored one excused the window's end too. | Only a false one does |
+| `checkLag` skips the first lag limit after a switchover. | Sound. The other site lacks only commits of the new timeline, which span less than the limit. | Unchanged |
+| A witness crash that closes connections first seals. | Looser: a plain SIGKILL remained only beside a pause or a slow disk. | Odd seeds never seal. |
+| `waitUntilSoleAwaitedObserver` | Looser in availability only: one isolated node may block the other site's restart. That needs its peers to have lost their stamps, so only it could show a revert. The script does not check that they have. | Open |
+| The check of outage logs reads a replaced disk again. | Sound. Only contiguous batches on a holder's disk advance the end. | Unchanged |
+| False overrides pass `--endpoints`. | Equal: both sites still serve. `override-beside-answering-primary` covers the new refusal. | Unchanged |
+| `two-standbys-pass-status-check` passes the override. | Looser: so did its control run, which needs none. | The control run passes none, and the other first requires the refusal. |
+| A promotion that serves only reads exits with 0. | Equal. The changelog has that, and the test still requires the loss window, the remedy and the refused write. Its last `put` now waits for a `status` line, and no test of the command reads `awaits_operator`. | Unchanged |
+| `partial-partition` waits for a forwarded route. | Equal, with the same limits. So are the two tests that drop forwarded messages. | Its README row is corrected. |
+| `TestRefillUsesKeyListsOnlyAfterEqualDigests` | Stricter. A primary without an archive now has a digest, so a third case removes it from the response. | Unchanged |

@@ -95,7 +95,9 @@ func (s *simulation) checkLossWindow(t *transaction, successor *timeline) {
 	// The times are those of the primaries so far, and east is the first.
 	hasClockJumped := s.faults.hasClockJumped[east] || s.faults.hasClockJumped[west] && len(t.timeline.lineage) > 1
 	if !isOutside && !hasClockJumped {
-		mayExceedLagLimit := s.faults.mayExceedLagLimit && t.wasLimitLifted && s.mayLackConsent()
+		// A standby's false override leaves the primary a witness, through which that can lift its limit.
+		mayLiftThroughWitness := s.faults.hasOverriddenWitness && s.monitor.arbitration.hasFalseOverride
+		mayExceedLagLimit := t.wasLimitLifted && (mayLiftThroughWitness || s.faults.mayExceedLagLimit && s.mayLackConsent())
 		isOutside = getUnixMilli(t.acknowledgeClock) < window.StartUnixMs ||
 			window.Bound == pb.LossWindow_FENCE && getUnixMilli(t.submitClock) > window.EndUnixMs ||
 			window.Bound == pb.LossWindow_LAG_LIMIT && !mayExceedLagLimit && getUnixMilli(t.acknowledgeClock) > window.EndUnixMs

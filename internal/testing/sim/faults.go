@@ -75,6 +75,8 @@ type faultState struct {
 	// These sets are keyed by site. mayLackRedundancy means that a disk loss could
 	// be that of a majority, which P1 does not cover.
 	mayLackRedundancy, hasChangedMembers, hasClockJumped map[string]bool
+	// hasOverriddenWitness means that a site with an enrolled witness has received AllowUnreportedLoss.
+	hasOverriddenWitness bool
 	// mayExceedLagLimit means that an operator has used AllowUnreportedLoss.
 	mayExceedLagLimit                   bool
 	hasChangedRoles, hasLostStandbyData bool

@@ -26,9 +26,9 @@ func (s *simulation) startProcedure(site string, request *pb.ProcedureRequest) b
 			i.pendingRequestCount--
 			i.machine.logger.Info("procedure reply", "procedure", procedure, "error", err)
 			if procedure.GetAnnouncementId() == 0 && procedure.GetNeedsOverride() && s.drawChance(0.5) {
-				// A standby's false override leaves the primary a witness, through which that can lift its limit.
 				state := s.monitor.siteStates[site]
-				s.faults.mayExceedLagLimit = s.faults.mayExceedLagLimit || state.Mode.Role.IsPrimary() || state.GetArbiterRecord().HasEnrolledWitness()
+				s.faults.mayExceedLagLimit = s.faults.mayExceedLagLimit || state.Mode.Role.IsPrimary()
+				s.faults.hasOverriddenWitness = s.faults.hasOverriddenWitness || state.GetArbiterRecord().HasEnrolledWitness()
 				s.startProcedure(site, addOverride(request))
 			} else if procedure.GetAnnouncementId() != 0 {
 				status := i.node.Agent.GetStatus()

@@ -34,7 +34,9 @@ func (s *simulation) drawWitnessKinds(candidates []faultKind) []faultKind {
 }
 
 func (s *simulation) crashWitness() bool {
-	if closesConnections := s.drawChance(0.5); closesConnections && s.witness.instance != nil {
+	// With an odd seed, a process that closes its connections has received SIGKILL, and writes no seal.
+	closesConnections, maySeal := s.drawChance(0.5), s.options.Seed%2 == 0
+	if closesConnections && maySeal && s.witness.instance != nil {
 		// The process is killed at about the end of its last write, so the seal may be missing.
 		s.witness.seal()
 		crash := sync.OnceFunc(func() { s.witness.crash(true) })
@@ -42,7 +44,7 @@ func (s *simulation) crashWitness() bool {
 		s.scheduleUndo(func() { crash(); s.witness.start() })
 		return true
 	}
-	s.witness.crash(false)
+	s.witness.crash(closesConnections)
 	s.scheduleUndo(s.witness.start)
 	return true
 }

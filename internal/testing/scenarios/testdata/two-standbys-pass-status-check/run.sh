@@ -22,8 +22,12 @@ if ! is_control_run; then
 	grep --quiet -e 'promote --force --site east' "$directory/step.log" || report_failure "the refusal names no alternative: $(get_last_line)"
 	poll_until 20 has_two_standbys || report_failure "status does not report the two standbys"
 	check_step "the named alternative fails" run_cli promote --force --site east --allow-fewer-replicas
+	! run_cli node recover --lost 5,6 --force >"$directory/step.log" 2>&1 || report_failure "node recover gave up a silent majority without the override"
+	grep --quiet -e '--allow-unreported-loss' "$directory/step.log" || report_failure "the refusal does not name the override: $(get_last_line)"
+	check_step "node recover failed" run_cli node recover --lost 5,6 --force --allow-unreported-loss
+else
+	check_step "node recover failed" run_cli node recover --lost 5,6 --force
 fi
-check_step "node recover failed" run_cli node recover --lost 5,6 --force --allow-unreported-loss
 run_step run_cli local restart 5 6
 poll_until 60 run_cli put order/3 accepted --timeout 10s || report_failure "no site accepts writes: $(get_last_line)"
 poll_until 20 has_value order/2 accepted || report_failure "the commit after the switchover is missing"
