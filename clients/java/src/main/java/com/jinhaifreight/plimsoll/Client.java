@@ -1,0 +1,164 @@
+package com.jinhaifreight.plimsoll;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * A thread-safe connection to a deployment. It follows node failures, switchovers and failovers by itself.
+ *
+ * <p>Every exception except {@link OutcomeUnknownException} means that the call has written nothing, also after a timeout or an interrupt.
+ * To keep that true, the future of an asynchronous call refuses {@code cancel} and {@code orTimeout} while its commit is in flight.
+ */
+public final class Client implements AutoCloseable {
+  private static final int MAX_QUEUED_CALLS = 65_536;
+
+  private final Pool pool;
+  private final ThreadPoolExecutor executor;
+  private final Duration timeout;
+
+  private Client(Pool pool, ThreadPoolExecutor executor, Duration timeout) {
+    this.pool = pool;
+    this.executor = executor;
+    this.timeout = timeout;
+  }
+
+  /** Connects to the endpoints of config, and discovers the other nodes. */
+  public static Client open(ClientConfig config) {
+    Pool pool = new Pool(config);
+    try {
+      pool.discoverNodes(new Operation(config.timeout));
+    } catch (RuntimeException failure) {
+      pool.close();
+      throw failure;
+    }
+    ThreadPoolExecutor executor = new ThreadPoolExecutor(config.asyncThreadCount, config.asyncThreadCount, 1, TimeUnit.MINUTES,
+        new LinkedBlockingQueue<>(MAX_QUEUED_CALLS), Transport::newDaemonThread);
+    executor.allowCoreThreadTimeOut(true);
+    return new Client(pool, executor, config.timeout);
+  }
+
+  /** Returns a client with another timeout. It shares the connections of this one, so closing either closes both. */
+  public Client withTimeout(Duration callTimeout) {
+    return new Client(pool, executor, callTimeout);
+  }
+
+  /**
+   * Runs function in a strictly serializable transaction, and commits its writes. After a conflict or a node failure it runs function
+   * again, so its other effects must be repeatable. If function throws, nothing is written and the exception propagates.
+   */
+  public Result<Void> update(Consumer<Transaction> function) {
+    return updateAndGet(toFunction(function));
+  }
+
+  /** Is {@link #update} for a function with a value. */
+  public <T> Result<T> updateAndGet(Function<Transaction, T> function) {
+    return new Update(pool, new Operation(timeout)).runAttempts(function);
+  }
+
+  public CompletableFuture<Result<Void>> updateAsync(Consumer<Transaction> function) {
+    return updateAndGetAsync(toFunction(function));
+  }
+
+  public <T> CompletableFuture<Result<T>> updateAndGetAsync(Function<Transaction, T> function) {
+    return submitCall(operation -> new Update(pool, operation).runAttempts(function));
+  }
+
+  /** Commits transaction in one round trip, and retries it after conflicts and node failures. */
+  public Result<Void> commit(OneShot transaction) {
+    return update(attempt -> attempt.writes.addAll(transaction));
+  }
+
+  /** Copies transaction before it returns. */
+  public CompletableFuture<Result<Void>> commitAsync(OneShot transaction) {
+    OneShot copy = new OneShot().addAll(transaction);
+    return updateAsync(attempt -> attempt.writes.addAll(copy));
+  }
+
+  /** Runs function on the latest snapshot of the primary, and again if that expires. */
+  public <T> T view(Function<ReadView, T> function) {
+    return runView(new Operation(timeout), false, function);
+  }
+
+  public <T> CompletableFuture<T> viewAsync(Function<ReadView, T> function) {
+    return submitCall(operation -> runView(operation, false, function));
+  }
+
+  /** Is {@link #view} on the standby. The snapshot is a prefix of the commit order, and no older than this client's earlier ones. */
+  public <T> T viewStandby(Function<ReadView, T> function) {
+    return runView(new Operation(timeout), true, function);
+  }
+
+  public <T> CompletableFuture<T> viewStandbyAsync(Function<ReadView, T> function) {
+    return submitCall(operation -> runView(operation, true, function));
+  }
+
+  /** Waits until this client's standby reads include commit. It fails with SNAPSHOT_EXPIRED if a forced promotion has lost that. */
+  public ReadPoint waitForStandby(ReadPoint commit) {
+    return readStandbyPoint(new Operation(timeout), commit);
+  }
+
+  public CompletableFuture<ReadPoint> waitForStandbyAsync(ReadPoint commit) {
+    return submitCall(operation -> readStandbyPoint(operation, commit));
+  }
+
+  /** Pins the latest state of all shards, and renews the pin in the background. */
+  public Snapshot openSnapshot(Snapshot.Options options) {
+    return new Snapshot(pool, new Operation(timeout), options, timeout);
+  }
+
+  /** Returns a feed, which connects in its first {@link ChangeFeed#readBatch}. */
+  public ChangeFeed watch(WatchOptions options) {
+    return new ChangeFeed(pool, options, timeout);
+  }
+
+  /** Closes the connections. A call in progress fails with CLOSED or, if its commit is in flight, with OUTCOME_UNKNOWN. */
+  @Override
+  public void close() {
+    pool.close();
+    executor.shutdown();
+  }
+
+  private static Function<Transaction, Void> toFunction(Consumer<Transaction> consumer) {
+    return transaction -> {
+      consumer.accept(transaction);
+      return null;
+    };
+  }
+
+  private ReadPoint readStandbyPoint(Operation operation, ReadPoint minimum) {
+    Reader reader = new Reader(pool, true, false);
+    reader.minimum = minimum;
+    reader.sendRead(operation, null, null, Reader::buildBegin);
+    return reader.getReadPoint();
+  }
+
+  private <T> T runView(Operation operation, boolean isStandby, Function<ReadView, T> function) {
+    Retrier retrier = new Retrier(operation);
+    while (true) {
+      Transaction attempt = new Transaction(operation, new Reader(pool, isStandby, false), null);
+      T value = attempt.runFunction(function);
+      if (attempt.getRetryableFailure() == null) {
+        return value;
+      }
+      retrier.waitForRetry(attempt.getRetryableFailure());
+    }
+  }
+
+  private <T> CompletableFuture<T> submitCall(Function<Operation, T> call) {
+    OperationFuture<T> future = new OperationFuture<>(new Operation(timeout));
+    try {
+      executor.execute(() -> future.runCall(call));
+    } catch (RejectedExecutionException rejection) {
+      future.completeExceptionally(executor.isShutdown()
+          ? new PlimsollException(ErrorKind.CLOSED, "the Client was closed")
+          : new PlimsollException(ErrorKind.THROTTLED, MAX_QUEUED_CALLS + " asynchronous calls are queued"));
+    }
+    return future;
+  }
+}

@@ -1,0 +1,151 @@
+package com.jinhaifreight.plimsoll;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import plimsoll.v1.Kv;
+
+/** Discovers the nodes of both sites, and tracks which are the primary and the standby. */
+final class Pool {
+  private static final long PROBE_INTERVAL_MILLIS = 200;
+  private static final long ROUTE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(2);
+
+  final Transport transport;
+  /** The highest timestamp that was read from the standby, by timeline. */
+  final Map<Long, Long> standbyFloors = new ConcurrentHashMap<>();
+
+  private final Map<String, Node> nodes = new ConcurrentHashMap<>();
+  private final Set<Long> supersededTimelines = ConcurrentHashMap.newKeySet();
+  private final Thread prober = Transport.newDaemonThread(this::probeNodes);
+  private volatile Site primary = new Site(Map.of(), 0);
+  private volatile Site standby = primary;
+  private volatile boolean isClosed;
+
+  Pool(ClientConfig config) {
+    transport = new Transport(config);
+    for (String address : config.endpoints) {
+      Limits.checkArgument(address.matches("[^/,\\s]+:\\d{1,5}"), "the endpoint '" + address + "' is not HOST:PORT");
+      nodes.put(address, new Node(this, address));
+    }
+  }
+
+  /** Waits for a first node, and briefly for all others: the first may be of a primary that was replaced and does not know it. */
+  void discoverNodes(Operation operation) {
+    prober.start();
+    while (nodes.values().stream().allMatch(node -> node.topology == null)) {
+      PlimsollException failure = describeFailures("no endpoint is reachable");
+      if (operation.hasEnded() || failure.getKind() != ErrorKind.UNAVAILABLE) {
+        throw failure;
+      }
+      operation.sleepNanos(ROUTE_POLL_NANOS);
+    }
+    Operation discovery = new Operation(DISCOVERY_TIMEOUT);
+    while (isConnecting() && discovery.getRemainingNanos() > 0) {
+      operation.checkActive();
+      operation.sleepNanos(ROUTE_POLL_NANOS);
+    }
+  }
+
+  private synchronized boolean isConnecting() {
+    return nodes.values().stream().anyMatch(node -> node.topology == null && node.failure == null);
+  }
+
+  private void probeNodes() {
+    while (!isClosed) {
+      for (Node node : nodes.values()) {
+        try {
+          node.checkConnection();
+        } catch (PlimsollException failure) {
+          recordFailure(node, failure);
+        }
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PROBE_INTERVAL_MILLIS));
+    }
+    nodes.values().forEach(Node::close);
+  }
+
+  synchronized void recordFailure(Node node, PlimsollException failure) {
+    node.topology = null;
+    node.failure = failure;
+    rebuildSites();
+  }
+
+  synchronized void recordTopology(Node node, Kv.GetTopologyResponse topology) {
+    if (!transport.bindDeployment(topology.getDeploymentId())) {
+      recordFailure(node, new PlimsollException(ErrorKind.UNAVAILABLE, "node " + node.address + " belongs to another deployment"));
+      return;
+    }
+    for (Kv.NodeAddress member : topology.getNodesList()) {
+      String address = member.getClientAddress();
+      if (!address.isEmpty() && !nodes.containsKey(address)) {
+        nodes.put(address, new Node(this, address));
+        LockSupport.unpark(prober);
+      }
+    }
+    supersededTimelines.addAll(topology.getTimelinesList().subList(0, Math.max(0, topology.getTimelinesCount() - 1)));
+    node.topology = topology;
+    node.failure = null;
+    rebuildSites();
+  }
+
+  private void rebuildSites() {
+    primary = buildSite(Kv.SiteRole.PRIMARY);
+    standby = buildSite(Kv.SiteRole.STANDBY);
+  }
+
+  private Site buildSite(Kv.SiteRole role) {
+    Map<Node, Kv.GetTopologyResponse> candidates = new HashMap<>();
+    for (Node node : nodes.values()) {
+      Kv.GetTopologyResponse topology = node.topology;
+      boolean isCurrent = topology != null && topology.getTimelinesCount() > 0 && !isSuperseded(Site.getTimeline(topology));
+      if (isCurrent && topology.getRole() == role) {
+        candidates.put(node, topology);
+      }
+    }
+    return new Site(candidates, primary.timeline);
+  }
+
+  boolean isSuperseded(long timeline) {
+    return supersededTimelines.contains(timeline);
+  }
+
+  Site getSite(boolean isStandby) {
+    return isStandby ? standby : primary;
+  }
+
+  /** Returns a site that is not empty, or throws. */
+  Site requireSite(boolean isStandby) {
+    checkOpen();
+    Site site = getSite(isStandby);
+    if (site.isEmpty()) {
+      throw describeFailures("no " + (isStandby ? "standby" : "primary") + " node of the current timeline is reachable");
+    }
+    return site;
+  }
+
+  private synchronized PlimsollException describeFailures(String summary) {
+    List<PlimsollException> failures = nodes.values().stream().map(node -> node.failure).filter(Objects::nonNull).toList();
+    boolean isDenied = failures.size() == nodes.size() && failures.stream().anyMatch(failure -> failure.getKind() == ErrorKind.PERMISSION_DENIED);
+    StringBuilder message = new StringBuilder(summary);
+    failures.stream().limit(6).forEach(failure -> message.append("; ").append(failure.detail.getMessage()));
+    return new PlimsollException(isDenied ? ErrorKind.PERMISSION_DENIED : ErrorKind.UNAVAILABLE, message.toString());
+  }
+
+  void checkOpen() {
+    if (isClosed) {
+      throw new PlimsollException(ErrorKind.CLOSED, "the Client was closed");
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    LockSupport.unpark(prober);
+  }
+}

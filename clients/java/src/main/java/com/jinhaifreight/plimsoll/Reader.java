@@ -1,0 +1,151 @@
+package com.jinhaifreight.plimsoll;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import plimsoll.v1.Kv;
+
+/** Issues reads at one read point, which its first response fixes. Once pinned it is immutable, and so thread-safe. */
+final class Reader {
+  /** The number of keys of the maximum length in 4 MiB. */
+  static final int MAX_KEYS_PER_GET = 1024;
+
+  final Pool pool;
+  /** Permits a read point that is bound to a shard's leader, which saves a round trip. */
+  final boolean mayBind;
+  /** Has a zero timestamp until the first response. */
+  Kv.ReadPoint point;
+  /** A commit that a standby read must include. */
+  ReadPoint minimum = new ReadPoint(0, 0);
+
+  Reader(Pool pool, boolean isStandby, boolean mayBind) {
+    this.pool = pool;
+    this.mayBind = mayBind;
+    point = Kv.ReadPoint.newBuilder().setStandby(isStandby).build();
+  }
+
+  boolean hasReadPoint() {
+    return point.getTimestamp() != 0;
+  }
+
+  ReadPoint getReadPoint() {
+    return new ReadPoint(point.getTimestamp(), point.getTimeline(), Duration.ofMillis(point.getAgeMs()));
+  }
+
+  static Kv.Request.Builder buildBegin(Kv.ReadPoint requested) {
+    return Kv.Request.newBuilder().setBegin(Kv.BeginRequest.newBuilder().setReadPoint(requested));
+  }
+
+  /** Reads keys. Unless locks is null, it first locks the first lockCount of them. */
+  List<Kv.Value> readValues(Operation operation, List<ByteString> keys, AdvisoryLocks locks, int lockCount) {
+    List<Kv.Value> values = new ArrayList<>(keys.size());
+    do {
+      int offset = values.size();
+      List<ByteString> chunk = keys.subList(offset, Math.min(keys.size(), offset + MAX_KEYS_PER_GET));
+      boolean isLocking = locks != null && offset < Math.max(lockCount, 1);
+      Kv.GetResponse response = sendRead(operation, chunk.isEmpty() ? null : chunk.get(0), isLocking ? locks : null, requested -> {
+        Kv.GetRequest.Builder request = Kv.GetRequest.newBuilder().addAllKeys(chunk).setReadPoint(requested).setBindToLeader(mayBind);
+        if (isLocking) {
+          locks.fillRequest(operation, request.setUnlockedKeyCount(Math.max(0, offset + chunk.size() - lockCount)));
+        }
+        return Kv.Request.newBuilder().setGet(request);
+      }).getGet();
+      if (response.getValuesCount() < Math.min(1, chunk.size()) || response.getValuesCount() > chunk.size()) {
+        throw new PlimsollException(ErrorKind.UNAVAILABLE, "the node returned " + response.getValuesCount() + " values for " + chunk.size() + " keys");
+      }
+      if (isLocking) {
+        locks.priority = response.getLockPriority();
+      }
+      values.addAll(response.getValuesList());
+    } while (values.size() < keys.size());
+    return values;
+  }
+
+  Kv.ScanResponse readPage(Operation operation, Range range, int rowCount) {
+    Kv.ScanRequest.Builder request =
+        Kv.ScanRequest.newBuilder().setRange(range.toProto()).setLimit(rowCount).setReverse(range.isReverse).setBindToLeader(mayBind);
+    Kv.ScanResponse response =
+        sendRead(operation, range.start, null, requested -> Kv.Request.newBuilder().setScan(request.setReadPoint(requested))).getScan();
+    Limits.checkArgument(response.getReverse() == range.isReverse,
+        "the node's release has no reverse scans: upgrade all nodes, and run `plimsoll upgrade finalize`");
+    return response;
+  }
+
+  /** Retries an idempotent request until it has an answer, whose read point it adopts. routingKey and locks may be null. */
+  Kv.Response sendRead(Operation operation, ByteString routingKey, AdvisoryLocks locks, Function<Kv.ReadPoint, Kv.Request.Builder> buildRequest) {
+    Retrier retrier = new Retrier(operation);
+    Map<Long, Long> floors = point.getStandby() && !hasReadPoint() ? Map.copyOf(pool.standbyFloors) : Map.of();
+    Node node = null;
+    for (int retryCount = 0; ; retryCount++) {
+      try {
+        checkMinimumExists(operation);
+        Site site = pool.requireSite(point.getStandby());
+        node = site.selectNode(routingKey, node);
+        Kv.Response response = node.executeRequest(operation, buildRequest.apply(buildRequestPoint(site.timeline, floors)), retryCount);
+        adoptReadPoint(getResponsePoint(response), floors);
+        return response;
+      } catch (PlimsollException failure) {
+        if (hasReadPoint() && failure.needsNewReadPoint()) {
+          throw failure;
+        }
+        if (locks != null && failure.detail.getLockPriority() != 0) {
+          locks.priority = failure.detail.getLockPriority();
+        }
+        node = failure.getKind() == ErrorKind.UNAVAILABLE ? node : null;
+        retrier.waitForRetry(failure);
+      }
+    }
+  }
+
+  /** Throws SNAPSHOT_EXPIRED if a forced promotion has lost minimum. The new timeline has no standby to ask until the rejoin. */
+  private void checkMinimumExists(Operation operation) {
+    if (minimum.timestamp() != 0 && pool.isSuperseded(minimum.timeline()) && pool.getSite(true).isEmpty()) {
+      Kv.ReadPoint requested = Kv.ReadPoint.newBuilder().setTimeline(minimum.timeline()).setMinTimestamp(minimum.timestamp()).build();
+      pool.requireSite(false).selectNode(null, null).executeRequest(operation, buildBegin(requested), 0);
+    }
+  }
+
+  private Kv.ReadPoint buildRequestPoint(long timeline, Map<Long, Long> floors) {
+    if (hasReadPoint()) {
+      return point;
+    }
+    if (minimum.timestamp() != 0 && minimum.timeline() != 0 && minimum.timeline() != timeline) {
+      // Only the node knows whether its timeline has inherited the commit.
+      return point.toBuilder().setTimeline(minimum.timeline()).setMinTimestamp(minimum.timestamp()).build();
+    }
+    return point.toBuilder().setTimeline(timeline).setMinTimestamp(selectLater(minimum.timestamp(), floors.getOrDefault(timeline, 0L))).build();
+  }
+
+  private void adoptReadPoint(Kv.ReadPoint received, Map<Long, Long> floors) {
+    if (hasReadPoint()) {
+      if (mayBind) {
+        point = (received.hasBinding() ? point.toBuilder().setBinding(received.getBinding()) : point.toBuilder().clearBinding()).build();
+      }
+      return;
+    }
+    if (point.getStandby()) {
+      if (Long.compareUnsigned(received.getTimestamp(), floors.getOrDefault(received.getTimeline(), 0L)) < 0) {
+        throw new PlimsollException(ErrorKind.UNAVAILABLE, "the standby node is behind an earlier standby read of this client");
+      }
+      pool.standbyFloors.merge(received.getTimeline(), received.getTimestamp(), Reader::selectLater);
+    }
+    point = received.toBuilder().setStandby(point.getStandby()).build();
+  }
+
+  private static long selectLater(long left, long right) {
+    return Long.compareUnsigned(left, right) > 0 ? left : right;
+  }
+
+  private static Kv.ReadPoint getResponsePoint(Kv.Response response) {
+    if (response.hasGet()) {
+      return response.getGet().getReadPoint();
+    }
+    if (response.hasScan()) {
+      return response.getScan().getReadPoint();
+    }
+    return response.hasPinSnapshot() ? response.getPinSnapshot().getReadPoint() : response.getBegin().getReadPoint();
+  }
+}

@@ -1,0 +1,63 @@
+package com.jinhaifreight.plimsoll;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import plimsoll.v1.Kv;
+
+/** An immutable view of the connected nodes that have one role in one timeline. */
+final class Site {
+  final long timeline;
+  private final List<Node> nodes = new ArrayList<>();
+  private final Map<Integer, Node> leaders = new HashMap<>();
+  private final int shardCount;
+
+  /** Selects the timeline with the longest history, and among those preferredTimeline. A newly initialized site comes last. */
+  Site(Map<Node, Kv.GetTopologyResponse> candidates, long preferredTimeline) {
+    Kv.GetTopologyResponse selected = candidates.values().stream()
+        .max(Comparator.comparing((Kv.GetTopologyResponse topology) -> !topology.getAwaitsStandby())
+            .thenComparing(Kv.GetTopologyResponse::getTimelinesCount)
+            .thenComparing(topology -> getTimeline(topology) == preferredTimeline))
+        .orElse(Kv.GetTopologyResponse.getDefaultInstance());
+    timeline = getTimeline(selected);
+    shardCount = selected.getShardLeadersCount();
+    candidates.forEach((node, topology) -> {
+      if (getTimeline(topology) == timeline) {
+        nodes.add(node);
+        for (int shard = 0; shard < topology.getShardLeadersCount(); shard++) {
+          if (topology.getShardLeaders(shard) == topology.getNodeId()) {
+            leaders.put(shard, node);
+          }
+        }
+      }
+    });
+  }
+
+  static long getTimeline(Kv.GetTopologyResponse topology) {
+    return topology.getTimelinesCount() == 0 ? 0 : topology.getTimelines(topology.getTimelinesCount() - 1);
+  }
+
+  boolean isEmpty() {
+    return nodes.isEmpty();
+  }
+
+  /** Prefers the leader of key's shard, and then any responsive node but excluded. Both may be null. The site must not be empty. */
+  Node selectNode(ByteString key, Node excluded) {
+    Node leader = key == null || shardCount == 0 ? null : leaders.get(ShardHash.computeShard(key, shardCount));
+    if (leader != null && leader != excluded && leader.isResponsive()) {
+      return leader;
+    }
+    int offset = ThreadLocalRandom.current().nextInt(nodes.size());
+    for (int index = 0; index < nodes.size(); index++) {
+      Node node = nodes.get((offset + index) % nodes.size());
+      if (node != excluded && node.isResponsive()) {
+        return node;
+      }
+    }
+    return nodes.contains(excluded) && excluded.isResponsive() ? excluded : nodes.get(offset);
+  }
+}

@@ -1,0 +1,140 @@
+package com.jinhaifreight.plimsoll;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.function.Function;
+import plimsoll.v1.Kv;
+
+/** One read-write transaction. It starts a new attempt only when the previous one can never commit. */
+final class Update {
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final int EPOCH_SHIFT = 16;
+  private static final int EPOCH_BYTES = 6;
+  private static final int UNIQUE_BYTES = 10;
+
+  private final Pool pool;
+  private final Operation operation;
+  private final AdvisoryLocks locks = new AdvisoryLocks();
+  /** The first attempt's timestamp, so that a retried transaction becomes the oldest and wins its lock conflicts. */
+  private long priority;
+  private int retryCount;
+  private boolean hasExpired;
+  private Node excludedNode;
+
+  Update(Pool pool, Operation operation) {
+    this.pool = pool;
+    this.operation = operation;
+  }
+
+  <T> Result<T> runAttempts(Function<? super Transaction, T> function) {
+    for (Retrier retrier = new Retrier(operation); ; retryCount++) {
+      Transaction attempt = new Transaction(operation, new Reader(pool, false, true), locks);
+      PlimsollException failure;
+      try {
+        T value = attempt.runFunction(function);
+        failure = attempt.getRetryableFailure();
+        if (failure == null) {
+          try {
+            return commitAttempt(attempt, value);
+          } catch (PlimsollException thrown) {
+            failure = thrown;
+          }
+        }
+      } finally {
+        locks.releaseAll(pool);
+      }
+      recordPriority(attempt.reader.point.getTimestamp());
+      hasExpired |= failure.getKind() == ErrorKind.SNAPSHOT_EXPIRED;
+      if (failure.getKind() == ErrorKind.CONFLICT) {
+        locks.recordConflict(failure.detail.getKey(), attempt, priority);
+      }
+      retrier.waitForRetry(failure);
+    }
+  }
+
+  private void recordPriority(long timestamp) {
+    priority = priority == 0 ? timestamp : priority;
+  }
+
+  private <T> Result<T> commitAttempt(Transaction attempt, T value) {
+    if (attempt.writes.mutations.isEmpty() && attempt.writes.conditions.isEmpty()) {
+      return new Result<>(value, 0, attempt.reader.point.getTimeline(), new byte[0], retryCount + 1);
+    }
+    Kv.CommitRequest.Builder request = attempt.buildCommitRequest();
+    Site site = pool.requireSite(false);
+    Node node = site.selectNode(request.getMutationsCount() > 0 ? request.getMutations(0).getKey() : request.getConditions(0).getKey(), excludedNode);
+    try {
+      long timestamp = request.getReadPoint().getTimestamp();
+      if (timestamp == 0) {
+        request.setReadPoint(Kv.ReadPoint.newBuilder().setTimeline(site.timeline));
+        timestamp = getRecentTimestamp(node, request.getReadPoint());
+      }
+      recordPriority(timestamp);
+      long commitTimestamp = sendCommit(node, request.setTransactionId(newTransactionId(timestamp)).setPriority(priority).build());
+      // The commit has released the locks on its read keys.
+      locks.keys.removeAll(attempt.readVersions.keySet());
+      return new Result<>(value, commitTimestamp, request.getReadPoint().getTimeline(), request.getTransactionId().toByteArray(), retryCount + 1);
+    } catch (PlimsollException failure) {
+      if (failure.getKind() != ErrorKind.OUTCOME_UNKNOWN) {
+        operation.recordAbort();
+      }
+      excludedNode = failure.getKind() == ErrorKind.UNAVAILABLE ? node : null;
+      throw failure;
+    }
+  }
+
+  private long getRecentTimestamp(Node node, Kv.ReadPoint point) {
+    long epoch = node.getEpoch();
+    if (epoch != 0 && !hasExpired && node.isResponsive()) {
+      return epoch << EPOCH_SHIFT;
+    }
+    return node.executeRequest(operation, Reader.buildBegin(point), retryCount).getBegin().getReadPoint().getTimestamp();
+  }
+
+  private static ByteString newTransactionId(long timestamp) {
+    byte[] unique = new byte[UNIQUE_BYTES];
+    RANDOM.nextBytes(unique);
+    return ByteString.copyFrom(ByteBuffer.allocate(EPOCH_BYTES + UNIQUE_BYTES).putLong(timestamp).put(EPOCH_BYTES, unique).array());
+  }
+
+  /** Returns the commit timestamp. Any exception but OutcomeUnknownException means that request never commits. */
+  private long sendCommit(Node node, Kv.CommitRequest request) {
+    operation.beginCommit();
+    try {
+      return node.executeRequest(operation, Kv.Request.newBuilder().setCommit(request), retryCount).getCommit().getCommitTimestamp();
+    } catch (PlimsollException failure) {
+      if (failure.isDefinite()) {
+        throw failure;
+      }
+      if (failure.detail.getPermanent()) {
+        throw new OutcomeUnknownException(request.getTransactionId(), failure);
+      }
+      Kv.ResolveResponse outcome = resolveCommit(node, request);
+      if (!outcome.getCommitted()) {
+        throw new PlimsollException(ErrorKind.UNAVAILABLE, "the attempt was aborted after its reply was lost: " + failure.detail.getMessage());
+      }
+      return outcome.getCommitTimestamp();
+    }
+  }
+
+  private Kv.ResolveResponse resolveCommit(Node failedNode, Kv.CommitRequest commit) {
+    Kv.Request.Builder request = Kv.Request.newBuilder().setResolve(Kv.ResolveRequest.newBuilder().setRequest(commit));
+    Retrier retrier = new Retrier(operation);
+    Node node = failedNode;
+    try {
+      for (int resolveCount = 0; ; resolveCount++) {
+        try {
+          node = pool.requireSite(false).selectNode(null, node);
+          return node.executeRequest(operation, request, resolveCount).getResolve();
+        } catch (PlimsollException failure) {
+          boolean isUndecided = failure.getKind() == ErrorKind.OUTCOME_UNKNOWN && !failure.detail.getPermanent();
+          retrier.waitForRetry(isUndecided ? new PlimsollException(ErrorKind.UNAVAILABLE, failure.detail.getMessage()) : failure);
+        }
+      }
+    } catch (PlimsollException failure) {
+      // A failure of Resolve says nothing about the transaction.
+      throw new OutcomeUnknownException(commit.getTransactionId(), failure);
+    }
+  }
+}

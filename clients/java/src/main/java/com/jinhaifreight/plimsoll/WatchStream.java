@@ -1,0 +1,83 @@
+package com.jinhaifreight.plimsoll;
+
+import com.google.protobuf.Any;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.protobuf.StatusProto;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import plimsoll.v1.FeedOuterClass.WatchRequest;
+import plimsoll.v1.FeedOuterClass.WatchResponse;
+import plimsoll.v1.Kv;
+
+/** One Watch call. It has its own connection, so that no transaction queues behind its responses. */
+final class WatchStream extends ClientCall.Listener<WatchResponse> {
+  private final String address;
+  private final ManagedChannel channel;
+  private final ClientCall<WatchRequest, WatchResponse> call;
+  /** Holds the one requested response, and an empty element at the end of the stream. */
+  private final BlockingQueue<Optional<WatchResponse>> responses = new LinkedBlockingQueue<>(2);
+  private volatile PlimsollException failure;
+
+  WatchStream(Transport transport, String address, WatchRequest request) {
+    this.address = address;
+    channel = transport.openChannel(address);
+    call = channel.newCall(Transport.WATCH, CallOptions.DEFAULT);
+    call.start(this, transport.buildHeaders());
+    call.sendMessage(request);
+    call.halfClose();
+    call.request(1);
+  }
+
+  /** Returns an empty value at the end of the feed. */
+  Optional<WatchResponse> receiveResponse(long timeoutMillis) {
+    Optional<WatchResponse> response = null;
+    try {
+      response = responses.poll(timeoutMillis, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+    }
+    if (response == null) {
+      throw new PlimsollException(ErrorKind.UNAVAILABLE, "no response from node " + address);
+    }
+    if (response.isEmpty() && failure != null) {
+      throw failure;
+    }
+    call.request(1);
+    return response;
+  }
+
+  @Override
+  public void onMessage(WatchResponse response) {
+    responses.add(Optional.of(response));
+  }
+
+  @Override
+  public void onClose(Status status, Metadata trailers) {
+    failure = status.isOk() ? null : convertStatus(status, trailers);
+    responses.add(Optional.empty());
+  }
+
+  private PlimsollException convertStatus(Status status, Metadata trailers) {
+    try {
+      for (Any detail : StatusProto.fromStatusAndTrailers(status, trailers).getDetailsList()) {
+        if (detail.is(Kv.Error.class)) {
+          return PlimsollException.fromError(detail.unpack(Kv.Error.class));
+        }
+      }
+      return PlimsollException.fromStatus(address, status);
+    } catch (InvalidProtocolBufferException | IllegalArgumentException malformed) {
+      return PlimsollException.fromStatus(address, status.withCause(malformed));
+    }
+  }
+
+  void close() {
+    channel.shutdownNow();
+  }
+}
