@@ -57,6 +57,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [After an upgrade, standby shards fetched and cancelled refills forever](refill-repeats-checkpoint.md)
 - [SIGHUP ended services, and commands skipped their cleanup](signals-leave-state-behind.md)
 - [A node bound the loopback address of its own host name](host-name-binds-loopback.md)
+- [A leader change in a shard's first second refills the standby](early-leader-change-refills-standby.md)
 - [A slow gRPC lock owner without `priority` starves beside others without one](default-priority-owner-starves.md)
 - [Lock owners with the default `priority` starve a `GetForUpdate` writer](default-priority-starves-lock-owner.md)
 - [A delayed report renewed the history lease after a rollback](delayed-report-renews-history-lease.md)

@@ -8,6 +8,6 @@
 
 **Failed attempt.** Marking the first leader's incarnation instead changed nothing.
 
-**What remains.** The search was for another failure. `recover-splits-transaction` once refused with "every commit only up to timestamp 150.0". That did not recur in 117 runs of a later build, and its cause is unknown.
+The search was for [another failure](early-leader-change-refills-standby.md).
 
 **Test.** `TestRecoveryFromSurvivorThatDiedAtFirstStart`.

@@ -147,10 +147,19 @@ func (r *Receiver) checkDigest(batch *wire.ChangeBatch) bool {
 		return true
 	case r.acceptedDigest != 0 && senderDigest != 0:
 		return r.acceptedDigest == senderDigest
+	case r.matchesFirstBatch(batch):
+		return true
 	}
 	// Below version 4, refills and forks leave no digest.
 	r.isUnproven = r.version >= version.V4
 	return !r.isUnproven
+}
+
+// matchesFirstBatch reports whether batch starts the shard's history and contains the accepted commits. A new leader
+// sends it if the only acknowledgment that it knows is the first. It has no AfterDigest, because no incarnation covers timestamp 0.
+func (r *Receiver) matchesFirstBatch(batch *wire.ChangeBatch) bool {
+	isComparable := batch.After == 0 && r.acceptedDigest != 0 && incarnation.IsPrefix(r.history, batch.History)
+	return isComparable && incarnation.ComputeBatchDigest(batch, r.accepted) == r.acceptedDigest
 }
 
 // computeSenderDigest returns the digest that the sender of batch has at the end of the accepted batches, or zero.
