@@ -1,0 +1,56 @@
+"""The Python client of Plimsoll. Every error except OutcomeUnknownError means that nothing was written."""
+
+from ._client import Client
+from ._errors import (
+    ClosedError,
+    CommitInterruptedError,
+    ConditionFailedError,
+    ConflictError,
+    HistoryDivergedError,
+    HistoryExpiredError,
+    InvalidArgumentError,
+    LimitExceededError,
+    OutcomeUnknownError,
+    PermissionDeniedError,
+    PlimsollError,
+    SnapshotExpiredError,
+    ThrottledError,
+    UnavailableError,
+)
+from ._feed import ChangeBatch, CommittedTransaction, Mutation
+from ._snapshot import Snapshot
+from ._transaction import Transaction
+from ._types import Range, ReadPoint, Result, Row
+from ._writes import MAX_KEY_BYTES, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, MAX_VALUE_BYTES, OneShot
+
+__all__ = [
+    "MAX_KEY_BYTES",
+    "MAX_TRANSACTION_BYTES",
+    "MAX_TRANSACTION_KEYS",
+    "MAX_VALUE_BYTES",
+    "ChangeBatch",
+    "Client",
+    "ClosedError",
+    "CommitInterruptedError",
+    "CommittedTransaction",
+    "ConditionFailedError",
+    "ConflictError",
+    "HistoryDivergedError",
+    "HistoryExpiredError",
+    "InvalidArgumentError",
+    "LimitExceededError",
+    "Mutation",
+    "OneShot",
+    "OutcomeUnknownError",
+    "PermissionDeniedError",
+    "PlimsollError",
+    "Range",
+    "ReadPoint",
+    "Result",
+    "Row",
+    "Snapshot",
+    "SnapshotExpiredError",
+    "ThrottledError",
+    "Transaction",
+    "UnavailableError",
+]

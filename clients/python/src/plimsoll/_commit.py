@@ -1,0 +1,68 @@
+"""Takes one commit request to its outcome."""
+
+import os
+
+from ._errors import (
+    CallError,
+    CommitInterruptedError,
+    OutcomeUnknownError,
+    PlimsollError,
+    SnapshotExpiredError,
+    UnavailableError,
+)
+from ._pool import Pool, Route
+from ._proto import kv_pb2 as pb
+from ._reader import EPOCH_SHIFT
+from ._retry import Retrier
+
+
+def generate_transaction_id(timestamp: int) -> bytes:
+    return (timestamp >> EPOCH_SHIFT).to_bytes(6, "big") + os.urandom(10)
+
+
+def send_commit(pool: Pool, request: pb.CommitRequest, retrier: Retrier) -> int:
+    """Return the commit timestamp. After any error except OutcomeUnknownError, request never commits."""
+    route = pool.select_route(standby=False)
+    if not retrier.get_remaining_time():
+        raise UnavailableError("the timeout ended before the commit was sent")
+    if pool.is_superseded(request.read_point.timeline):
+        raise SnapshotExpiredError("the primary site changed before the commit was sent")
+    try:
+        outcome = _repeat_until_final(pool, route, request, retrier)
+    except (Exception, KeyboardInterrupt) as cause:  # A signal handler can raise any exception.
+        error_type = CommitInterruptedError if isinstance(cause, KeyboardInterrupt) else OutcomeUnknownError
+        unknown = error_type(f"the outcome of transaction {request.transaction_id.hex()} is unknown: {cause!r}")
+        unknown.transaction_id = request.transaction_id
+        raise unknown from cause
+    if isinstance(outcome, PlimsollError):
+        raise outcome
+    return outcome
+
+
+def _repeat_until_final(pool: Pool, route: Route, request: pb.CommitRequest, retrier: Retrier) -> int | PlimsollError:
+    """Return the commit timestamp or a definite refusal. An exception leaves the outcome unknown."""
+    are_all_definite = True
+    while True:
+        try:
+            return route.connection.call_method(
+                "Commit", request, pb.CommitResponse, retrier.get_remaining_time()
+            ).commit_timestamp
+        except CallError as failure:
+            # A call whose reply was lost may still commit after a later call was refused, unless that has aborted it.
+            are_all_definite = are_all_definite and failure.is_definite
+            if are_all_definite and failure.detail.not_prepared:
+                return SnapshotExpiredError(failure.detail.message)
+            if are_all_definite or failure.detail.aborted:
+                return failure.error
+            if failure.detail.permanent:
+                raise failure.error from None
+            retrier.wait_for_retry(failure.error)
+        route = _wait_for_route(pool, route, retrier)
+
+
+def _wait_for_route(pool: Pool, excluded: Route, retrier: Retrier) -> Route:
+    while True:
+        try:
+            return pool.select_route(standby=False, excluded=excluded)
+        except UnavailableError as error:
+            retrier.wait_for_retry(error)

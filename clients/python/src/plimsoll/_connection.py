@@ -1,0 +1,75 @@
+"""A gRPC channel to one node."""
+
+import os
+from collections.abc import Generator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import grpc
+from google.protobuf.message import Message
+
+from ._errors import CallError
+from ._proto import feed_pb2
+
+type FilePath = str | os.PathLike[str]
+
+_CHANNEL_OPTIONS = (
+    ("grpc.max_receive_message_length", 64 << 20),
+    # A new channel must not inherit the socket or the reconnect backoff of a failed one.
+    ("grpc.use_local_subchannel_pool", 1),
+)
+
+
+@dataclass(frozen=True)
+class Credentials:
+    ca_file: FilePath | None
+    certificate_file: FilePath | None
+    token: str = field(repr=False)
+
+    def open_channel(self, address: str) -> grpc.Channel:
+        """Read the files for each channel, so that a renewed certificate takes effect."""
+        if not self.ca_file and not self.certificate_file:
+            return grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+        authority = Path(self.ca_file).read_bytes() if self.ca_file else None
+        identity = Path(self.certificate_file).read_bytes() if self.certificate_file else None
+        return grpc.secure_channel(
+            address, grpc.ssl_channel_credentials(authority, identity, identity), _CHANNEL_OPTIONS
+        )
+
+
+class Connection:
+    def __init__(self, address: str, credentials: Credentials, deployment_id: str) -> None:
+        self.address = address
+        self.deployment_id = deployment_id
+        self._token = credentials.token
+        self._channel = credentials.open_channel(address)
+
+    def call_method[R: Message](self, method: str, request: Message, response_type: type[R], timeout: float) -> R:
+        """Call a unary method of KeyValue once. A failure is a CallError."""
+        try:
+            stub = self._channel.unary_unary(f"/plimsoll.v1.KeyValue/{method}")
+            reply = stub(request.SerializeToString(), timeout=timeout, metadata=self._build_metadata())
+        except (grpc.RpcError, ValueError) as cause:  # A closed channel raises ValueError.
+            raise CallError(self.address, cause) from None
+        return response_type.FromString(reply)
+
+    def stream_feed(self, request: feed_pb2.WatchRequest) -> Generator[feed_pb2.WatchResponse]:
+        try:
+            stub = self._channel.unary_stream("/plimsoll.v1.Feed/Watch")
+            stream = stub(request.SerializeToString(), metadata=self._build_metadata())
+            try:
+                yield from map(feed_pb2.WatchResponse.FromString, stream)
+            finally:
+                stream.cancel()
+        except (grpc.RpcError, ValueError) as cause:
+            raise CallError(self.address, cause) from None
+
+    def close(self) -> None:
+        """Close the channel, which fails its calls in flight."""
+        self._channel.close()
+
+    def _build_metadata(self) -> list[tuple[str, str]]:
+        metadata = [("authorization", f"Bearer {self._token}")] if self._token else []
+        if self.deployment_id:
+            metadata.append(("plimsoll-deployment-id", self.deployment_id))
+        return metadata

@@ -1,0 +1,110 @@
+"""The error types, and their conversion from gRPC failures."""
+
+import grpc
+from grpc_status import rpc_status
+
+from ._proto import kv_pb2 as pb
+
+
+class PlimsollError(Exception):
+    """The base of all errors. Each except OutcomeUnknownError means that nothing was written."""
+
+    def __init__(self, message: str, key: bytes = b"") -> None:
+        super().__init__(f"{message} (key {key[:128]!r})" if key else message)
+        self.key = key
+
+
+class ConflictError(PlimsollError):
+    """Concurrent transactions won every attempt."""
+
+
+class ConditionFailedError(PlimsollError):
+    """A condition, or the bounds of an add, did not hold for key."""
+
+
+class ThrottledError(PlimsollError):
+    """Overload, standby lag, low disk space or a full lock queue outlasted the timeout."""
+
+
+class SnapshotExpiredError(PlimsollError):
+    """The read point is too old, or of another timeline."""
+
+
+class LimitExceededError(PlimsollError):
+    """A key, value or transaction is too large."""
+
+
+class InvalidArgumentError(PlimsollError):
+    """The request is malformed, or an add met a non-integer or overflowed."""
+
+
+class UnavailableError(PlimsollError):
+    """No node served the request within the timeout."""
+
+
+class PermissionDeniedError(PlimsollError):
+    """Credentials are missing, or their role is too low."""
+
+
+class HistoryExpiredError(PlimsollError):
+    """The position of a feed is older than the change history."""
+
+
+class HistoryDivergedError(PlimsollError):
+    """A feed's position, or an earlier standby read, was lost. A nonzero fork_timestamp is the last one kept."""
+
+    fork_timestamp = 0
+
+
+class ClosedError(PlimsollError):
+    """The Client, Snapshot or Transaction has ended, or belongs to the parent of this forked process."""
+
+
+class OutcomeUnknownError(PlimsollError):
+    """The transaction with transaction_id may or may not have committed."""
+
+    transaction_id = b""
+
+
+class CommitInterruptedError(OutcomeUnknownError, KeyboardInterrupt):
+    """A KeyboardInterrupt arrived while a commit was in flight."""
+
+
+_ERROR_TYPES: dict[int, type[PlimsollError]] = {
+    pb.Error.CONFLICT: ConflictError,
+    pb.Error.CONDITION_FAILED: ConditionFailedError,
+    pb.Error.THROTTLED: ThrottledError,
+    pb.Error.SNAPSHOT_EXPIRED: SnapshotExpiredError,
+    pb.Error.LIMIT_EXCEEDED: LimitExceededError,
+    pb.Error.INVALID_ARGUMENT: InvalidArgumentError,
+    pb.Error.UNAVAILABLE: UnavailableError,
+    pb.Error.WRONG_SITE: UnavailableError,
+    pb.Error.PERMISSION_DENIED: PermissionDeniedError,
+    pb.Error.UNAUTHENTICATED: PermissionDeniedError,
+    pb.Error.HISTORY_EXPIRED: HistoryExpiredError,
+    pb.Error.HISTORY_DIVERGED: HistoryDivergedError,
+}
+
+
+class CallError(Exception):
+    """One failed gRPC call. detail is empty if no reply arrived."""
+
+    def __init__(self, address: str, cause: Exception) -> None:
+        super().__init__(address)
+        self.detail = pb.Error()
+        message, is_denied = str(cause), False
+        if isinstance(cause, grpc.Call):
+            message = cause.details()
+            is_denied = cause.code() in (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED)
+            status = rpc_status.from_call(cause)
+            for packed in status.details if status else ():
+                packed.Unpack(self.detail)
+        error_type = _ERROR_TYPES.get(self.detail.code, PermissionDeniedError if is_denied else UnavailableError)
+        self.error = error_type(self.detail.message or f"node {address}: {message}", self.detail.key)
+        if isinstance(self.error, HistoryDivergedError):
+            self.error.fork_timestamp = self.detail.fork_timestamp
+
+    @property
+    def is_definite(self) -> bool:
+        """Whether this call is known to have written nothing."""
+        return self.detail.code in _ERROR_TYPES or self.detail.not_prepared

@@ -1,0 +1,194 @@
+"""Discovery of the nodes, detection of their failures, and the choice of one for a request."""
+
+import os
+import random
+import threading
+from collections import Counter
+from dataclasses import dataclass
+
+from ._connection import Connection, Credentials
+from ._errors import CallError, ClosedError, InvalidArgumentError, PlimsollError, ThrottledError, UnavailableError
+from ._proto import kv_pb2 as pb
+
+_POLL_INTERVAL = 0.25
+# A node that answers no GetTopology for this many seconds has failed, and its calls go to other nodes.
+_POLL_TIMEOUT = 2.0
+# The first call on a connection includes the handshake.
+_CONNECT_TIMEOUT = 10.0
+_SITE_DISCOVERY_TIMEOUT = 2.0
+
+_open_pools: set["Pool"] = set()
+
+
+@dataclass(frozen=True)
+class Route:
+    """A connection, and the topology that its node last reported."""
+
+    connection: Connection
+    topology: pb.GetTopologyResponse
+
+    @property
+    def timeline(self) -> int:
+        return self.topology.timelines[-1] if self.topology.timelines else 0
+
+
+class Pool:
+    """Polls each node's topology from a thread of its own."""
+
+    def __init__(self, credentials: Credentials, deployment_id: str) -> None:
+        # gRPC's process-wide state is unusable in the child of a process that had open channels.
+        for pool in tuple(_open_pools):
+            pool.check_process()
+        self.deployment_id = deployment_id
+        self._credentials = credentials
+        self._process_id = os.getpid()
+        self._closed = threading.Event()
+        # _changed guards the fields below, which are indexed by address.
+        self._changed = threading.Condition()
+        self._connections: dict[str, Connection | None] = {}
+        self._routes: dict[str, Route] = {}
+        self._failures: dict[str, PlimsollError] = {}
+        self._superseded_timelines: set[int] = set()
+        _open_pools.add(self)
+
+    def discover_nodes(self, endpoints: list[str], timeout: float) -> None:
+        """Wait for both sites, because the first to answer may be a primary that does not know of its replacement."""
+
+        def have_all_answered_or_failed() -> bool:
+            return len(self._routes) + len(self._failures) == len(self._connections)
+
+        with self._changed:
+            for address in endpoints:
+                self._add_node(address)
+            self._changed.wait_for(lambda: self._routes or have_all_answered_or_failed(), timeout)
+            if not self._routes:
+                raise self._describe_failures("no node is reachable")
+            self._changed.wait_for(
+                lambda: have_all_answered_or_failed() or self._has_every_site_answered(), _SITE_DISCOVERY_TIMEOUT
+            )
+
+    def select_route(self, standby: bool, excluded: Route | None = None) -> Route:
+        """Return a node of the site with that role, if possible not that of excluded."""
+        self.check_open()
+        with self._changed:
+            routes = self.list_routes(standby)
+            if not routes:
+                role = "standby" if standby else "primary"
+                raise self._describe_failures(f"no {role} node of the current timeline is reachable")
+        others = [route for route in routes if not excluded or route.connection is not excluded.connection]
+        return random.choice(others or routes)
+
+    def list_routes(self, standby: bool) -> list[Route]:
+        role = pb.STANDBY if standby else pb.PRIMARY
+        with self._changed:
+            routes = [
+                route
+                for route in self._routes.values()
+                if route.topology.role == role and route.timeline and route.timeline not in self._superseded_timelines
+            ]
+        if not routes:
+            return []
+        # A removed node that was initialized again claims to be a primary that awaits its standby.
+        newest = max(routes, key=lambda route: (not route.topology.awaits_standby, len(route.topology.timelines)))
+        return [route for route in routes if route.timeline == newest.timeline]
+
+    def is_superseded(self, timeline: int) -> bool:
+        """Whether a node has named a descendant of timeline."""
+        with self._changed:
+            return timeline in self._superseded_timelines
+
+    def is_inherited(self) -> bool:
+        return os.getpid() != self._process_id
+
+    def check_process(self) -> None:
+        if self.is_inherited():
+            raise ClosedError(
+                f"this process was forked while process {self._process_id} had an open Client: "
+                "open clients only after the fork, or use the start method 'spawn'"
+            )
+
+    def check_open(self) -> None:
+        self.check_process()
+        if self._closed.is_set():
+            raise ClosedError("the Client was closed")
+
+    def close(self) -> None:
+        if self.is_inherited():
+            return
+        with self._changed:
+            self._closed.set()
+            connections = list(filter(None, self._connections.values()))
+        for connection in connections:
+            connection.close()
+        _open_pools.discard(self)
+
+    def _has_every_site_answered(self) -> bool:
+        """Require a majority of each site: a node that is cut off, or has just started, may have missed a promotion."""
+        topologies = [route.topology for route in self._routes.values()]
+        answered = {topology.node_id for topology in topologies if any(topology.shard_leaders)}
+        margins: Counter[str] = Counter()
+        for site, node_id in {(node.site, node.id) for topology in topologies for node in topology.nodes}:
+            margins[site] += 1 if node_id in answered else -1
+        return bool(answered) and all(margin > 0 for margin in margins.values())
+
+    def _describe_failures(self, summary: str) -> PlimsollError:
+        """Return an error that is not retried if every node that was reached has refused the client."""
+        refusals = [type(error) for error in self._failures.values() if not isinstance(error, UnavailableError)]
+        error_type = refusals[0] if refusals and not self._routes else UnavailableError
+        return error_type("; ".join([summary, *map(str, self._failures.values())]))
+
+    def _add_node(self, address: str) -> None:
+        if address not in self._connections:
+            self._connections[address] = None
+            threading.Thread(
+                target=self._monitor_node, args=(address,), name=f"plimsoll {address}", daemon=True
+            ).start()
+
+    def _monitor_node(self, address: str) -> None:
+        while True:
+            connection = None
+            try:
+                with self._changed:
+                    if self._closed.is_set():
+                        return
+                    connection = self._connections[address] = Connection(address, self._credentials, self.deployment_id)
+                error = self._poll_until_failure(connection)
+            except OSError as cause:
+                error = InvalidArgumentError(f"cannot read ca_file or certificate_file: {cause}")
+            with self._changed:
+                self._routes.pop(address, None)
+                self._failures[address] = error
+                self._changed.notify_all()
+            if connection:
+                connection.close()
+            self._closed.wait(_POLL_INTERVAL)
+
+    def _poll_until_failure(self, connection: Connection) -> PlimsollError:
+        timeout = _CONNECT_TIMEOUT
+        while True:
+            try:
+                topology = connection.call_method(
+                    "GetTopology", pb.GetTopologyRequest(), pb.GetTopologyResponse, timeout
+                )
+                self._record_topology(connection, topology)
+            except UnavailableError as error:
+                return error
+            except CallError as failure:
+                if not isinstance(failure.error, ThrottledError):
+                    return failure.error
+            timeout = _POLL_TIMEOUT
+            self._closed.wait(_POLL_INTERVAL)
+
+    def _record_topology(self, connection: Connection, topology: pb.GetTopologyResponse) -> None:
+        with self._changed:
+            connection.deployment_id = self.deployment_id = self.deployment_id or topology.deployment_id
+            if topology.deployment_id != self.deployment_id:
+                raise UnavailableError(
+                    f"node {connection.address} is of deployment {topology.deployment_id}, not {self.deployment_id}"
+                )
+            self._superseded_timelines.update(topology.timelines[:-1])
+            self._routes[connection.address] = Route(connection, topology)
+            self._failures.pop(connection.address, None)
+            for node in topology.nodes:
+                self._add_node(node.client_address)
+            self._changed.notify_all()

@@ -1,0 +1,180 @@
+"""Reads at one read point."""
+
+import contextlib
+import threading
+from collections.abc import Iterator, Sequence
+
+from ._errors import (
+    CallError,
+    ConflictError,
+    HistoryDivergedError,
+    InvalidArgumentError,
+    PlimsollError,
+    SnapshotExpiredError,
+    UnavailableError,
+)
+from ._pool import Pool
+from ._proto import kv_pb2 as pb
+from ._retry import Retrier
+from ._types import Range, ReadPoint, Row, encode_range
+from ._writes import check_key
+
+# This many keys of the maximum size take 4 MiB.
+MAX_KEYS_PER_GET = 1000
+EPOCH_SHIFT = 16
+_PAGE_ROW_COUNT = 1000
+
+type _Request = pb.BeginRequest | pb.GetRequest | pb.ScanRequest | pb.PinSnapshotRequest
+
+
+class StandbyFloor:
+    """The highest standby timestamp that a Client has read in each timeline. Its later reads are not below that."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._timestamps: dict[int, int] = {}
+
+    def get_timestamps(self) -> dict[int, int]:
+        with self._lock:
+            return dict(self._timestamps)
+
+    def record_point(self, point: pb.ReadPoint) -> None:
+        with self._lock:
+            self._timestamps[point.timeline] = max(point.timestamp, self._timestamps.get(point.timeline, 0))
+
+    def remove_timeline(self, timeline: int) -> None:
+        with self._lock:
+            self._timestamps.pop(timeline, None)
+
+
+class Reader:
+    """Reads at the point that its first response fixes. With a floor, it reads the standby."""
+
+    def __init__(self, pool: Pool, retrier: Retrier, floor: StandbyFloor | None = None) -> None:
+        self.pool = pool
+        self.retrier = retrier
+        self.point = pb.ReadPoint(standby=floor is not None)
+        # A commit that a standby read must include.
+        self.minimum = ReadPoint(0, 0)
+        self._floor = floor
+
+    def fetch_read_point(self) -> ReadPoint:
+        if not self.point.timestamp:
+            self.send_request("Begin", pb.BeginRequest(), pb.BeginResponse)
+        return ReadPoint(self.point.timestamp, self.point.timeline, self.point.age_ms / 1000)
+
+    def get_rows(self, keys: Sequence[bytes], first_request: pb.GetRequest | None = None) -> list[Row | None]:
+        """Read keys. first_request has the lock fields of the first call, and receives its lock_priority."""
+        for key in keys:
+            check_key(key)
+        rows: list[Row | None] = []
+        while len(rows) < len(keys) or first_request:
+            request, first_request = first_request or pb.GetRequest(), None
+            chunk = keys[len(rows) : len(rows) + MAX_KEYS_PER_GET]
+            request.keys.extend(chunk)
+            response = self.send_request("Get", request, pb.GetResponse)
+            request.lock_priority = response.lock_priority
+            # A response with large values covers only a prefix of chunk.
+            for key, value in zip(chunk, response.values, strict=False):
+                rows.append(Row(key, value.value, value.version) if value.found else None)
+        return rows
+
+    def scan_rows(self, key_range: Range, limit: int | None, reverse: bool) -> Iterator[Row]:
+        """Iterate over all of key_range. limit only sizes the first page."""
+        if key_range.end and key_range.start == key_range.end:
+            return
+        request = pb.ScanRequest(
+            range=encode_range(key_range), limit=min(limit or _PAGE_ROW_COUNT, _PAGE_ROW_COUNT), reverse=reverse
+        )
+        while True:
+            response = self.send_request("Scan", request, pb.ScanResponse)
+            if response.reverse != reverse:
+                raise InvalidArgumentError("the node's release has no reverse scans: finish the upgrade")
+            yield from (Row(row.key, row.value, row.version) for row in response.rows)
+            if not response.next_key:
+                return
+            request.limit = _PAGE_ROW_COUNT
+            if reverse:
+                request.range.end = response.next_key
+            else:
+                request.range.start = response.next_key
+
+    def send_request[R: (pb.BeginResponse, pb.GetResponse, pb.ScanResponse, pb.PinSnapshotResponse)](
+        self, method: str, request: _Request, response_type: type[R]
+    ) -> R:
+        """Fill in the read point of an idempotent request, and retry it until a node answers."""
+        self.pool.check_open()
+        floor = None if self.point.timestamp else self._floor
+        minimums = floor.get_timestamps() if floor else {}
+        route = None
+        while True:
+            error: PlimsollError
+            try:
+                route = self.pool.select_route(self.point.standby, route)
+                request.read_point.CopyFrom(self._build_point(route.timeline, minimums.get(route.timeline, 0)))
+                response = route.connection.call_method(
+                    method, request, response_type, self.retrier.get_remaining_time()
+                )
+            except CallError as failure:
+                error = failure.error
+                if isinstance(request, pb.GetRequest) and failure.detail.lock_priority:
+                    request.lock_priority = failure.detail.lock_priority
+            except UnavailableError as routing_error:
+                error = routing_error
+            else:
+                point = response.read_point
+                if point.timestamp >= minimums.get(point.timeline, 0):
+                    self._adopt_point(point)
+                    return response
+                # The request named another timeline than the node's, so it did not carry this minimum.
+                error = UnavailableError(f"the standby is below timestamp {minimums[point.timeline]}")
+            needs_new_point = self.point.timestamp and isinstance(error, SnapshotExpiredError | ConflictError)
+            if needs_new_point:
+                raise error
+            if floor and isinstance(error, UnavailableError):
+                self._check_lost_history(floor, minimums)
+            self.retrier.wait_for_retry(error)
+
+    def _build_point(self, timeline: int, floor_timestamp: int) -> pb.ReadPoint:
+        if self.point.timestamp:
+            return self.point
+        if self.minimum.timestamp and self.minimum.timeline not in (0, timeline):
+            # Only the node knows whether its timeline has inherited the commit.
+            timeline, floor_timestamp = self.minimum.timeline, 0
+        return pb.ReadPoint(
+            timeline=timeline, standby=self.point.standby, min_timestamp=max(self.minimum.timestamp, floor_timestamp)
+        )
+
+    def _adopt_point(self, point: pb.ReadPoint) -> None:
+        if not self.point.timestamp:
+            self.point.MergeFrom(point)
+            if self._floor:
+                self._floor.record_point(point)
+
+    def _check_lost_history(self, floor: StandbyFloor, minimums: dict[int, int]) -> None:
+        """Raise an error if the primary's history lacks the timestamp for which the standby is waiting."""
+        with contextlib.suppress(UnavailableError):
+            primary = self.pool.select_route(standby=False)
+            request = pb.BeginRequest()
+            if self.minimum.timestamp and self.pool.is_superseded(self.minimum.timeline):
+                request.read_point.timeline = self.minimum.timeline
+                request.read_point.min_timestamp = self.minimum.timestamp
+            try:
+                point = primary.connection.call_method(
+                    "Begin", request, pb.BeginResponse, self.retrier.get_remaining_time()
+                ).read_point
+            except CallError as failure:
+                if request.read_point.min_timestamp and isinstance(failure.error, SnapshotExpiredError):
+                    raise failure.error from None
+                return
+            minimum = minimums.get(point.timeline, 0)
+            if point.timestamp >> EPOCH_SHIFT < minimum >> EPOCH_SHIFT:
+                floor.remove_timeline(point.timeline)
+                raise HistoryDivergedError(
+                    f"the primary's disks were rolled back below the standby read at timestamp {minimum}"
+                )
+
+
+def check_limit(limit: int | None) -> None:
+    if limit is not None and limit < 1:
+        raise InvalidArgumentError(f"limit is {limit}, but must be positive or None")

@@ -1,0 +1,105 @@
+"""The outcome that the client reports for each sequence of replies to a commit."""
+
+import os
+import signal
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+from google.rpc import status_pb2
+from grpc_status import rpc_status
+
+import plimsoll
+from plimsoll._proto import kv_pb2 as pb
+
+LOST = pb.Error()
+CONFLICT = pb.Error(code=pb.Error.CONFLICT, aborted=True)
+DENIED = pb.Error(code=pb.Error.UNAUTHENTICATED)
+EXPIRED = pb.Error(code=pb.Error.OUTCOME_UNKNOWN, permanent=True, not_prepared=True)
+UNAVAILABLE = pb.Error(code=pb.Error.UNAVAILABLE)
+UNKNOWN = pb.Error(code=pb.Error.OUTCOME_UNKNOWN)
+
+
+class ScriptedNode:
+    """Answers commits with errors, in order, and then with success."""
+
+    client: plimsoll.Client
+
+    def __init__(self) -> None:
+        self.errors: list[pb.Error] = []
+        self.transaction_ids: set[bytes] = set()
+        self.interrupts_caller = False
+        self.stopped = threading.Event()
+
+    def get_topology(self, request: bytes, context: grpc.ServicerContext) -> bytes:
+        return pb.GetTopologyResponse(role=pb.PRIMARY, timelines=[1], epoch=1).SerializeToString()
+
+    def begin_transaction(self, request: bytes, context: grpc.ServicerContext) -> bytes:
+        return pb.BeginResponse(read_point=pb.ReadPoint(timestamp=1 << 16, timeline=1)).SerializeToString()
+
+    def commit_transaction(self, request: bytes, context: grpc.ServicerContext) -> bytes:
+        self.transaction_ids.add(pb.CommitRequest.FromString(request).transaction_id)
+        if self.interrupts_caller:
+            os.kill(os.getpid(), signal.SIGINT)
+            self.stopped.wait()
+        if self.errors:
+            status = status_pb2.Status(code=grpc.StatusCode.UNAVAILABLE.value[0])
+            if (error := self.errors.pop(0)) is not LOST:
+                status.details.add().Pack(error)
+            context.abort_with_status(rpc_status.to_status(status))
+        return pb.CommitResponse(commit_timestamp=7).SerializeToString()
+
+
+@pytest.fixture
+def node() -> Iterator[ScriptedNode]:
+    scripted = ScriptedNode()
+    methods = {
+        "GetTopology": scripted.get_topology,
+        "Begin": scripted.begin_transaction,
+        "Commit": scripted.commit_transaction,
+    }
+    handlers = {name: grpc.unary_unary_rpc_method_handler(method) for name, method in methods.items()}
+    server = grpc.server(
+        ThreadPoolExecutor(4), [grpc.method_handlers_generic_handler("plimsoll.v1.KeyValue", handlers)]
+    )
+    port = server.add_insecure_port("127.0.0.1:0")
+    server.start()
+    with plimsoll.Client(f"127.0.0.1:{port}") as scripted.client:
+        yield scripted
+    scripted.stopped.set()
+    server.stop(None)
+
+
+@pytest.mark.parametrize(
+    ("errors", "expected_id_count"),
+    [([LOST], 1), ([UNKNOWN], 1), ([LOST, UNAVAILABLE], 1), ([LOST, CONFLICT], 2), ([EXPIRED], 2)],
+)
+def test_new_id_needs_proof_of_abort(node: ScriptedNode, errors: list[pb.Error], expected_id_count: int) -> None:
+    node.errors = list(errors)
+    assert node.client.put(b"key", b"").commit_timestamp == 7
+    assert len(node.transaction_ids) == expected_id_count
+
+
+@pytest.mark.parametrize("refusal", [DENIED, EXPIRED])
+def test_refusal_after_lost_reply_is_unknown_outcome(node: ScriptedNode, refusal: pb.Error) -> None:
+    node.errors = [LOST, refusal]
+    with pytest.raises(plimsoll.OutcomeUnknownError) as raised:
+        node.client.put(b"key", b"")
+    assert node.transaction_ids == {raised.value.transaction_id}
+
+
+def test_refusal_of_only_call_is_definite(node: ScriptedNode) -> None:
+    node.errors = [DENIED]
+    with pytest.raises(plimsoll.PermissionDeniedError):
+        node.client.put(b"key", b"")
+
+
+def test_interrupt_is_unknown_outcome(node: ScriptedNode) -> None:
+    # A shell starts background jobs with SIGINT ignored.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    node.interrupts_caller = True
+    with pytest.raises(KeyboardInterrupt) as raised:
+        node.client.put(b"key", b"")
+    assert isinstance(raised.value, plimsoll.OutcomeUnknownError)

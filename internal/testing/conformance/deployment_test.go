@@ -1,0 +1,132 @@
+//go:build slow
+
+package conformance
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"regexp"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jinhai-freight/plimsoll/internal/config/security"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/testing/poll"
+)
+
+var poller = poll.Poller{Timeout: 2 * callTimeout, Interval: 50 * time.Millisecond}
+
+// deployment is a cluster with TLS whose nodes advertise the addresses of proxies. The methods of Cluster bypass those.
+type deployment struct {
+	*localcluster.Cluster
+	// openRequest has a token with the role write.
+	openRequest request
+	// replyGate is write-locked while replies are withheld.
+	replyGate sync.RWMutex
+	// dropCount counts the calls of dropReplies. replyGate guards it.
+	dropCount int
+}
+
+func startDeployment(t *testing.T) *deployment {
+	t.Helper()
+	d := &deployment{Cluster: localclustertest.Create(t, localcluster.Options{UseTLS: true, ShardCount: 4, StandbyReplicaCount: 3})}
+	directory := security.Directory(d.Config().Security.TLSDirectory)
+	token, err := directory.CreateToken("conformance", security.RoleWrite)
+	require.NoError(t, err)
+	d.openRequest = request{Op: "open", CAFile: directory.CABundlePath(), Token: token}
+	text, err := os.ReadFile(d.ConfigPath())
+	require.NoError(t, err)
+	for _, node := range d.Config().Nodes {
+		address := d.startProxy(t, node.ClientAddress)
+		pattern := regexp.MustCompile(`client_address\s*=\s*.` + regexp.QuoteMeta(node.ClientAddress) + `.`)
+		require.Regexp(t, pattern, string(text))
+		text = pattern.ReplaceAll(text, fmt.Appendf(nil, "client_address = %q\nclient_listen_address = %q", address, node.ClientAddress))
+		// The client must discover all but the first node of each site.
+		if node.ID == d.NodeIDsOf(node.Site)[0] {
+			d.openRequest.Endpoints = append(d.openRequest.Endpoints, address)
+		}
+	}
+	require.NoError(t, os.WriteFile(d.ConfigPath(), text, 0o600))
+	require.NoError(t, d.Up(t.Context()))
+	require.NoError(t, d.WaitUntilStarted(t.Context()))
+	return d
+}
+
+// startProxy returns the address of a TCP proxy to target.
+func (d *deployment) startProxy(t *testing.T, target string) string {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for {
+			caller, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go d.forwardConnection(caller, target)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func (d *deployment) forwardConnection(caller net.Conn, target string) {
+	defer caller.Close()
+	node, err := net.Dial("tcp", target)
+	if err != nil {
+		return
+	}
+	go func() {
+		defer node.Close()
+		_, _ = io.Copy(node, caller) // Any error ends the connection.
+	}()
+	initialDropCount, buffer := d.getDropCount(), make([]byte, 64<<10)
+	for {
+		length, err := node.Read(buffer)
+		if err != nil || d.getDropCount() != initialDropCount {
+			return
+		}
+		if _, err := caller.Write(buffer[:length]); err != nil {
+			return
+		}
+	}
+}
+
+// getDropCount blocks while replies are withheld.
+func (d *deployment) getDropCount() int {
+	d.replyGate.RLock()
+	defer d.replyGate.RUnlock()
+	return d.dropCount
+}
+
+// dropReplies forwards requests but no replies while run runs. Each open connection then breaks in place of its next reply.
+func (d *deployment) dropReplies(run func()) {
+	d.replyGate.Lock()
+	defer d.replyGate.Unlock()
+	d.dropCount++
+	run()
+}
+
+// hasKey asks the first node over HTTP.
+func (d *deployment) hasKey(t *testing.T, key string) bool {
+	t.Helper()
+	httpClient, baseURL, err := d.NewHTTPClient(d.NodeIDs()[0])
+	require.NoError(t, err)
+	defer httpClient.CloseIdleConnections()
+	reply, err := httpClient.Get(baseURL + "/v1/keys/" + key)
+	require.NoError(t, err)
+	defer reply.Body.Close()
+	return reply.StatusCode == http.StatusOK
+}
+
+func (d *deployment) runCommand(t *testing.T, arguments ...string) (string, error) {
+	t.Helper()
+	return localclustertest.RunCommand(t, append(arguments, "--dir", d.Directory())...)
+}
