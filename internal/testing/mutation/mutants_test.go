@@ -661,7 +661,7 @@ var mutants = []mutant{
 		replacement: ``,
 	},
 	{
-		name: "H7 a standby ignores the primary's confirmed cut", test: "TestStandbyThatHasLostItsCutIsNotPromoted",
+		name: "H7 a standby ignores the primary's confirmed cut", test: "TestStandbyRemembersCutThatItHasLost",
 		original:    `max(t.Cut, t.PrimaryCut,`,
 		replacement: `max(t.Cut,`,
 	},
