@@ -124,9 +124,11 @@ func (l *leader) flush() {
 	if now := l.env.Now(); l.isStale && now-l.lastEvaluation >= evaluationInterval {
 		l.isStale, l.lastEvaluation = false, now
 		l.monitor.aggregateShards()
-		l.maybeChangeOutageLogs()
-		l.maybeProposeCut()
-		l.updateProgress()
+		if !l.hasCutOfOtherTimeline() {
+			l.maybeChangeOutageLogs()
+			l.maybeProposeCut()
+			l.updateProgress()
+		}
 		l.maybeProposeAdoptedState()
 		l.maybeOutrankLostState()
 		if !l.isProposingState {
@@ -142,6 +144,12 @@ func (l *leader) flush() {
 	l.maybeSendCrossSiteHeartbeat()
 	l.maybeAskWitness()
 	l.group.replica.RaiseTerm(sequencer.GetPromotionTerm(l.group.machine.State))
+}
+
+// hasCutOfOtherTimeline is true while a standby's group on restored disks has yet to adopt the timeline that its node has got from
+// a peer. The group's cut proves nothing there, and would stay in every node's progress once it had been published.
+func (l *leader) hasCutOfOtherTimeline() bool {
+	return isStandby(l.state) && l.group.machine.State.Mode.Timeline != l.state.Mode.Timeline
 }
 
 func (l *leader) maybeProposeCut() {
