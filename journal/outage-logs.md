@@ -72,9 +72,22 @@ and before the log began, writes stop as before. The replica compares the digest
 
 The median CPU rose by 1.2%, which is far inside the spread. Three runs each at 150,000/s showed nothing, because the host was busy and both versions were overloaded (241 to 255 µs against 190 to 259).
 
+**With a fault.** `drill NAME --rate 50000 --scale 0.2` at 457e2576, twice each on 12 cores that other tests shared. All runs verified, and none refused a write for the standby.
+
+| Drill | Commits/s before any failover | Misses until then | Catch-up or refill |
+|---|---|---|---|
+| `lose-standby-node` | 39,270; 49,985 | 815,771; 0 | 10.8 s; 12.3 s |
+| `lose-standby-node-refill` | 44,024; 45,403 | 45,185; 72,151 | 17.4 s; 22.8 s |
+| `lose-standby-node-and-primary` | 49,850; 49,248 | 0; 0 | 1.5 s; 1.5 s |
+
+The first run and the second refill were overloaded before the fault. No quiet machine has run the refill at that rate.
+
 ## Wrong guesses
 
 - A replica whose log was lost asked for the rows at the cut. One that had been cut off had regained the stream while the holder was down, and was above the cut. It discarded that refill as obsolete, for ever
   (`TestStandbyOutages`, 1 seed in 1,000). It now asks for rows above its own batches.
 - I expected an operator to let the site catch up before `site detach`, and left the logs out of it. That [lost confirmed commits](bugs/detach-drops-outage-logs.md).
 - The simulator's check of the holders' disks twice failed a correct run. Restored control disks can bring back a log that was dropped, and a wiped holder can then write the same segment again.
+- An evacuated node that was only paused checked its old replicas only while its site was the standby. A tester (a model) promoted the site first, and the old replica led a second group in the promotion's term.
+  Such a replica now follows no Mode and announces no leadership.
+- A sweep found an older bug (`TestStandbyDiskLosses`, seed 140160 at ac7b72b6): a restored control group published its cut under a timeline that its node had adopted from a peer.

@@ -77,6 +77,10 @@ func (l *leader) maybeProposeMode() {
 	if mode.GetVersion() <= l.mode.Version || isPending {
 		return
 	}
+	// After a promotion's Mode, it would lead a second group in the same term as the shard's own.
+	if l.isEvacuated() {
+		return
+	}
 	// A fenced replica takes no batch, so it would stay below the cut.
 	if l.mode.Role == wire.Role_ROLE_STANDBY && mode.Role != l.mode.Role && l.hasOutageLogs() && !l.hasReadOutageLogs {
 		return

@@ -32,20 +32,29 @@ func (s *siteView) mayHost(shard kv.ShardID, node kv.NodeID) bool {
 	return int(shard) < len(s.Shards) && slices.Contains(s.Shards[shard].ListPossibleHosts(), uint32(node))
 }
 
-// isEvacuated reports whether the replica is alone in its group, although the site has moved the shard elsewhere.
-func (l *standbyLeader) isEvacuated() bool {
-	if l.site.isPlacedHere(l.shard) || !l.site.GetMode().GetRole().IsStandby() || !l.site.Allows(version.V4) || l.site.mayHost(l.shard, l.site.self) {
+// isEvacuated reports whether the replica of a standby shard is alone in its group, although the site has moved the shard elsewhere.
+// That outlasts a promotion of the site, and a later placement on this node, which needs a new replica.
+func (s *localShard) isEvacuated() bool {
+	if s.site.isPlacedHere(s.shard) && len(s.site.evacuatedReplicas) == 0 || !s.state.Mode().Role.IsStandby() || !s.site.Allows(version.V4) {
 		return false
 	}
-	members := l.raft.AppliedPosition()
-	return len(members.Voters) == 1 && len(members.Learners) == 0
+	if members := s.raft.AppliedPosition(); !slices.Equal(members.Voters, []uint64{s.raft.ID()}) || len(members.Learners) > 0 {
+		return false
+	}
+	if !s.site.mayHost(s.shard, s.site.self) {
+		if s.site.evacuatedReplicas == nil {
+			s.site.evacuatedReplicas = map[kv.ShardID]uint64{}
+		}
+		s.site.evacuatedReplicas[s.shard] = s.raft.ID()
+	}
+	return s.site.evacuatedReplicas[s.shard] == s.raft.ID()
 }
 
 // recheckEvacuatedReplicas reopens the replicas whose shards have been refilled elsewhere while this node was cut off
 // or paused. They would lead a second group for good. Like any starting sole voter, they then ask every node of the site.
 func (s *replicaSet) recheckEvacuatedReplicas() {
 	for _, r := range s.running {
-		if l := r.standby; l != nil && l.isEvacuated() && s.env.Now()-l.startTime >= timing.EvacuationCheckInterval {
+		if l := r.standby; r.isEvacuated() && l != nil && s.env.Now()-l.startTime >= timing.EvacuationCheckInterval {
 			s.closeReplica(r, func() error { return nil }, func() { s.openInBackground(r.shard) })
 		}
 	}

@@ -56,7 +56,7 @@ func (p *reporter) announceLeaders(replicas []*replica, nodes []kv.NodeID) {
 	c := p.capacity
 	leaders := &wire.Leaders{WriteFailure: c.writeFailure, ValidationFailure: c.validationFailure, AcceptsDeletes: c.acceptsDeletes, MaxWriteBytes: c.maxWriteBytes}
 	for _, r := range replicas {
-		if r.leader != nil {
+		if r.leader != nil && !r.isEvacuated() {
 			leaders.Shards, leaders.Terms = append(leaders.Shards, uint32(r.shard)), append(leaders.Terms, r.raft.Term())
 		}
 	}

@@ -16,6 +16,8 @@ type siteView struct {
 	isDead func(kv.NodeID) bool
 	// hasUncheckedRestore is as in wire.Liveness.
 	hasUncheckedRestore bool
+	// evacuatedReplicas has the ID of the last replica of each shard for which isEvacuated was true.
+	evacuatedReplicas map[kv.ShardID]uint64
 	// remoteNodes and isRecordingDeletions are derived from SiteState.
 	remoteNodes          []kv.NodeID
 	isRecordingDeletions bool

@@ -394,3 +394,23 @@ func TestDetachmentExportsOutageLogs(t *testing.T) {
 		})
 	}
 }
+
+func TestEvacuatedReplicaDoesNotFollowPromotion(t *testing.T) {
+	runOutageScript(t, Options{rereplicationDelay: 3 * time.Second}, func(o standbyOutage) {
+		heal := o.dropMessages(func(from, to *machine, _ wire.Message) bool { return from == o.failed || to == o.failed })
+		survivor := o.getHolder()
+		o.sleepPastLagLimit()
+		o.waitForCatchUp()
+		o.requireProcedure(o.process, survivor, pb.ProcedureKind_PROMOTE)
+		// The shard's new replica does not answer.
+		allowReports := o.dropMessages(func(from, to *machine, message wire.Message) bool {
+			if leaders, _ := message.(*wire.Leaders); from == o.failed && o.monitor.nodeStates[from.settings.ID].Mode.Role.IsPrimary() && slices.Contains(leaders.GetShards(), 0) {
+				o.fail("P10 second group", "the evacuated node leads shard 0 of the promoted site")
+			}
+			return to == o.failed && wire.GetShard(message) == 0 && isMessageOfType[*wire.LogReport](message)
+		})
+		heal()
+		o.process.sleep(5 * time.Second)
+		allowReports()
+	})
+}
