@@ -54,7 +54,7 @@ func (c *rowComparison) compareNextRange(done func()) {
 }
 
 func (c *rowComparison) startTransfer() {
-	c.deletions, c.maxSharedVersion = c.snapshot.NewChangeReader(0), c.chooseTimestamp()
+	c.deletions, c.maxSharedVersion = c.snapshot.NewDeletionReader(), c.chooseTimestamp()
 	if staleness := c.state.GetStaleness(); staleness != nil && staleness.IsDiverged {
 		c.maxSharedVersion = min(c.maxSharedVersion, max(staleness.GetUnknownTimestamp(), staleness.GetKeptTimestamp()))
 	}

@@ -36,6 +36,19 @@ func TestComparisonWithoutKeyListsExportsDeletionWithUnknownOutcome(t *testing.T
 	require.Equal(t, []string{"first"}, unknownKeys)
 }
 
+func TestComparisonExportsDeletionFromIncompleteKeyLists(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	for _, node := range c.primary.nodes {
+		node.engine.KeyListLimit = 1
+	}
+	c.commit(newPut("early", "1"))
+	c.advance(2 * timing.IdleCheckpointInterval)
+	lostKeys, unknownKeys := c.compareAfterLoss(newDelete("first"))
+	require.Equal(t, []string{"first"}, lostKeys)
+	require.Empty(t, unknownKeys)
+}
+
 // compareAfterLoss loses a checkpointed commit of mutations in a failover, and returns the keys that the old primary exports.
 func (c *testCluster) compareAfterLoss(mutations ...kv.Mutation) (lostKeys, unknownKeys []string) {
 	const epochGap = 1 << 30

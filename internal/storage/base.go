@@ -80,6 +80,8 @@ type View interface {
 	Scan(r kv.Range, visit func(row kv.Row) bool) error
 	// ScanReverse is Scan in descending key order.
 	ScanReverse(r kv.Range, visit func(row kv.Row) bool) error
+	// GetKeyHistoryStart returns the lowest since that OpenKeyLists accepts.
+	GetKeyHistoryStart() kv.Timestamp
 	// OpenKeyLists returns lists whose union includes every key with a change in
 	// (since, Timestamp()], or ErrNoKeyHistory.
 	OpenKeyLists(since kv.Timestamp) ([]KeyList, error)

@@ -28,6 +28,11 @@ func (snapshot *Snapshot) NewChangeReader(since kv.Timestamp) *ChangeReader {
 	return &ChangeReader{snapshot: snapshot, since: since}
 }
 
+// NewDeletionReader returns a reader for FindDeletion that uses every retained key list.
+func (snapshot *Snapshot) NewDeletionReader() *ChangeReader {
+	return snapshot.NewChangeReader(snapshot.view.GetKeyHistoryStart())
+}
+
 // SetRange limits the reader to keys. It must precede ReadPage.
 func (reader *ChangeReader) SetRange(keys kv.Range) { reader.start, reader.end = keys.Start, keys.End }
 
@@ -53,11 +58,15 @@ func (reader *ChangeReader) ReadPage(byteLimit int) (changes []Change, more bool
 	return changes, nextKey != nil, err
 }
 
-// FindDeletion returns the deletion of absentKey, which has version zero if there was none, or ErrNoKeyHistory.
+// FindDeletion returns the deletion of absentKey, which has version zero if there was none.
+// It returns ErrNoKeyHistory if a deletion may precede the lists that it reads.
 // It replaces ReadPage, and the keys of its calls must ascend. It blocks.
 func (reader *ChangeReader) FindDeletion(absentKey []byte) (Change, error) {
 	key, ok, err := reader.seekListedKey(absentKey)
 	if err != nil || !ok || !bytes.Equal(key, absentKey) {
+		if err == nil && reader.since > 0 {
+			err = ErrNoKeyHistory
+		}
 		return Change{}, err
 	}
 	return reader.newDeletion(key), nil

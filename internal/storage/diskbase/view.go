@@ -203,6 +203,8 @@ func (s *scanner) visitLevelsRow(row kv.Row) bool {
 	return !s.isStopped
 }
 
+func (v *view) GetKeyHistoryStart() kv.Timestamp { return v.state.HistoryStart }
+
 func (v *view) OpenKeyLists(since kv.Timestamp) ([]storage.KeyList, error) {
 	if since < v.state.HistoryStart {
 		return nil, storage.ErrNoKeyHistory

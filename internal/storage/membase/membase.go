@@ -276,6 +276,8 @@ func (s *state) ScanReverse(r kv.Range, visit func(row kv.Row) bool) error {
 	return nil
 }
 
+func (s *state) GetKeyHistoryStart() kv.Timestamp { return s.historyStart }
+
 func (s *state) OpenKeyLists(since kv.Timestamp) ([]storage.KeyList, error) {
 	if since < s.historyStart {
 		return nil, storage.ErrNoKeyHistory
