@@ -28,16 +28,14 @@ type rowComparison struct {
 	keys []differentKey
 	// deletions is at the last added key that has been read from the current transfer.
 	deletions *storage.ChangeReader
-	// maxSharedVersion is the highest version of a row of the primary that snapshot can have had.
-	maxSharedVersion kv.Timestamp
 	// onCompared is the callback of the running call of compareNextRange.
 	onCompared func()
 }
 
 type differentKey struct {
 	key []byte
-	// addedVersion is that of the primary's row if the base has none, or else zero.
-	addedVersion kv.Timestamp
+	// isAdded means that only the primary has a row of key.
+	isAdded bool
 }
 
 // compareNextRange makes one exchange with the primary unless keys remain, and then calls done.
@@ -54,12 +52,9 @@ func (c *rowComparison) compareNextRange(done func()) {
 }
 
 func (c *rowComparison) startTransfer() {
-	c.deletions, c.maxSharedVersion = c.snapshot.NewDeletionReader(), c.chooseTimestamp()
-	if staleness := c.state.GetStaleness(); staleness != nil && staleness.IsDiverged {
-		c.maxSharedVersion = min(c.maxSharedVersion, max(staleness.GetUnknownTimestamp(), staleness.GetKeptTimestamp()))
-	}
-	c.target = c.store.NewComparison(func(key []byte, addedVersion kv.Timestamp) {
-		c.keys = append(c.keys, differentKey{bytes.Clone(key), addedVersion})
+	c.deletions = c.snapshot.NewDeletionReader()
+	c.target = c.store.NewComparison(func(key []byte, isAdded bool) {
+		c.keys = append(c.keys, differentKey{bytes.Clone(key), isAdded})
 	})
 	c.fetcher = rowdiff.StartFetcher(c.env, c.jobs.runInfallible, rowdiff.Transfer{
 		Source: c.findSource(), Import: c.target, Pacer: c.pacers.GetCrossSite(),
@@ -106,7 +101,7 @@ func (c *rowComparison) ReadPage(byteLimit int) (changes []storage.Change, more 
 
 // readChange returns the base's last change of a key, which has version zero if the base has never had the key.
 func (c *rowComparison) readChange(different differentKey) (storage.Change, error) {
-	if different.addedVersion == 0 {
+	if !different.isAdded {
 		row, _, err := c.snapshot.Get(different.key)
 		return storage.Change{Kind: kv.Put, Key: row.Key, Value: row.Value, Version: row.Version}, err
 	}
@@ -114,10 +109,8 @@ func (c *rowComparison) readChange(different differentKey) (storage.Change, erro
 	if !errors.Is(err, storage.ErrNoKeyHistory) {
 		return deletion, err
 	}
-	if different.addedVersion > c.maxSharedVersion {
-		return storage.Change{}, nil
-	}
-	// Nothing tells a row that the base has deleted from one that it has never received.
+	// Nothing tells a row that the base has deleted from one that it has never received. That holds for a version
+	// above the fork too: the base deletes a shared row, drops the key list, and the primary overwrites the row.
 	return storage.Change{Kind: kv.Delete, Key: different.key, Version: c.snapshot.Timestamp(), IsVersionUnknown: true}, nil
 }
 

@@ -51,6 +51,12 @@ func TestComparisonExportsDeletionFromIncompleteKeyLists(t *testing.T) {
 
 // compareAfterLoss loses a checkpointed commit of mutations in a failover, and returns the keys that the old primary exports.
 func (c *testCluster) compareAfterLoss(mutations ...kv.Mutation) (lostKeys, unknownKeys []string) {
+	c.loseCheckpointedCommit(mutations...)
+	return c.rejoinByComparison()
+}
+
+// loseCheckpointedCommit promotes the standby without a commit of mutations, and leaves the old primary fenced.
+func (c *testCluster) loseCheckpointedCommit(mutations ...kv.Mutation) {
 	const epochGap = 1 << 30
 	c.commit(newPut("first", "1"), newPut("kept", "1"), newPut("last", "1"))
 	c.advance(time.Second)
@@ -67,6 +73,10 @@ func (c *testCluster) compareAfterLoss(mutations ...kv.Mutation) (lostKeys, unkn
 	c.epoch -= epochGap
 	c.primary, c.standby, c.isCutFrozen = c.standby, c.primary, false
 	c.forkSite(c.primary, wire.Role_ROLE_PRIMARY, cut)
+}
+
+// rejoinByComparison rejoins the old primary without a common timestamp, and returns the keys that it exports.
+func (c *testCluster) rejoinByComparison() (lostKeys, unknownKeys []string) {
 	c.forkSite(c.standby, wire.Role_ROLE_STANDBY, 0)
 	c.updateSite(c.standby, func(state *wire.SiteState) { state.Timelines = c.primary.state.Timelines })
 	return c.collectComparedRows()
@@ -105,6 +115,31 @@ func TestOverwrittenRowOfUnprovenHistoryHasUnknownOutcome(t *testing.T) {
 	lostKeys, unknownKeys := c.compareUnprovenHistory(standby, end)
 	require.Empty(t, lostKeys)
 	require.Equal(t, []string{"overwritten"}, unknownKeys)
+}
+
+// The primary's checkpoint is above the rewrite, so it cannot serve the version that the base has deleted.
+func TestComparisonExportsUnlistedDeletionOfRewrittenKey(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	for _, node := range c.primary.nodes {
+		node.engine.KeyListLimit = 0
+	}
+	c.loseCheckpointedCommit(newDelete("first"))
+	c.commitIntoTables("first")
+	lostKeys, unknownKeys := c.rejoinByComparison()
+	require.Empty(t, lostKeys)
+	require.Equal(t, []string{"first"}, unknownKeys)
+}
+
+func TestComparisonWithCompleteKeyListsOmitsKeyCreatedByPrimary(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.loseCheckpointedCommit(newDelete("first"))
+	c.commit(newPut("created", "1"))
+	c.commitIntoTables("first")
+	lostKeys, unknownKeys := c.rejoinByComparison()
+	require.Equal(t, []string{"first"}, lostKeys)
+	require.Empty(t, unknownKeys)
 }
 
 // compareUnprovenHistory rolls the isolated standby back as if the primary's first incarnation started at end.

@@ -98,7 +98,7 @@ func (method *changedRowsMethod) accept(response *diffpb.Response, stage func(Ch
 type digestMethod struct {
 	own *Snapshot
 	// reportReplaced, if not nil, takes the place of staging.
-	reportReplaced func(key []byte, addedVersion kv.Timestamp)
+	reportReplaced func(key []byte, isAdded bool)
 	// fine is ranges to compare and fetch.
 	fine []*diffpb.RangeDigest
 	// different is coarse ranges that are known to differ.
@@ -203,7 +203,7 @@ func (method *digestMethod) replaceRange(r kv.Range, rows []*diffpb.Row, stage f
 			changes = slices.Insert(changes, index, Change{Kind: kv.Delete, Key: bytes.Clone(own.Key)})
 		}
 		if method.reportReplaced != nil && (changes[index].Version != own.Version || !bytes.Equal(changes[index].Value, own.Value)) {
-			method.reportReplaced(own.Key, 0)
+			method.reportReplaced(own.Key, false)
 		}
 		method.reportAddedRows(changes[comparedCount:index])
 		comparedCount = index + 1
@@ -220,7 +220,7 @@ func (method *digestMethod) replaceRange(r kv.Range, rows []*diffpb.Row, stage f
 
 func (method *digestMethod) reportAddedRows(added []Change) {
 	for ; method.reportReplaced != nil && len(added) > 0; added = added[1:] {
-		method.reportReplaced(added[0].Key, added[0].Version)
+		method.reportReplaced(added[0].Key, true)
 	}
 }
 

@@ -53,7 +53,7 @@ type Import struct {
 	own   *Snapshot
 	since kv.Timestamp
 	// reportReplaced is set by NewComparison.
-	reportReplaced func(key []byte, addedVersion kv.Timestamp)
+	reportReplaced func(key []byte, isAdded bool)
 
 	// timestamp is the source's, once hasTimestamp is set.
 	timestamp    kv.Timestamp
@@ -91,8 +91,8 @@ func (s *Store) NewImport(since kv.Timestamp) *Import {
 
 // NewComparison starts an Import by range digests that stages nothing, and must be aborted. Accept passes
 // the keys of the rows that it would overwrite, delete or add to reportReplaced, which must not retain them.
-// addedVersion is zero unless only the source has the key. Those keys ascend.
-func (s *Store) NewComparison(reportReplaced func(key []byte, addedVersion kv.Timestamp)) *Import {
+// isAdded means that only the source has the key. Those keys ascend.
+func (s *Store) NewComparison(reportReplaced func(key []byte, isAdded bool)) *Import {
 	comparison := s.NewImport(0)
 	comparison.reportReplaced = reportReplaced
 	return comparison

@@ -7,17 +7,26 @@
 **Cause.** The comparison reported only the differences of the rows that the base has.
 
 **Fix.** It also reports the keys that only the primary has, and exports a deletion for each that the base's key lists name.
-If the lists do not reach back to the start, nothing tells a deleted row from one that never arrived. Each row whose version the histories may share then gets an entry with an unknown outcome.
-Exporting every missing key would list the whole database after a reinitialization.
+If the lists do not reach back to the start, nothing tells a deleted row from one that never arrived. Each such key then gets an entry with an unknown outcome.
 
 The first fix ignored all lists once the oldest had been dropped, and so omitted a listed deletion of a key that the primary had rewritten. The comparison now reads every retained list.
 
-**What remains.** A lost deletion that no retained list has gets no entry if the primary has written the key after the histories parted.
-In one history a shared row is deleted in the base. In another the key first exists when the primary writes it. Both leave the base without a row or a listed key,
-and the primary with the same row, so the comparison's inputs are equal. Lists that the primary still has from before the fork could tell some of these apart. They are not consulted.
-The omission is known from reading alone: in three attempts at a test, the rewritten key still got an entry with an unknown outcome, probably because the primary served its rows as of the fork.
+**A rewritten key.** The first two fixes skipped an unlisted key if the primary's version was above the fork. That omitted the lost deletion of a shared row that the primary had overwritten.
+Three attempts at a whole-system test missed it. The primary serves its rows as of the fork until its checkpoint passes the fork, so the shard test checkpoints the rewrite and restarts the primary. No entry was exported.
+
+| Option | Result |
+|---|---|
+| Skip versions above the fork | Unsound. A rewritten key and a key that the primary has created give the comparison equal inputs. |
+| Consult the primary's key lists | Not built. It needs a new message, and those lists are dropped by the same budget, so the ambiguous case remains. |
+| Export every unlisted key with an unknown outcome | Chosen. The comparison no longer receives the primary's version. |
+
+The cost is an entry for each key that the primary has created between the fork and the rows that it serves. After a reinitialization, that can be all of its keys.
+It arises only if the base has neither a common timestamp nor complete key lists, and `apply` refuses these entries.
+
+An export of rows from a known fork makes no comparison. It still includes deletions only [as far as the key lists reach](../../docs/operate/failover.md#the-commit-archive).
 
 **Wrong guess.** The failed test looked like this loss, and was none. Its deletion was in the surviving history. The entry that it expected was the old put, which both histories have,
 and which [a comparison at the base's checkpoint](migrated-standby-exports-live-row.md) rightly omits. It now waits until the survivor has checkpointed the deletion, so that the rows do differ.
 
-**Tests.** `TestComparisonExportsLostDeletion`, `TestComparisonExportsDeletionFromIncompleteKeyLists` and `TestComparisonWithoutKeyListsExportsDeletionWithUnknownOutcome`.
+**Tests.** `TestComparisonExportsLostDeletion`, `TestComparisonExportsDeletionFromIncompleteKeyLists`, `TestComparisonWithoutKeyListsExportsDeletionWithUnknownOutcome`,
+`TestComparisonExportsUnlistedDeletionOfRewrittenKey` and `TestComparisonWithCompleteKeyListsOmitsKeyCreatedByPrimary`.

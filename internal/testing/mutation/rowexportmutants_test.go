@@ -49,4 +49,9 @@ var rowExportMutants = []mutant{
 		original:    `kv.Timestamp(rollback.UnknownUpTo) >= fork.Timestamp`,
 		replacement: `false`,
 	},
+	{
+		name: "P8 a comparison omits a deletion that precedes the key lists", test: "TestComparisonExportsUnlistedDeletionOfRewrittenKey",
+		original:    `storage.Change{Kind: kv.Delete, Key: different.key, Version: c.snapshot.Timestamp(), IsVersionUnknown: true}`,
+		replacement: `storage.Change{}`,
+	},
 }
