@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
@@ -13,7 +14,7 @@ import (
 // It follows the changed-key lists, so its cost does not depend on the size of the
 // base. A deletion that precedes deployment version 4, or undoes a lost Put, has no version
 // there: it gets the timestamp of its list, and Change.IsVersionUnknown. Where the
-// lists do not reach, it scans all rows and finds no deletions.
+// lists do not reach, it scans all rows, and finds only the deletions of the retained lists.
 type ChangeReader struct {
 	snapshot *Snapshot
 	since    kv.Timestamp
@@ -21,6 +22,8 @@ type ChangeReader struct {
 	start, end []byte
 	changed    *changedKeys
 	usesScan   bool
+	// retained reads the key lists beside a scan.
+	retained *ChangeReader
 }
 
 // NewChangeReader returns a reader of the changes after since.
@@ -49,13 +52,40 @@ func (reader *ChangeReader) ReadPage(byteLimit int) (changes []Change, more bool
 		}
 	}
 	rows, nextKey, err := reader.snapshot.Scan(reader.getRange(), 0, LimitBytes(byteLimit))
+	if err != nil {
+		return nil, false, err
+	}
+	scanned := reader.getRange()
+	if nextKey != nil {
+		scanned.End, reader.start = nextKey, nextKey
+	}
+	changes, err = reader.listRetainedDeletions(scanned, rows)
 	for _, row := range rows {
 		changes = reader.appendIfNewer(changes, row)
 	}
-	if nextKey != nil {
-		reader.start = nextKey
-	}
+	slices.SortFunc(changes, func(a, b Change) int { return bytes.Compare(a.Key, b.Key) })
 	return changes, nextKey != nil, err
+}
+
+// listRetainedDeletions returns the deletions in scanned that the retained key lists have. rows are all rows in scanned.
+func (reader *ChangeReader) listRetainedDeletions(scanned kv.Range, rows []kv.Row) (deletions []Change, err error) {
+	if reader.retained == nil {
+		reader.retained = reader.snapshot.NewDeletionReader()
+	}
+	for start := scanned.Start; ; {
+		key, ok, err := reader.retained.seekListedKey(start)
+		if errors.Is(err, ErrNoKeyHistory) {
+			return deletions, nil
+		}
+		if err != nil || !ok || !scanned.Contains(key) {
+			return deletions, err
+		}
+		_, exists := slices.BinarySearchFunc(rows, key, func(row kv.Row, key []byte) int { return bytes.Compare(row.Key, key) })
+		if deletion := reader.retained.newDeletion(key); !exists && deletion.Version > reader.since {
+			deletions = append(deletions, deletion)
+		}
+		start = kv.GetSuccessor(key)
+	}
 }
 
 // FindDeletion returns the deletion of absentKey, which has version zero if there was none.

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -122,4 +123,26 @@ func readChanges(t testContext, reader *storage.ChangeReader, pageBytes int) (ro
 		hasMore = more
 	}
 	return rows, deletedKeys
+}
+
+func TestChangeReaderReportsRetainedDeletionsIfListsStartLater(t *testing.T) {
+	runOnBothEngines(t, func(t *testing.T, newEngine engineFactory) {
+		store, _ := openStore(t, newEngine(t, true), 0)
+		const lastPut = 200
+		for timestamp := kv.Timestamp(1); timestamp <= lastPut; timestamp++ {
+			store.Apply(newCommit(timestamp, newPut(fmt.Sprintf("%03d", uint64(timestamp)), "1")))
+			runCheckpoint(t, store, timestamp)
+		}
+		store.Apply(newCommit(lastPut+1, kv.Mutation{Kind: kv.Delete, Key: []byte("005")}))
+		store.Apply(newCommit(lastPut+2, kv.Mutation{Kind: kv.Delete, Key: []byte("200")}))
+		runCheckpoint(t, store, lastPut+2)
+		_, err := store.Freeze().NewChangeReader(1).FindDeletion([]byte("005"))
+		require.ErrorIs(t, err, storage.ErrNoKeyHistory)
+
+		for _, pageBytes := range []int{1, 100, 1 << 20} {
+			rows, deletedKeys := readChanges(t, store.Freeze().NewChangeReader(1), pageBytes)
+			require.Len(t, rows, lastPut-3)
+			require.Equal(t, map[string]bool{"005": true, "200": true}, deletedKeys)
+		}
+	})
 }

@@ -30,3 +30,6 @@ and which [a comparison at the base's checkpoint](migrated-standby-exports-live-
 
 **Tests.** `TestComparisonExportsLostDeletion`, `TestComparisonExportsDeletionFromIncompleteKeyLists`, `TestComparisonWithoutKeyListsExportsDeletionWithUnknownOutcome`,
 `TestComparisonExportsUnlistedDeletionOfRewrittenKey` and `TestComparisonWithCompleteKeyListsOmitsKeyCreatedByPrimary`.
+
+**The same mistake in a row export from a known fork.** If the key lists began after the fork, `ChangeReader.ReadPage` only scanned rows, and so also dropped the deletions that the retained lists had.
+It now reads those lists beside the scan (`TestChangeReaderReportsRetainedDeletionsIfListsStartLater`).
