@@ -36,8 +36,12 @@ func ShardOfKey(key []byte, shardCount int) ShardID {
 }
 
 func hashTag(key []byte) uint64 {
-	if isTombstoneKey(key) {
+	switch {
+	case !IsSystemKey(key):
+	case isTombstoneKey(key):
 		return binary.BigEndian.Uint64(key[len(tombstonePrefix):])
+	case IsCatalogKey(key):
+		return binary.BigEndian.Uint64(key[len(catalogPrefix):])
 	}
 	tag, _ := findHashTag(key)
 	return xxhash.Sum64(tag)
