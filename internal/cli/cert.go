@@ -74,11 +74,6 @@ func (a *app) newAuthorityCommand(use, short string, change func(*security.Autho
 	}
 }
 
-func registerRoleFlag(command *cobra.Command, roleName *string) {
-	command.Flags().StringVar(roleName, "role", "", "`role` to grant: monitor, read, write or admin")
-	cobra.CheckErr(command.MarkFlagRequired("role"))
-}
-
 func registerValidityFlag(command *cobra.Command, dayCount *int) {
 	command.Flags().IntVar(dayCount, "days", int(security.DefaultValidity/day), "validity in days")
 	command.PreRunE = func(*cobra.Command, []string) error {
@@ -90,7 +85,7 @@ func registerValidityFlag(command *cobra.Command, dayCount *int) {
 }
 
 func newCertIssueCommand(a *app) *cobra.Command {
-	var roleName string
+	var grant grantFlags
 	var dayCount int
 	var hosts []string
 	var shouldReplace bool
@@ -100,7 +95,7 @@ func newCertIssueCommand(a *app) *cobra.Command {
 		Example: "  plimsoll cert issue billing --role write",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.runWithTLSFiles(func(files tlsFiles, arguments []string) error {
-			role, err := security.ParseRole(roleName)
+			identity, err := grant.newIdentity(arguments[0])
 			if err != nil {
 				return err
 			}
@@ -110,9 +105,9 @@ func newCertIssueCommand(a *app) *cobra.Command {
 			}
 			issue := authority.CreateClientCertificate
 			if shouldReplace {
-				issue = authority.IssueClientCertificate
+				issue = authority.ReplaceClientCertificate
 			}
-			if err := issue(arguments[0], role, time.Duration(dayCount)*day, hosts...); errors.Is(err, fs.ErrExist) {
+			if err := issue(identity, time.Duration(dayCount)*day, hosts...); errors.Is(err, fs.ErrExist) {
 				return fmt.Errorf("%s exists: choose another name, or pass --replace", files.ClientPath(arguments[0]))
 			} else if err != nil {
 				return err
@@ -122,7 +117,7 @@ func newCertIssueCommand(a *app) *cobra.Command {
 	}
 	command.Flags().StringSliceVar(&hosts, "host", nil, "host `names` or IP addresses at which the holder serves a backup's metrics")
 	command.Flags().BoolVar(&shouldReplace, "replace", false, "replace an existing file; copies of the old certificate stay valid")
-	registerRoleFlag(command, &roleName)
+	grant.registerFlags(command)
 	registerValidityFlag(command, &dayCount)
 	return command
 }
@@ -190,6 +185,7 @@ func (a *app) printCertificates(files tlsFiles, paths []string) error {
 		Role   string    `json:"role"`
 		Expiry time.Time `json:"expiry"`
 		Path   string    `json:"path"`
+		security.Restrictions
 	}
 	entries := []entry{}
 	var rows [][]string
@@ -203,10 +199,11 @@ func (a *app) printCertificates(files tlsFiles, paths []string) error {
 		} else if certificate.Identity.Node != 0 {
 			role = "node"
 		}
-		entries = append(entries, entry{certificate.Identity.Name, role, certificate.Expiry, certificate.Path})
-		rows = append(rows, []string{certificate.Identity.Name, role, certificate.Expiry.Format(time.DateOnly), certificate.Path})
+		restrictions := certificate.Identity.GetRestrictions()
+		entries = append(entries, entry{certificate.Identity.Name, role, certificate.Expiry, certificate.Path, restrictions})
+		rows = append(rows, []string{certificate.Identity.Name, role, certificate.Expiry.Format(time.DateOnly), certificate.Path, formatRestrictions(restrictions)})
 	}
 	return a.print(map[string][]entry{"certificates": entries}, func(w io.Writer) {
-		writeTable(w, []string{"NAME", "ROLE", "EXPIRES", "FILE"}, rows)
+		writeTable(w, []string{"NAME", "ROLE", "EXPIRES", "FILE", "RESTRICTIONS"}, rows)
 	})
 }

@@ -31,10 +31,10 @@ func newTokenCommand(a *app) *cobra.Command {
 			}
 			var rows [][]string
 			for _, token := range tokens {
-				rows = append(rows, []string{token.Name, token.Role.String()})
+				rows = append(rows, []string{token.Name, token.Role.String(), formatRestrictions(token.Restrictions)})
 			}
 			return a.print(map[string][]security.Token{"tokens": append([]security.Token{}, tokens...)}, func(w io.Writer) {
-				writeTable(w, []string{"NAME", "ROLE"}, rows)
+				writeTable(w, []string{"NAME", "ROLE", "RESTRICTIONS"}, rows)
 			})
 		}),
 	}
@@ -42,25 +42,25 @@ func newTokenCommand(a *app) *cobra.Command {
 }
 
 func newTokenCreateCommand(a *app) *cobra.Command {
-	var roleName string
+	var grant grantFlags
 	command := &cobra.Command{
 		Use:     "create NAME --role ROLE",
 		Short:   "Create a bearer token and print it; only its hash is stored",
 		Example: "  plimsoll token create prometheus --role monitor > prometheus.token",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.runWithTLSFiles(func(files tlsFiles, arguments []string) error {
-			role, err := security.ParseRole(roleName)
+			identity, err := grant.newIdentity(arguments[0])
 			if err != nil {
 				return err
 			}
-			secret, err := files.CreateToken(arguments[0], role)
+			secret, err := files.CreateTokenForIdentity(identity)
 			if err != nil {
 				return err
 			}
 			a.reportProgress("Copy %s to every node.", files.TokensPath())
-			return a.printLine(map[string]string{"name": arguments[0], "role": role.String(), "token": secret}, "%s", secret)
+			return a.printLine(map[string]string{"name": arguments[0], "role": identity.Role.String(), "token": secret}, "%s", secret)
 		}),
 	}
-	registerRoleFlag(command, &roleName)
+	grant.registerFlags(command)
 	return command
 }

@@ -33,6 +33,10 @@ type CallOptions struct {
 	// ArrivalTime is when the request reached this node, on the clock of
 	// actor.Env.Now. Zero means at Submit.
 	ArrivalTime time.Duration
+	// Caller is nil without authentication, and for the node's own calls.
+	Caller *Caller
+	// These limits apply to Caller. Zero means no limit.
+	MaxBytesPerSecond, MaxSnapshotCount uint32
 }
 
 // operation is the part of a call that depends on the kind of request.
@@ -58,6 +62,9 @@ type Call struct {
 	keyBuckets  keyBuckets
 	// hasHotKey means that one of keyBuckets was hot when the call started.
 	hasHotKey bool
+	// These are as in CallOptions.
+	maxBytesPerSecond uint32
+	caller            *Caller
 
 	// timestamp is the read or start timestamp in use.
 	timestamp kv.Timestamp
@@ -88,6 +95,7 @@ type Call struct {
 // Any goroutine may call NewCall, which keeps its cost off the loop.
 func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *Call {
 	call := &Call{sink: sink, byteCount: measureRequest(request), arrivalTime: options.ArrivalTime, ignoresLag: options.IgnoresLag}
+	call.caller, call.maxBytesPerSecond = options.Caller, options.MaxBytesPerSecond
 	call.response.Id, call.keyBuckets = request.GetId(), computeKeyBuckets(request)
 	planner := planner{planning.Planner{ShardCount: g.config.ShardCount, IsInternal: options.Internal}}
 	switch count := countOperations(request); {
@@ -102,7 +110,7 @@ func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *
 	case request.Resolve != nil:
 		call.rejection = planner.planResolve(call, request.Resolve)
 	case request.PinSnapshot != nil:
-		call.rejection = planner.planPin(call, request.PinSnapshot)
+		call.rejection = planner.planPin(call, request.PinSnapshot, options.MaxSnapshotCount)
 	case request.Begin != nil:
 		call.readPoint, call.operation = request.Begin.ReadPoint, beginOperation{}
 	default:
@@ -157,7 +165,7 @@ func countOperations(request *pb.Request) (count int) {
 func (g *Gateway) Submit(call *Call) {
 	if call.rejection == nil && call.operation != nil {
 		call.arrivalTime = cmp.Or(call.arrivalTime, g.env.Now())
-		if call.rejection = g.checkSite(call); call.rejection == nil {
+		if call.rejection = cmp.Or(g.checkSite(call), call.checkRateLimit(call.arrivalTime)); call.rejection == nil {
 			if call.rejection = g.calls.overload.checkCall(call, g.env.Now()); call.rejection != nil {
 				g.stats.OverloadRefusalCount.Add(1)
 			}
@@ -167,12 +175,22 @@ func (g *Gateway) Submit(call *Call) {
 		g.calls.sendResponse(call, call.rejection)
 		return
 	}
+	if call.maxBytesPerSecond != 0 {
+		call.chargeBytes(call.byteCount, g.env.Now())
+	}
 	g.calls.overload.addCall(call)
 	g.calls.ordinary.schedule(&call.timeoutLink, call, g.env.Now())
 	g.startUnderLease(call)
 }
 
 func (g *Gateway) startOperation(call *Call) {
+	if !call.isPaced() || !g.calls.pacer.delayCall(call, g.env.Now()) {
+		g.startAdmittedCall(call)
+	}
+}
+
+// startAdmittedCall continues with a call that has passed the writePacer.
+func (g *Gateway) startAdmittedCall(call *Call) {
 	if call.isLargeWrite() {
 		g.calls.largeWrites.waiters.schedule(&call.waitLink, call, g.env.Now())
 		return

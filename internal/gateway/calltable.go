@@ -15,6 +15,7 @@ type callTable struct {
 	overload    overloadLimiter
 	reads       readBudget
 	largeWrites largeWriteWindow
+	pacer       writePacer
 
 	// Every unfinished call is in one of these queues.
 	ordinary, pins, digests timeoutQueue[Call]
@@ -86,6 +87,11 @@ func (t *callTable) sendResponse(call *Call, err *pb.Error) {
 		// A read may have its result already, while its binding check has failed.
 		call.response.Error, call.response.Get, call.response.Scan = err, nil, nil
 		t.stats.ErrorCounts[err.Code].Add(1)
+		if call.caller != nil && err.Code == pb.Error_THROTTLED {
+			call.caller.ThrottledCount.Add(1)
+		}
+	} else if call.maxBytesPerSecond != 0 {
+		call.chargeBytes(call.response.SizeVT(), t.env.Now())
 	}
 	call.sink.Reply(&call.response)
 }
@@ -125,6 +131,7 @@ func (t *callTable) growCall(call *Call, byteCount int) *pb.Error {
 		return errTooManyBytes
 	}
 	call.byteCount, t.overload.byteCount = call.byteCount+byteCount, t.overload.byteCount+byteCount
+	t.overload.addCallerUsage(call.caller, 0, byteCount)
 	if share := call.largeWrite; share != nil {
 		share.byteCount, t.largeWrites.usedBytes = share.byteCount+byteCount, t.largeWrites.usedBytes+byteCount
 	}

@@ -51,6 +51,8 @@ type overloadLimiter struct {
 	callCount, byteCount       int
 	callLimit                  int
 	hotKeys                    hotKeyTable
+	// activeCallerCount counts the callers with a call in flight.
+	activeCallerCount int
 
 	intervalStart                          time.Duration
 	completedCount, sampleCount, slowCount int
@@ -69,6 +71,7 @@ func (l *overloadLimiter) addCall(call *Call) {
 	l.callCount++
 	l.hotKeys.addCall(call)
 	l.byteCount += call.byteCount
+	l.addCallerUsage(call.caller, 1, call.byteCount)
 }
 
 // removeCall does not count a refusal as a completion, or more load would raise the limit.
@@ -76,6 +79,7 @@ func (l *overloadLimiter) removeCall(call *Call, err *pb.Error) {
 	l.callCount--
 	l.hotKeys.removeCall(call)
 	l.byteCount -= call.byteCount
+	l.addCallerUsage(call.caller, -1, -call.byteCount)
 	if err.GetCode() != pb.Error_THROTTLED {
 		l.completedCount++
 	}
@@ -154,9 +158,9 @@ func (l *overloadLimiter) checkCall(call *Call, now time.Duration) *pb.Error {
 		byteLimit *= 2
 	}
 	switch {
-	case l.callCount >= callLimit && !l.hasReservedSlot(call, callLimit):
+	case l.callCount >= callLimit && !l.hasReservedSlot(call, callLimit) && !l.isBelowFairShare(call.caller, callLimit, byteLimit):
 		return errTooManyCalls
-	case l.byteCount >= byteLimit:
+	case l.byteCount >= byteLimit && !l.isBelowFairShare(call.caller, callLimit, byteLimit):
 		return errTooManyBytes
 	case call.priority == newWork && now-call.arrivalTime > timing.MaxQueueDelay+time.Duration(call.byteCount)*planningTimePerByte:
 		return errQueueDelay

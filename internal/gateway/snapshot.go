@@ -28,7 +28,7 @@ type pinOperation struct {
 	sendTime time.Duration
 }
 
-func (p planner) planPin(call *Call, request *pb.PinSnapshotRequest) *pb.Error {
+func (p planner) planPin(call *Call, request *pb.PinSnapshotRequest, maxSnapshotCount uint32) *pb.Error {
 	if request.TtlMs > uint64(timing.MaxPinTTL.Milliseconds()) {
 		return newError(pb.Error_LIMIT_EXCEEDED, "ttl_ms is %d, and the limit is %d", request.TtlMs, timing.MaxPinTTL.Milliseconds())
 	}
@@ -41,7 +41,7 @@ func (p planner) planPin(call *Call, request *pb.PinSnapshotRequest) *pb.Error {
 	call.allocateRequests(planning.ShardSet{}.AddRange(0, kv.ShardID(p.ShardCount)))
 	call.readPoint, call.priority = request.ReadPoint, getReadPriority(request.ReadPoint)
 	call.operation = &pinOperation{pinID: request.ReadPoint.GetPinId(), ttlMilliseconds: request.TtlMs, holder: &wire.PinHolder{
-		Name: request.Holder, Label: request.Label, IsAdministrator: request.HolderIsAdmin,
+		Name: request.Holder, Label: request.Label, IsAdministrator: request.HolderIsAdmin, MaxPinCount: maxSnapshotCount,
 	}, awaitsStandby: !request.Unconfirmed && !request.ReadPoint.GetPinned() && !request.ReadPoint.GetStandby() && request.TtlMs > 0}
 	return nil
 }

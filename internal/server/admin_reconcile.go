@@ -14,6 +14,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/health"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/server/access"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
 )
@@ -56,6 +57,10 @@ func (a adminService) FindLostTransactions(ctx context.Context, request *pb.Find
 		return nil, err
 	}
 	response, err := log.Find(ctx, request)
+	identity := getCaller(ctx).getIdentity()
+	if failure := access.CheckLostTransactions(&identity, response.GetTransactions()); failure != nil {
+		return nil, convertError(failure)
+	}
 	return response, convertLogError(err)
 }
 

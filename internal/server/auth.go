@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
+	"github.com/jinhai-freight/plimsoll/internal/server/access"
 )
 
 // noRole marks a method that needs no authentication.
@@ -35,6 +37,14 @@ var methodRoles = []struct {
 	{pb.Admin_FindLostTransactions_FullMethodName, security.RoleRead},
 	{reflectionMethodPrefix, security.RoleMonitor},
 	{"/grpc.health.v1.Health/", noRole},
+}
+
+// restrictedMethods are the methods above security.RoleMonitor that a caller with key prefixes may use.
+// Each passes its keys to package access, or has none.
+var restrictedMethods = []string{
+	pb.KeyValue_Begin_FullMethodName, pb.KeyValue_Get_FullMethodName, pb.KeyValue_Scan_FullMethodName, pb.KeyValue_Commit_FullMethodName,
+	pb.KeyValue_Resolve_FullMethodName, pb.KeyValue_PinSnapshot_FullMethodName, pb.KeyValue_Batch_FullMethodName,
+	pb.Feed_Watch_FullMethodName, pb.Admin_RecordCommand_FullMethodName, pb.Admin_FindLostTransactions_FullMethodName,
 }
 
 func getMethodRole(method string) security.Role {
@@ -91,7 +101,7 @@ func (s *server) authenticate(ctx context.Context, origin callOrigin, call callD
 	c := &caller{credentials: s.credentials, call: call, validatedAt: time.Now()}
 	var err error
 	if c.identity, err = origin.authenticate(s.credentials); err == nil {
-		if failure := c.authorize(call.role); failure != nil {
+		if failure := c.authorizeCall(); failure != nil {
 			err = convertError(failure)
 		}
 	}
@@ -99,7 +109,7 @@ func (s *server) authenticate(ctx context.Context, origin callOrigin, call callD
 		s.auditor.recordRefusal(call.method, c.identity, origin.conn.RemoteAddr(), err)
 		return nil, err
 	}
-	s.sessions.addCaller(c, origin)
+	s.sessions.addCaller(c, origin, s.frontend.gateway.GetCallers())
 	return context.WithValue(ctx, callerKey{}, c), nil
 }
 
@@ -183,13 +193,34 @@ func (c *caller) authorize(role security.Role) *pb.Error {
 	return nil
 }
 
-// authorizeRequest requires the write role for a request that can affect
-// writers: Resolve can abort a transaction, and an advisory lock can delay one.
+// authorizeCall checks what is known before the request is read.
+func (c *caller) authorizeCall() *pb.Error {
+	if failure := c.authorize(c.call.role); failure != nil {
+		return failure
+	}
+	mayAccessKeys := c.call.method != "" && c.call.role > security.RoleMonitor
+	if c.identity.Scope.IsRestricted() && mayAccessKeys && !slices.Contains(restrictedMethods, c.call.method) {
+		return access.RefuseOperation(&c.identity, c.call.method)
+	}
+	return nil
+}
+
+// authorizeRequest checks the caller's key prefixes, and requires the write role for a request that can
+// affect writers: Resolve can abort a transaction, and an advisory lock can delay one.
 // It also records the caller in a PinSnapshot request.
-func (c *caller) authorizeRequest(request *pb.Request) *pb.Error {
+func (c *caller) authorizeRequest(request *pb.Request) (failure *pb.Error) {
 	c.setPinHolder(request.PinSnapshot)
-	if c == nil || request.Commit == nil && request.Resolve == nil && request.Get.GetLockOwner() == 0 {
+	if c == nil {
 		return nil
 	}
-	return c.authorize(security.RoleWrite)
+	if request.Commit != nil || request.Resolve != nil || request.Get.GetLockOwner() != 0 {
+		failure = c.authorize(security.RoleWrite)
+	}
+	if failure == nil {
+		failure = access.CheckRequest(&c.identity, request)
+	}
+	if failure != nil {
+		c.session.usage.DeniedCount.Add(1)
+	}
+	return failure
 }

@@ -317,6 +317,7 @@ func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedRe
 		byteCount += responses[count].byteCount
 	}
 	clear(responses[:count])
+	b.caller.countResponseBytes(byteCount - count*messageOverheadBytes)
 	stalled.Reset(timing.StreamSendTimeout + computeTransferTime(byteCount))
 	err := b.sendAndClear(message, byteCount > count*messageOverheadBytes+socketBufferBytes)
 

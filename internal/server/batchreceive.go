@@ -74,12 +74,13 @@ func (b *batchStream) submitMessage(encoded []byte, reservation *requestReservat
 		return convertError(&pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: "BatchRequest.compressed is invalid: " + err.Error()})
 	}
 	defer b.decoder.Reset()
-	options := gateway.CallOptions{ArrivalTime: b.frontend.runtime.Now()}
+	options := b.caller.newCallOptions(b.frontend.runtime.Now())
 	for len(encoded) > 0 {
 		if err := b.waitForClient(b.stream.ctx); err != nil {
 			return err
 		}
 		group := callGroup{calls: make([]*gateway.Call, 0, min(len(encoded)/decodedElementBytes+1, maxCallsPerPost))}
+		remainingBytes := len(encoded)
 		for len(encoded) > 0 && group.countRequests() < maxCallsPerPost && group.byteCount < maxBytesPerPost {
 			field, rest, err := grpccodec.CutField(encoded)
 			if err != nil {
@@ -95,6 +96,7 @@ func (b *batchStream) submitMessage(encoded []byte, reservation *requestReservat
 				b.frontend.relays.register(field.Varint, b)
 			}
 		}
+		b.caller.countRequests(group.countRequests(), remainingBytes-len(encoded))
 		if err := b.submitGroup(group); err != nil {
 			return err
 		}
@@ -128,7 +130,7 @@ func (b *batchStream) addRequest(group *callGroup, encoded []byte, messageReserv
 	if reservation != (requestReservation{}) {
 		releasing := &releasingSink{b, reservation}
 		sink, group.reservations = releasing, append(group.reservations, &releasing.reservation)
-	} else if read := b.frontend.gateway.Bypass.PlanRead(request, (*bypassSink)(b), options.ArrivalTime); read != nil {
+	} else if read := b.planBypassRead(request, options); read != nil {
 		group.reads = append(group.reads, read)
 		return
 	}
@@ -140,6 +142,14 @@ func (b *batchStream) addRequest(group *callGroup, encoded []byte, messageReserv
 	}
 	call := b.frontend.newCall(request, sink, options)
 	group.calls, group.byteCount = append(group.calls, call), group.byteCount+call.GetByteCount()+messageOverheadBytes
+}
+
+// planBypassRead returns nil if request needs the gateway, which also enforces the limit on a caller's byte rate.
+func (b *batchStream) planBypassRead(request *pb.Request, options gateway.CallOptions) *wire.Read {
+	if options.MaxBytesPerSecond != 0 {
+		return nil
+	}
+	return b.frontend.gateway.Bypass.PlanRead(request, (*bypassSink)(b), options.ArrivalTime)
 }
 
 // decodeRequest returns a request that is valid until the next call.

@@ -13,6 +13,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway/feed"
+	"github.com/jinhai-freight/plimsoll/internal/server/access"
 )
 
 // feedService implements plimsoll.v1.Feed.
@@ -23,6 +24,10 @@ type feedService struct {
 }
 
 func (s feedService) Watch(request *pb.WatchRequest, stream pb.Feed_WatchServer) error {
+	identity := getCaller(stream.Context()).getIdentity()
+	if failure := access.CheckWatch(&identity, request); failure != nil {
+		return convertError(failure)
+	}
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	go func() {
@@ -133,6 +138,7 @@ func (s *feedSender) send(ctx context.Context, response *pb.WatchResponse) error
 	if s.waitUntilSent(ctx); ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
+	getCaller(ctx).countResponseBytes(len(encoded))
 	buffer := newResponseBuffer(encoded)
 	s.spare, s.queued, s.freed = s.queued, encoded, buffer.freed
 	return s.stream.SendMsg(grpccodec.Encoded{buffer})

@@ -122,8 +122,18 @@ func (f *frontend) countRequests(count int) {
 }
 
 // callGateway serves one request. A response with an error becomes a gRPC status
-// error. internal permits system keys.
+// error. internal permits system keys, and skips the permissions and limits of the caller in ctx.
 func (f *frontend) callGateway(ctx context.Context, request *pb.Request, internal bool) (*pb.Response, error) {
+	var origin *caller
+	if !internal {
+		origin = getCaller(ctx)
+		origin.countRequests(1, request.SizeVT())
+		if failure := origin.authorizeRequest(request); failure != nil {
+			return nil, convertError(failure)
+		}
+	}
+	options := origin.newCallOptions(f.runtime.Now())
+	options.Internal = internal
 	responses := make(chan *pb.Response, 1)
 	sink := gateway.SinkFunc(func(response *pb.Response) {
 		if !internal {
@@ -131,7 +141,7 @@ func (f *frontend) callGateway(ctx context.Context, request *pb.Request, interna
 		}
 		responses <- response
 	})
-	call := f.newCall(request, sink, gateway.CallOptions{Internal: internal, ArrivalTime: f.runtime.Now()})
+	call := f.newCall(request, sink, options)
 	if err := f.submitCalls(ctx, call.GetByteCount()+messageOverheadBytes, call); err != nil {
 		return nil, convertError(adaptRefusal(request, &pb.Error{Code: pb.Error_THROTTLED, Message: "the request was not started: " + err.Error()}))
 	}
@@ -144,7 +154,9 @@ func (f *frontend) callGateway(ctx context.Context, request *pb.Request, interna
 
 // chargeResponse counts a large response and its encoding as unsent until ctx ends, which follows the write.
 func (f *frontend) chargeResponse(ctx context.Context, response *pb.Response) {
-	if byteCount := int64(response.SizeVT()); byteCount > maxSmallMessageBytes {
+	byteCount := int64(response.SizeVT())
+	getCaller(ctx).countResponseBytes(int(byteCount))
+	if byteCount > maxSmallMessageBytes {
 		f.unsentBytes.Add(2 * byteCount)
 		context.AfterFunc(ctx, func() { f.unsentBytes.Add(-2 * byteCount) })
 	}

@@ -59,8 +59,8 @@ func (s *server) requireRole(role security.Role, next http.Handler) http.Handler
 			tlsState: request.TLS, authorization: request.Header.Get("Authorization"),
 		}
 		call := callDescription{role: role}
-		if name, isAdminService := strings.CutPrefix(request.Pattern, "POST /v1/Admin/"); isAdminService {
-			call.method = adminMethodPrefix + name
+		if name, isMethod := strings.CutPrefix(request.Pattern, "POST /v1/"); isMethod {
+			call.method = "/plimsoll.v1." + name
 		}
 		ctx, err := s.authenticate(request.Context(), origin, call)
 		if err != nil {

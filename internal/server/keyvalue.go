@@ -15,9 +15,6 @@ type keyValueService struct {
 }
 
 func (k keyValueService) serveRequest(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	if failure := getCaller(ctx).authorizeRequest(request); failure != nil {
-		return nil, convertError(failure)
-	}
 	return k.frontend.callGateway(ctx, request, false)
 }
 

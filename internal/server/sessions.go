@@ -11,6 +11,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/sys/connlimit"
 )
 
@@ -45,6 +46,8 @@ type session struct {
 	identity security.Identity
 	// requestBytes bounds the identity's part of the requestBudget, over all of its sessions.
 	requestBytes *requestSemaphores
+	// usage is shared by all sessions with the identity's name.
+	usage *gateway.Caller
 	// These are guarded by sessionTable.mutex.
 	callers            map[*caller]struct{}
 	hasConnectionQuota bool
@@ -54,7 +57,7 @@ type session struct {
 func (s *session) validate(credentials *security.Credentials) error {
 	identity, err := s.authenticate(credentials)
 	if err == nil && identity != s.identity {
-		return convertError(&pb.Error{Code: pb.Error_UNAUTHENTICATED, Message: "the name or role of the credentials has changed"})
+		return convertError(&pb.Error{Code: pb.Error_UNAUTHENTICATED, Message: "the name, role or restrictions of the credentials have changed"})
 	}
 	return err
 }
@@ -92,7 +95,7 @@ func newSessionTable(credentials *security.Credentials, requestLimitBytes int64)
 }
 
 // addCaller sets c.session. removeCaller must follow.
-func (t *sessionTable) addCaller(c *caller, origin callOrigin) {
+func (t *sessionTable) addCaller(c *caller, origin callOrigin, usage *gateway.CallerTable) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	key := sessionKey{origin.authorization, c.identity}
@@ -104,6 +107,7 @@ func (t *sessionTable) addCaller(c *caller, origin callOrigin) {
 			t.sessions[origin.conn] = map[sessionKey]*session{}
 		}
 		c.session = &session{callOrigin: origin, identity: c.identity, requestBytes: t.requestBytes[c.identity], callers: map[*caller]struct{}{}}
+		c.session.usage = usage.GetCaller(c.identity.Name)
 		t.sessions[origin.conn][key] = c.session
 		c.session.confirmConnection()
 	}

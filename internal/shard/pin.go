@@ -70,7 +70,7 @@ func (s *pinServer) updatePinTable(request *wire.Pin) wire.Failure {
 			Name: strings.Clone(request.Holder.GetName()), Label: strings.Clone(request.Holder.GetLabel()), IsAdministrator: request.Holder.GetIsAdministrator(),
 		},
 	}
-	if !s.pins.add(record, s.env.Now()) {
+	if s.pins.hasReachedShare(request.Holder) || !s.pins.add(record, s.env.Now()) {
 		return wire.Failure_FAILURE_OVERLOADED
 	}
 	s.pins.find(record.Id, record.Timestamp).receivedAt = s.env.Now()

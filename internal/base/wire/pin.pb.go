@@ -178,8 +178,10 @@ type PinHolder struct {
 	Label string `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
 	// The holder may use the reserved pins.
 	IsAdministrator bool `protobuf:"varint,3,opt,name=is_administrator,json=isAdministrator,proto3" json:"is_administrator,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not zero, the limit on the holder's pins. It is not stored. Releases before deployment version 4 ignore it.
+	MaxPinCount   uint32 `protobuf:"varint,4,opt,name=max_pin_count,json=maxPinCount,proto3" json:"max_pin_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PinHolder) Reset() {
@@ -231,6 +233,13 @@ func (x *PinHolder) GetIsAdministrator() bool {
 		return x.IsAdministrator
 	}
 	return false
+}
+
+func (x *PinHolder) GetMaxPinCount() uint32 {
+	if x != nil {
+		return x.MaxPinCount
+	}
+	return 0
 }
 
 // StoredPins is a worker's entry in the metadata of the node's log.
@@ -311,11 +320,12 @@ const file_internal_base_wire_pin_proto_rawDesc = "" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12\x15\n" +
 	"\x06ttl_ms\x18\x04 \x01(\x04R\x05ttlMs\x120\n" +
 	"\x06holder\x18\x05 \x01(\v2\x18.plimsoll.wire.PinHolderR\x06holder\x12,\n" +
-	"\x12creation_wall_time\x18\x06 \x01(\x03R\x10creationWallTime\"`\n" +
+	"\x12creation_wall_time\x18\x06 \x01(\x03R\x10creationWallTime\"\x84\x01\n" +
 	"\tPinHolder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12)\n" +
-	"\x10is_administrator\x18\x03 \x01(\bR\x0fisAdministrator\"\x88\x01\n" +
+	"\x10is_administrator\x18\x03 \x01(\bR\x0fisAdministrator\x12\"\n" +
+	"\rmax_pin_count\x18\x04 \x01(\rR\vmaxPinCount\"\x88\x01\n" +
 	"\n" +
 	"StoredPins\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +

@@ -70,6 +70,7 @@ func (m *PinHolder) CloneVT() *PinHolder {
 	r.Name = m.Name
 	r.Label = m.Label
 	r.IsAdministrator = m.IsAdministrator
+	r.MaxPinCount = m.MaxPinCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -259,6 +260,11 @@ func (m *PinHolder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxPinCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxPinCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsAdministrator {
 		i--
 		if m.IsAdministrator {
@@ -420,6 +426,9 @@ func (m *PinHolder) SizeVT() (n int) {
 	}
 	if m.IsAdministrator {
 		n += 2
+	}
+	if m.MaxPinCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxPinCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -827,6 +836,25 @@ func (m *PinHolder) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAdministrator = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxPinCount", wireType)
+			}
+			m.MaxPinCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxPinCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1413,6 +1441,25 @@ func (m *PinHolder) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAdministrator = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxPinCount", wireType)
+			}
+			m.MaxPinCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxPinCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

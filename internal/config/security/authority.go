@@ -115,23 +115,28 @@ func addServerHosts(template *x509.Certificate, hosts []string) *x509.Certificat
 
 // IssueClientCertificate writes a new key and a certificate that grants role. With hosts, it also serves TLS there.
 func (a *Authority) IssueClientCertificate(name string, role Role, validity time.Duration, hosts ...string) error {
-	return a.writeClientCertificate(name, role, validity, hosts, fsutil.ReplaceFile)
+	identity, err := NewClientIdentity(name, role, Restrictions{})
+	if err != nil {
+		return err
+	}
+	return a.ReplaceClientCertificate(identity, validity, hosts...)
 }
 
-// CreateClientCertificate is IssueClientCertificate for a new name. Its error matches fs.ErrExist if name has a file.
-func (a *Authority) CreateClientCertificate(name string, role Role, validity time.Duration, hosts ...string) error {
-	return a.writeClientCertificate(name, role, validity, hosts, fsutil.CreateFile)
+// ReplaceClientCertificate is IssueClientCertificate for a result of NewClientIdentity.
+func (a *Authority) ReplaceClientCertificate(identity Identity, validity time.Duration, hosts ...string) error {
+	return a.writeClientCertificate(identity, validity, hosts, fsutil.ReplaceFile)
+}
+
+// CreateClientCertificate is ReplaceClientCertificate for a new name. Its error matches fs.ErrExist if the name has a file.
+func (a *Authority) CreateClientCertificate(identity Identity, validity time.Duration, hosts ...string) error {
+	return a.writeClientCertificate(identity, validity, hosts, fsutil.CreateFile)
 }
 
 // fileWriter is fsutil.CreateFile or fsutil.ReplaceFile.
 type fileWriter func(path string, data []byte, permissions fs.FileMode) error
 
-func (a *Authority) writeClientCertificate(name string, role Role, validity time.Duration, hosts []string, writeFile fileWriter) error {
-	identity, err := newClientIdentity(name, role)
-	if err != nil {
-		return err
-	}
-	return a.writeKeyPair(addServerHosts(a.newLeafTemplate(identity, validity), hosts), a.directory.ClientPath(name), writeFile)
+func (a *Authority) writeClientCertificate(identity Identity, validity time.Duration, hosts []string, writeFile fileWriter) error {
+	return a.writeKeyPair(addServerHosts(a.newLeafTemplate(identity, validity), hosts), a.directory.ClientPath(identity.Name), writeFile)
 }
 
 // RenewAll issues new certificates for nodes, and for every client and the witness in the directory.

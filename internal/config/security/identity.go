@@ -62,6 +62,9 @@ type Identity struct {
 	Name string
 	// Role is RoleAdmin for a node.
 	Role Role
+	// Scope and Limits are zero unless Role is RoleRead or RoleWrite.
+	Scope  Scope
+	Limits Limits
 }
 
 // Authorize returns an error unless the identity has at least the required role.
@@ -72,7 +75,11 @@ func (i Identity) Authorize(required Role) error {
 	return nil
 }
 
-const uriScheme = "plimsoll"
+const (
+	uriScheme = "plimsoll"
+	// restrictedClientKind starts the path of a URI with restrictions. Releases that would ignore the query refuse that path.
+	restrictedClientKind = "restricted-client"
+)
 
 var clientNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
@@ -80,22 +87,18 @@ func newNodeIdentity(node kv.NodeID) Identity {
 	return Identity{Node: node, Name: fmt.Sprintf("node-%d", node), Role: RoleAdmin}
 }
 
-func newClientIdentity(name string, role Role) (Identity, error) {
-	if !clientNamePattern.MatchString(name) {
-		return Identity{}, fmt.Errorf("client name %q is not 1 to 63 letters, digits, '.', '-' or '_'", name)
-	}
-	return Identity{Name: name, Role: role}, nil
-}
-
-// formatURI returns plimsoll://DEPLOYMENT followed by /node/ID, /client/ROLE/NAME or /witness.
+// formatURI returns plimsoll://DEPLOYMENT followed by /node/ID, /client/ROLE/NAME, /restricted-client/ROLE/NAME?QUERY or /witness.
 func (i Identity) formatURI(deploymentID string) *url.URL {
 	path := fmt.Sprintf("/client/%s/%s", i.Role, i.Name)
-	if i.IsWitness() {
+	query := i.GetRestrictions().formatQuery()
+	if query != "" {
+		path = fmt.Sprintf("/%s/%s/%s", restrictedClientKind, i.Role, i.Name)
+	} else if i.IsWitness() {
 		path = "/witness"
 	} else if i.Node != 0 {
 		path = fmt.Sprintf("/node/%d", i.Node)
 	}
-	return &url.URL{Scheme: uriScheme, Host: deploymentID, Path: path}
+	return &url.URL{Scheme: uriScheme, Host: deploymentID, Path: path, RawQuery: query}
 }
 
 // extractIdentity returns the holder that certificate names. It does not verify the signature.
@@ -107,22 +110,28 @@ func extractIdentity(certificate *x509.Certificate, deploymentID string) (Identi
 		if uri.Host != deploymentID {
 			return Identity{}, fmt.Errorf("certificate %q belongs to deployment %q, not %q", certificate.Subject.CommonName, uri.Host, deploymentID)
 		}
-		return parseIdentityPath(uri.Path)
+		return parseIdentityURI(uri.Path, uri.RawQuery)
 	}
 	return Identity{}, fmt.Errorf("certificate %q has no %s:// URI", certificate.Subject.CommonName, uriScheme)
 }
 
-func parseIdentityPath(path string) (Identity, error) {
+func parseIdentityURI(path, query string) (Identity, error) {
+	restrictions, err := parseRestrictions(query)
+	if err != nil {
+		return Identity{}, err
+	}
 	switch parts := strings.Split(strings.TrimPrefix(path, "/"), "/"); {
+	case restrictions.isUnrestricted() == (parts[0] == restrictedClientKind):
+		return Identity{}, fmt.Errorf("certificate URI has path %q and query %q, but restrictions and /%s/ROLE/NAME require each other", path, query, restrictedClientKind)
 	case path == "/witness":
 		return witnessIdentity, nil
 	case len(parts) == 2 && parts[0] == "node":
 		if id, err := strconv.ParseUint(parts[1], 10, 16); err == nil && id != 0 {
 			return newNodeIdentity(kv.NodeID(id)), nil
 		}
-	case len(parts) == 3 && parts[0] == "client":
+	case len(parts) == 3 && (parts[0] == "client" || parts[0] == restrictedClientKind):
 		if role, err := ParseRole(parts[1]); err == nil {
-			return newClientIdentity(parts[2], role)
+			return NewClientIdentity(parts[2], role, restrictions)
 		}
 	}
 	return Identity{}, fmt.Errorf("certificate URI path %q is not /node/ID, /client/ROLE/NAME or /witness", path)

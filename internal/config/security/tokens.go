@@ -27,6 +27,7 @@ type Token struct {
 	Name   string `json:"name"`
 	Role   Role   `json:"role"`
 	SHA256 string `json:"sha256"`
+	Restrictions
 }
 
 type tokenFile struct {
@@ -34,6 +35,8 @@ type tokenFile struct {
 	Tokens        []Token `json:"tokens"`
 	// MonitorTokens are listed apart, because the first release refuses a file with an unknown role in Tokens.
 	MonitorTokens []Token `json:"monitor_tokens,omitempty"`
+	// RestrictedTokens are listed apart, so that a release without restrictions does not accept them for all keys.
+	RestrictedTokens []Token `json:"restricted_tokens,omitempty"`
 }
 
 // ListTokens returns the valid tokens.
@@ -41,15 +44,21 @@ func (d Directory) ListTokens() ([]Token, error) { return readTokens(d.TokensPat
 
 // CreateToken stores the hash of a new token and returns the secret.
 func (d Directory) CreateToken(name string, role Role) (string, error) {
-	if _, err := newClientIdentity(name, role); err != nil {
+	identity, err := NewClientIdentity(name, role, Restrictions{})
+	if err != nil {
 		return "", err
 	}
-	secret := tokenPrefix + rand.Text()
+	return d.CreateTokenForIdentity(identity)
+}
+
+// CreateTokenForIdentity is CreateToken for a result of NewClientIdentity.
+func (d Directory) CreateTokenForIdentity(identity Identity) (string, error) {
+	name, secret := identity.Name, tokenPrefix+rand.Text()
 	err := d.updateTokens(func(tokens []Token) ([]Token, error) {
 		if findToken(tokens, name) >= 0 {
 			return nil, fmt.Errorf("token %q already exists; revoke it or choose another name", name)
 		}
-		return append(tokens, Token{Name: name, Role: role, SHA256: hashToken(secret)}), nil
+		return append(tokens, Token{Name: name, Role: identity.Role, SHA256: hashToken(secret), Restrictions: identity.GetRestrictions()}), nil
 	})
 	return secret, err
 }
@@ -81,7 +90,9 @@ func (d Directory) updateTokens(update func([]Token) ([]Token, error)) error {
 	}
 	file := tokenFile{FormatVersion: tokenFormatVersion}
 	for _, token := range tokens {
-		if token.Role == RoleMonitor {
+		if !token.isUnrestricted() {
+			file.RestrictedTokens = append(file.RestrictedTokens, token)
+		} else if token.Role == RoleMonitor {
 			file.MonitorTokens = append(file.MonitorTokens, token)
 		} else {
 			file.Tokens = append(file.Tokens, token)
@@ -118,7 +129,10 @@ func readTokens(path string) ([]Token, error) {
 	if file.FormatVersion != tokenFormatVersion {
 		return nil, fmt.Errorf("%s has format_version %d; this binary reads version %d", path, file.FormatVersion, tokenFormatVersion)
 	}
-	return append(file.Tokens, file.MonitorTokens...), nil
+	if index := slices.IndexFunc(file.RestrictedTokens, Token.isUnrestricted); index >= 0 {
+		return nil, fmt.Errorf("%s: token %q is in restricted_tokens without a prefix or a limit", path, file.RestrictedTokens[index].Name)
+	}
+	return slices.Concat(file.Tokens, file.MonitorTokens, file.RestrictedTokens), nil
 }
 
 // readTokenIdentities returns the identities by token hash.
@@ -126,7 +140,9 @@ func readTokenIdentities(path string) (map[string]Identity, error) {
 	tokens, err := readTokens(path)
 	identities := make(map[string]Identity, len(tokens))
 	for _, token := range tokens {
-		identities[token.SHA256] = Identity{Name: token.Name, Role: token.Role}
+		if identities[token.SHA256], err = token.restrictIdentity(Identity{Name: token.Name, Role: token.Role}); err != nil {
+			return nil, fmt.Errorf("%s: token %q: %w", path, token.Name, err)
+		}
 	}
 	return identities, err
 }

@@ -2,7 +2,7 @@
 //
 // The parts of a node keep plain atomic counters and do not depend on Prometheus.
 // This package reads them during a scrape, so a metric costs nothing in between.
-// No label has a value that comes from a client.
+// No label has a value that a client chooses.
 package metrics
 
 import (
@@ -32,6 +32,7 @@ const maxConcurrentScrapes = 8
 // Sources are the parts of a node that have counters.
 type Sources struct {
 	Gateway   *gateway.Stats
+	Callers   *gateway.CallerTable
 	Feeds     *feed.Stats
 	Shards    *shard.Stats
 	Log       wal.Log
@@ -64,6 +65,7 @@ func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	s := scrape(output)
 	s.collectGateway(c.sources.Gateway)
+	s.collectCallers(c.sources.Callers)
 	s.collectShards(c.sources.Shards)
 	s.collectLog(c.sources.Log.GetStats())
 	engine := c.sources.Engine.GetStats()

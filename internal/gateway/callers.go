@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// Caller is a node's account of the clients with one authenticated name.
+type Caller struct {
+	Name string
+	// The server adds to these counters, because direct reads and feeds bypass the gateway's calls.
+	RequestCount, RequestBytes, ResponseBytes, DeniedCount atomic.Uint64
+	// ThrottledCount counts the calls that ended with THROTTLED, and PacedCount those that the writePacer delayed.
+	ThrottledCount, PacedCount atomic.Uint64
+
+	// The other fields belong to the gateway's loop. callCount and byteCount are in flight.
+	callCount, byteCount int
+	pacing               callerPacing
+	// rateLimitTime is when the bytes charged so far are within CallOptions.MaxBytesPerSecond.
+	rateLimitTime time.Duration
+}
+
+// CallerTable has at most one Caller per issued token or certificate name. It is safe for concurrent use.
+type CallerTable struct {
+	mutex   sync.Mutex
+	callers []*Caller
+}
+
+// GetCaller returns the Caller with name, which it adds if necessary.
+func (t *CallerTable) GetCaller(name string) *Caller {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index := slices.IndexFunc(t.callers, func(caller *Caller) bool { return caller.Name == name })
+	if index < 0 {
+		index, t.callers = len(t.callers), append(t.callers, &Caller{Name: name, pacing: newCallerPacing()})
+	}
+	return t.callers[index]
+}
+
+// ListCallers returns a slice that must not be modified.
+func (t *CallerTable) ListCallers() []*Caller {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.callers
+}
+
+// GetCallers may be called from any goroutine.
+func (g *Gateway) GetCallers() *CallerTable { return &g.calls.pacer.callers }
+
+// rateLimitBurst is the time for which an idle caller accumulates its MaxBytesPerSecond.
+const rateLimitBurst = time.Second
+
+// checkRateLimit refuses call while its caller has exceeded its byte rate. A request of any size passes otherwise.
+// Calls that release locks, settle outcomes or keep a snapshot alive always pass.
+func (call *Call) checkRateLimit(now time.Duration) *pb.Error {
+	if call.maxBytesPerSecond == 0 || call.caller.rateLimitTime <= now+rateLimitBurst {
+		return nil
+	}
+	if _, isPin := call.operation.(*pinOperation); isPin || call.priority == recoveryWork {
+		return nil
+	}
+	return newError(pb.Error_THROTTLED, "%q has exceeded its limit of %d bytes per second", call.caller.Name, call.maxBytesPerSecond)
+}
+
+// chargeBytes counts byteCount toward the byte rate of a call that has a limit.
+func (call *Call) chargeBytes(byteCount int, now time.Duration) {
+	call.caller.rateLimitTime = max(call.caller.rateLimitTime, now) + time.Duration(byteCount)*time.Second/time.Duration(call.maxBytesPerSecond)
+}
+
+// addCallerUsage adds to the calls and bytes that caller, which may be nil, has in flight.
+func (l *overloadLimiter) addCallerUsage(caller *Caller, callCount, byteCount int) {
+	if caller == nil {
+		return
+	}
+	if caller.callCount == 0 {
+		l.activeCallerCount++
+	}
+	caller.callCount, caller.byteCount = caller.callCount+callCount, caller.byteCount+byteCount
+	if caller.callCount == 0 {
+		l.activeCallerCount--
+	}
+}
+
+// isBelowFairShare reports whether caller, which may be nil, has less than an equal share of both limits in flight.
+// It may then exceed them by a factor of two, and the others are refused until the totals have fallen again.
+func (l *overloadLimiter) isBelowFairShare(caller *Caller, callLimit, byteLimit int) bool {
+	if caller == nil || l.callCount >= 2*callLimit || l.byteCount >= 2*byteLimit {
+		return false
+	}
+	callerCount := l.activeCallerCount
+	if caller.callCount == 0 {
+		callerCount++
+	}
+	return caller.callCount*callerCount < callLimit && caller.byteCount*callerCount < byteLimit
+}
