@@ -114,6 +114,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [`promote` accepts the override although the old primary answers it](override-beside-answering-primary.md)
 - [A switchover from a primary with full disks hangs](switchover-from-full-primary.md)
 - [A replaced primary resumes its old timeline after its own promotion fails](failed-promotion-resumes-old-timeline.md)
+- [A failed promotion leaves the fence of a switchover in place](switchover-fence-without-procedure.md)
 - [Health watches without credentials took a node to twice its memory budget](health-watches-memory.md)
 - [A node with a failed disk answered HTTP 503 for writes that had committed](http-503-for-applied-write.md)
 - [HTTP refused a correctly encoded key if the path also had a literal brace](http-literal-brace.md)
