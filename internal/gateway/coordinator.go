@@ -21,6 +21,9 @@ type coordinator struct {
 	router *router
 	stats  *Stats
 	site   *wire.SiteState
+	// peerVersion is the highest of wire.StateOutdated. It expires, because the only peer with that state may die.
+	peerVersion       uint64
+	peerVersionExpiry time.Duration
 
 	transactions map[transactionKey]*transaction
 	// Every element of transactions is in querying if that is its phase, and otherwise in preparing.
@@ -162,7 +165,7 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction 
 // would abort a committed transaction or give it a second timestamp. The prepare or query is then repeated.
 // A split site's placement can be that of either majority, so no abort counts there until an operator has chosen.
 func (c *coordinator) mayBeVoteOfSecondMajority(from kv.NodeID, vote *wire.Vote) bool {
-	if vote.State != wire.TxnState_TXN_STATE_UNKNOWN && !isPossibleHost(c.site.Shards[vote.Shard], from) {
+	if vote.State != wire.TxnState_TXN_STATE_UNKNOWN && (c.isStateOutdated() || !isPossibleHost(c.site.Shards[vote.Shard], from)) {
 		return true
 	}
 	if vote.State != wire.TxnState_TXN_STATE_ABORTED && vote.State != wire.TxnState_TXN_STATE_FORGOTTEN {
@@ -171,6 +174,17 @@ func (c *coordinator) mayBeVoteOfSecondMajority(from kv.NodeID, vote *wire.Vote)
 	fence, procedure := c.site.Fence, c.site.SiteProcedure
 	isChosen := procedure.GetKind() == pb.ProcedureKind_PROMOTE && procedure.State == pb.Procedure_RUNNING
 	return fence.GetCause() == wire.Fence_LOST_HISTORY && len(fence.SplitShards) > 0 && !isChosen
+}
+
+func (c *coordinator) recordPeerVersion(version uint64) {
+	if version >= c.peerVersion || !c.isStateOutdated() {
+		c.peerVersion, c.peerVersionExpiry = version, c.env.Now()+timing.ControlLeaderTimeout
+	}
+}
+
+// isStateOutdated reports whether a peer has a later state, in which any shard may have left its nodes in c.site.
+func (c *coordinator) isStateOutdated() bool {
+	return c.peerVersion > c.site.GetVersion() && c.env.Now() < c.peerVersionExpiry
 }
 
 // isPossibleHost allocates nothing for a node of the current placement.

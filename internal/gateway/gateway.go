@@ -118,6 +118,8 @@ func (g *Gateway) Receive(from kv.NodeID, message wire.Message) {
 		g.handleLiveness(message)
 	case *wire.SiteState:
 		g.handleSiteState(message)
+	case *wire.StateOutdated:
+		g.coordinator.recordPeerVersion(message.PeerVersion)
 	case *wire.SiteProgress:
 		g.latestProgress = message
 		g.applyProgress()

@@ -15,6 +15,7 @@ func init() {
 	register[LostSources](ToGateway, LocalLane)
 	register[MergeProgress](ToAgent, LocalLane)
 	register[StateConfirmed](ToWorkers, LocalLane)
+	register[StateOutdated](ToGateway, LocalLane)
 	register[QuorumRecoveryTermRequest](ToAgent, ControlLane)
 	register[QuorumRecoveryTerm](ToReplica, ControlLane)
 }
@@ -57,6 +58,9 @@ func (*QuorumRecoveryTerm) Kind() Kind { return 81 }
 
 // Kind implements Message.
 func (*StateConfirmed) Kind() Kind { return 82 }
+
+// Kind implements Message.
+func (*StateOutdated) Kind() Kind { return 87 }
 
 // Kind implements Message.
 func (*StandbyOutage) Kind() Kind { return 180 }

@@ -2885,6 +2885,51 @@ func (*StateConfirmed) Descriptor() ([]byte, []int) {
 	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
 }
 
+// StateOutdated tells the node's gateway that a peer has a SiteState of a higher version.
+type StateOutdated struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PeerVersion   uint64                 `protobuf:"varint,1,opt,name=peer_version,json=peerVersion,proto3" json:"peer_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateOutdated) Reset() {
+	*x = StateOutdated{}
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateOutdated) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateOutdated) ProtoMessage() {}
+
+func (x *StateOutdated) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateOutdated.ProtoReflect.Descriptor instead.
+func (*StateOutdated) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *StateOutdated) GetPeerVersion() uint64 {
+	if x != nil {
+		return x.PeerVersion
+	}
+	return 0
+}
+
 // ConnectionLost tells the local agent that the transport lost its control
 // connection from or to a node, or was refused one.
 type ConnectionLost struct {
@@ -2898,7 +2943,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2910,7 +2955,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2923,7 +2968,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -2957,7 +3002,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[24]
+	mi := &file_internal_base_wire_site_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3014,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[24]
+	mi := &file_internal_base_wire_site_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3027,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -3051,7 +3096,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[25]
+	mi := &file_internal_base_wire_site_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3063,7 +3108,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[25]
+	mi := &file_internal_base_wire_site_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3076,7 +3121,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{25}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -3247,7 +3292,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[26]
+	mi := &file_internal_base_wire_site_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3304,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[26]
+	mi := &file_internal_base_wire_site_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3317,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{26}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -3538,7 +3583,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[27]
+	mi := &file_internal_base_wire_site_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3595,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[27]
+	mi := &file_internal_base_wire_site_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3608,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{27}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -3584,7 +3629,7 @@ type Maintenance_Process struct {
 
 func (x *Maintenance_Process) Reset() {
 	*x = Maintenance_Process{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[28]
+	mi := &file_internal_base_wire_site_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3641,7 @@ func (x *Maintenance_Process) String() string {
 func (*Maintenance_Process) ProtoMessage() {}
 
 func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[28]
+	mi := &file_internal_base_wire_site_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +3939,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0equeue_delay_us\x18\x04 \x01(\rR\fqueueDelayUs\x12\x1f\n" +
 	"\vmay_balance\x18\x05 \x01(\bR\n" +
 	"mayBalance\"\x10\n" +
-	"\x0eStateConfirmed\"H\n" +
+	"\x0eStateConfirmed\"2\n" +
+	"\rStateOutdated\x12!\n" +
+	"\fpeer_version\x18\x01 \x01(\x04R\vpeerVersion\"H\n" +
 	"\x0eConnectionLost\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
 	"\ris_data_stall\x18\x02 \x01(\bR\visDataStall\"\xb1\x01\n" +
@@ -4000,7 +4047,7 @@ func file_internal_base_wire_site_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_base_wire_site_proto_goTypes = []any{
 	(Role)(0),                         // 0: plimsoll.wire.Role
 	(ReadOnlyCause)(0),                // 1: plimsoll.wire.ReadOnlyCause
@@ -4031,25 +4078,26 @@ var file_internal_base_wire_site_proto_goTypes = []any{
 	(*Liveness)(nil),                  // 26: plimsoll.wire.Liveness
 	(*Load)(nil),                      // 27: plimsoll.wire.Load
 	(*StateConfirmed)(nil),            // 28: plimsoll.wire.StateConfirmed
-	(*ConnectionLost)(nil),            // 29: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),              // 30: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),             // 31: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),               // 32: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),              // 33: plimsoll.wire.ShardReports
-	(*Maintenance_Process)(nil),       // 34: plimsoll.wire.Maintenance.Process
-	(*plimsollv1.AutoFailover)(nil),   // 35: plimsoll.v1.AutoFailover
-	(*plimsollv1.WitnessAddress)(nil), // 36: plimsoll.v1.WitnessAddress
-	(*plimsollv1.Procedure)(nil),      // 37: plimsoll.v1.Procedure
-	(*Arbitration)(nil),               // 38: plimsoll.wire.Arbitration
-	(*ArbiterVote)(nil),               // 39: plimsoll.wire.ArbiterVote
-	(HistoryCheck)(0),                 // 40: plimsoll.wire.HistoryCheck
-	(*RestoreReport)(nil),             // 41: plimsoll.wire.RestoreReport
+	(*StateOutdated)(nil),             // 29: plimsoll.wire.StateOutdated
+	(*ConnectionLost)(nil),            // 30: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),              // 31: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),             // 32: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),               // 33: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),              // 34: plimsoll.wire.ShardReports
+	(*Maintenance_Process)(nil),       // 35: plimsoll.wire.Maintenance.Process
+	(*plimsollv1.AutoFailover)(nil),   // 36: plimsoll.v1.AutoFailover
+	(*plimsollv1.WitnessAddress)(nil), // 37: plimsoll.v1.WitnessAddress
+	(*plimsollv1.Procedure)(nil),      // 38: plimsoll.v1.Procedure
+	(*Arbitration)(nil),               // 39: plimsoll.wire.Arbitration
+	(*ArbiterVote)(nil),               // 40: plimsoll.wire.ArbiterVote
+	(HistoryCheck)(0),                 // 41: plimsoll.wire.HistoryCheck
+	(*RestoreReport)(nil),             // 42: plimsoll.wire.RestoreReport
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
 	4,  // 1: plimsoll.wire.Timeline.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
 	8,  // 2: plimsoll.wire.Timeline.continuations:type_name -> plimsoll.wire.Continuation
-	35, // 3: plimsoll.wire.Timeline.auto_failover:type_name -> plimsoll.v1.AutoFailover
+	36, // 3: plimsoll.wire.Timeline.auto_failover:type_name -> plimsoll.v1.AutoFailover
 	6,  // 4: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
 	7,  // 5: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
 	9,  // 6: plimsoll.wire.SiteState.members:type_name -> plimsoll.wire.Member
@@ -4058,22 +4106,22 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	2,  // 9: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
 	19, // 10: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
 	1,  // 11: plimsoll.wire.SiteState.read_only_cause:type_name -> plimsoll.wire.ReadOnlyCause
-	36, // 12: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
+	37, // 12: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
 	20, // 13: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
 	21, // 14: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
 	7,  // 15: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
-	37, // 16: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	37, // 17: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	37, // 18: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
+	38, // 16: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	38, // 17: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	38, // 18: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
 	22, // 19: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
 	17, // 20: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
 	15, // 21: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
 	18, // 22: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
 	14, // 23: plimsoll.wire.SiteState.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	38, // 24: plimsoll.wire.SiteState.arbitration:type_name -> plimsoll.wire.Arbitration
+	39, // 24: plimsoll.wire.SiteState.arbitration:type_name -> plimsoll.wire.Arbitration
 	12, // 25: plimsoll.wire.SiteState.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
 	13, // 26: plimsoll.wire.SiteState.outage_logs:type_name -> plimsoll.wire.OutageLog
-	34, // 27: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	35, // 27: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
 	5,  // 28: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
 	0,  // 29: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
 	7,  // 30: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
@@ -4084,16 +4132,16 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	16, // 35: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
 	18, // 36: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
 	14, // 37: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	39, // 38: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
+	40, // 38: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
 	12, // 39: plimsoll.wire.SiteSummary.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
 	10, // 40: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
 	10, // 41: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
 	25, // 42: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
 	24, // 43: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
 	3,  // 44: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	40, // 45: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	41, // 46: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
-	32, // 47: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	41, // 45: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	42, // 46: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
+	33, // 47: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
 	48, // [48:48] is the sub-list for method output_type
 	48, // [48:48] is the sub-list for method input_type
 	48, // [48:48] is the sub-list for extension type_name
@@ -4109,15 +4157,15 @@ func file_internal_base_wire_site_proto_init() {
 	file_internal_base_wire_arbiter_proto_init()
 	file_internal_base_wire_history_proto_init()
 	file_internal_base_wire_site_proto_msgTypes[17].OneofWrappers = []any{}
-	file_internal_base_wire_site_proto_msgTypes[25].OneofWrappers = []any{}
 	file_internal_base_wire_site_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_base_wire_site_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_site_proto_rawDesc), len(file_internal_base_wire_site_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,7 @@ import (
 )
 
 func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
+	a.maybeReportOutdatedState(heartbeat.StateVersion)
 	// The control leader sends the state, unless it is the one that has returned with an old disk.
 	leader := a.getControlLeader()
 	if heartbeat.StateVersion < a.getStateVersion() && (a.leader != nil || heartbeat.StateVersion == 0 || leader == 0 || leader == from) {

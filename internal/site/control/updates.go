@@ -51,6 +51,7 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 			a.leader.unadoptedState = state
 		}
 	}
+	a.maybeReportOutdatedState(max(update.StateVersion, update.State.GetVersion()))
 	if !a.detector.IsPeer(from) {
 		a.requestState(from, update.StateVersion)
 	}
@@ -70,6 +71,16 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 	// The cut may come from an outage log that only a later state has. A replica would apply its own batches up to it (O2).
 	if !isStandby(a.state) || update.StateVersion <= a.state.Version {
 		a.adoptProgress(update.Progress, a.isCheckedByLeader())
+	}
+}
+
+// maybeReportOutdatedState tells the gateway of a peer's state that this node has missed. A reverted node has a placement
+// that its shards have left, and keeps it for as long as it leads the former control group (H8).
+func (a *Agent) maybeReportOutdatedState(peerVersion uint64) {
+	// A peer's heartbeat can overtake the control leader's announcement.
+	isAnnouncementInFlight := a.isStateConfirmed && a.leader == nil && peerVersion == a.state.Version+1
+	if a.hasState && peerVersion > a.state.Version && !isAnnouncementInFlight {
+		a.env.Send(a.config.Self, &wire.StateOutdated{PeerVersion: peerVersion})
 	}
 }
 

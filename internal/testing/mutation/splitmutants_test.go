@@ -25,6 +25,11 @@ var splitMutants = []mutant{
 		replacement: `p == nil || t.phase == phaseQuerying && c.mayBeVoteOfSecondMajority(from, vote)`,
 	},
 	{
+		name: "H8 a gateway with an outdated state takes votes", test: "TestFormerMajorityDeniesCommitOnlyWithoutEvidence",
+		original:    `g.coordinator.recordPeerVersion(message.PeerVersion)`,
+		replacement: `g.coordinator.recordPeerVersion(0)`,
+	},
+	{
 		name: "a control leader queries only its placement", test: "TestTwoMajoritiesInOneTermFenceTheSite",
 		original:    `if s.group != kv.ControlGroup || s.site.IsStandby {`,
 		replacement: `if true {`,

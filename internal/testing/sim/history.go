@@ -158,11 +158,11 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 	case code == pb.Error_INVALID_ARGUMENT && c.request.Scan.GetReverse() && !c.machine.instance.gatewayState.Allows(version.V4):
 	case code == pb.Error_INVALID_ARGUMENT && hasRangeDelete(c.request.Commit) && !c.machine.instance.gatewayState.Allows(version.V4):
 		if response.Error.Aborted {
-			s.recordAbort(t, response)
+			s.recordAbort(c, response)
 		}
 	case code == pb.Error_INVALID_ARGUMENT && t != nil && s.history.requestCounts[t.id] > 1:
 		s.counts["request refused for a reused ID"]++
-		s.recordAbort(t, response)
+		s.recordAbort(c, response)
 	case code == pb.Error_INVALID_ARGUMENT || code == pb.Error_LIMIT_EXCEEDED:
 		s.fail("valid request refused", "request %v got %v", c.request, response)
 	case response.PinSnapshot != nil && c.request.PinSnapshot.ReadPoint == nil:
@@ -173,14 +173,14 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 	case response.Commit != nil || response.Resolve.GetCommitted():
 		s.recordAcknowledgment(c, kv.Timestamp(cmp.Or(response.Commit.GetCommitTimestamp(), response.Resolve.GetCommitTimestamp())))
 	case response.Resolve != nil:
-		s.recordAbort(t, response)
+		s.recordAbort(c, response)
 	case c.request.Commit != nil && code != pb.Error_OUTCOME_UNKNOWN && t.submitCount == 1:
 		// An error for a repeated ID may be a refusal to admit it, which says nothing about the first request.
 		s.recordRejection(c, response)
 	case c.request.Commit != nil && response.Error.GetAborted() && t.abortReason == nil && t.timeline.getID() == c.machine.instance.gatewayState.Mode.Timeline:
 		s.recordRejection(c, response)
 	case c.request.Commit.GetRepeatable() && response.Error.GetAborted():
-		s.recordAbort(t, response)
+		s.recordAbort(c, response)
 	}
 }
 
@@ -293,10 +293,15 @@ func (s *simulation) recordRejection(c *call, response *pb.Response) {
 	if loss := s.faults.historyLoss; loss.isAmbiguous(t.timeline) && loss.thirdNode != nil && len(loss.epochs) > 0 {
 		t.abortLimit = max(t.abortLimit, (loss.epochs[len(loss.epochs)-1].epoch + 1).Timestamp())
 	}
-	s.recordAbort(t, response)
+	s.recordAbort(c, response)
 }
 
-func (s *simulation) recordAbort(t *transaction, response *pb.Response) {
+func (s *simulation) recordAbort(c *call, response *pb.Response) {
+	t := c.transaction
+	if s.isUninformedFormerMajority(c) {
+		s.counts[excusedAbortCount]++
+		return
+	}
 	if t.commitTimestamp != 0 {
 		s.fail("P2 outcome", "transaction %v committed at %v, and then got %v", t.id, t.commitTimestamp, response)
 	}

@@ -53,6 +53,9 @@ type historyLoss struct {
 	hasStoppedPrimary bool
 	// isSplit means that the first timeline may have two control groups.
 	isSplit bool
+	// formerMajority was rolled back to before its shards moved. announcedVersions has the highest state version that has reached each.
+	formerMajority    []*machine
+	announcedVersions map[*machine]uint64
 	// isRecovery means that `node recover` follows a loss of disks, and no timestamp is issued again. The history is then replayed.
 	isRecovery bool
 	// thirdNode keeps its disk while a majority is rolled back. endAbsence is nil unless it is absent.

@@ -27,7 +27,7 @@ func (s *simulation) splitShard(p *process) {
 		isRolledBack := slices.Contains(majority, from)
 		return isRolledBack != slices.Contains(majority, to) || isRolledBack && kv.ShardID(raft.GetShard()) == kv.ControlGroup
 	})
-	s.recordHistoryLoss(&historyLoss{survivor: east, isSplit: true})
+	s.recordHistoryLoss(newFormerMajorityLoss(majority))
 	startFromBackups(majority, diskRolledBack, backups)
 	p.sleep(3 * time.Second)
 	reconnect()

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// Shard 0 has moved off two nodes. They start on reverted disks under a false override, and are asked about a later commit.
+func TestFormerMajorityDeniesCommitOnlyWithoutEvidence(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		// isDelivered selects the messages that pass between the reverted nodes and peer.
+		isDelivered                                func(peer *machine, message wire.Message) bool
+		reachesObserver, hasWitness, expectsDenial bool
+	}{
+		"no evidence": {expectsDenial: true, isDelivered: func(*machine, wire.Message) bool { return false }},
+		"one node":    {reachesObserver: true, isDelivered: func(peer *machine, _ wire.Message) bool { return peer.settings.ID == 5 }},
+		"standby":     {reachesObserver: true, isDelivered: func(peer *machine, _ wire.Message) bool { return peer.settings.Site == west }},
+		"witness":     {reachesObserver: true, hasWitness: true, isDelivered: func(peer *machine, _ wire.Message) bool { return peer.isWitness() }},
+		"heartbeats": {isDelivered: func(_ *machine, message wire.Message) bool {
+			return message.Kind() == (*wire.Heartbeat)(nil).Kind()
+		}},
+		"site updates": {isDelivered: func(_ *machine, message wire.Message) bool {
+			return message.Kind() == (*wire.SiteUpdate)(nil).Kind()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := Options{hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{1, 1}}, hasWitness: test.hasWitness}
+			denialCount := 0
+			require.NoError(t, checkScriptAlone(options, func(s *simulation, p *process) {
+				s.resolveOnFormerMajority(p, test.reachesObserver, test.isDelivered)
+				denialCount = s.counts[excusedAbortCount]
+			}))
+			require.Equal(t, test.expectsDenial, denialCount > 0, "%d denials", denialCount)
+		})
+	}
+}
+
+func (s *simulation) resolveOnFormerMajority(p *process, reachesObserver bool, isDelivered func(peer *machine, message wire.Message) bool) {
+	// A gateway refuses an ID above its newest epoch, so the ID precedes the backups.
+	topology := s.callUnrecorded(p, s.machines[0], &pb.Request{GetTopology: &pb.GetTopologyRequest{}}).GetGetTopology()
+	majority, backups, _ := s.moveShardOffMajority(p)
+	s.dropMessages(func(from, to *machine, message wire.Message) bool {
+		if slices.Contains(majority, from) {
+			from, to = to, from
+		}
+		return !slices.Contains(majority, from) && slices.Contains(majority, to) && !isDelivered(from, message)
+	})
+	s.recordHistoryLoss(newFormerMajorityLoss(majority))
+	startFromBackups(majority, diskReverted, backups)
+	// checkLag can date only a cut among the epochs since recordHistoryLoss.
+	p.sleep(time.Second)
+	request := &pb.CommitRequest{
+		Mutations: []*pb.Mutation{newPut(s.findKeyOfFirstShard(paddingPrefix), nil)},
+		ReadPoint: &pb.ReadPoint{Timeline: topology.Timelines[0]},
+	}
+	caller := &client{sim: s, process: p, fixedGateway: s.listReplicasOfFirstShard()[0], primarySite: east}
+	caller.assignID(request, kv.Epoch(topology.Epoch))
+	if response := caller.callPrimary(&pb.Request{Commit: request}); response.GetCommit() == nil {
+		s.fail("setup", "the current majority answered {%v}, expected a commit", response)
+	}
+	resolveOnMajority := func() {
+		for deadline := s.now + 3*time.Second; s.now < deadline; p.sleep(pollInterval) {
+			for _, m := range majority {
+				s.submit(m, &pb.Request{Resolve: &pb.ResolveRequest{Request: request}}, func(*pb.Response) {})
+			}
+		}
+	}
+	if resolveOnMajority(); s.counts[excusedAbortCount] > 0 {
+		s.fail("P2 outcome", "a reverted node has denied the commit before the override")
+	}
+	// Without an observer, the override hides the revert as diskRolledBack does.
+	s.committed.exemptSites[east] = !reachesObserver
+	s.overrideStartWaits(east)
+	resolveOnMajority()
+}
