@@ -13,13 +13,20 @@ import (
 // applied. They stay compressed until the cut reaches them.
 type backlog struct {
 	// batches ascend. Each one's After is the UpTo of its predecessor.
-	batches   []*wire.ChangeBatch
+	batches   []receivedBatch
 	byteCount int
 	// checkedUpTo is the highest wire.ChangeBatch.CheckedUpTo.
 	checkedUpTo kv.Timestamp
 	// head has the commits of batches[0] that remain, unless headDecoder, which holds their memory, is nil.
 	head        []kv.Commit
 	headDecoder *wire.CommitDecoder
+}
+
+// receivedBatch is a change batch whose After has been raised to the end of its predecessor.
+type receivedBatch struct {
+	*wire.ChangeBatch
+	// sentAfter is the sender's After. It is lower for a retransmission, whose Commits repeat those of earlier batches.
+	sentAfter kv.Timestamp
 }
 
 var decoderPool = sync.Pool{New: func() any { return new(wire.CommitDecoder) }}
@@ -36,6 +43,7 @@ func (s *State) applyChangeBatch(batch *wire.ChangeBatch) {
 	if s.mode.Role != wire.Role_ROLE_STANDBY || batch.Timeline != s.mode.Timeline || !isNext {
 		return
 	}
+	received := receivedBatch{batch, kv.Timestamp(batch.After)}
 	batch.After = uint64(s.resolved)
 	s.resolved = kv.Timestamp(batch.UpTo)
 	if s.staleness != nil {
@@ -46,7 +54,7 @@ func (s *State) applyChangeBatch(batch *wire.ChangeBatch) {
 	s.digests = commitDigests{fixed: DigestPoint{s.resolved, batch.UpToDigest}}
 	s.addBatchSamples(batch)
 	batch.SampleTimestampOffsets, batch.SampleWallTimeOffsets = nil, nil
-	s.backlog.batches = append(s.backlog.batches, batch)
+	s.backlog.batches = append(s.backlog.batches, received)
 	s.backlog.byteCount += len(batch.Commits) + batchOverheadBytes
 	s.backlog.checkedUpTo, batch.CheckedUpTo = max(s.backlog.checkedUpTo, kv.Timestamp(batch.CheckedUpTo)), 0
 }
@@ -65,7 +73,7 @@ func (s *State) ApplyCheckedUpTo(cut kv.Timestamp, byteLimit int, check func(kv.
 		batch := b.batches[0]
 		if b.headDecoder == nil {
 			b.headDecoder = decoderPool.Get().(*wire.CommitDecoder)
-			commits, err := b.headDecoder.Decode(batch)
+			commits, err := b.headDecoder.Decode(batch.ChangeBatch)
 			if err != nil {
 				return err
 			}
@@ -83,7 +91,7 @@ func (s *State) ApplyCheckedUpTo(cut kv.Timestamp, byteLimit int, check func(kv.
 		}
 		s.applied = max(s.applied, kv.Timestamp(batch.UpTo))
 		decoderPool.Put(b.headDecoder)
-		b.batches[0] = nil
+		b.batches[0] = receivedBatch{}
 		*b = backlog{batches: b.batches[1:], byteCount: b.byteCount - len(batch.Commits) - batchOverheadBytes, checkedUpTo: b.checkedUpTo}
 		byteLimit -= len(batch.Commits)
 		s.sealMarks()

@@ -93,7 +93,7 @@ func (s *State) fork(passed *PassedFork, next *wire.Mode) error {
 	for _, batch := range s.backlog.batches {
 		if len(batch.Commits) > 0 {
 			s.addCommitTimes(batch)
-			s.saveLost(batch, cause)
+			s.saveLost(batch.ChangeBatch, cause)
 		}
 	}
 

@@ -20,5 +20,5 @@ func (s *State) ComputeBacklogDigest(timestamp kv.Timestamp) uint64 {
 	if index == len(batches) || timestamp <= kv.Timestamp(batches[index].After) {
 		return 0
 	}
-	return incarnation.ComputeBatchDigest(batches[index], timestamp)
+	return incarnation.ComputeBatchDigest(batches[index].ChangeBatch, timestamp)
 }

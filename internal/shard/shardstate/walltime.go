@@ -102,8 +102,9 @@ func (w *wallTimeIndex) estimateCommitTime(timestamp kv.Timestamp) int64 {
 
 // addCommitTimes gives batch, which a standby has received, samples that date its commits as estimateCommitTime does.
 // Its own wall time is that of the next close record, which is late by any outage that has followed a commit.
-func (w *wallTimeIndex) addCommitTimes(batch *wire.ChangeBatch) {
-	for timestamp := range w.ListWallTimes(kv.Timestamp(batch.After)) {
+// The samples cover the commits that a retransmission repeats, because their rows replace those from the earlier batch.
+func (w *wallTimeIndex) addCommitTimes(batch receivedBatch) {
+	for timestamp := range w.ListWallTimes(batch.sentAfter) {
 		if uint64(timestamp) > batch.UpTo {
 			break
 		}

@@ -23,7 +23,7 @@ func TestLostBatchOfStandbyDatesCommitBeforeOutage(t *testing.T) {
 	batch.AddSample(30, 4*second)
 	index.addBatchSamples(batch)
 	batch.SampleTimestampOffsets, batch.SampleWallTimeOffsets = nil, nil
-	index.addCommitTimes(batch)
+	index.addCommitTimes(receivedBatch{batch, 20})
 	times, expected := []int64{batch.FindWallTime(21), batch.FindWallTime(31)}, []int64{second + int64(MaxCloseGap), 4*second + 1}
 	if !slices.Equal(times, expected) {
 		t.Fatalf("the commits before and after the outage have the times %v, expected %v", times, expected)
