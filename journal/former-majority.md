@@ -16,7 +16,7 @@ It led the old control group, and a primary's control leader adopts no state tha
 |---|---|
 | Take no abort before `StateConfirmed` | Not built. After a restart, resolution would need the control group, against P3. A partition also confirms the old state. |
 | Adopt the state | Not built. The old group lacks the epochs that were reserved since. |
-| **Pass the state to the gateway, which takes no vote of a shard that it places elsewhere** | Chosen. The rule ends when the node's own state reaches that version. Without a revert, it affects only a deposed control leader during a move. |
+| **Pass the state's version to the gateway, which takes no vote while a peer has a later one** | Chosen. The rule ends when the node's own state reaches that version, or the peer falls silent. Without a revert, it affects only a deposed control leader during a move. |
 
 ## The part that no protocol can fix
 
@@ -46,6 +46,8 @@ The proof assumes that no counter of B's or C's machine outlives the revert. A l
 - Most observers approve, which P3 requires of a site with a dead minority. None of them may have a stamp from after t, so each was reverted too, or cut off since t.
   Waiting for more of them only shrinks S. Waiting for all lets one dead node block every restart.
 
+A second model read this proof and could not refute it.
+
 **What the proof does not cover.** It ends at the first message from S. A node that has passed its observers stops denying only when it receives the newer state, after one exchange of heartbeats.
 Until the fence, an intact gateway also takes the votes of a reverted node that still hosts the shard. That is known only from reading. Closing both needs a placement version in every message.
 
@@ -53,5 +55,6 @@ Until the fence, an intact gateway also takes the votes of a reverted node that 
 
 `TestFormerMajorityDeniesCommitOnlyWithoutEvidence` reverts both disks and passes a false override. One reachable node of the site, the standby or the witness prevents the denial, and so does a newer state that arrives after the start.
 With none of them it is run 1, and the test requires the denial, which shows that the other cases can fail.
+The first version gave every case a standby. A node without that standby's lease denies nothing, so the test passed without the fix. Those cases now have a single site.
 
 The checker's `isUninformedFormerMajority` excuses an abort only from a node whose revert was hidden, for a transaction on a shard that has left such a majority, and only until a state with another placement reaches that node.

@@ -17,13 +17,13 @@ func TestFormerMajorityDeniesCommitOnlyWithoutEvidence(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		// isDelivered selects the messages that pass between the reverted nodes and peer.
-		isDelivered                                func(peer *machine, message wire.Message) bool
-		reachesObserver, hasWitness, expectsDenial bool
+		isDelivered                                            func(peer *machine, message wire.Message) bool
+		reachesObserver, hasStandby, hasWitness, expectsDenial bool
 	}{
 		"no evidence": {expectsDenial: true, isDelivered: func(*machine, wire.Message) bool { return false }},
 		"one node":    {reachesObserver: true, isDelivered: func(peer *machine, _ wire.Message) bool { return peer.settings.ID == 5 }},
-		"standby":     {reachesObserver: true, isDelivered: func(peer *machine, _ wire.Message) bool { return peer.settings.Site == west }},
-		"witness":     {reachesObserver: true, hasWitness: true, isDelivered: func(peer *machine, _ wire.Message) bool { return peer.isWitness() }},
+		"standby":     {reachesObserver: true, hasStandby: true, isDelivered: func(peer *machine, _ wire.Message) bool { return peer.settings.Site == west }},
+		"witness":     {reachesObserver: true, hasStandby: true, hasWitness: true, isDelivered: func(peer *machine, _ wire.Message) bool { return peer.isWitness() }},
 		"heartbeats": {isDelivered: func(_ *machine, message wire.Message) bool {
 			return message.Kind() == (*wire.Heartbeat)(nil).Kind()
 		}},
@@ -33,7 +33,11 @@ func TestFormerMajorityDeniesCommitOnlyWithoutEvidence(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			options := Options{hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{1, 1}}, hasWitness: test.hasWitness}
+			options := Options{hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{}}, hasWitness: test.hasWitness}
+			// A node without its standby's lease denies nothing, which would hide the other cases.
+			if test.hasStandby {
+				options.standbyShapes = []siteShape{{1, 1}}
+			}
 			denialCount := 0
 			require.NoError(t, checkScriptAlone(options, func(s *simulation, p *process) {
 				s.resolveOnFormerMajority(p, test.reachesObserver, test.isDelivered)
