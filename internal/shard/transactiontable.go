@@ -22,8 +22,6 @@ type transactionTable struct {
 	byID     kv.TxnMap[*transaction]
 	recycled intrusive.FreeList[transaction]
 	inDoubt  inDoubtQueue
-	// catalog is the shard's applied catalog row, or nil if it has to be read again.
-	catalog *wire.Catalog
 }
 
 func (table *transactionTable) isLogSaturated() bool {
@@ -93,9 +91,6 @@ func (table *transactionTable) finish(t *transaction) {
 	table.inDoubt.remove(t)
 	if t.vote == 0 {
 		return
-	}
-	if t.changesCatalog() {
-		table.catalog = nil
 	}
 	table.locks.Release(t.grant)
 	t.grant = nil

@@ -30,9 +30,6 @@ func (v *validator) validateReads(t *transaction) (failure wire.Failure, key []b
 			return wire.Failure_FAILURE_CONFLICT, key
 		}
 	}
-	if t.changesCatalog() {
-		return wire.Failure_FAILURE_NONE, nil
-	}
 	if key, found := store.FindChangedKey(t.claim.ReadRanges, start); found {
 		return wire.Failure_FAILURE_CONFLICT, key
 	}

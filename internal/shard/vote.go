@@ -111,9 +111,6 @@ func (l *primaryLeader) tryVote(t *transaction, loaded *storage.Load) {
 	if l.waitForAdvisoryLocks(t) || l.waitForDirectReads(t) {
 		return
 	}
-	if l.waitForCatalog(t) {
-		return
-	}
 	// T3. Failed conditions wait for the epoch too: they are reads at the vote.
 	vote, ok := max(l.maxTimestamp, kv.Timestamp(t.request.StartTimestamp)).Next()
 	// After a pause, a close record must precede the vote, because it dates the commit.

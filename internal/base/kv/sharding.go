@@ -36,12 +36,8 @@ func ShardOfKey(key []byte, shardCount int) ShardID {
 }
 
 func hashTag(key []byte) uint64 {
-	switch {
-	case !IsSystemKey(key):
-	case isTombstoneKey(key):
+	if isTombstoneKey(key) {
 		return binary.BigEndian.Uint64(key[len(tombstonePrefix):])
-	case IsCatalogKey(key):
-		return binary.BigEndian.Uint64(key[len(catalogPrefix):])
 	}
 	tag, _ := findHashTag(key)
 	return xxhash.Sum64(tag)

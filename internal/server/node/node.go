@@ -20,7 +20,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 	"github.com/jinhai-freight/plimsoll/internal/site/observer"
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
-	"github.com/jinhai-freight/plimsoll/internal/site/tasks"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
@@ -95,9 +94,8 @@ type Node struct {
 	// Appender should get the messages from other nodes before the actors do.
 	Appender *multiraft.Appender
 
-	// collector and tasks share the loop of Gateway.
+	// collector shares the loop of Gateway.
 	collector *reconcile.Collector
-	tasks     *tasks.Runner
 	admission admissionReporter
 }
 
@@ -123,7 +121,6 @@ func New(config Config, host Host) (*Node, error) {
 	})
 	n.Feeds = feed.NewHub(host.GetEnv(actor.Gateway), feed.Config{Node: config.Self, MemoryBytes: config.FeedBytes, GetLastFetch: n.Gateway.GetLastFetch})
 	n.collector = reconcile.NewCollector(host.GetEnv(actor.Gateway), config.Self, n.Gateway)
-	n.tasks = tasks.NewRunner(host.GetEnv(actor.Gateway), n.Gateway)
 	n.admission = admissionReporter{stats: n.Gateway.GetStats(), log: host.Log, getTime: host.GetEnv(actor.Agent).Now}
 	n.admission.archive = archiveReporter{stats: n.ShardStats, maxBytes: config.CommitArchiveBytes, getState: func() *wire.SiteState { return n.Agent.GetState() }}
 	constructors := []func() error{func() error { return n.createAgent(config, host) }}
@@ -195,7 +192,7 @@ func (n *Node) RecountPendingEntries() { n.collector.RequestRecount() }
 // ListActors returns the actors, indexed by actor.ID.
 func (n *Node) ListActors() []actor.Actor {
 	actors := []actor.Actor{
-		actor.Gateway: &gatedReceiver{actor.Group{n.collector, n.Gateway, n.Feeds, n.tasks}, n.StartGate},
+		actor.Gateway: &gatedReceiver{actor.Group{n.collector, n.Gateway, n.Feeds}, n.StartGate},
 		actor.Agent:   actor.Group{n.StartGate, &heldActor{gatedReceiver{n.Agent, n.StartGate}, n.Agent.ExpireCalls}},
 	}
 	for _, worker := range n.Workers {
