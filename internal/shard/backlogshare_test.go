@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
-// Each shard has an equal share of the backlog's budget. If that holds about one commit, the
-// cut of a standby that is catching up passes only a few commits per round trip between the sites.
+// An equal share of the backlog's budget can hold as little as one commit. With that as its bound, the
+// cut of a standby that is catching up would pass only a few commits per round trip between the sites.
 func TestStandbyShardUsesBacklogBudgetOfIdleShards(t *testing.T) {
 	const shardCount = 384
 	c, key := newClusterWithShards(t, 1, shardCount), "key"
@@ -26,9 +25,7 @@ func TestStandbyShardUsesBacklogBudgetOfIdleShards(t *testing.T) {
 		lastCommit = c.commit(newPut(key, string(value)))
 	}
 	c.advance(2 * time.Second)
-	var failure error
 	if report := c.waitForLeader(c.standby).report; report.ResolvedTimestamp < uint64(lastCommit) {
-		failure = fmt.Errorf("the stream has stopped at a backlog of %d bytes", report.BacklogBytes)
+		t.Fatalf("the stream has stopped at a backlog of %d bytes", report.BacklogBytes)
 	}
-	knownissue.RequireFailure(t, `stopped at a backlog of \d{5} bytes`, failure)
 }

@@ -32,6 +32,8 @@ type budgets struct {
 	deltaBytes int
 	// backlogBytes bounds the sum of this worker's received, unapplied batches.
 	backlogBytes int
+	// borrowedBacklogBytes is what those backlogs hold beyond their reservations.
+	borrowedBacklogBytes int
 	// rowCacheBytes bounds the row caches of all workers together.
 	rowCacheBytes int
 

@@ -97,5 +97,5 @@ func (l *standbyLeader) tick(c *catchUp) {
 }
 
 func (l *standbyLeader) getFreeBacklogBytes() int {
-	return l.budgets.backlogBytes/l.budgets.replicaCount - l.state.BacklogBytes()
+	return l.budgets.computeBacklogWindow(l.state.BacklogBytes())
 }

@@ -221,6 +221,7 @@ func (w *Worker) setLiveness(liveness *wire.Liveness) {
 // Tick implements actor.Actor.
 func (w *Worker) Tick() {
 	w.host.Tick()
+	w.measureBorrowedBacklog()
 	for _, r := range w.replicas.running {
 		r.forwardStrayDecisions()
 		if r.imports.replacement != nil {
