@@ -106,9 +106,37 @@ func TestLagExcludesGeneratorsRoundTrip(t *testing.T) {
 	probe.measure([]byte("key"), 1, start, true)
 	probe.pending.Wait()
 	elapsed := time.Since(start)
-	samples, measuredRoundTrip := probe.stop()
+	var measurement Measurement
+	probe.stop(&measurement)
+	samples, measuredRoundTrip := measurement.StandbyLag, measurement.StandbyRoundTrip
 	if samples.Count != 1 || measuredRoundTrip < roundTrip || samples.Max > elapsed-roundTrip*3/2 || samples.Max+measuredRoundTrip/2 < lag+roundTrip/2 {
 		t.Errorf("got %d samples of up to %v and a round trip of %v, expected one of %v and %v", samples.Count, samples.Max, measuredRoundTrip, lag, roundTrip)
+	}
+}
+
+// rowlessStore has a standby that serves no row. It confirms commits if isLogging is set.
+type rowlessStore struct {
+	*workloadtest.Store
+	isLogging bool
+}
+
+func (s rowlessStore) ProbeStandby(ctx context.Context, _ []byte, _ client.Timestamp, onVisible func()) (client.Value, error) {
+	if s.isLogging {
+		onVisible()
+	}
+	<-ctx.Done()
+	return client.Value{}, ctx.Err()
+}
+
+func TestLagOfLoggedCommitEndsAtConfirmation(t *testing.T) {
+	for _, isLogging := range []bool{true, false} {
+		probe := newLagProbe(t.Context(), newTestSession(t, rowlessStore{workloadtest.NewStore(4), isLogging}, Options{}).workload)
+		probe.measure([]byte("key"), 1, time.Now(), true)
+		var measurement Measurement
+		probe.stop(&measurement)
+		if isShort := measurement.StandbyLag.Max < lagGracePeriod; isShort != isLogging || (measurement.UnreadLagSampleCount == 1) != isLogging {
+			t.Errorf("isLogging is %t, and got a lag of %v and %d unread samples", isLogging, measurement.StandbyLag.Max, measurement.UnreadLagSampleCount)
+		}
 	}
 }
 

@@ -21,7 +21,8 @@ const (
 )
 
 // lagProbe takes acknowledged commits and measures the time until the standby
-// shows their write. A sample that times out counts with its age.
+// shows their write. A sample that times out counts with its age, unless the standby has confirmed the commit
+// and only the read of its row fails. That is the case for the shards of a dead node, which the others log.
 //
 // The generator may be far from the standby, so the reply's way back is subtracted:
 // half of the fastest round trip so far. Queueing on the link still counts as lag.
@@ -33,7 +34,9 @@ type lagProbe struct {
 
 	mutex     sync.Mutex
 	histogram Histogram
-	latest    time.Duration
+	// unreadCount counts the samples in histogram whose row could not be read.
+	unreadCount uint64
+	latest      time.Duration
 	// minRoundTrip is zero until a standby read has succeeded.
 	minRoundTrip time.Duration
 }
@@ -49,8 +52,10 @@ func (p *lagProbe) measure(key []byte, timestamp client.Timestamp, acknowledged 
 		ctx, cancel := context.WithTimeout(p.ctx, lagSampleTimeout)
 		defer cancel()
 		replyTime, err := p.workload.WaitUntilVisible(ctx, key, timestamp)
+		firstReplyTime := replyTime
 		for err != nil && !errors.Is(err, workload.ErrNotVisible) && waitFor(ctx, lagRetryInterval) {
 			replyTime, err = p.workload.WaitUntilVisible(ctx, key, timestamp)
+			firstReplyTime = cmp.Or(firstReplyTime, replyTime)
 		}
 		if errors.Is(err, workload.ErrNotVisible) {
 			return // The verifier decides whether a failover explains it.
@@ -58,13 +63,22 @@ func (p *lagProbe) measure(key []byte, timestamp client.Timestamp, acknowledged 
 		lag, roundTrip := time.Since(acknowledged), time.Since(replyTime)
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if err == nil {
+		isUnread := err != nil && !firstReplyTime.IsZero()
+		switch {
+		case err == nil:
 			p.minRoundTrip = min(cmp.Or(p.minRoundTrip, roundTrip), roundTrip)
 			lag = max(replyTime.Sub(acknowledged)-p.minRoundTrip/2, 0)
+			p.latest = lag
+		case isUnread:
+			lag = max(firstReplyTime.Sub(acknowledged)-p.minRoundTrip/2, 0)
+		default:
+			p.latest = lag
 		}
-		p.latest = lag
 		if isInWindow {
 			p.histogram.Add(lag)
+			if isUnread {
+				p.unreadCount++
+			}
 		}
 	})
 }
@@ -75,10 +89,10 @@ func (p *lagProbe) getLatest() time.Duration {
 	return p.latest
 }
 
-// stop waits for the pending samples. It returns all that were in the window, and the fastest round trip.
-func (p *lagProbe) stop() (Histogram, time.Duration) {
+// stop waits for the pending samples. It stores those of the window, and the fastest round trip, in measurement.
+func (p *lagProbe) stop(measurement *Measurement) {
 	defer p.cancel()
 	defer time.AfterFunc(lagGracePeriod, p.cancel).Stop()
 	p.pending.Wait()
-	return p.histogram, p.minRoundTrip
+	measurement.StandbyLag, measurement.UnreadLagSampleCount, measurement.StandbyRoundTrip = p.histogram, p.unreadCount, p.minRoundTrip
 }

@@ -33,6 +33,8 @@ type Measurement struct {
 	StartDelay, ClientQueue Histogram
 
 	StandbyLag Histogram
+	// UnreadLagSampleCount counts the samples of StandbyLag that the standby confirmed, but whose row it did not serve.
+	UnreadLagSampleCount uint64
 	// StandbyRoundTrip is a generator's fastest standby read, the highest of all generators.
 	StandbyRoundTrip time.Duration
 	LongestStall     time.Duration
@@ -64,6 +66,7 @@ func (m *Measurement) merge(other *Measurement) {
 	m.StartDelay.Merge(other.StartDelay)
 	m.ClientQueue.Merge(other.ClientQueue)
 	m.StandbyLag.Merge(other.StandbyLag)
+	m.UnreadLagSampleCount += other.UnreadLagSampleCount
 	m.StandbyRoundTrip = max(m.StandbyRoundTrip, other.StandbyRoundTrip)
 	m.LongestStall = max(m.LongestStall, other.LongestStall)
 	m.Usage.ClientCPU += other.Usage.ClientCPU

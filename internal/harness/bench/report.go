@@ -65,11 +65,12 @@ type Report struct {
 	ReadLatencyP99Ms float64 `json:"read_latency_p99_ms"`
 	ReadMissCount    uint64  `json:"read_miss_count"`
 
-	StandbyLagP50Ms    *float64 `json:"standby_lag_p50_ms"`
-	StandbyLagP99Ms    *float64 `json:"standby_lag_p99_ms"`
-	StandbyLagMaxMs    *float64 `json:"standby_lag_max_ms"`
-	StandbyRoundTripMs *float64 `json:"standby_round_trip_ms"`
-	LongestStallMs     float64  `json:"longest_stall_ms"`
+	StandbyLagP50Ms      *float64 `json:"standby_lag_p50_ms"`
+	StandbyLagP99Ms      *float64 `json:"standby_lag_p99_ms"`
+	StandbyLagMaxMs      *float64 `json:"standby_lag_max_ms"`
+	StandbyRoundTripMs   *float64 `json:"standby_round_trip_ms"`
+	UnreadLagSampleCount uint64   `json:"unread_lag_sample_count"`
+	LongestStallMs       float64  `json:"longest_stall_ms"`
 
 	CPUUsPerCommit           *float64 `json:"cpu_us_per_commit"`
 	ClientCPUUsPerCommit     *float64 `json:"client_cpu_us_per_commit"`
@@ -155,6 +156,7 @@ func (s *Session) NewReport(m Measurement, verdict workload.Verdict, verifyErr e
 	if m.StandbyLag.Count > 0 {
 		report.StandbyLagP50Ms = new(toMilliseconds(m.StandbyLag.Percentile(50)))
 		report.StandbyLagP99Ms = new(toMilliseconds(m.StandbyLag.Percentile(99)))
+		report.UnreadLagSampleCount = m.UnreadLagSampleCount
 		report.StandbyRoundTripMs = new(toMilliseconds(m.StandbyRoundTrip))
 		report.StandbyLagMaxMs = new(toMilliseconds(m.StandbyLag.Max))
 	}
@@ -221,6 +223,9 @@ func (r Report) String() string {
 	addLine("reads", "%.0f/s, p50 %.2f ms, p99 %.2f ms, %d misses", r.ReadsPerSecond, r.ReadLatencyP50Ms, r.ReadLatencyP99Ms, r.ReadMissCount)
 	if r.StandbyLagMaxMs != nil {
 		addLine("standby lag", "p50 %.0f ms, p99 %.0f ms, max %.0f ms", *r.StandbyLagP50Ms, *r.StandbyLagP99Ms, *r.StandbyLagMaxMs)
+	}
+	if r.UnreadLagSampleCount > 0 {
+		addLine("standby reads", "%d lag samples were confirmed, but their rows could not be read", r.UnreadLagSampleCount)
 	}
 	if r.Feed != nil {
 		addLine("change feed", "%d transactions, delay p50 %.0f ms, p99 %.0f ms, max %.0f ms", r.Feed.TransactionCount, r.Feed.DelayP50Ms, r.Feed.DelayP99Ms, r.Feed.DelayMaxMs)

@@ -135,7 +135,7 @@ func (r *Run) execute(ctx context.Context) {
 	r.measurement.Rate = r.stage.Rate
 	r.measurement.Duration = max(r.getEnd()-r.stage.WarmUp, 0)
 	r.measurement.Timeline = r.GetTimeline()
-	r.measurement.StandbyLag, r.measurement.StandbyRoundTrip = r.lag.stop()
+	r.lag.stop(&r.measurement)
 	r.measurement.LongestStall = r.stalls.getLongest()
 	r.measurement.AuditCounts = [2]uint64{r.auditCounts[workload.Primary].Load(), r.auditCounts[workload.Standby].Load()}
 	r.measurement.AuditErrorCount = r.auditErrorCount.Load()
