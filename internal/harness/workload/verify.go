@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // VerifyOptions describes the run that Verify checks.
@@ -110,6 +112,9 @@ func (v *verifier) scanSites(ctx context.Context) error {
 		if err := v.SynchronizeStandby(ctx); err != nil {
 			return err
 		}
+		if err := v.waitForStandbyRows(ctx); err != nil {
+			return err
+		}
 		v.compareDigests(ctx)
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -124,6 +129,15 @@ func (v *verifier) scanSites(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// waitForStandbyRows returns once every shard of the standby serves reads. Until then, the shards of a restarted node have no digest.
+func (v *verifier) waitForStandbyRows(ctx context.Context) error {
+	accounts := kv.PrefixRange(v.keys.tablePrefixes[accountTable])
+	if _, err := v.store.Scan(ctx, ScanRequest{Site: Standby, Start: accounts.Start, End: accounts.End, Shard: AllShards, Limit: 1}); err != nil {
+		return fmt.Errorf("wait for the rows of the standby: %w", err)
+	}
+	return nil
 }
 
 // compareDigests keeps the scan from moving the standby's rows across the link.
