@@ -33,6 +33,8 @@ const (
 type advisoryLocks struct {
 	// owner is zero while no lock is requested.
 	owner uint64
+	// isSent and isGranted say whether any request of owner has been sent, and has succeeded.
+	isSent, isGranted bool
 	// priority is the Update's age in the lock queues, which a node assigns to its first request.
 	priority uint64
 	// lockSet has the keys that any attempt has locked, and the escalated ones. Every locking
@@ -107,10 +109,7 @@ func (locks *advisoryLocks) recordConflict(key []byte, failed *attempt, priority
 			locks.contended = appendMissingKeys(locks.contended, [][]byte{bytes.Clone(readKey)})
 		}
 	}
-	isOverwrite := func(mutation *pb.Mutation) bool {
-		return mutation.Kind != pb.Mutation_ADD && bytes.Equal(mutation.Key, key)
-	}
-	if index := findKey(locks.contended, key); index >= 0 && slices.ContainsFunc(failed.writes.mutations, isOverwrite) {
+	if index := findKey(locks.contended, key); index >= 0 && overwritesKey(failed.writes.mutations, key) {
 		locks.lockSet = appendMissingKeys(locks.lockSet, locks.contended[index:index+1])
 	}
 	if locks.conflictCount++; locks.conflictCount < escalationConflictCount {
@@ -178,9 +177,11 @@ func mergeRanges(first, second *pb.KeyRange) *pb.KeyRange {
 	return merged
 }
 
-// recordCommit forgets the locks that a commit with sortedReadKeys has released.
-func (locks *advisoryLocks) recordCommit(sortedReadKeys [][]byte) {
-	isReleased := func(key []byte) bool { return containsKey(sortedReadKeys, key) }
+// recordCommit forgets the locks that commit has released.
+func (locks *advisoryLocks) recordCommit(commit *pb.CommitRequest) {
+	isReleased := func(key []byte) bool {
+		return containsKey(commit.ReadKeys, key) || len(commit.Mutations) <= maxSearchedKeyCount && overwritesKey(commit.Mutations, key)
+	}
 	locks.lockSet, locks.excess = slices.DeleteFunc(locks.lockSet, isReleased), slices.DeleteFunc(locks.excess, isReleased)
 }
 
@@ -190,14 +191,14 @@ func (locks *advisoryLocks) release(c *Client) {
 	if locks.owner == 0 {
 		return
 	}
-	for keys, ranges := slices.Concat(locks.lockSet, locks.excess), locks.ranges; len(keys)+len(ranges) > 0; ranges = nil {
+	for keys, ranges := slices.Concat(locks.lockSet, locks.excess), locks.ranges; locks.isSent && len(keys)+len(ranges) > 0; ranges = nil {
 		request := &pb.GetRequest{Keys: takeKeyChunk(keys), LockRanges: ranges, LockOwner: locks.owner, Unlock: true}
 		keys = keys[len(request.Keys):]
 		if selected := c.pool.routes.Load().findRoute(destination{shard: c.findShardOfGet(request)}); selected.conn != nil {
 			_ = selected.conn.enqueue(&pb.Request{Get: request}, nil)
 		}
 	}
-	locks.owner, locks.excess = 0, nil
+	locks.owner, locks.excess, locks.isSent, locks.isGranted = 0, nil, false, false
 }
 
 // findKey returns the index of key in keys, or -1.

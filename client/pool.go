@@ -44,6 +44,7 @@ type pool struct {
 	retryBudget      retryBudget
 	// lockRetryCount is the number of operations in a backoff after a full lock queue.
 	lockRetryCount atomic.Int64
+	hotKeys        hotKeyTable
 	confirmer      readConfirmer
 	relays         *relayTable
 
@@ -239,6 +240,7 @@ func (p *pool) runTicks() {
 		}
 		connections = p.appendConnections(connections[:0])
 		p.routeWaiters.releaseExpired()
+		p.hotKeys.removeExpired()
 		p.confirmer.advanceTicks(1)
 		refresh := p.routeWaiterCount.Load() > 0
 		var successCount int64

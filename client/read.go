@@ -31,8 +31,9 @@ type reader struct {
 	// skipsRetries leaves the retries of a request to the caller.
 	skipsRetries bool
 	client       *Client
-	// exchange is that of an Update, or nil.
+	// exchange and locks are those of an Update, or nil.
 	exchange *exchange
+	locks    *advisoryLocks
 	// point has a zero timestamp until the first response.
 	point           ReadPoint
 	standby, pinned bool
@@ -113,6 +114,9 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 				return nil, failure
 			}
 		}
+		if failure == nil && request.Get.GetLockOwner() != 0 && !r.locks.isGranted {
+			failure = r.client.pool.hotKeys.predictRefusal(request.Get, computeMaxLockWait(ctx), kv.Epoch(selected.conn.epoch.Load().value))
+		}
 		if failure == nil {
 			r.startRequest(e, selected, shard, request, point)
 			r.client.pool.relays.wait(e, request.Get.GetRelay())
@@ -125,6 +129,9 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 			}
 			if usesFloor && failure.is(ErrUnavailable) {
 				go r.client.checkStandbyFloor()
+			}
+			if failure.isLockQueueFull() && request.Get != nil {
+				r.client.pool.hotKeys.recordRefusal(request.Get, failure)
 			}
 		}
 		if selected.conn == nil && r.client.isLost(ctx, r.minimum) {
@@ -162,6 +169,7 @@ func (r *reader) startRequest(e *exchange, selected route, shard int, request *p
 	if get := request.Get; get != nil {
 		get.Direct = get.Direct && r.client.pool.confirmer.probeFollowers(e, selected, shard)
 		if get.LockOwner != 0 {
+			r.locks.isSent = true
 			get.MaxLockWaitMs, get.Relay = uint32(computeMaxLockWait(e.ctx).Milliseconds()), r.client.pool.relays.newAddress()
 		}
 	}
@@ -250,7 +258,7 @@ func (r *reader) get(ctx context.Context, keys [][]byte, lock lockRequest) ([]Va
 		}
 		r.adoptReadPoint(response.Get.ReadPoint)
 		if request.LockOwner != 0 {
-			lock.locks.priority = response.Get.LockPriority
+			lock.locks.priority, lock.locks.isGranted = response.Get.LockPriority, true
 		}
 		for _, value := range response.Get.Values {
 			// The copy keeps a retained value from retaining the whole BatchResponse.

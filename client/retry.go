@@ -56,10 +56,13 @@ func (r *retrier) waitForRetry(ctx context.Context, failure *Error) *Error {
 		return failure
 	}
 	if failure.isLockQueueFull() {
-		defer r.client.pool.lockRetryCount.Add(-1)
 		if r.client.pool.lockRetryCount.Add(1) > maxLockRetryCount {
+			r.client.pool.lockRetryCount.Add(-1)
+			// A caller that starts its next transaction at once would otherwise spin.
+			sleep(ctx, min(computeBackoff(timing.LockRefusalDelay, timing.LockRefusalDelay, 0), computeMaxLockWait(ctx)))
 			return failure
 		}
+		defer r.client.pool.lockRetryCount.Add(-1)
 	}
 	mayRetry := sleep(ctx, max(delay, failure.minRetryDelay)) && (!r.hasToken || r.acquireToken(ctx))
 	if ctx.Err() == nil && r.client.pool.ctx.Err() != nil {

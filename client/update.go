@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"sync"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
 // Update runs fn in a strictly serializable transaction and commits its writes.
@@ -63,19 +65,19 @@ func (u *update) release() {
 func (u *update) runAttempts(fn func(*Txn) error) {
 	for isFinal := false; !isFinal; isFinal = u.finishAttempt() {
 		if u.startAttempt(); u.runFunction(fn) {
-			u.failure = u.runCommit(&u.exchange)
+			u.failure = u.lockAndCommit(&u.exchange)
 		}
 	}
 }
 
 func (u *update) startAttempt() {
 	source := reader{
-		client: u.client, exchange: &u.exchange,
+		client: u.client, exchange: &u.exchange, locks: &u.locks,
 		mayBind: true, mayReadPendingWrites: u.mayReadPendingWrites, avoidsDirectRead: u.attempt.reader.avoidsDirectRead,
 	}
 	if u.failureCount > 0 {
 		u.attempt.reset()
-		u.failure, u.err, source.isRetry = nil, nil, true
+		u.commit, u.failure, u.err, source.isRetry = pb.CommitRequest{}, nil, nil, true
 	}
 	u.attempt.ctx, u.attempt.locks, u.attempt.reader = u.exchange.ctx, &u.locks, source
 	u.result = Result{AttemptCount: u.failureCount + 1}
@@ -110,7 +112,7 @@ func (u *update) finishAttempt() bool {
 	}
 	if u.failure == nil {
 		if u.result.CommitTimestamp != 0 {
-			u.locks.recordCommit(u.commit.ReadKeys)
+			u.locks.recordCommit(&u.commit)
 		}
 		return true
 	}
@@ -120,6 +122,7 @@ func (u *update) finishAttempt() bool {
 	}
 	if u.failure.is(ErrConflict) {
 		u.locks.recordConflict(u.failure.Key, &u.attempt, u.priority)
+		u.recordWriteConflict(u.failure.Key)
 	}
 	u.err = u.waitForRetry(u.exchange.ctx, u.failure).asError()
 	return u.err != nil

@@ -18,6 +18,10 @@ const (
 	// LateLockRetryDelay precedes the only retry of a lock queue that is too long for the caller's deadline.
 	// That can only correct an estimate that a stall has raised: the deadline nears as fast as the queue advances.
 	LateLockRetryDelay = 100 * time.Millisecond
+	// LockRefusalDelay bounds the delay of a full lock queue's failure that is not retried.
+	LockRefusalDelay = 200 * time.Millisecond
+	// HotKeyLockingPeriod is how long a client's cross-shard commits lock a key after one has had repeated conflicts on it.
+	HotKeyLockingPeriod = time.Second
 	// MaxDeadlineMargin is the time before its deadline at which a queued request is dropped,
 	// because the node might do the work after the caller has given up.
 	MaxDeadlineMargin = time.Second
