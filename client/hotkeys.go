@@ -27,9 +27,9 @@ type hotKeyTable struct {
 }
 
 type hotKey struct {
-	refusal lockRefusal
-	// writes is nil unless cross-shard commits that overwrite the key have had repeated conflicts.
-	writes *writeQueue
+	// Until lockingExpiry, a cross-shard commit locks the key before it overwrites it.
+	lockingExpiry time.Time
+	refusal       lockRefusal
 }
 
 // lockRefusal describes the oldest request for which a lock's queue was too long.
@@ -74,15 +74,16 @@ func (t *hotKeyTable) removeExpired() {
 	defer t.mutex.Unlock()
 	now := time.Now()
 	for key, entry := range t.keys {
-		if entry.writes != nil && entry.writes.expire(now) {
-			entry.writes = nil
-			t.keys[key] = entry
-		}
-		if entry.writes == nil && now.After(entry.refusal.expiry) {
+		if now.After(entry.lockingExpiry) && now.After(entry.refusal.expiry) {
 			delete(t.keys, key)
 		}
 	}
 	t.count.Store(int64(len(t.keys)))
+}
+
+// requireLocking follows repeated conflicts of a cross-shard commit that overwrites key without reading it.
+func (t *hotKeyTable) requireLocking(key []byte) {
+	t.updateEntry(key, func(entry *hotKey, now time.Time) { entry.lockingExpiry = now.Add(timing.HotKeyLockingPeriod) })
 }
 
 // recordRefusal follows a node's failure of request because of a full lock queue.
@@ -94,6 +95,9 @@ func (t *hotKeyTable) recordRefusal(request *pb.GetRequest, failure *Error) {
 			entry.refusal = refusal
 		} else if refusal.appliesTo(entry.refusal.maxWait, now) {
 			entry.refusal.priority = min(entry.refusal.priority, refusal.priority)
+		}
+		if now.Before(entry.lockingExpiry) {
+			entry.lockingExpiry = now.Add(timing.HotKeyLockingPeriod)
 		}
 	})
 }

@@ -177,9 +177,11 @@ func mergeRanges(first, second *pb.KeyRange) *pb.KeyRange {
 	return merged
 }
 
-// recordCommit forgets the locks that a commit with sortedReadKeys has released.
-func (locks *advisoryLocks) recordCommit(sortedReadKeys [][]byte) {
-	isReleased := func(key []byte) bool { return containsKey(sortedReadKeys, key) }
+// recordCommit forgets the locks that commit has released.
+func (locks *advisoryLocks) recordCommit(commit *pb.CommitRequest) {
+	isReleased := func(key []byte) bool {
+		return containsKey(commit.ReadKeys, key) || len(commit.Mutations) <= maxSearchedKeyCount && overwritesKey(commit.Mutations, key)
+	}
 	locks.lockSet, locks.excess = slices.DeleteFunc(locks.lockSet, isReleased), slices.DeleteFunc(locks.excess, isReleased)
 }
 

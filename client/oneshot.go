@@ -173,7 +173,7 @@ func (c *Client) Commit(ctx context.Context, transaction *OneShot) (Result, erro
 		for isFinal := false; !isFinal; isFinal = u.finishAttempt() {
 			u.startAttempt()
 			u.commit, u.byteCount = pb.CommitRequest{Conditions: transaction.conditions, Mutations: transaction.mutations}, transaction.byteCount
-			u.failure = u.queueAndCommit(&u.exchange)
+			u.failure = u.lockAndCommit(&u.exchange)
 		}
 	})
 	return u.result, u.err

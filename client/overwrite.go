@@ -6,13 +6,11 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // Cross-shard commits that overwrite one key abort each other even if they have not read it (wait-die), and each abort
-// is a replicated record. So a Client sends them one at a time once the key is contended, and they back off from
-// other clients. An advisory lock would also refuse the key's Adds. One-shard commits are pipelined by their leader.
+// is a replicated record. So they queue for its advisory lock once it is contended. One-shard commits need
+// no lock, because a leader pipelines them.
 
 func isOverwrite(mutation *pb.Mutation) bool {
 	return mutation.Kind == pb.Mutation_PUT || mutation.Kind == pb.Mutation_DELETE
@@ -24,58 +22,56 @@ func overwritesKey(mutations []*pb.Mutation, key []byte) bool {
 
 func (c *committer) isCrossShard() bool { return len(c.appendShards(make([]uint32, 0, 2))) > 1 }
 
-// recordWriteConflict follows a conflict of the attempt, and may lengthen its backoff.
-func (u *update) recordWriteConflict(conflict *Error) {
-	if u.locks.conflictCount < escalationConflictCount || u.commit.LockOwner != 0 || containsKey(u.commit.ReadKeys, conflict.Key) {
+// recordWriteConflict follows advisoryLocks.recordConflict for a commit that has failed on key.
+func (u *update) recordWriteConflict(key []byte) {
+	if u.locks.conflictCount < escalationConflictCount || len(u.locks.lockSet) >= maxContendedKeyCount {
 		return
 	}
-	if overwritesKey(u.commit.Mutations, conflict.Key) && u.isCrossShard() {
-		u.client.pool.hotKeys.addWriteQueue(conflict.Key)
-		conflict.minRetryDelay = computeBackoff(timing.MinConflictBackoff, timing.MaxWriteConflictBackoff, u.conflictCount)
+	if overwritesKey(u.commit.Mutations, key) && !containsKey(u.commit.ReadKeys, key) && u.isCrossShard() {
+		u.locks.lockSet = appendMissingKeys(u.locks.lockSet, [][]byte{key})
+		u.client.pool.hotKeys.requireLocking(key)
 	}
 }
 
-// checkHotKeys returns the first key of the commit that has a writeQueue. It returns a conflict instead if the commit
-// has read and overwrites a key whose lock queue is full, because that lock's owner would change it before the vote.
-func (u *update) checkHotKeys() (queuedKey []byte, conflict *Error) {
+// findHotOverwrites returns the keys that the commit must lock first, or a conflict if it has read a key without
+// the lock and that lock's queue is full. The owner would then change the key before the vote.
+func (u *update) findHotOverwrites() (keys [][]byte, conflict *Error) {
 	hotKeys := &u.client.pool.hotKeys
-	if u.locks.owner != 0 || hotKeys.isEmpty() {
+	if u.locks.owner != 0 || hotKeys.isEmpty() || len(u.commit.Mutations) > maxSearchedKeyCount {
 		return nil, nil
 	}
 	now := time.Now()
-	for _, mutation := range u.commit.Mutations[:min(len(u.commit.Mutations), maxSearchedKeyCount)] {
+	for _, mutation := range u.commit.Mutations {
 		switch entry := hotKeys.getEntry(mutation.Key); {
 		case !isOverwrite(mutation):
 		case !containsKey(u.commit.ReadKeys, mutation.Key):
-			if entry.writes != nil && queuedKey == nil && u.isCrossShard() {
-				queuedKey = mutation.Key
+			if now.Before(entry.lockingExpiry) && u.isCrossShard() {
+				keys = append(keys, mutation.Key)
 			}
 		case now.Before(entry.refusal.expiry):
 			return nil, &Error{Kind: ErrConflict, Message: "other transactions are queued for the lock on the key", Key: bytes.Clone(mutation.Key)}
 		}
 	}
-	return queuedKey, nil
+	return keys, nil
 }
 
-// queueAndCommit is runCommit after any wait in a writeQueue.
-func (u *update) queueAndCommit(e *exchange) *Error {
-	key, failure := u.checkHotKeys()
-	if key != nil && u.writer == nil {
-		if conn := u.client.pool.routes.Load().findRoute(destination{shard: anyShard}).conn; conn != nil {
-			// The wait counts as age, so that the commit waits for the key's Adds instead of yielding to them.
-			u.recordPriority(Timestamp(kv.Epoch(conn.epoch.Load().value).Timestamp()))
-		}
-		u.writer, failure = u.client.waitInWriteQueue(e.ctx, key)
+// lockAndCommit is runCommit after taking the locks that the attempt's reads have not taken.
+func (u *update) lockAndCommit(e *exchange) *Error {
+	keys, conflict := u.findHotOverwrites()
+	if conflict != nil {
+		return conflict
 	}
-	if failure != nil {
-		return failure
+	if u.locks.owner == 0 && len(keys)+len(u.locks.lockSet) > 0 {
+		// The commit does not depend on this read, so it keeps its own read point, or none.
+		source := reader{client: u.client, exchange: e, locks: &u.locks, isRetry: u.failureCount > 0}
+		keys = u.locks.recordRequest(appendMissingKeys(nil, keys))
+		if _, err := source.get(e.ctx, keys, lockRequest{locks: &u.locks, keyCount: len(keys)}); err != nil {
+			failure := *err.(*Error)
+			// The read has had its retries.
+			failure.isFinal = true
+			return &failure
+		}
+		u.commit.LockOwner = u.locks.owner
 	}
 	return u.runCommit(e)
-}
-
-func (u *update) leaveWriteQueue() {
-	if u.writer != nil {
-		u.client.pool.hotKeys.removeWriter(u.writer)
-		u.writer = nil
-	}
 }

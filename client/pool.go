@@ -42,7 +42,7 @@ type pool struct {
 	routeWaiterCount atomic.Int64
 	routeWaiters     routeWaiters
 	retryBudget      retryBudget
-	// lockRetryCount is the number of operations in a backoff after a full lock queue, or in a writeQueue.
+	// lockRetryCount is the number of operations in a backoff after a full lock queue.
 	lockRetryCount atomic.Int64
 	hotKeys        hotKeyTable
 	confirmer      readConfirmer

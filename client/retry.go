@@ -10,7 +10,7 @@ import (
 
 const (
 
-	// maxLockRetryCount bounds a Client's operations that wait to retry a full lock queue, or in a writeQueue.
+	// maxLockRetryCount bounds a Client's operations that wait to retry a full lock queue.
 	// Beyond a row's capacity nearly all of them fail anyway. Kept until their deadlines,
 	// they would use up the caller's concurrency, which stops the other rows too.
 	maxLockRetryCount = 1024
@@ -56,7 +56,10 @@ func (r *retrier) waitForRetry(ctx context.Context, failure *Error) *Error {
 		return failure
 	}
 	if failure.isLockQueueFull() {
-		if !r.client.pool.admitHotKeyWaiter(ctx) {
+		if r.client.pool.lockRetryCount.Add(1) > maxLockRetryCount {
+			r.client.pool.lockRetryCount.Add(-1)
+			// A caller that starts its next transaction at once would otherwise spin.
+			sleep(ctx, min(computeBackoff(timing.LockRefusalDelay, timing.LockRefusalDelay, 0), computeMaxLockWait(ctx)))
 			return failure
 		}
 		defer r.client.pool.lockRetryCount.Add(-1)
@@ -70,17 +73,6 @@ func (r *retrier) waitForRetry(ctx context.Context, failure *Error) *Error {
 		return failure
 	}
 	return nil
-}
-
-// admitHotKeyWaiter increments lockRetryCount unless that is at its limit. It then returns false after
-// a delay, because a caller that starts its next transaction at once would otherwise spin.
-func (p *pool) admitHotKeyWaiter(ctx context.Context) bool {
-	if p.lockRetryCount.Add(1) <= maxLockRetryCount {
-		return true
-	}
-	p.lockRetryCount.Add(-1)
-	sleep(ctx, min(computeBackoff(timing.LockRefusalDelay, timing.LockRefusalDelay, 0), computeMaxLockWait(ctx)))
-	return false
 }
 
 // acquireToken waits until shortly before the deadline of ctx or, without one, until RetryTimeout.

@@ -83,8 +83,8 @@ func (u *update) buildAndCommit(value Value) {
 	u.exchange.onComplete = u.onCommit
 	switch {
 	case u.runFunction(func(txn *Txn) error { return u.buildWrites(value, txn) }):
-		if key, conflict := u.checkHotKeys(); key != nil || conflict != nil || !u.tryStartCommit(&u.exchange) {
-			go u.continueBlocking(u.queueAndCommit)
+		if keys, conflict := u.findHotOverwrites(); len(keys) > 0 || conflict != nil || !u.tryStartCommit(&u.exchange) {
+			go u.continueBlocking(u.lockAndCommit)
 		}
 	case u.failure != nil || u.hasUnprovenRead():
 		go u.continueBlocking(func(*exchange) *Error { return u.failure })

@@ -33,8 +33,6 @@ func (c *Client) UpdateWithResult(ctx context.Context, fn func(*Txn) error) (Res
 type update struct {
 	committer
 	locks advisoryLocks
-	// writer is nil unless the transaction has become the first of a writeQueue.
-	writer *queuedWriter
 	// mayReadPendingWrites is cleared when an attempt that read them has not committed.
 	mayReadPendingWrites bool
 
@@ -58,7 +56,6 @@ func (c *Client) acquireUpdate(ctx context.Context) *update {
 // release unlocks the remaining keys, and recycles u.
 func (u *update) release() {
 	u.locks.release(u.client)
-	u.leaveWriteQueue()
 	u.committer, u.locks, u.failure, u.err, u.handler = committer{}, advisoryLocks{}, nil, nil, nil
 	u.exchange.reset()
 	u.attempt.reset()
@@ -68,7 +65,7 @@ func (u *update) release() {
 func (u *update) runAttempts(fn func(*Txn) error) {
 	for isFinal := false; !isFinal; isFinal = u.finishAttempt() {
 		if u.startAttempt(); u.runFunction(fn) {
-			u.failure = u.queueAndCommit(&u.exchange)
+			u.failure = u.lockAndCommit(&u.exchange)
 		}
 	}
 }
@@ -115,7 +112,7 @@ func (u *update) finishAttempt() bool {
 	}
 	if u.failure == nil {
 		if u.result.CommitTimestamp != 0 {
-			u.locks.recordCommit(u.commit.ReadKeys)
+			u.locks.recordCommit(&u.commit)
 		}
 		return true
 	}
@@ -125,10 +122,7 @@ func (u *update) finishAttempt() bool {
 	}
 	if u.failure.is(ErrConflict) {
 		u.locks.recordConflict(u.failure.Key, &u.attempt, u.priority)
-		u.recordWriteConflict(u.failure)
-	} else if !u.failure.is(ErrSnapshotExpired) {
-		// A wait in the queue can cause the other two failures, so their retries stay first.
-		u.leaveWriteQueue()
+		u.recordWriteConflict(u.failure.Key)
 	}
 	u.err = u.waitForRetry(u.exchange.ctx, u.failure).asError()
 	return u.err != nil

@@ -20,9 +20,8 @@ const (
 	LateLockRetryDelay = 100 * time.Millisecond
 	// LockRefusalDelay bounds the delay of a full lock queue's failure that is not retried.
 	LockRefusalDelay = 200 * time.Millisecond
-	// MaxWriteConflictBackoff replaces MaxConflictBackoff for cross-shard commits that overwrite a key without reading it.
-	// No lock orders those, and it is below AdvisoryLockTTL, after which their client sends its next one.
-	MaxWriteConflictBackoff = 250 * time.Millisecond
+	// HotKeyLockingPeriod is how long a client's cross-shard commits lock a key after one has had repeated conflicts on it.
+	HotKeyLockingPeriod = time.Second
 	// MaxDeadlineMargin is the time before its deadline at which a queued request is dropped,
 	// because the node might do the work after the caller has given up.
 	MaxDeadlineMargin = time.Second
