@@ -36,6 +36,7 @@ func TestAgainstCluster(t *testing.T) {
 			"reverse scans":     testReverseScanReadsEverySource,
 			"busy range delete": testRangeDeleteIsNotStarved,
 			"hot row":           testHotRowLosesNoUpdate,
+			"hot overwrites":    testCrossShardOverwritesOfOneKeyAreQueued,
 			"lock sets":         testLockSetsAreNotStarved,
 			"slow scans":        testSlowScanIsNotStarved,
 			"many keys":         testReaderOfManyKeysIsNotStarved,
@@ -210,6 +211,31 @@ func testHotRowLosesNoUpdate(t *testing.T, db *client.Client) {
 		key := []byte("hot/" + name)
 		checkError(t, runConcurrently(writerCount, func(int) error { return db.Update(t.Context(), increment(key, read)) }), nil)
 		checkValue(t, db, key, strconv.Itoa(writerCount))
+	}
+}
+
+func testCrossShardOverwritesOfOneKeyAreQueued(t *testing.T, db *client.Client) {
+	// Without the lock, each of these took over 40 attempts.
+	const writerCount, maxMeanAttemptCount = 200, 10
+	keys := buildHotKeys(db, "overwritten")
+	results := make([]client.Result, writerCount)
+	checkError(t, runConcurrently(writerCount, func(index int) (err error) {
+		results[index], err = commit(t, db, func(transaction *client.OneShot) {
+			transaction.Put(keys[0], []byte(strconv.Itoa(index)))
+			transaction.Add(keys[1], 1)
+		})
+		return err
+	}), nil)
+	lastIndex, attemptCount := 0, 0
+	for index, result := range results {
+		if attemptCount += result.AttemptCount; result.CommitTimestamp > results[lastIndex].CommitTimestamp {
+			lastIndex = index
+		}
+	}
+	checkValue(t, db, keys[0], strconv.Itoa(lastIndex))
+	checkValue(t, db, keys[1], strconv.Itoa(writerCount))
+	if attemptCount > writerCount*maxMeanAttemptCount {
+		t.Errorf("%d commits took %d attempts, expected at most %d each", writerCount, attemptCount, maxMeanAttemptCount)
 	}
 }
 
