@@ -215,7 +215,7 @@ func testHotRowLosesNoUpdate(t *testing.T, db *client.Client) {
 }
 
 func testCrossShardOverwritesOfOneKeyAreQueued(t *testing.T, db *client.Client) {
-	// Without the lock, each of these took over 40 attempts.
+	// Without the lock, each of these took over 30 attempts on average.
 	const writerCount, maxMeanAttemptCount = 200, 10
 	keys := buildHotKeys(db, "overwritten")
 	results := make([]client.Result, writerCount)

@@ -86,7 +86,7 @@ func TestWritersOfKeyWithFullQueueSendNeitherLocksNorCommits(t *testing.T) {
 			markQueueFull(db, key)
 			ctx, cancel := context.WithTimeout(t.Context(), 2*timing.MaxLockWait)
 			defer cancel()
-			requireErrorKind(t, db.Update(ctx, func(txn *Txn) error {
+			require.ErrorIs(t, db.Update(ctx, func(txn *Txn) error {
 				_, err := read(txn, key)
 				txn.Put(key, nil)
 				return err

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -66,10 +67,11 @@ func (u *update) lockAndCommit(e *exchange) *Error {
 		source := reader{client: u.client, exchange: e, locks: &u.locks, isRetry: u.failureCount > 0}
 		keys = u.locks.recordRequest(appendMissingKeys(nil, keys))
 		if _, err := source.get(e.ctx, keys, lockRequest{locks: &u.locks, keyCount: len(keys)}); err != nil {
-			failure := *err.(*Error)
+			failure, _ := errors.AsType[*Error](err)
+			final := *failure
 			// The read has had its retries.
-			failure.isFinal = true
-			return &failure
+			final.isFinal = true
+			return &final
 		}
 		u.commit.LockOwner = u.locks.owner
 	}
