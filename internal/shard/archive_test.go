@@ -11,6 +11,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
 // archivedRowCount rows fill several segments and pages.
@@ -106,6 +107,7 @@ func TestArchivedCommitsAreExportedWhole(t *testing.T) {
 }
 
 func TestCommitsWithoutArchiveAreExportedFromLog(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	c, expected := writeWithoutStandby(t, false)
 	c.requireNoArchive(c.primary.nodes...)
@@ -115,6 +117,7 @@ func TestCommitsWithoutArchiveAreExportedFromLog(t *testing.T) {
 }
 
 func TestArchiveWithLateStartIsExportedWithRows(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	c, _ := writeWithoutStandby(t, false)
 	c.setArchiveDiscarded(false)
@@ -130,6 +133,7 @@ func TestArchiveWithLateStartIsExportedWithRows(t *testing.T) {
 }
 
 func TestArchiveEndsWhenStandbyHasItsCommits(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	c, _ := writeWithoutStandby(t, true)
 	require.False(t, slices.ContainsFunc(c.primary.nodes, func(n *testNode) bool { return n.stats.ArchiveBytes.Load() < archivedRowCount*rowBytes }))
@@ -139,6 +143,7 @@ func TestArchiveEndsWhenStandbyHasItsCommits(t *testing.T) {
 }
 
 func TestDiscardedArchiveIsDeletedAtOnce(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	c, _ := writeWithoutStandby(t, true)
 	c.updateSite(c.primary, func(state *wire.SiteState) { state.DiscardedArchiveTimeline = state.Mode.Timeline })
@@ -159,6 +164,7 @@ func (c *testCluster) countSegments(n *testNode) int {
 }
 
 func TestExportedArchiveIsDeletedIfRowDiffNeedsItsSpace(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	c, expected := writeWithoutStandby(t, true)
 	c.promoteStandby()
@@ -196,6 +202,7 @@ func TestExportedArchiveIsDeletedIfRowDiffNeedsItsSpace(t *testing.T) {
 }
 
 func TestMovedReplicaWithSnapshotDeletesItsArchive(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	c, _ := writeWithoutStandby(t, true)
 	former := c.getNode(3)
@@ -211,6 +218,7 @@ func TestMovedReplicaWithSnapshotDeletesItsArchive(t *testing.T) {
 }
 
 func TestIntactReplicaExportsIfPreferredOnesAreDamaged(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	c, expected := writeWithoutStandby(t, true)
 	c.truncateLogs()
@@ -228,6 +236,7 @@ func TestIntactReplicaExportsIfPreferredOnesAreDamaged(t *testing.T) {
 }
 
 func TestNodeStopsIfEveryArchiveIsDamaged(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	c, _ := writeWithoutStandby(t, true)
 	c.damageArchives(c.primary.nodes...)

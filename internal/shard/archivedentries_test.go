@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
 const entryKey = kv.ReconciliationKeyPrefix + "entry"
@@ -50,6 +51,7 @@ func TestForkBelowCheckpointExportsMergedEntries(t *testing.T) {
 }
 
 func TestArchiveExportsAppliedAndPurgedEntry(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	for _, hasArchive := range []bool{false, true} {
 		keys := exportReconciliationCommits(t, hasArchive, newPut(entryKey, "chunk"), newPut("applied", "1"), newDelete(entryKey))

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
 // An equal share of the backlog's budget can hold as little as one commit. With that as its bound, the
 // cut of a standby that is catching up would pass only a few commits per round trip between the sites.
 func TestStandbyShardUsesBacklogBudgetOfIdleShards(t *testing.T) {
+	slowtest.Require(t)
 	const shardCount = 384
 	c, key := newClusterWithShards(t, 1, shardCount), "key"
 	for index := 0; kv.ShardOfKey([]byte(key), shardCount) != 0; index++ {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
 // requireVerdict reconnects the standby.
@@ -37,6 +38,7 @@ func TestResumedPrimaryWithoutArchiveComparesItsBatchesInFlight(t *testing.T) {
 }
 
 func TestStreamAndRefillUnderLiftedLimitStayComparableWithoutArchive(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	c := newClusterAtVersion4(t)
 	c.setArchiveDiscarded(true)

@@ -12,6 +12,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
 // exportAfterRollback returns the keys that a restored primary exports, after it has merged its commits into its tables
@@ -74,6 +75,7 @@ func TestRollbackExportsArchivedCommitsWhole(t *testing.T) {
 
 // The collector compares only puts with the primary's rows, so each exported deletion gets an entry.
 func TestKeptDeletionIsNotExportedWithoutLogOrArchive(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	require.Equal(t, []string{"twice", "once", "twice"}, exportAfterRollback(t, newDelete("kept"), true))
 	require.Equal(t, []string{"once", "twice"}, exportAfterRollback(t, newDelete("kept"), false))
@@ -81,6 +83,7 @@ func TestKeptDeletionIsNotExportedWithoutLogOrArchive(t *testing.T) {
 
 // The collector's comparison misses a row that the primary has overwritten since.
 func TestKeptPutIsNotExportedWithoutLogOrArchive(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	require.Equal(t, []string{"once", "twice"}, exportAfterRollback(t, newPut("standby", "0"), false))
 }

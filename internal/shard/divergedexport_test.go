@@ -10,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
 // rollBackMajority runs loseHistory while the standby is cut off. It then crashes node 1, and restarts nodes 2 and 3 with their earlier disks.
@@ -134,6 +135,7 @@ func TestDivergedReplicaExportsUndecidedPrepareAsUncertain(t *testing.T) {
 
 // The lost history has had so many leaders that node 1 has dropped every incarnation of the kept one.
 func TestDivergedReplicaWithoutCommonIncarnationExportsItsRows(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	const leaderChangeCount = 1100
 	c := newCluster(t, 1)

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
 // Another shard may yet find that the standby has a different history, or has found it (H3).
@@ -98,6 +99,7 @@ func TestChallengeDoesNotRestartTheStream(t *testing.T) {
 }
 
 func TestMajorityKeepsItsRowsAgainstALogThatIsTooLongToCompare(t *testing.T) {
+	slowtest.Require(t)
 	c := newCluster(t, 1)
 	returning, majority := c.getNode(1), c.primary.nodes[1:]
 	restores := []func(bool){c.saveDisk(majority[0]), c.saveDisk(majority[1])}

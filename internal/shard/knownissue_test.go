@@ -11,6 +11,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
 // Each test of an open bug first runs its check without the trigger.
@@ -100,6 +101,7 @@ func TestPrimaryResumedFromMemorySnapshotDetectsLostHistory(t *testing.T) {
 }
 
 func TestResumedPrimaryWithLiftedLimitDetectsLostHistory(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	const isolationTime = 2*timing.LiftedRetention + time.Minute
 	require.NoError(t, checkResumedPrimary(t, isolationTime, false, 1))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
 func isDiffRequest(_ *testNode, message wire.Message) bool {
@@ -112,6 +113,7 @@ func TestStagedRefillIsInstalledAfterRestartWithoutThePrimary(t *testing.T) {
 }
 
 func TestCrashBetweenRefillRecordAndInstallationLeavesCut(t *testing.T) {
+	slowtest.Require(t)
 	for _, replicaCount := range []int{1, 3} {
 		c, n := stageRefillAndLosePrimary(t, replicaCount)
 		n.env.HoldsJobs, c.isRefillHeld = true, false

@@ -11,6 +11,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diffpb"
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
 // checkpointDelay lets the checkpoints of a primary with a lifted limit pass its standby.
@@ -76,6 +77,7 @@ func TestResumedPrimaryWithoutArchiveDetectsLostHistory(t *testing.T) {
 }
 
 func TestResumedPrimaryWithTablesPastTheForkRejoinsWithEqualRows(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	c, cut := newResumedCluster(t, func(c *testCluster) { c.commitIntoTables("below-fork", "above-fork") })
 	c.standby.progress.Cut = cut
@@ -89,6 +91,7 @@ func TestResumedPrimaryWithTablesPastTheForkRejoinsWithEqualRows(t *testing.T) {
 }
 
 func TestRefillUsesKeyListsOnlyAfterEqualDigests(t *testing.T) {
+	slowtest.Require(t)
 	t.Parallel()
 	for _, test := range []struct{ hasArchive, hasDigest bool }{{true, true}, {false, true}, {false, false}} {
 		c := newClusterAtVersion4(t)

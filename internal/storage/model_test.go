@@ -14,6 +14,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
 // modelKeys includes keys that differ only beyond the sort prefix or by padding.
@@ -47,6 +48,7 @@ type storeModel struct {
 }
 
 func TestStoreMatchesModel(t *testing.T) {
+	slowtest.Require(t)
 	runOnBothEngines(t, func(t *testing.T, newEngine engineFactory) {
 		rapid.Check(t, func(t *rapid.T) {
 			model := &storeModel{engine: newEngine(t, false), meta: map[string][]byte{}}

@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
 var seedCount = flag.Int("seeds", 0, "run TestMutantsAreCaught, with at most this many simulator seeds per mutant")
@@ -32,7 +34,10 @@ func TestMutantsMatchAndCompile(t *testing.T) {
 		})
 	}
 	for directory, files := range packages {
-		t.Run(filepath.Base(directory), func(t *testing.T) { runGo(t, "build", "-overlay", writeOverlay(t, files), directory) })
+		t.Run(filepath.Base(directory), func(t *testing.T) {
+			slowtest.Require(t)
+			runGo(t, "build", "-overlay", writeOverlay(t, files), directory)
+		})
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
 var (
@@ -25,6 +27,17 @@ var (
 	tracesScripts = flag.Bool("trace-scripts", false, "write the logs of scripted runs to standard output")
 	messages      = flag.Bool("messages", false, "with -trace or -trace-scripts, also log every message")
 )
+
+// TestMain runs only TestSeeds unless slow tests are enabled. The other sweeps and the scripts take 16 minutes of CPU time.
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if !slowtest.IsEnabled() {
+		if err := flag.Set("test.run", "^TestSeeds$"); err != nil {
+			panic(err)
+		}
+	}
+	m.Run()
+}
 
 func TestSeeds(t *testing.T) {
 	runSeeds(t, Options{}, (*simulation).injectFaults, min(300, 25*runtime.GOMAXPROCS(0)))

@@ -14,6 +14,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/harness/drill"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
 const (
@@ -26,9 +27,7 @@ var trialSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/(partCount*coresP
 
 // AcquireTrialSlot makes t parallel, and waits until it may start a cluster.
 func AcquireTrialSlot(t *testing.T) {
-	if testing.Short() {
-		t.Skip("a drill takes 10 to 60 seconds")
-	}
+	slowtest.Require(t)
 	t.Parallel()
 	trialSlots <- struct{}{}
 	t.Cleanup(func() { <-trialSlots })

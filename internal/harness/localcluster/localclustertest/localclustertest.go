@@ -19,6 +19,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
 const (
@@ -32,8 +33,10 @@ const (
 )
 
 // BuildBinary returns the path of plimsoll, built from this module once per test process.
+// It marks t as a slow test.
 func BuildBinary(t testing.TB) string {
 	t.Helper()
+	slowtest.Require(t)
 	path, err := buildBinaryOnce()
 	if err != nil {
 		t.Fatal(err)
