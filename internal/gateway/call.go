@@ -165,7 +165,7 @@ func countOperations(request *pb.Request) (count int) {
 func (g *Gateway) Submit(call *Call) {
 	if call.rejection == nil && call.operation != nil {
 		call.arrivalTime = cmp.Or(call.arrivalTime, g.env.Now())
-		if call.rejection = cmp.Or(g.checkSite(call), call.checkRateLimit(call.arrivalTime)); call.rejection == nil {
+		if call.rejection = cmp.Or(g.checkSite(call), call.checkRateLimit(g.env.Now())); call.rejection == nil {
 			if call.rejection = g.calls.overload.checkCall(call, g.env.Now()); call.rejection != nil {
 				g.stats.OverloadRefusalCount.Add(1)
 			}

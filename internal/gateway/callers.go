@@ -20,8 +20,9 @@ type Caller struct {
 	// The other fields belong to the gateway's loop. callCount and byteCount are in flight.
 	callCount, byteCount int
 	pacing               callerPacing
-	// rateLimitTime is when the bytes charged so far are within CallOptions.MaxBytesPerSecond.
-	rateLimitTime time.Duration
+	// debtBytes is what CallOptions.MaxBytesPerSecond had not yet covered at chargeTime.
+	debtBytes  float64
+	chargeTime time.Duration
 }
 
 // CallerTable has at most one Caller per issued token or certificate name. It is safe for concurrent use.
@@ -51,24 +52,32 @@ func (t *CallerTable) ListCallers() []*Caller {
 // GetCallers may be called from any goroutine.
 func (g *Gateway) GetCallers() *CallerTable { return &g.calls.pacer.callers }
 
-// rateLimitBurst is the time for which an idle caller accumulates its MaxBytesPerSecond.
-const rateLimitBurst = time.Second
+// maxTransactionDebtBytes lets a transaction exceed the limit once it has read. Every retry would otherwise be refused at the same request.
+const maxTransactionDebtBytes = 64 << 20
 
-// checkRateLimit refuses call while its caller has exceeded its byte rate. A request of any size passes otherwise.
+// checkRateLimit refuses call while its caller is over one second ahead of its byte rate. A request of any size passes otherwise.
 // Calls that release locks, settle outcomes or keep a snapshot alive always pass.
 func (call *Call) checkRateLimit(now time.Duration) *pb.Error {
-	if call.maxBytesPerSecond == 0 || call.caller.rateLimitTime <= now+rateLimitBurst {
+	if call.maxBytesPerSecond == 0 {
 		return nil
 	}
-	if _, isPin := call.operation.(*pinOperation); isPin || call.priority == recoveryWork {
+	maxDebtBytes := float64(call.maxBytesPerSecond)
+	if call.priority == continuingWork && !call.readPoint.GetPinned() {
+		maxDebtBytes += maxTransactionDebtBytes
+	}
+	if _, isPin := call.operation.(*pinOperation); isPin || call.priority == recoveryWork || call.computeDebtBytes(now) <= maxDebtBytes {
 		return nil
 	}
 	return newError(pb.Error_THROTTLED, "%q has exceeded its limit of %d bytes per second", call.caller.Name, call.maxBytesPerSecond)
 }
 
+func (call *Call) computeDebtBytes(now time.Duration) float64 {
+	return max(call.caller.debtBytes-(now-call.caller.chargeTime).Seconds()*float64(call.maxBytesPerSecond), 0)
+}
+
 // chargeBytes counts byteCount toward the byte rate of a call that has a limit.
 func (call *Call) chargeBytes(byteCount int, now time.Duration) {
-	call.caller.rateLimitTime = max(call.caller.rateLimitTime, now) + time.Duration(byteCount)*time.Second/time.Duration(call.maxBytesPerSecond)
+	call.caller.debtBytes, call.caller.chargeTime = call.computeDebtBytes(now)+float64(byteCount), now
 }
 
 // addCallerUsage adds to the calls and bytes that caller, which may be nil, has in flight.

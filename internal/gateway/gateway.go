@@ -153,6 +153,7 @@ func (g *Gateway) Tick() {
 		g.resumeLagWaiters()
 	}
 	g.expireBypassedReads()
+	g.startPacedWrites()
 	g.calls.overload.completedCount += int(g.Bypass.completedCount.Swap(0))
 	g.calls.overload.adjustLimit(now)
 }

@@ -95,7 +95,7 @@ func (pin *pinOperation) handleResult(s *services, request *shardRequest, result
 	switch {
 	case result.Failure == wire.Failure_FAILURE_OVERLOADED:
 		failure := convertFailure(result.Failure, nil)
-		failure.Message = "the site is overloaded with pinned snapshots; close one, or see `plimsoll snapshot list`"
+		failure.Message = "the site is overloaded with pinned snapshots, or the caller has its share of them; close one, or see `plimsoll snapshot list`"
 		s.calls.finishCall(request.call, failure)
 	case result.Failure != wire.Failure_FAILURE_NONE:
 		s.calls.finishCall(request.call, convertFailure(result.Failure, nil))

@@ -96,7 +96,7 @@ func (b *batchStream) submitMessage(encoded []byte, reservation *requestReservat
 				b.frontend.relays.register(field.Varint, b)
 			}
 		}
-		b.caller.countRequests(group.countRequests(), remainingBytes-len(encoded))
+		b.caller.countRequests(len(group.calls)+len(group.reads), remainingBytes-len(encoded))
 		if err := b.submitGroup(group); err != nil {
 			return err
 		}

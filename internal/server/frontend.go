@@ -127,9 +127,11 @@ func (f *frontend) callGateway(ctx context.Context, request *pb.Request, interna
 	var origin *caller
 	if !internal {
 		origin = getCaller(ctx)
-		origin.countRequests(1, request.SizeVT())
 		if failure := origin.authorizeRequest(request); failure != nil {
 			return nil, convertError(failure)
+		}
+		if request.GetTopology == nil {
+			origin.countRequests(1, request.SizeVT())
 		}
 	}
 	options := origin.newCallOptions(f.runtime.Now())

@@ -15,6 +15,7 @@ func (c *caller) newCallOptions(arrivalTime time.Duration) gateway.CallOptions {
 	return gateway.CallOptions{ArrivalTime: arrivalTime, Caller: c.session.usage, MaxBytesPerSecond: limits.MaxBytesPerSecond, MaxSnapshotCount: limits.MaxSnapshotCount}
 }
 
+// countRequests must not get liveness probes, or an idle client would make the gateway pace the other callers.
 func (c *caller) countRequests(requestCount, byteCount int) {
 	if c != nil {
 		c.session.usage.RequestCount.Add(uint64(requestCount))

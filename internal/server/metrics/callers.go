@@ -6,7 +6,7 @@ import "github.com/jinhai-freight/plimsoll/internal/gateway"
 func (s scrape) collectCallers(table *gateway.CallerTable) {
 	for _, caller := range table.ListCallers() {
 		addCounter := func(name, help string, value uint64) { s.addCounter(name, help, float64(value), "caller", caller.Name) }
-		addCounter("caller_requests_total", "Key-value requests of the caller.", caller.RequestCount.Load())
+		addCounter("caller_requests_total", "Permitted key-value requests of the caller, without GetTopology.", caller.RequestCount.Load())
 		addCounter("caller_request_bytes_total", "Encoded size of the caller's key-value requests.", caller.RequestBytes.Load())
 		addCounter("caller_response_bytes_total", "Encoded size of the caller's key-value responses and change feeds.", caller.ResponseBytes.Load())
 		addCounter("caller_denied_total", "Key-value requests that the caller's role or prefixes did not permit.", caller.DeniedCount.Load())

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+func (h *harness) submitWithOptions(request *pb.Request, options CallOptions) *reply {
+	result, sink := h.newReply()
+	h.gateway.Submit(h.gateway.NewCall(request, sink, options))
+	h.env.Flush(h.gateway)
+	h.answerEpochFetch()
+	return result
+}
+
+func (h *harness) newSizedCommit(valueBytes int) *pb.Request {
+	_, request := h.newCommit(0)
+	request.Commit.Mutations[0].Value = make([]byte, valueBytes)
+	return request
+}
+
+func TestByteRateRefusesOnlyNewWork(t *testing.T) {
+	h := newHarness(t)
+	options := CallOptions{Caller: h.gateway.GetCallers().GetCaller("uploads"), MaxBytesPerSecond: 1000}
+	newGet := func(point *pb.ReadPoint) *pb.Request {
+		return &pb.Request{Get: &pb.GetRequest{Keys: [][]byte{findKey(0)}, ReadPoint: point}}
+	}
+	commit, timestamp := h.newSizedCommit(3000), uint64(h.epoch.Timestamp())
+	h.requirePending(h.submitWithOptions(commit, options))
+	h.requireError(h.submitWithOptions(newGet(nil), options), pb.Error_THROTTLED, "limit of 1000 bytes per second")
+	h.requireError(h.submitWithOptions(newGet(&pb.ReadPoint{Timestamp: timestamp, Timeline: testTimeline, Pinned: true}), options), pb.Error_THROTTLED, "limit")
+	h.requirePending(h.submitWithOptions(newGet(&pb.ReadPoint{Timestamp: timestamp, Timeline: testTimeline}), options))
+	h.advance(2 * time.Second)
+	h.requireError(h.submitWithOptions(newGet(nil), options), pb.Error_THROTTLED, "limit")
+	h.advance(200 * time.Millisecond)
+	h.requirePending(h.submitWithOptions(newGet(nil), options))
+
+	h.requirePending(h.submitWithOptions(newResolve(commit), options))
+	h.requirePending(h.submitWithOptions(newResolve(commit), options))
+	h.requireError(h.submitWithOptions(newGet(nil), options), pb.Error_THROTTLED, "limit")
+	options.MaxBytesPerSecond = 1 << 20
+	h.requirePending(h.submitWithOptions(newGet(nil), options))
+}
+
+func TestCallerBelowFairShareExceedsCallLimit(t *testing.T) {
+	const callLimit = 8
+	h := newHarness(t, func(config *Config, _ *wire.SiteState) { config.MaxInFlightCalls = callLimit })
+	countAdmitted := func(name string) (count int) {
+		for h.submitWithOptions(h.newSizedCommit(1), CallOptions{Caller: h.gateway.GetCallers().GetCaller(name)}).Response == nil {
+			count++
+		}
+		return count
+	}
+	require.Equal(t, []int{callLimit, callLimit / 2, 0}, []int{countAdmitted("customs"), countAdmitted("billing"), countAdmitted("customs")})
+}
