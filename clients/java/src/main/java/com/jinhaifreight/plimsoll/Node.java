@@ -94,8 +94,19 @@ final class Node {
         }
       }
     } while (!operation.hasEnded());
-    future.cancel(false);
+    if (request.hasPinSnapshot() && !request.getPinSnapshot().getReadPoint().getPinned()) {
+      future.thenAccept(response -> releaseAbandonedPin(current, response));
+    } else {
+      future.cancel(false);
+    }
     throw new PlimsollException(ErrorKind.UNAVAILABLE, "no response from node " + address).withLostReply();
+  }
+
+  /** Releases a new snapshot whose caller has stopped waiting. Only the response names it. If the release fails, the pin expires. */
+  private static void releaseAbandonedPin(BatchStream stream, Kv.Response response) {
+    if (response.hasPinSnapshot()) {
+      stream.sendRequest(Kv.Request.newBuilder().setPinSnapshot(Kv.PinSnapshotRequest.newBuilder().setReadPoint(response.getPinSnapshot().getReadPoint())));
+    }
   }
 
   void close() {

@@ -155,6 +155,18 @@ public final class CommitOutcomeTest {
   }
 
   @Test
+  public void releasesSnapshotThatIsPinnedAfterInterrupt() throws Exception {
+    Thread opener = new Thread(() -> assertThrows(PlimsollException.class, () -> client.openSnapshot(Snapshot.Options.PRIMARY)));
+    opener.start();
+    Exchange pin = takeExchange();
+    opener.interrupt();
+    opener.join();
+    Kv.ReadPoint point = Kv.ReadPoint.newBuilder().setTimestamp(COMMIT_TIMESTAMP).setTimeline(1).setPinned(true).setPinId(9).build();
+    pin.sendResponse(Kv.Response.newBuilder().setPinSnapshot(Kv.PinSnapshotResponse.newBuilder().setReadPoint(point)));
+    assertEquals(Kv.PinSnapshotRequest.newBuilder().setReadPoint(point).build(), takeExchange().request().getPinSnapshot());
+  }
+
+  @Test
   public void refusesCancellationDuringCommit() throws Exception {
     CompletableFuture<Result<Void>> future = client.commitAsync(INCREMENT);
     Exchange commit = takeExchange();
