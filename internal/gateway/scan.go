@@ -62,6 +62,8 @@ type scanCursor struct {
 	request   *shardRequest
 	direction kv.Direction
 	rows      []*pb.Row
+	// firstKey is the result of findFirstKey while the cursor is in a cursorHeap. It saves each comparison two cache misses.
+	firstKey []byte
 	// nextKey is the key after rows. It is empty if the shard has no more.
 	nextKey []byte
 	// nextBytes is the size of the row of nextKey, or zero if it is unknown.
@@ -85,7 +87,7 @@ func (cursor *scanCursor) isExhausted() bool {
 	return len(cursor.rows) == 0 && len(cursor.nextKey) == 0
 }
 
-func (cursor *scanCursor) getFirstKey() []byte {
+func (cursor *scanCursor) findFirstKey() []byte {
 	if len(cursor.rows) == 0 {
 		return cursor.nextKey
 	}
@@ -106,8 +108,8 @@ type cursorHeap []*scanCursor
 func newCursorHeap(cursors []scanCursor) cursorHeap {
 	h := make(cursorHeap, 0, len(cursors))
 	for index := range cursors {
-		if !cursors[index].isExhausted() {
-			h = append(h, &cursors[index])
+		if cursor := &cursors[index]; !cursor.isExhausted() {
+			cursor.firstKey, h = cursor.findFirstKey(), append(h, cursor)
 		}
 	}
 	heap.Init(&h)
@@ -116,7 +118,7 @@ func newCursorHeap(cursors []scanCursor) cursorHeap {
 
 func (h cursorHeap) Len() int { return len(h) }
 func (h cursorHeap) Less(i, j int) bool {
-	return h[i].direction.Compare(h[i].getFirstKey(), h[j].getFirstKey()) < 0
+	return h[i].direction.Compare(h[i].firstKey, h[j].firstKey) < 0
 }
 func (h cursorHeap) Swap(i, j int)    { h[i], h[j] = h[j], h[i] }
 func (h *cursorHeap) Push(cursor any) { *h = append(*h, cursor.(*scanCursor)) }
@@ -136,6 +138,7 @@ func (h *cursorHeap) takeRow() *pb.Row {
 	if cursor.rows = cursor.rows[1:]; cursor.isExhausted() {
 		heap.Pop(h)
 	} else {
+		cursor.firstKey = cursor.findFirstKey()
 		heap.Fix(h, 0)
 	}
 	return row

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 )
 
 // minPartLength is the number of transactions that is worth a goroutine.
@@ -46,13 +47,8 @@ func NewFeedWriter(output io.Writer) *FeedWriter {
 
 // WriteRows writes one line per row of a snapshot.
 func (w *FeedWriter) WriteRows(rows iter.Seq2[client.Row, error]) error {
-	for row, err := range rows {
-		if err == nil {
-			err = w.encoder.Encode(rowLine{"row", NewRecord(row)})
-		}
-		if err != nil {
-			return err
-		}
+	if err := writeRows(w.buffered, rows, new(bulk.Progress), func(row client.Row) any { return rowLine{"row", NewRecord(row)} }); err != nil {
+		return err
 	}
 	return w.buffered.Flush()
 }

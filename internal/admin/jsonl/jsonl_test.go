@@ -3,6 +3,10 @@ package jsonl
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -35,6 +39,46 @@ func TestAnyRowSurvivesRoundTrip(t *testing.T) {
 			t.Fatalf("%q was read as %q with error %v, expected %q", output.String(), pairs, err, expected)
 		}
 	})
+}
+
+// listNumberedRows yields rowCount rows, and then lastErr unless it is nil.
+func listNumberedRows(rowCount int, lastErr error) iter.Seq2[client.Row, error] {
+	return func(yield func(client.Row, error) bool) {
+		for index := range rowCount {
+			if !yield(client.Row{Key: fmt.Append(nil, index), Value: []byte("v")}, nil) {
+				return
+			}
+		}
+		if lastErr != nil {
+			yield(client.Row{}, lastErr)
+		}
+	}
+}
+
+func TestWriteKeepsOrderAcrossChunks(t *testing.T) {
+	const rowCount = 2 * maxRowChunkCount * rowChunkBytes / lineOverheadBytes
+	var output, expected bytes.Buffer
+	var progress bulk.Progress
+	for index := range rowCount {
+		fmt.Fprintf(&expected, `{"key":"%d","value":"v"}`+"\n", index)
+	}
+	err := Write(&output, listNumberedRows(rowCount, nil), &progress)
+	if count := progress.GetCounts().RowCount; err != nil || count != rowCount || !bytes.Equal(output.Bytes(), expected.Bytes()) {
+		t.Fatalf("wrote %d rows in %d bytes with error %v, expected %d ordered rows in %d bytes", count, output.Len(), err, rowCount, expected.Len())
+	}
+}
+
+func TestWriteEndsWithErrorOfScanOrOutput(t *testing.T) {
+	if err := Write(io.Discard, listNumberedRows(10_000, client.ErrSnapshotExpired), new(bulk.Progress)); !errors.Is(err, client.ErrSnapshotExpired) {
+		t.Errorf("a failed scan returned %v", err)
+	}
+	for _, rowCount := range []int{1, math.MaxInt} {
+		reader, writer := io.Pipe()
+		reader.Close()
+		if err := Write(writer, listNumberedRows(rowCount, nil), new(bulk.Progress)); !errors.Is(err, io.ErrClosedPipe) {
+			t.Errorf("writing %d rows to a closed pipe returned %v", rowCount, err)
+		}
+	}
 }
 
 func TestEquivalentSpellingsAreAccepted(t *testing.T) {

@@ -3,16 +3,11 @@ package jsonl
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"slices"
 	"sync"
-
-	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 )
 
 const (
@@ -127,26 +122,4 @@ func (c *chunk) flush(consume func(key, value []byte) error) error {
 	clear(c.lines)
 	*c = chunk{lines: c.lines[:0]}
 	return nil
-}
-
-func newEncoder(output io.Writer) *json.Encoder {
-	encoder := json.NewEncoder(output)
-	encoder.SetEscapeHTML(false)
-	return encoder
-}
-
-// Write writes one line per row, without versions, and adds the rows to progress.
-func Write(output io.Writer, rows iter.Seq2[client.Row, error], progress *bulk.Progress) error {
-	buffered := bufio.NewWriterSize(output, bufferBytes)
-	encoder := newEncoder(buffered)
-	for row, err := range rows {
-		if err != nil {
-			return err
-		}
-		if err := encoder.Encode(NewRecord(client.Row{Key: row.Key, Value: row.Value})); err != nil {
-			return err
-		}
-		progress.Add(bulk.CountRow(row.Key, row.Value))
-	}
-	return buffered.Flush()
 }

@@ -58,6 +58,12 @@ type statement struct {
 	version                  uint64
 	// deleted is nil unless the statement deletes a range.
 	deleted *kv.Range
+	// mayFollowWrite is set for a read of a key that an earlier statement may have written.
+	mayFollowWrite bool
+}
+
+func (s statement) isRead() bool {
+	return s.verb == verbGet || s.verb == verbIfAbsent || s.verb == verbIfPresent || s.verb == verbIfValue || s.verb == verbIfVersion
 }
 
 // Script is a list of statements.
@@ -74,7 +80,9 @@ func Parse(lines []string) (Script, error) {
 		}
 		line = strings.TrimRight(strings.TrimLeftFunc(line, unicode.IsSpace), separators)
 		parsed, err := parseStatement(line)
-		if err == nil && parsed.verb == verbIfVersion && (isWritten[string(parsed.key)] || deleted.Contains(parsed.key)) {
+		followsWrite := isWritten[string(parsed.key)] || deleted.Contains(parsed.key)
+		parsed.mayFollowWrite = parsed.isRead() && (followsWrite || len(deleted) >= kv.MaxTransactionRangeDeletes)
+		if err == nil && parsed.verb == verbIfVersion && followsWrite {
 			err = errors.New("an uncommitted write has no version: put if-version before the statement that writes its key")
 		}
 		if err != nil {

@@ -15,6 +15,10 @@ type Read struct {
 // Run executes the statements in order, so each observes the writes before it.
 // A condition that does not hold returns client.ErrConditionFailed.
 func (script Script) Run(txn *client.Txn) ([]Read, error) {
+	stored, err := txn.GetMany(script.listStoredKeys())
+	if err != nil {
+		return nil, err
+	}
 	var reads []Read
 	for _, s := range script {
 		switch s.verb {
@@ -27,8 +31,10 @@ func (script Script) Run(txn *client.Txn) ([]Read, error) {
 		case verbAdd:
 			txn.AddBounded(s.key, s.amount, s.minimum, s.maximum)
 		default:
-			value, err := txn.Get(s.key)
-			if err != nil {
+			var value client.Value
+			if !s.mayFollowWrite {
+				value, stored = stored[0], stored[1:]
+			} else if value, err = txn.Get(s.key); err != nil {
 				return nil, err
 			}
 			if s.verb == verbGet {
@@ -39,6 +45,16 @@ func (script Script) Run(txn *client.Txn) ([]Read, error) {
 		}
 	}
 	return reads, nil
+}
+
+// listStoredKeys returns the key of each read that is independent of the script's writes, so that one round trip serves them all.
+func (script Script) listStoredKeys() (keys [][]byte) {
+	for _, s := range script {
+		if s.isRead() && !s.mayFollowWrite {
+			keys = append(keys, s.key)
+		}
+	}
+	return keys
 }
 
 func (s statement) isSatisfiedBy(value client.Value) bool {
