@@ -165,3 +165,81 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, site: west}
             exp_annotations: {summary: "The outage logs of site west have used 80% of the budget at which writes stop."}
+  - name: a node is down from the second to the fifth minute, as is a target of another job
+    interval: 1m
+    input_series:
+      - {series: 'up{job="plimsoll", instance="east-1"}', values: 1 1 0 0 0 1}
+      - {series: 'up{job="plimsoll", instance="east-2"}', values: 1x5}
+      - {series: 'up{job="other", instance="web-1"}', values: 0x5}
+    alert_rule_test:
+      - {eval_time: 150s, alertname: PlimsollNodeDown}
+      - eval_time: 3m
+        alertname: PlimsollNodeDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: plimsoll, instance: east-1}
+            exp_annotations: {summary: east-1 does not answer.}
+      - {eval_time: 5m, alertname: PlimsollNodeDown}
+  - name: all commits take under 50 ms for 10 minutes, and then 2% take up to 100 ms
+    interval: 1m
+    input_series:
+      - {series: 'plimsoll_commit_duration_seconds_bucket{le="0.05"}', values: 0+1000x10 10980+980x9}
+      - {series: 'plimsoll_commit_duration_seconds_bucket{le="0.1"}', values: 0+1000x20}
+      - {series: 'plimsoll_commit_duration_seconds_bucket{le="+Inf"}', values: 0+1000x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: PlimsollCommitLatencyHigh}
+      - {eval_time: 14m, alertname: PlimsollCommitLatencyHigh}
+      - eval_time: 18m
+        alertname: PlimsollCommitLatencyHigh
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: The p99 commit latency is 75ms.}
+  - name: one node wins elections every 30 s for 10 minutes, and another wins many at once
+    interval: 30s
+    input_series:
+      - {series: 'plimsoll_elections_total{instance="east-1"}', values: 0+1x20 20x20}
+      - {series: 'plimsoll_elections_total{instance="east-2"}', values: 0 0 64x39}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: PlimsollFrequentElections}
+      - eval_time: 6m
+        alertname: PlimsollFrequentElections
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: east-1}
+            exp_annotations: {summary: Leadership keeps moving to east-1.}
+      - {eval_time: 20m, alertname: PlimsollFrequentElections}
+  - name: one log write takes 2 s, and a later one stalls for 30 s
+    interval: 15s
+    input_series:
+      - {series: 'plimsoll_log_sync_stall_seconds{instance="east-1"}', values: 0 2 0 0 15 30 0}
+    alert_rule_test:
+      - {eval_time: 15s, alertname: PlimsollDiskStalled}
+      - {eval_time: 30s, alertname: PlimsollDiskStalled}
+      - eval_time: 75s
+        alertname: PlimsollDiskStalled
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: east-1}
+            exp_annotations: {summary: A log write on east-1 has been running for 30s.}
+      - {eval_time: 90s, alertname: PlimsollDiskStalled}
+  - name: one disk is full in 200 minutes, and another in 400
+    interval: 1m
+    input_series:
+      - {series: 'plimsoll_disk_free_bytes{instance="east-1"}', values: 200000-1000x30}
+      - {series: 'plimsoll_disk_free_bytes{instance="east-2"}', values: 400000-1000x30}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: PlimsollDiskFilling}
+      - eval_time: 20m
+        alertname: PlimsollDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: east-1}
+            exp_annotations: {summary: The disk of east-1 will be full within 4 hours.}
+  - name: a base is due after 1 hour, and completes after 27
+    interval: 5m
+    input_series:
+      - {series: plimsoll_backup_base_due_timestamp_seconds, values: 3600x323 183600x24}
+    alert_rule_test:
+      - {eval_time: 25h, alertname: PlimsollBackupBaseOverdue}
+      - eval_time: 26h
+        alertname: PlimsollBackupBaseOverdue
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The next base of the continuous backup is a day late, so nothing expires."}
+      - {eval_time: 28h, alertname: PlimsollBackupBaseOverdue}
