@@ -5,7 +5,8 @@
 // # Files
 //
 //	MANIFEST             format version, log ID, range of live segments, synced size
-//	                     of the last one, and file identities; one sector, updated in place
+//	                     of the last one, and file identities; one sector, updated in place,
+//	                     and zeros up to 4,096 bytes where it is written directly
 //	0000000000000001.wal segments, numbered consecutively, deleted oldest first
 //	RESERVE              allocated space that the log falls back on when the disk is full
 //	LOCK                 excludes a second process

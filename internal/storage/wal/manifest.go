@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
 // formatVersion covers the manifest and the segments.
@@ -37,6 +39,8 @@ type manifestRecord struct {
 type manifest struct {
 	path string
 	file vfs.File
+	// buffer starts with the sector. For direct I/O it is a whole block, which no device has to read first.
+	buffer []byte
 
 	mutex  sync.Mutex
 	record manifestRecord
@@ -61,9 +65,12 @@ func openManifest(directory logDirectory, hasSegments bool) (*manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &manifest{path: path, file: file}
+	opened := &manifest{path: path, file: file, buffer: make([]byte, sectorSize)}
 	if err := opened.read(); err != nil {
 		return nil, errors.Join(err, file.Close())
+	}
+	if fsutil.EnableDirectIO(file, blockSize) {
+		opened.buffer = allocateAligned(blockSize)
 	}
 	return opened, nil
 }
@@ -76,7 +83,7 @@ func createManifest(directory logDirectory) error {
 	}
 	identity, err := getFileIdentity(file)
 	if err == nil {
-		created := &manifest{path: temporaryPath, file: file}
+		created := &manifest{path: temporaryPath, file: file, buffer: make([]byte, sectorSize)}
 		logID := rand.Uint32() //nolint:gosec // The ID only has to differ between logs.
 		err = created.write(manifestRecord{Version: formatVersion, LogID: logID, FirstSequence: 1, ManifestIdentity: identity})
 	}
@@ -111,12 +118,12 @@ func (m *manifest) write(record manifestRecord) error {
 	if m.failure != nil {
 		return m.failure
 	}
-	sector := make([]byte, sectorSize)
+	sector := m.buffer[:sectorSize]
 	if _, err := binary.Encode(sector, binary.LittleEndian, record); err != nil {
 		return err
 	}
 	binary.LittleEndian.PutUint32(sector[checksumOffset:], crc32.Checksum(sector[:checksumOffset], castagnoliTable))
-	err := writeDurably(m.file, m.path, sector, 0)
+	err := writeDurably(m.file, m.path, m.buffer, 0)
 	if _, failedSync := errors.AsType[*syncError](err); failedSync {
 		m.failure = err
 	}
