@@ -55,20 +55,46 @@ func TestAscendingLoadIsRewrittenAboutOnce(t *testing.T) {
 	}
 }
 
-// Uniform overwrites are the worst case for both.
-func TestWriteAndSpaceAmplificationAreBounded(t *testing.T) {
+// overwriteModelRows overwrites random rows, which is the worst case, and returns the write amplification of the compactions and the highest space amplification.
+func overwriteModelRows(t *testing.T, options Options) (writeAmplification, spaceAmplification float64) {
 	const batchCount, rowsPerBatch = 600, 100
-	engine, b := openTestBase(t, newModelOptions())
-	liveBytes, random := loadModelRows(t, engine, b, 500), rand.New(rand.NewPCG(1, 2))
+	engine, b := openTestBase(t, options)
+	liveBytes, random := float64(loadModelRows(t, engine, b, 500)), rand.New(rand.NewPCG(1, 2))
 	for range batchCount {
 		putRows(t, b, slices.Sorted(slices.Values(random.Perm(modelRowCount)[:rowsPerBatch])))
 		waitUntilCompacted(t, engine)
-		if actual := engine.GetStats().TableBytes; actual > liveBytes*125/100 {
-			t.Fatalf("the tables take %d bytes, expected at most 1.25 times %d", actual, liveBytes)
-		}
+		spaceAmplification = max(spaceAmplification, float64(engine.GetStats().TableBytes)/liveBytes)
 	}
-	if actual, batchBytes := engine.GetStats().CompactedBytes, liveBytes*batchCount*rowsPerBatch/modelRowCount; actual > 5*batchBytes {
-		t.Errorf("compactions wrote %d bytes, expected at most 5 times %d", actual, batchBytes)
+	return float64(engine.GetStats().CompactedBytes) / (liveBytes * batchCount * rowsPerBatch / modelRowCount), spaceAmplification
+}
+
+// fixedUsageFS reports a constant disk usage.
+type fixedUsageFS struct {
+	vfs.FS
+	usage vfs.DiskUsage
+}
+
+func (fs fixedUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return fs.usage, nil }
+
+func TestWriteAndSpaceAmplificationAreBounded(t *testing.T) {
+	halfFull, nearlyFull := vfs.DiskUsage{AvailBytes: 1 << 30, UsedBytes: 1 << 30}, vfs.DiskUsage{AvailBytes: 1 << 20, UsedBytes: 1 << 30}
+	for name, test := range map[string]struct {
+		fs                                           vfs.FS
+		cacheBytes                                   int64
+		maxWriteAmplification, maxSpaceAmplification float64
+	}{
+		"unknown free space":  {vfs.NewMem(), 1 << 20, 5, 1.25},
+		"a nearly full disk":  {fixedUsageFS{vfs.NewMem(), nearlyFull}, 1 << 20, 5, 1.25},
+		"a full cache":        {fixedUsageFS{vfs.NewMem(), halfFull}, 1 << 10, 5, 1.25},
+		"free disk and cache": {fixedUsageFS{vfs.NewMem(), halfFull}, 1 << 20, 3.5, 1.45},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := newModelOptions()
+			options.FS, options.CacheBytes = test.fs, test.cacheBytes
+			writeAmplification, spaceAmplification := overwriteModelRows(t, options)
+			require.LessOrEqual(t, writeAmplification, test.maxWriteAmplification)
+			require.LessOrEqual(t, spaceAmplification, test.maxSpaceAmplification)
+		})
 	}
 }
 

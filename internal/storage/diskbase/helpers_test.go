@@ -2,6 +2,7 @@ package diskbase
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -35,7 +36,7 @@ func runInBothFormats(t *testing.T, test func(t *testing.T, gate *version.Gate))
 // openTestEngine returns an engine that the caller must close.
 func openTestEngine(t testing.TB, options Options) *Engine {
 	t.Helper()
-	options.CacheBytes, options.Logger = 1<<20, slog.New(slog.DiscardHandler)
+	options.CacheBytes, options.Logger = cmp.Or(options.CacheBytes, 1<<20), slog.New(slog.DiscardHandler)
 	if options.OnFailure == nil {
 		options.OnFailure = func(err error) { t.Errorf("engine failure: %v", err) }
 	}

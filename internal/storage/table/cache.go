@@ -9,8 +9,8 @@ import (
 const (
 	// maxCachedBlockBytes keeps the blocks of large values out of the cache.
 	maxCachedBlockBytes = 2 * targetBlockBytes
-	// minBlockShareDivisor leaves a part of the capacity to blocks, however large the indexes are.
-	minBlockShareDivisor = 8
+	// MinBlockShare of the capacity is left to blocks, however large the indexes are.
+	MinBlockShare = 1.0 / 8
 	// slotsPerBlock keeps most blocks from competing for a slot before the cache is full.
 	slotsPerBlock = 4
 )
@@ -76,7 +76,7 @@ func (cache *Cache) get(id blockID) (block *cachedBlock, isRepeatedMiss bool) {
 }
 
 func (cache *Cache) getBlockCapacity() int64 {
-	return max(cache.capacityBytes-cache.indexBytes.Load()-cache.filterBytes.Load(), cache.capacityBytes/minBlockShareDivisor)
+	return max(cache.capacityBytes-cache.indexBytes.Load()-cache.filterBytes.Load(), int64(float64(cache.capacityBytes)*MinBlockShare))
 }
 
 // add copies data into the cache.
@@ -105,6 +105,11 @@ func (cache *Cache) replace(slot *cacheSlot, block *cachedBlock) {
 // GetSpareFilterBytes returns the memory that is left for filters which lookups can do without. It may be negative.
 func (cache *Cache) GetSpareFilterBytes() int64 {
 	return cache.capacityBytes/2 - cache.indexBytes.Load() - cache.filterBytes.Load()
+}
+
+// GetSpareShare returns the share of the capacity that indexes and filters leave. It may be negative.
+func (cache *Cache) GetSpareShare() float64 {
+	return 1 - float64(cache.indexBytes.Load()+cache.filterBytes.Load())/float64(max(cache.capacityBytes, 1))
 }
 
 // CacheStats describes a Cache.

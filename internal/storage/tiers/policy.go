@@ -9,9 +9,6 @@ const (
 	// maxOldRunCount bounds a partition's runs from ended epochs of tier 2. Only a large Tree with few writes reaches it.
 	maxOldRunCount = 32
 
-	// Full merges hold the upper runs at this share of the bottoms. That bounds the
-	// space of overwritten rows, and the memory of filters.
-	upperPercent = 15
 	// maxWeighedRowBytes caps the average row in weighRun. With larger rows, filters take little memory anyway.
 	maxWeighedRowBytes = 256
 	// minUpperBudgetBytes saves a small Tree from rewriting its bottoms at the end of each epoch.
@@ -131,10 +128,10 @@ func (version *Version) getExcessBytes(bottomBytes int64) int64 {
 }
 
 func (version *Version) getUpperBudget(bottomBytes int64) int64 {
-	return max(bottomBytes*upperPercent/100, version.tree.environment.ScaleSize(minUpperBudgetBytes))
+	return max(int64(float64(bottomBytes)*version.upperShare), version.tree.environment.ScaleSize(minUpperBudgetBytes))
 }
 
-// getUrgentExcessBytes returns the excess at which merges stop yielding the disk. In a large Tree it keeps the upper runs below a fifth of the bottoms.
+// getUrgentExcessBytes returns the excess at which merges stop yielding the disk. In a large Tree that is a quarter of the budget.
 func (version *Version) getUrgentExcessBytes(bottomBytes int64) int64 {
 	budgetBytes := version.getUpperBudget(bottomBytes)
 	return min(budgetBytes, max(budgetBytes/4, version.tree.environment.ScaleSize(2*maxOpenEpochBytes)))
@@ -174,7 +171,7 @@ func (version *Version) computeStats() Stats {
 		stats.Urgency = max(stats.Urgency, 1-float64(min(stallRunCount-maxRecentRunCount, maxRunCount-stats.MaxRunCount))/urgentRunMargin)
 	}
 	// A partition's upper runs are twice the average when it is merged.
-	stats.DebtBytes += excessBytes * (100 + 2*upperPercent) / (2 * upperPercent)
+	stats.DebtBytes += int64(float64(excessBytes) * (1 + 2*version.upperShare) / (2 * version.upperShare))
 	return stats
 }
 

@@ -18,7 +18,9 @@ type Version struct {
 	stats     Stats
 	// averageRowBytes is that of the bottoms.
 	averageRowBytes float64
-	getImageHeader  func() []byte
+	// upperShare relates the budget of the upper runs to the bottoms.
+	upperShare     float64
+	getImageHeader func() []byte
 	// isLoaded is set if no partition needs load.
 	isLoaded       atomic.Bool
 	referenceCount atomic.Int32
@@ -41,7 +43,7 @@ type Stats struct {
 
 func (tree *Tree) newVersion(content layout) *Version {
 	version := &Version{layout: content, tree: tree, averageRowBytes: content.computeAverageRowBytes(), liveBytes: map[*file]int64{}}
-	version.contentID = tree.versionCount.Add(1)
+	version.contentID, version.upperShare = tree.versionCount.Add(1), tree.computeUpperShare()
 	for _, p := range content.partitions {
 		for _, r := range p.runs {
 			if _, isListed := version.liveBytes[r.file]; !isListed {
