@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
@@ -32,9 +33,18 @@ type Load struct {
 	skippedRows   map[string]SkippedRow
 
 	readsAhead bool
-	extraKeys  [][]byte
-	extraRows  []rowState
+	// extra is nil unless Run has read ahead.
+	extra *readAheadRows
 }
+
+// readAheadRows holds the rows that follow a key, until the row cache has copied them.
+type readAheadRows struct {
+	copier rowCopier
+	keys   [][]byte
+	rows   []rowState
+}
+
+var readAheadPool = sync.Pool{New: func() any { return &readAheadRows{copier: rowCopier{buffer: make([]byte, 0, readAheadBytes)}} }}
 
 // NewLoad prepares a read of keys, which it copies. They may repeat and be in
 // any order. The caller must call Run once and, if it succeeds, FinishLoad.
@@ -77,16 +87,16 @@ func (load *Load) setRow(keyIndex int, row kv.Row) {
 }
 
 func (load *Load) readAhead(key []byte) error {
-	copier := rowCopier{buffer: make([]byte, 0, readAheadBytes)}
-	load.extraKeys, load.extraRows = make([][]byte, 0, readAheadRowCount), make([]rowState, 0, readAheadRowCount)
+	extra := readAheadPool.Get().(*readAheadRows)
+	load.extra, extra.copier.buffer, extra.keys, extra.rows = extra, extra.copier.buffer[:0], extra.keys[:0], extra.rows[:0]
 	return load.view.Scan(kv.Range{Start: kv.GetSuccessor(key)}, func(row kv.Row) bool {
-		if len(copier.buffer)+len(row.Key)+len(row.Value) > readAheadBytes {
+		if len(extra.copier.buffer)+len(row.Key)+len(row.Value) > readAheadBytes {
 			return false
 		}
-		row = copier.copyRow(row)
-		load.extraKeys = append(load.extraKeys, row.Key)
-		load.extraRows = append(load.extraRows, rowState{exists: true, value: row.Value, version: row.Version})
-		return len(load.extraKeys) < readAheadRowCount
+		row = extra.copier.copyRow(row)
+		extra.keys = append(extra.keys, row.Key)
+		extra.rows = append(extra.rows, rowState{exists: true, value: row.Value, version: row.Version})
+		return len(extra.keys) < readAheadRowCount
 	})
 }
 
@@ -98,7 +108,11 @@ func (s *Store) FinishLoad(load *Load) {
 	}
 	if s.checkpointTimestamp == s.view.timestamp {
 		s.cache.add(load.keys, load.rows)
-		s.cache.add(load.extraKeys, load.extraRows)
+		if load.extra != nil {
+			s.cache.add(load.extra.keys, load.extra.rows)
+			readAheadPool.Put(load.extra)
+			load.extra = nil
+		}
 		return
 	}
 	// The running checkpoint may have passed these keys in the cache already.
