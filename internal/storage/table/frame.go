@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/minio/minlz"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/blockcodec"
 )
 
 // A frame stores one block, index or filter:
@@ -37,23 +38,18 @@ func computeChecksum(content []byte, offset int64) uint32 {
 
 // compressor compresses blocks, and proves that each can be decompressed.
 type compressor struct {
-	encode           func(destination, source []byte, level int) ([]byte, error)
-	encoded, decoded []byte
+	// encode is nil except in tests.
+	encode  func(destination, source []byte, level int) ([]byte, error)
+	buffers blockcodec.Buffers
 }
-
-func newCompressor() compressor { return compressor{encode: minlz.Encode} }
 
 // compress returns nil if content should be stored as it is. The result is valid until the next call.
 func (c *compressor) compress(content []byte) []byte {
-	var err error
-	if c.encoded, err = c.encode(c.encoded[:cap(c.encoded)], content, minlz.LevelFastest); err != nil || len(c.encoded) > len(content)/8*7 {
-		return nil
-	}
 	// The source of content is deleted once the table is durable, so a reader would find a fault too late.
-	if c.decoded, err = minlz.Decode(c.decoded[:cap(c.decoded)], c.encoded); err != nil || !bytes.Equal(c.decoded, content) {
+	if !c.buffers.EncodeVerified(c.encode, content) || len(c.buffers.Encoded) > len(content)/8*7 {
 		return nil
 	}
-	return c.encoded
+	return c.buffers.Encoded
 }
 
 // appendFrame appends the frame of content that starts at offset in its file. compressed may be empty.

@@ -30,7 +30,7 @@ type blockGroup struct {
 	err                error
 }
 
-var blockGroupPool = sync.Pool{New: func() any { return &blockGroup{compressor: newCompressor()} }}
+var blockGroupPool = sync.Pool{New: func() any { return new(blockGroup) }}
 
 // addBlock copies its arguments. It returns the error of an earlier block, if there is one.
 func (p *pipeline) addBlock(separator, content []byte) error {

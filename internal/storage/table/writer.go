@@ -28,7 +28,7 @@ type Writer struct {
 
 // NewWriter returns a Writer that makes one call of output.Write per block.
 func NewWriter(output io.Writer) *Writer {
-	return &Writer{frames: frameWriter{output: output}, compressor: newCompressor()}
+	return &Writer{frames: frameWriter{output: output}}
 }
 
 // UseSeveralCores makes a new Writer about twice as fast, for a little more CPU time and 4 MiB of memory.
