@@ -14,6 +14,10 @@ const (
 	idleDeltaBytes = 64 << 10
 	// replicasPerRunningCheckpoint lets a checkpoint take about half a second without delaying the next.
 	replicasPerRunningCheckpoint = 16
+	// A checkpoint's files and syncs cost about as much CPU time as 400 KB of commits. So below minEfficientDeltaBytes, a node with many
+	// replicas starts one every minCheckpointSpacing, for as long as each replica gets one per SmallDeltaCheckpointInterval.
+	minEfficientDeltaBytes = 2 << 20
+	minCheckpointSpacing   = 80 * time.Millisecond
 )
 
 // checkpointer decides when one replica folds its delta into its base, and does that.
@@ -125,6 +129,8 @@ func (c *checkpointer) getInterval() time.Duration {
 		return timing.CheckpointInterval - timing.CheckpointInterval*3/4*time.Duration(percent-firstPercent)/(lastPercent-firstPercent)
 	case c.store.IsDeltaSmall() && !isPinningLog:
 		return timing.SmallDeltaCheckpointInterval
+	case c.store.DeltaBytes() < minEfficientDeltaBytes && !isPinningLog:
+		return min(max(time.Duration(c.stats.ReplicaCount.Load())*minCheckpointSpacing, timing.CheckpointInterval), timing.SmallDeltaCheckpointInterval)
 	}
 	return timing.CheckpointInterval
 }

@@ -3,8 +3,10 @@ package shard
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -27,5 +29,29 @@ func TestCheckpointLimitPassesCutOnlyWithLiftedLimitAndPressure(t *testing.T) {
 		local.site.progress = &wire.SiteProgress{Cut: cut, Watermark: watermark}
 		c := checkpointer{localShard: local, budgets: &budgets{deltaBytes: 100 * test.bytesPerPercent, usedDeltaBytes: test.usedPercent * test.bytesPerPercent}}
 		requireEqual(t, fmt.Sprintf("the limit for %+v", test), c.getLimit(shipped), test.expected)
+	}
+}
+
+func TestManyReplicasCheckpointSmallDeltasLessOften(t *testing.T) {
+	for _, test := range []struct {
+		replicaCount, deltaBytes, usedPercent int
+		pinningShards                         []kv.ShardID
+		expected                              time.Duration
+	}{
+		{replicaCount: 64, deltaBytes: 1 << 20, expected: timing.CheckpointInterval},
+		{replicaCount: 250, deltaBytes: 1 << 20, expected: 20 * time.Second},
+		{replicaCount: 1024, deltaBytes: 1 << 20, expected: timing.SmallDeltaCheckpointInterval},
+		{replicaCount: 1024, deltaBytes: minEfficientDeltaBytes, expected: timing.CheckpointInterval},
+		{replicaCount: 1024, deltaBytes: 1 << 20, usedPercent: 50, expected: timing.CheckpointInterval},
+		{replicaCount: 1024, deltaBytes: 1 << 20, pinningShards: []kv.ShardID{0}, expected: timing.CheckpointInterval},
+	} {
+		local, _ := newTestShard(t)
+		mutation := kv.Mutation{Kind: kv.Put, Key: []byte("key"), Payload: make([]byte, test.deltaBytes)}
+		local.store.Apply(kv.Commit{Timestamp: 1, Mutations: kv.Mutations(nil).Append(mutation)})
+		c := checkpointer{localShard: local, stats: new(Stats), budgets: &budgets{
+			deltaBytes: 100 << 20, usedDeltaBytes: test.usedPercent<<20 + 1, pinningShards: test.pinningShards,
+		}}
+		c.stats.ReplicaCount.Store(int64(test.replicaCount))
+		requireEqual(t, fmt.Sprintf("the interval for %+v", test), c.getInterval(), test.expected)
 	}
 }
