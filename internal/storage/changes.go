@@ -1,10 +1,10 @@
 package storage
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage/tournament"
 	"github.com/jinhai-freight/plimsoll/internal/sys/prefetch"
 )
 
@@ -28,18 +28,13 @@ func (s *Store) freezeDelta(upTo kv.Timestamp) frozenDelta {
 }
 
 // changeCursor merges the sorted runs of a frozenDelta into one Change per key.
-// It is a tournament tree, which needs half the comparisons of a binary heap.
 type changeCursor struct {
 	after, upTo kv.Timestamp
-	direction   kv.Direction
 	// keyStep is 1, or -1 in a descending cursor.
 	keyStep int
 	// runs is in arrival order.
 	runs []runCursor
-	// losers[0] is the index of the run with the next key. Node n > 0 holds the run
-	// that lost the comparison between its children 2n and 2n+1. Run i is leaf
-	// len(runs)+i.
-	losers []int
+	tree tournament.Tree
 }
 
 // runCursor is the unread keys of a run, from keyIndex up or down to the exclusive endIndex. key is the first.
@@ -49,14 +44,12 @@ type runCursor struct {
 	key                []byte
 }
 
-func (cursor *runCursor) isExhausted() bool { return cursor.keyIndex == cursor.endIndex }
-
 func (frozen frozenDelta) newCursor(r kv.Range) *changeCursor {
 	return frozen.newDirectedCursor(r, kv.Ascending)
 }
 
 func (frozen frozenDelta) newDirectedCursor(r kv.Range, direction kv.Direction) *changeCursor {
-	cursor := &changeCursor{after: frozen.after, upTo: frozen.upTo, direction: direction, keyStep: 1}
+	cursor := &changeCursor{after: frozen.after, upTo: frozen.upTo, keyStep: 1}
 	if direction == kv.Descending {
 		cursor.keyStep = -1
 	}
@@ -70,68 +63,35 @@ func (frozen frozenDelta) newDirectedCursor(r kv.Range, direction kv.Direction) 
 			}
 		}
 	}
-	if len(cursor.runs) == 0 {
-		cursor.runs = []runCursor{{}}
-	}
-	cursor.losers = make([]int, len(cursor.runs))
-	cursor.losers[0] = cursor.buildTree(1)
+	cursor.tree.Reset(direction, len(cursor.runs), func(source int) []byte { return cursor.runs[source].key })
 	return cursor
-}
-
-// buildTree fills in the subtree of node and returns its winner.
-func (cursor *changeCursor) buildTree(node int) int {
-	if node >= len(cursor.runs) {
-		return node - len(cursor.runs)
-	}
-	winner, loser := cursor.buildTree(2*node), cursor.buildTree(2*node+1)
-	if cursor.precedes(loser, winner) {
-		winner, loser = loser, winner
-	}
-	cursor.losers[node] = loser
-	return winner
-}
-
-// precedes orders runs by their next key and then by arrival, exhausted runs last.
-func (cursor *changeCursor) precedes(leftIndex, rightIndex int) bool {
-	left, right := &cursor.runs[leftIndex], &cursor.runs[rightIndex]
-	if left.isExhausted() || right.isExhausted() {
-		return !left.isExhausted()
-	}
-	order := cursor.direction.Compare(left.key, right.key)
-	return order < 0 || order == 0 && leftIndex < rightIndex
 }
 
 // foldWinner passes the winning run's mutations of its next key to reducer, and
 // finds the next winner.
 func (cursor *changeCursor) foldWinner(reducer *changeReducer) {
-	winner := cursor.losers[0]
-	head := &cursor.runs[winner]
+	head := &cursor.runs[cursor.tree.GetWinner()]
 	for _, entry := range head.run.getEntries(head.keyIndex) {
 		if entry.timestamp > cursor.after && entry.timestamp <= cursor.upTo {
 			reducer.add(head, entry)
 		}
 	}
-	if head.keyIndex += cursor.keyStep; !head.isExhausted() {
-		head.key = head.run.getKey(head.keyIndex)
+	if head.keyIndex += cursor.keyStep; head.keyIndex == head.endIndex {
+		cursor.tree.RemoveWinner()
+		return
 	}
-	for node := (len(cursor.runs) + winner) / 2; node > 0; node /= 2 {
-		if cursor.precedes(cursor.losers[node], winner) {
-			winner, cursor.losers[node] = cursor.losers[node], winner
-		}
-	}
-	cursor.losers[0] = winner
+	key := head.run.getKey(head.keyIndex)
+	cursor.tree.AdvanceWinner(head.key, key)
+	head.key = key
 }
 
 // next returns the net change of the next key, and false at the end.
 func (cursor *changeCursor) next() (Change, bool) {
 	var reducer changeReducer
-	for {
-		run := &cursor.runs[cursor.losers[0]]
-		if run.isExhausted() || !reducer.isEmpty() && !bytes.Equal(run.key, reducer.change.Key) {
-			return reducer.finish(), !reducer.isEmpty()
-		}
+	for !cursor.tree.IsExhausted() && (reducer.isEmpty() || cursor.tree.IsKeyRepeated()) {
 		cursor.foldWinner(&reducer)
 	}
+	return reducer.finish(), !reducer.isEmpty()
 }
 
 // nextBatch fills changes up to its capacity, and returns an empty slice at the end.

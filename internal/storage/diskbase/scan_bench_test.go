@@ -2,6 +2,8 @@ package diskbase
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,5 +40,30 @@ func BenchmarkScanDirection(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// BenchmarkScanRuns reads 12 runs. Like counters, each key is in most of them, or like other rows in one.
+func BenchmarkScanRuns(b *testing.B) {
+	const runCount, entriesPerRun = 12, 2000
+	for name, keyCount := range map[string]int{"dense": 3000, "sparse": 1 << 20} {
+		_, tested := openTestBase(b, Options{FS: vfs.NewMem()})
+		random := rand.New(rand.NewPCG(1, 2))
+		for range runCount {
+			var changes []storage.Change
+			for _, id := range slices.Sorted(slices.Values(random.Perm(keyCount)[:entriesPerRun])) {
+				changes = append(changes, storage.Change{Kind: kv.Put, Key: fmt.Appendf(nil, "freight/account/{%010x}", id*64), Value: []byte("1234567")})
+			}
+			require.NoError(b, commitChanges(tested, 1, changes))
+		}
+		opened, err := tested.NewView()
+		require.NoError(b, err)
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				require.NoError(b, opened.Scan(kv.Range{}, func(kv.Row) bool { return true }))
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*runCount*entriesPerRun), "ns/entry")
+		})
+		opened.Close()
 	}
 }

@@ -1,20 +1,21 @@
 package tiers
 
 import (
-	"bytes"
 	"cmp"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/table"
+	"github.com/jinhai-freight/plimsoll/internal/storage/tournament"
 )
 
 // merger yields the net change of each key of some runs.
 type merger struct {
-	// heap has the iterators that are at an entry. The next key is first, and of equal keys the newest.
-	heap      []mergeSource
+	// sources is the newest run first. An iterator is nil once it has ended.
+	sources   []*table.Iterator
+	tree      tournament.Tree
 	direction kv.Direction
-	// key is that of the last change. The first iterator is still at it if isKeyCurrent is set.
+	// key is that of the last change. The winner of tree is still at it if isKeyCurrent is set.
 	key          []byte
 	isKeyCurrent bool
 	// entryCount counts the entries that have been passed.
@@ -22,97 +23,78 @@ type merger struct {
 	err        error
 }
 
-type mergeSource struct {
-	*table.Iterator
-	runIndex int
-}
-
-// precedes puts the newer of equal keys first in both directions, or an Add would fold onto the Put that replaced it.
-func (source mergeSource) precedes(other mergeSource, direction kv.Direction) bool {
-	order := direction.Compare(source.GetKey(), other.GetKey())
-	return order < 0 || order == 0 && source.runIndex < other.runIndex
-}
-
 // open positions m, which must be closed, before the first of keys in runs.
 func (m *merger) open(runs []run, keys kv.Range, access table.Access) {
 	var batch table.Batch
-	sources := make([]mergeSource, 0, len(runs))
-	for runIndex, r := range runs {
+	sources := make([]*table.Iterator, 0, len(runs))
+	for _, r := range runs {
 		iterator := r.NewIterator(keys.End, access)
 		batch.Add(iterator, keys.Start)
-		sources = append(sources, mergeSource{iterator, runIndex})
+		sources = append(sources, iterator)
 	}
 	m.direction, m.err = kv.Ascending, batch.Read()
-	m.buildHeap(sources, func(iterator *table.Iterator) bool { return iterator.Seek(keys.Start) })
+	m.buildTree(sources, func(iterator *table.Iterator) bool { return iterator.Seek(keys.Start) })
 }
 
 // openReverse positions m, which must be closed, after the last of keys in runs.
 func (m *merger) openReverse(runs []run, keys kv.Range) {
 	var batch table.Batch
-	sources := make([]mergeSource, len(runs))
+	sources := make([]*table.Iterator, len(runs))
 	for runIndex, r := range runs {
-		sources[runIndex] = mergeSource{r.NewReverseIterator(keys), runIndex}
-		batch.AddLast(sources[runIndex].Iterator)
+		sources[runIndex] = r.NewReverseIterator(keys)
+		batch.AddLast(sources[runIndex])
 	}
 	m.direction, m.err = kv.Descending, batch.Read()
-	m.buildHeap(sources, (*table.Iterator).SeekLast)
+	m.buildTree(sources, (*table.Iterator).SeekLast)
 }
 
-// buildHeap keeps the sources that seek moves to an entry, and closes the others.
-func (m *merger) buildHeap(sources []mergeSource, seek func(*table.Iterator) bool) {
-	m.heap, m.isKeyCurrent = sources[:0], false
+// buildTree keeps the sources that seek moves to an entry, and closes the others.
+func (m *merger) buildTree(sources []*table.Iterator, seek func(*table.Iterator) bool) {
+	m.sources, m.isKeyCurrent = sources[:0], false
 	for _, source := range sources {
-		if m.err == nil && seek(source.Iterator) {
-			m.heap = append(m.heap, source)
+		if m.err == nil && seek(source) {
+			m.sources = append(m.sources, source)
 		} else {
 			m.closeSource(source)
 		}
 	}
-	for index := len(m.heap)/2 - 1; index >= 0; index-- {
-		m.siftDown(index)
-	}
+	// The newer of equal keys wins in both directions, or an Add would fold onto the Put that replaced it.
+	m.tree.Reset(m.direction, len(m.sources), func(source int) []byte { return m.sources[source].GetKey() })
 }
 
-func (m *merger) closeSource(source mergeSource) {
+func (m *merger) closeSource(source *table.Iterator) {
 	m.err = cmp.Or(m.err, source.Err())
 	source.Close()
 }
 
 func (m *merger) close() {
-	for _, source := range m.heap {
-		source.Close()
+	for _, source := range m.sources {
+		if source != nil {
+			source.Close()
+		}
 	}
-	m.heap = nil
+	m.sources, m.isKeyCurrent = nil, false
+	m.tree.Reset(m.direction, 0, nil)
 }
 
-// siftDown is that of container/heap without its dynamic calls, since it runs once per row.
-func (m *merger) siftDown(index int) {
-	heap := m.heap
-	for child := 2*index + 1; child < len(heap); index, child = child, 2*child+1 {
-		if child+1 < len(heap) && heap[child+1].precedes(heap[child], m.direction) {
-			child++
-		}
-		if heap[index].precedes(heap[child], m.direction) {
-			return
-		}
-		heap[index], heap[child] = heap[child], heap[index]
-	}
-}
+func (m *merger) getWinner() *table.Iterator { return m.sources[m.tree.GetWinner()] }
 
-// skipEntry moves past the entry of the first iterator.
+// skipEntry moves the winner past its entry of key.
 func (m *merger) skipEntry() {
-	var hasEntry bool
+	winner, hasEntry := m.getWinner(), false
 	if m.direction == kv.Descending {
-		hasEntry = m.heap[0].Previous()
+		hasEntry = winner.Previous()
 	} else {
-		hasEntry = m.heap[0].Next()
+		hasEntry = winner.Next()
 	}
-	if m.entryCount++; !hasEntry {
-		m.closeSource(m.heap[0])
-		m.heap[0], m.heap = m.heap[len(m.heap)-1], m.heap[:len(m.heap)-1]
+	if m.entryCount++; hasEntry {
+		m.tree.AdvanceWinner(m.key, winner.GetKey())
+	} else {
+		m.closeSource(winner)
+		m.sources[m.tree.GetWinner()] = nil
+		m.tree.RemoveWinner()
 	}
-	m.siftDown(0)
-	m.isKeyCurrent = len(m.heap) > 0 && bytes.Equal(m.heap[0].GetKey(), m.key)
+	m.isKeyCurrent = m.tree.IsKeyRepeated()
 }
 
 // next returns the next change, whose slices are valid until the following call. It returns false at the end or after an error.
@@ -120,12 +102,12 @@ func (m *merger) next() (storage.Change, bool) {
 	for m.isKeyCurrent {
 		m.skipEntry()
 	}
-	if len(m.heap) == 0 {
+	if m.tree.IsExhausted() {
 		return storage.Change{}, false
 	}
-	change := m.heap[0].GetChange()
+	change := m.getWinner().GetChange()
 	m.key, m.isKeyCurrent = append(m.key[:0], change.Key...), true
-	for change.Key = m.key; !IsFinal(change); change = foldChanges(change, m.heap[0].GetChange()) {
+	for change.Key = m.key; !IsFinal(change); change = foldChanges(change, m.getWinner().GetChange()) {
 		if m.skipEntry(); !m.isKeyCurrent {
 			break
 		}
