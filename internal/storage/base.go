@@ -149,12 +149,16 @@ type Change struct {
 
 // ApplyTo returns the row that results from change, and false if there is none.
 // previous is the earlier value of the key, or nil.
-func (change Change) ApplyTo(previous []byte) (kv.Row, bool) {
-	row := kv.Row{Key: change.Key, Value: change.Value, Version: change.Version}
+func (change *Change) ApplyTo(previous []byte) (kv.Row, bool) {
+	return kv.Row{Key: change.Key, Value: change.ComputeValue(previous), Version: change.Version}, change.Kind != kv.Delete
+}
+
+// ComputeValue returns the value of the row that ApplyTo returns.
+func (change *Change) ComputeValue(previous []byte) []byte {
 	if change.Kind == kv.Add {
-		row.Value = kv.FormatInteger(IntegerOrZero(previous) + change.Amount)
+		return kv.FormatInteger(IntegerOrZero(previous) + change.Amount)
 	}
-	return row, change.Kind != kv.Delete
+	return change.Value
 }
 
 // IntegerOrZero returns the integer that an Add on value starts from.

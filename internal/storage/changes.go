@@ -80,6 +80,9 @@ func (cursor *changeCursor) foldWinner(reducer *changeReducer) {
 		cursor.tree.RemoveWinner()
 		return
 	}
+	if head.keyIndex%prefetchedKeyCount == 0 && cursor.keyStep > 0 {
+		head.run.prefetchKeys(head.keyIndex+prefetchedKeyCount, head.endIndex)
+	}
 	key := head.run.getKey(head.keyIndex)
 	cursor.tree.AdvanceWinner(head.key, key)
 	head.key = key

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/sys/background"
+	"github.com/jinhai-freight/plimsoll/internal/sys/prefetch"
 )
 
 // runEntry is one mutation of a sortedRun.
@@ -56,6 +57,20 @@ func (run *sortedRun) getEntries(keyIndex int) []runEntry {
 func (run *sortedRun) getValue(entry runEntry) []byte {
 	end := entry.operand + int64(entry.valueLength)
 	return run.data[entry.operand:end:end]
+}
+
+// prefetchedKeyCount is how far a merge prefetches at a time. The hardware does not follow the three arrays of each of many runs.
+const prefetchedKeyCount = 8
+
+// prefetchKeys prefetches up to prefetchedKeyCount keys from firstIndex and below endIndex, their entries, and the bounds that follow.
+func (run *sortedRun) prefetchKeys(firstIndex, endIndex int) {
+	if firstIndex >= endIndex {
+		return
+	}
+	first, end := run.bounds[firstIndex], run.bounds[min(firstIndex+prefetchedKeyCount, endIndex)]
+	prefetch.Slice(run.keys[first.keyOffset:end.keyOffset])
+	prefetch.Slice(run.entries[first.entryIndex:end.entryIndex])
+	prefetch.Value(&run.bounds[min(firstIndex+2*prefetchedKeyCount, endIndex)])
 }
 
 // findRange returns the indexes of the first key in r and of the first beyond it.

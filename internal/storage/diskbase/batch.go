@@ -27,9 +27,9 @@ type tiersWriter struct {
 
 func (w tiersWriter) Add(change storage.Change) error {
 	if w.HasOpenTable() && !w.IsTableFull() {
-		return w.Builder.Add(change)
+		return w.Builder.Add(&change)
 	}
-	return w.base.withUse(func() error { return w.Builder.Add(change) })
+	return w.base.withUse(func() error { return w.Builder.Add(&change) })
 }
 
 func (w tiersWriter) commit(update func(next *state) error) error {

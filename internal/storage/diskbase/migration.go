@@ -102,7 +102,7 @@ func (b *base) moveRows(source *levels, start []byte) error {
 			end = bytes.Clone(row.Key)
 			return false
 		}
-		addErr = cmp.Or(poll(), builder.Add(storage.Change{Kind: kv.Put, Key: row.Key, Value: row.Value, Version: row.Version}))
+		addErr = cmp.Or(poll(), builder.Add(&storage.Change{Kind: kv.Put, Key: row.Key, Value: row.Value, Version: row.Version}))
 		return addErr == nil
 	})
 	if err := cmp.Or(err, addErr, snapshot.close()); err != nil {

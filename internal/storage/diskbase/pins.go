@@ -67,7 +67,7 @@ func (b *base) PinWithChanges(name string, pinned storage.View, timestamp kv.Tim
 		builder := b.tree.NewBuilder(tiers.BatchWrites)
 		defer builder.Abort()
 		for change := range changes {
-			if err := builder.Add(change); err != nil {
+			if err := builder.Add(&change); err != nil {
 				return err
 			}
 		}

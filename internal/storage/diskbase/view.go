@@ -144,7 +144,7 @@ func (v *view) scanRows(r kv.Range, direction kv.Direction, visit func(row kv.Ro
 		tables := v.tables.AcquireMerged()
 		defer tables.Release()
 		s := scanner{changes: tables.NewIterator(r, direction), direction: direction, poll: v.base.newPoll(), visit: visit}
-		s.change, s.hasChange = s.changes.Next()
+		s.change = s.changes.Next()
 		if v.levels != nil {
 			if !v.isInLevels(r.Start) {
 				r.Start = v.state.LevelsStart
@@ -153,7 +153,7 @@ func (v *view) scanRows(r kv.Range, direction kv.Direction, visit func(row kv.Ro
 				err = v.levels.scan(r, direction, s.visitLevelsRow)
 			}
 		}
-		for err == nil && !s.isStopped && s.hasChange {
+		for err == nil && !s.isStopped && s.change != nil {
 			s.visitChange(nil)
 		}
 		if needsCompaction := s.changes.Close(); needsCompaction {
@@ -170,35 +170,37 @@ type scanner struct {
 	poll      func() error
 	visit     func(row kv.Row) bool
 
-	// change is the first that has not been visited, if hasChange is set.
-	change    storage.Change
-	hasChange bool
+	// change is the first that has not been visited, or nil.
+	change    *storage.Change
 	isStopped bool
 	pollErr   error
 }
 
-func (s *scanner) visitRow(row kv.Row, exists bool) {
+// canContinue precedes each row.
+func (s *scanner) canContinue() bool {
 	s.pollErr = s.poll()
-	s.isStopped = s.pollErr != nil || s.changes.Err() != nil || exists && !s.visit(row)
+	return s.pollErr == nil && s.changes.Err() == nil
 }
 
-// visitChange applies the pending change to the previous value of its key.
+// visitChange applies the pending change to the previous value of its key. The copies of ApplyTo's result would take a fifth of a scan's time.
 func (s *scanner) visitChange(previous []byte) {
-	if s.visitRow(s.change.ApplyTo(previous)); !s.isStopped {
-		s.change, s.hasChange = s.changes.Next()
+	change := s.change
+	s.isStopped = !s.canContinue() || change.Kind != kv.Delete && !s.visit(kv.Row{Key: change.Key, Value: change.ComputeValue(previous), Version: change.Version})
+	if !s.isStopped {
+		s.change = s.changes.Next()
 	}
 }
 
 func (s *scanner) visitLevelsRow(row kv.Row) bool {
-	for !s.isStopped && s.hasChange && s.direction.Compare(s.change.Key, row.Key) < 0 {
+	for !s.isStopped && s.change != nil && s.direction.Compare(s.change.Key, row.Key) < 0 {
 		s.visitChange(nil)
 	}
 	switch {
 	case s.isStopped:
-	case s.hasChange && bytes.Equal(s.change.Key, row.Key):
+	case s.change != nil && bytes.Equal(s.change.Key, row.Key):
 		s.visitChange(row.Value)
 	default:
-		s.visitRow(row, true)
+		s.isStopped = !s.canContinue() || !s.visit(row)
 	}
 	return !s.isStopped
 }

@@ -33,7 +33,7 @@ type blockBuilder struct {
 }
 
 // add appends change, whose key follows previousKey.
-func (builder *blockBuilder) add(change storage.Change, previousKey []byte) {
+func (builder *blockBuilder) add(change *storage.Change, previousKey []byte) {
 	sharedBytes := 0
 	if builder.entryCount++; builder.entryCount == 1 {
 		builder.version = change.Version
@@ -118,16 +118,16 @@ func cutEntry(data []byte) (sharedBytes int, suffix []byte, header int, rest []b
 	return sharedBytes, data[:suffixBytes], header, data[suffixBytes:]
 }
 
-func (cursor *blockCursor) getChange() storage.Change {
+func (cursor *blockCursor) readChange(change *storage.Change) {
 	versionOffset, length := binary.Varint(cursor.payload)
-	change := storage.Change{Kind: cursor.kind, Key: cursor.key, Version: cursor.version + kv.Timestamp(versionOffset)}
+	change.Kind, change.Key, change.Version = cursor.kind, cursor.key, cursor.version+kv.Timestamp(versionOffset)
+	change.Value, change.Amount = nil, 0
 	if cursor.kind == kv.Add {
 		change.Amount, _ = binary.Varint(cursor.payload[length:])
 	}
 	if cursor.kind == kv.Put {
 		change.Value = cursor.payload[length:]
 	}
-	return change
 }
 
 // cutUvarint splits a well-formed uvarint off data. Unlike binary.Uvarint, it checks nothing.

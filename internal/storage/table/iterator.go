@@ -83,7 +83,13 @@ func (it *Iterator) Err() error { return it.err }
 func (it *Iterator) GetKey() []byte { return it.cursor.key }
 
 // GetChange returns the current entry, whose slices are valid until the Iterator moves.
-func (it *Iterator) GetChange() storage.Change { return it.cursor.getChange() }
+func (it *Iterator) GetChange() (change storage.Change) {
+	it.ReadChange(&change)
+	return change
+}
+
+// ReadChange is GetChange without the copy, which would take a third of a scan's time.
+func (it *Iterator) ReadChange(change *storage.Change) { it.cursor.readChange(change) }
 
 // Seek moves to the first entry that is not below key, which was passed to Batch.Add.
 func (it *Iterator) Seek(key []byte) bool {

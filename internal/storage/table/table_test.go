@@ -34,7 +34,7 @@ func encodeTable(t *testing.T, changes []storage.Change, encode func(destination
 	writer := NewWriter(&output)
 	writer.compressor.encode = encode
 	for _, change := range changes {
-		err = cmp.Or(err, writer.Add(change))
+		err = cmp.Or(err, writer.Add(&change))
 	}
 	if err := cmp.Or(err, writer.Finish(11)); err != nil {
 		t.Fatal(err)
@@ -198,7 +198,7 @@ func TestIndexFindsTheBlockOfEveryKey(t *testing.T) {
 
 func TestWriterRejectsKeysThatDoNotAscend(t *testing.T) {
 	writer, change := NewWriter(new(bytes.Buffer)), newChanges(1)[0]
-	if first, second := writer.Add(change), writer.Add(change); first != nil || second == nil {
+	if first, second := writer.Add(&change), writer.Add(&change); first != nil || second == nil {
 		t.Fatalf("adding a key twice returned %v and %v, expected only the second to fail", first, second)
 	}
 }

@@ -38,7 +38,7 @@ func (writer *Writer) UseSeveralCores() { writer.pipeline = &pipeline{frames: &w
 func (writer *Writer) GetWrittenBytes() int64 { return writer.frames.byteCount.Load() }
 
 // Add copies change into the table. Keys must be strictly ascending.
-func (writer *Writer) Add(change storage.Change) error {
+func (writer *Writer) Add(change *storage.Change) error {
 	isFirst := len(writer.filter.keys) == 0
 	if !isFirst && bytes.Compare(change.Key, writer.lastKey) <= 0 {
 		return fmt.Errorf("key %q is not above the previous key %q", change.Key, writer.lastKey)

@@ -55,7 +55,7 @@ func (tree *Tree) NewBuilder(category vfs.DiskWriteCategory) *Builder {
 }
 
 // Add copies change into a table. Keys must be strictly ascending.
-func (builder *Builder) Add(change storage.Change) (err error) {
+func (builder *Builder) Add(change *storage.Change) (err error) {
 	if builder.IsTableFull() {
 		if err := builder.finishTable(); err != nil {
 			return err

@@ -128,7 +128,7 @@ func (m *merge) addInput(input mergeInput) error {
 	defer m.older.close()
 	m.changes.open(selectRuns(input.runs[input.start:input.end], input.Range), input.Range, table.SequentialAccess)
 	defer m.changes.close()
-	for change, ok := m.changes.next(); ok; change, ok = m.changes.next() {
+	for change := m.changes.next(); change != nil; change = m.changes.next() {
 		if err := m.addChange(change); err != nil {
 			return err
 		}
@@ -139,13 +139,13 @@ func (m *merge) addInput(input mergeInput) error {
 	return m.changes.err
 }
 
-func (m *merge) addChange(change storage.Change) error {
+func (m *merge) addChange(change *storage.Change) error {
 	isNeeded, err := true, m.poll()
 	if err == nil && m.isFull && m.hotRanges.isAtBoundary(m.changes.entryCount) {
 		err = m.builder.finishTable()
 	}
 	if err == nil && change.Kind != kv.Put {
-		change, isNeeded, err = m.older.resolve(change)
+		*change, isNeeded, err = m.older.resolve(*change)
 	}
 	if err != nil || !isNeeded {
 		return err

@@ -29,11 +29,11 @@ func (version *Version) NewIterator(keys kv.Range, direction kv.Direction) *Iter
 	return &Iterator{version: version, unread: keys, direction: direction, isLast: !keys.Contains(keys.Start)}
 }
 
-// Next returns the next change, whose slices are valid until the following call. It returns false at the end or after an error.
-func (it *Iterator) Next() (storage.Change, bool) {
+// Next returns the next change, which is valid until the following call. It returns nil at the end or after an error.
+func (it *Iterator) Next() *storage.Change {
 	for {
-		if change, ok := it.merger.next(); ok || it.isLast || it.merger.err != nil {
-			return change, ok
+		if change := it.merger.next(); change != nil || it.isLast || it.merger.err != nil {
+			return change
 		}
 		it.openNextPartition()
 	}

@@ -15,7 +15,8 @@ type merger struct {
 	sources   []*table.Iterator
 	tree      tournament.Tree
 	direction kv.Direction
-	// key is that of the last change. The winner of tree is still at it if isKeyCurrent is set.
+	change    storage.Change
+	// key is that of change. The winner of tree is still at it if isKeyCurrent is set.
 	key          []byte
 	isKeyCurrent bool
 	// entryCount counts the entries that have been passed.
@@ -97,20 +98,24 @@ func (m *merger) skipEntry() {
 	m.isKeyCurrent = m.tree.IsKeyRepeated()
 }
 
-// next returns the next change, whose slices are valid until the following call. It returns false at the end or after an error.
-func (m *merger) next() (storage.Change, bool) {
+// next returns the next change, which is valid until the following call. It returns nil at the end or after an error.
+func (m *merger) next() *storage.Change {
 	for m.isKeyCurrent {
 		m.skipEntry()
 	}
 	if m.tree.IsExhausted() {
-		return storage.Change{}, false
+		return nil
 	}
-	change := m.getWinner().GetChange()
+	change := &m.change
+	m.getWinner().ReadChange(change)
 	m.key, m.isKeyCurrent = append(m.key[:0], change.Key...), true
-	for change.Key = m.key; !IsFinal(change); change = foldChanges(change, m.getWinner().GetChange()) {
+	for change.Key = m.key; change.Kind == kv.Add; *change = foldChanges(*change, m.getWinner().GetChange()) {
 		if m.skipEntry(); !m.isKeyCurrent {
 			break
 		}
 	}
-	return change, m.err == nil
+	if m.err != nil {
+		return nil
+	}
+	return change
 }

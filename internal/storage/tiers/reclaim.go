@@ -59,7 +59,7 @@ func (p *partition) measureLiveBytes(poll func() error) (int64, error) {
 	changes.open(selectRuns(p.runs, p.Range), p.Range, table.SequentialAccess)
 	defer changes.close()
 	liveBytes := int64(runOverheadBytes)
-	for change, ok := changes.next(); ok; change, ok = changes.next() {
+	for change := changes.next(); change != nil; change = changes.next() {
 		if err := poll(); err != nil {
 			return 0, err
 		}
