@@ -148,6 +148,8 @@ type SiteStatus struct {
 	LinkSilent bool `protobuf:"varint,41,opt,name=link_silent,json=linkSilent,proto3" json:"link_silent,omitempty"`
 	// Why the site cannot move replicas by itself, although that is due. Empty otherwise.
 	RereplicationObstacle string `protobuf:"bytes,70,opt,name=rereplication_obstacle,json=rereplicationObstacle,proto3" json:"rereplication_obstacle,omitempty"`
+	// Set while nodes copy replicas within the site. Its nodes are those that receive.
+	Rebuild *RefillStatus `protobuf:"bytes,71,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	// The shards in which the standby has commits that the primary lacks.
 	DivergedShards []uint32 `protobuf:"varint,100,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
 	// The primary has lost commits that the standby has, and is fenced until one site is promoted.
@@ -380,6 +382,13 @@ func (x *SiteStatus) GetRereplicationObstacle() string {
 		return x.RereplicationObstacle
 	}
 	return ""
+}
+
+func (x *SiteStatus) GetRebuild() *RefillStatus {
+	if x != nil {
+		return x.Rebuild
+	}
+	return nil
 }
 
 func (x *SiteStatus) GetDivergedShards() []uint32 {
@@ -1954,7 +1963,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a!api/plimsollv1/autofailover.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\x1a\x1capi/plimsollv1/witness.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x84\x10\n" +
+	"\x10GetStatusRequest\"\xb9\x10\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -1982,7 +1991,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x1epending_lost_transaction_count\x18( \x01(\x04R\x1bpendingLostTransactionCount\x12\x1f\n" +
 	"\vlink_silent\x18) \x01(\bR\n" +
 	"linkSilent\x125\n" +
-	"\x16rereplication_obstacle\x18F \x01(\tR\x15rereplicationObstacle\x12'\n" +
+	"\x16rereplication_obstacle\x18F \x01(\tR\x15rereplicationObstacle\x123\n" +
+	"\arebuild\x18G \x01(\v2\x19.plimsoll.v1.RefillStatusR\arebuild\x12'\n" +
 	"\x0fdiverged_shards\x18d \x03(\rR\x0edivergedShards\x120\n" +
 	"\x14primary_lost_history\x18e \x01(\bR\x12primaryLostHistory\x12-\n" +
 	"\x12deployment_version\x18\x1e \x01(\rR\x11deploymentVersion\x12=\n" +
@@ -2225,53 +2235,54 @@ var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	11, // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
 	21, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
 	21, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
-	5,  // 6: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
-	4,  // 7: plimsoll.v1.SiteStatus.differing_settings:type_name -> plimsoll.v1.DifferingSetting
-	22, // 8: plimsoll.v1.SiteStatus.witness:type_name -> plimsoll.v1.WitnessStatus
-	23, // 9: plimsoll.v1.SiteStatus.auto_failover:type_name -> plimsoll.v1.AutoFailoverStatus
-	24, // 10: plimsoll.v1.SiteStatus.last_auto_failover:type_name -> plimsoll.v1.AutoFailover
-	3,  // 11: plimsoll.v1.SiteStatus.waiting_nodes:type_name -> plimsoll.v1.WaitingNode
-	8,  // 12: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
-	7,  // 13: plimsoll.v1.NodeStatus.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
-	0,  // 14: plimsoll.v1.ExpiringCertificate.kind:type_name -> plimsoll.v1.ExpiringCertificate.Kind
-	9,  // 15: plimsoll.v1.AdmissionStatus.commit_archive:type_name -> plimsoll.v1.CommitArchiveStatus
-	13, // 16: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
-	12, // 17: plimsoll.v1.StandbyStatus.outage_logs:type_name -> plimsoll.v1.OutageLogStatus
-	16, // 18: plimsoll.v1.ReformGroupsResponse.replicas:type_name -> plimsoll.v1.SurvivingReplica
-	19, // 19: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
-	1,  // 20: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
-	25, // 21: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
-	14, // 22: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
-	17, // 23: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
-	26, // 24: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
-	27, // 25: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
-	28, // 26: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
-	29, // 27: plimsoll.v1.Admin.FindLostTransactions:input_type -> plimsoll.v1.FindLostTransactionsRequest
-	30, // 28: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
-	31, // 29: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	32, // 30: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	33, // 31: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
-	34, // 32: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
-	35, // 33: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
-	2,  // 34: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	21, // 35: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	15, // 36: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	18, // 37: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	36, // 38: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	37, // 39: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	38, // 40: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	39, // 41: plimsoll.v1.Admin.FindLostTransactions:output_type -> plimsoll.v1.FindLostTransactionsResponse
-	40, // 42: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	41, // 43: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	42, // 44: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	43, // 45: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
-	44, // 46: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
-	45, // 47: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
-	34, // [34:48] is the sub-list for method output_type
-	20, // [20:34] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 6: plimsoll.v1.SiteStatus.rebuild:type_name -> plimsoll.v1.RefillStatus
+	5,  // 7: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
+	4,  // 8: plimsoll.v1.SiteStatus.differing_settings:type_name -> plimsoll.v1.DifferingSetting
+	22, // 9: plimsoll.v1.SiteStatus.witness:type_name -> plimsoll.v1.WitnessStatus
+	23, // 10: plimsoll.v1.SiteStatus.auto_failover:type_name -> plimsoll.v1.AutoFailoverStatus
+	24, // 11: plimsoll.v1.SiteStatus.last_auto_failover:type_name -> plimsoll.v1.AutoFailover
+	3,  // 12: plimsoll.v1.SiteStatus.waiting_nodes:type_name -> plimsoll.v1.WaitingNode
+	8,  // 13: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
+	7,  // 14: plimsoll.v1.NodeStatus.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
+	0,  // 15: plimsoll.v1.ExpiringCertificate.kind:type_name -> plimsoll.v1.ExpiringCertificate.Kind
+	9,  // 16: plimsoll.v1.AdmissionStatus.commit_archive:type_name -> plimsoll.v1.CommitArchiveStatus
+	13, // 17: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
+	12, // 18: plimsoll.v1.StandbyStatus.outage_logs:type_name -> plimsoll.v1.OutageLogStatus
+	16, // 19: plimsoll.v1.ReformGroupsResponse.replicas:type_name -> plimsoll.v1.SurvivingReplica
+	19, // 20: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
+	1,  // 21: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
+	25, // 22: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
+	14, // 23: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
+	17, // 24: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
+	26, // 25: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
+	27, // 26: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
+	28, // 27: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
+	29, // 28: plimsoll.v1.Admin.FindLostTransactions:input_type -> plimsoll.v1.FindLostTransactionsRequest
+	30, // 29: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	31, // 30: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	32, // 31: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	33, // 32: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
+	34, // 33: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
+	35, // 34: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
+	2,  // 35: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	21, // 36: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	15, // 37: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	18, // 38: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	36, // 39: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	37, // 40: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	38, // 41: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	39, // 42: plimsoll.v1.Admin.FindLostTransactions:output_type -> plimsoll.v1.FindLostTransactionsResponse
+	40, // 43: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	41, // 44: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	42, // 45: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	43, // 46: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
+	44, // 47: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
+	45, // 48: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
+	35, // [35:49] is the sub-list for method output_type
+	21, // [21:35] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_admin_proto_init() }

@@ -2,11 +2,9 @@ package health
 
 import (
 	"fmt"
-	"time"
-
-	"github.com/dustin/go-humanize"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 func checkRefill(site *pb.SiteStatus) (predicate, nextStep string) {
@@ -14,12 +12,6 @@ func checkRefill(site *pb.SiteStatus) (predicate, nextStep string) {
 	if refill == nil || site.GetRole() != pb.SiteRole_STANDBY {
 		return "", ""
 	}
-	end := "the end cannot be estimated yet"
-	if refill.RemainingMs > 0 {
-		remainingTime := max(time.Duration(refill.RemainingMs)*time.Millisecond, time.Second).Round(time.Second)
-		end = fmt.Sprintf("about %s and %v remain", humanize.Bytes(refill.RemainingBytes), remainingTime)
-	}
-	return fmt.Sprintf("is refilling %d shards on node %s: %s received, %s/s, %s",
-			refill.ShardCount, FormatIDs(refill.Nodes), humanize.Bytes(refill.ReceivedBytes), humanize.Bytes(refill.BytesPerSecond), end),
+	return fmt.Sprintf("is refilling %d shards on node %s: %s", refill.ShardCount, FormatIDs(refill.Nodes), wire.DescribeTransfer(refill)),
 		"wait for the refill, and follow it with `plimsoll status`"
 }

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 const (
@@ -92,7 +93,12 @@ func checkShardReplicas(site *pb.SiteStatus) (predicate, nextStep string) {
 	if len(shards) == 0 || isPartialView(site) {
 		return "", ""
 	}
-	return fmt.Sprintf("has fewer than %d current replicas of %s", site.GetReplicaCount(), FormatShardList(shards)), catchUpStep
+	predicate = fmt.Sprintf("has fewer than %d current replicas of %s", site.GetReplicaCount(), FormatShardList(shards))
+	// The message of a membership change has the same figures.
+	if rebuild := site.GetRebuild(); rebuild != nil && !isRunning(site.GetMembershipProcedure()) {
+		predicate += fmt.Sprintf(", and is copying to node %s: %s", FormatIDs(rebuild.Nodes), wire.DescribeTransfer(rebuild))
+	}
+	return predicate, catchUpStep
 }
 
 func checkControlReplicas(site *pb.SiteStatus) (predicate, nextStep string) {

@@ -61,6 +61,7 @@ type leader struct {
 	continuity         continuity
 
 	refillMeter   refillMeter
+	rebuildMeter  rebuildMeter
 	streamMonitor streamMonitor
 	refillPacing  *wire.RefillPacing
 
@@ -102,6 +103,7 @@ func (l *leader) tick() {
 	if now-l.lastBacklogs >= backlogInterval {
 		l.monitor.backlogs, l.lastBacklogs = l.monitor.loggedTable.listBacklogs(l.state.Mode, l.monitor.frontiers.old), now
 		l.superviseRefills()
+		l.measureRebuild()
 		l.lagCause, l.fullArchiveNode = l.describeLagCause(), l.findFullArchiveNode()
 	}
 	l.superviseMembership()

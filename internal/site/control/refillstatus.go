@@ -20,7 +20,7 @@ type refillMeter struct {
 	running map[uint32]uint64
 	// finishedBytes is the size of finishedCount diffs.
 	finishedBytes, finishedCount uint64
-	samples                      []refillSample
+	rate                         rateMeter
 	// status is nil while no diff is running.
 	status *pb.RefillStatus
 }
@@ -53,10 +53,8 @@ func (m *refillMeter) update(table shardTable, now time.Duration) {
 		status.Nodes = append(status.Nodes, uint32(entry.leader))
 	}
 	slices.Sort(status.Nodes)
-	status.Nodes, status.BytesPerSecond = slices.Compact(status.Nodes), m.measureRate(status.ReceivedBytes, now)
-	if status.BytesPerSecond > 0 {
-		status.RemainingMs = status.RemainingBytes * 1000 / status.BytesPerSecond
-	}
+	status.Nodes = slices.Compact(status.Nodes)
+	m.rate.setRate(status, now)
 }
 
 // estimateRemainingBytes gives the mean size of the others to a diff that has not started, or has exceeded its own estimate.
@@ -77,12 +75,18 @@ func (m *refillMeter) estimateRemainingBytes(fetching []*shardEntry) (remainingB
 	return remainingBytes
 }
 
-func (m *refillMeter) measureRate(receivedBytes uint64, now time.Duration) uint64 {
+// rateMeter has the recent samples of one transfer.
+type rateMeter struct{ samples []refillSample }
+
+// setRate sets BytesPerSecond and RemainingMs of status.
+func (m *rateMeter) setRate(status *pb.RefillStatus, now time.Duration) {
 	if count := len(m.samples); count == 0 || now-m.samples[count-1].time >= rateSampleInterval {
-		m.samples = append(m.samples[max(0, count-rateSampleCount):], refillSample{now, receivedBytes})
+		m.samples = append(m.samples[max(0, count-rateSampleCount):], refillSample{now, status.ReceivedBytes})
 	}
-	if len(m.samples) == 1 {
-		return 0
+	if len(m.samples) > 1 {
+		status.BytesPerSecond = uint64(float64(status.ReceivedBytes-m.samples[0].receivedBytes) / (now - m.samples[0].time).Seconds())
 	}
-	return uint64(float64(receivedBytes-m.samples[0].receivedBytes) / (now - m.samples[0].time).Seconds())
+	if status.BytesPerSecond > 0 {
+		status.RemainingMs = status.RemainingBytes * 1000 / status.BytesPerSecond
+	}
 }

@@ -164,7 +164,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 	status.RedundancyWait = failover.DescribeRedundancyWait(l.state, l.observe())
 	status.AutoFailover = failover.DescribeAutoFailover(l.state, l.observe())
 	status.AwaitsRecoveryCut = failover.AwaitsRecoveryCut(l.state, l.monitor.shards)
-	status.DivergedShards = l.monitor.listDivergedShards()
+	status.DivergedShards, status.Rebuild = l.monitor.listDivergedShards(), l.rebuildMeter.status
 	status.LaggingControlNodes = placement.Subtract(l.state.Control.Nodes, l.group.replica.ListMembers().CurrentVoters)
 	for shard := range l.monitor.table {
 		entry := &l.monitor.table[shard]
@@ -179,6 +179,9 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 	}
 	if wire.IsRunning(l.state.MembershipProcedure) {
 		status.MembershipProcedure = l.membership.DescribeProcedure(l.getMembershipView())
+		if status.Rebuild != nil {
+			status.MembershipProcedure.Message += "; " + wire.DescribeTransfer(status.Rebuild)
+		}
 	}
 	return status
 }
