@@ -133,6 +133,11 @@ func (s *simulation) indexDivergedMarkers(final finalState) map[string]exportedM
 			if !isMarker(mutation.Key) {
 				continue
 			}
+			// A base with incomplete key lists may have deleted any row that only the primary has (P8). That exports no marker.
+			if isRow && entry.OutcomeUnknown && mutation.Kind == pb.Mutation_DELETE {
+				s.counts["possible deletion of a marker"]++
+				continue
+			}
 			if _, isLive := live[string(mutation.Key)]; isLive && s.hasOnlyUncertainKeptVote(final, entry, mutation.Key) {
 				s.counts["live marker of an uncertain vote"]++
 				continue
