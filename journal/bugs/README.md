@@ -4,6 +4,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
 - [A rejoin of 384 shards catches up for 40 s after its last refill](backlog-share-slows-rejoin.md)
+- [A second detachment accepted writes with one replica](second-detach-drops-replica-count.md)
+- [`promote` reported an empty loss window beside a restored primary node](restored-copy-from-before-switchover.md)
 - [Six reports were false or silent](false-reports-and-leaks.md)
 - [A merge that had filled the disk kept its deleted output open, so the disk stayed full](abandoned-merge-keeps-disk-full.md)
 - [The snapshots of timed-out `OpenSnapshot` calls took all pins after a short link failure](abandoned-snapshots-block-backup.md)

@@ -104,7 +104,7 @@ func NewPlan(reports Reports, shardCount int, timeline uint64) *Plan {
 	state := reports.FindNewestState()
 	plan := &Plan{Timeline: max(timeline, 1), LogPositions: map[kv.NodeID]uint64{}, Shards: make([]ShardPlan, shardCount)}
 	if state != nil {
-		plan.PreviousTimelines, plan.ReplicaCount = state.Timelines, max(state.ReplicaCount, failover.FindRequiredReplicaCount(state))
+		plan.PreviousTimelines, plan.ReplicaCount = state.Timelines, max(state.ReplicaCount, state.RequiredReplicaCount, failover.FindRequiredReplicaCount(state))
 	}
 	candidates := make([][]*ReplicaReport, shardCount)
 	for _, report := range reports {

@@ -34,8 +34,9 @@ func StartDetachedSite(initial *wire.SiteState, site DetachedSite) *wire.SiteSta
 	state.Mode.Timeline, state.Mode.ForkTimestamp = site.Timeline, uint64(site.Cut)
 	state.EpochFloor = uint64(t.findOwnStripe(site.Start.Epoch() + epochGap))
 	state.DeploymentVersion, state.ReadOnlyCause = uint32(version.Latest), site.ReadOnlyCause
-	if site.ReplicaCount > state.ReplicaCount && site.ReadOnlyCause == wire.ReadOnlyCause_READ_ONLY_NONE {
-		state.AwaitsRedundancy, state.RequiredReplicaCount = true, site.ReplicaCount
+	if site.ReplicaCount > state.ReplicaCount {
+		// A read-only site keeps the count too, because a second detachment can make it writable.
+		state.AwaitsRedundancy, state.RequiredReplicaCount = site.ReadOnlyCause == wire.ReadOnlyCause_READ_ONLY_NONE, site.ReplicaCount
 	}
 	return state
 }

@@ -24,7 +24,8 @@ func (t *transition) recordDrainedFence() {
 	if t.state.Fence != nil && !t.state.Fence.Drained && t.isDrained() && len(t.state.DestroyedShards) == 0 {
 		fence := t.edit().Fence
 		fence.Drained, fence.LastCommitTimestamp, fence.WallTime = true, uint64(t.Shards.LastCommit), t.WallTime.UnixNano()
-		fence.IsHistoryUnchecked = t.Cut == 0 && !t.Shards.Histories.IsCommon()
+		// The nodes beside a restored one still know a cut, although its shards lack their latest commits.
+		fence.IsHistoryUnchecked = t.Shards.RestoredCount > 0 || t.Cut == 0 && !t.Shards.Histories.IsCommon()
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 // FindRequiredReplicaCount returns the old primary's replica count that a promoted primary waits for, or that
 // a promotion of another site would wait for. It is zero if the site needs only its own count.
 func FindRequiredReplicaCount(state *wire.SiteState) uint32 {
+	if state.ReadOnlyCause != wire.ReadOnlyCause_READ_ONLY_NONE {
+		return 0
+	}
 	relation, _ := compareHistories(state.Timelines, state.Remote.GetTimelines())
 	if state.Mode.Role == wire.Role_ROLE_PRIMARY || state.Mode.Role.IsPrimary() && (relation == same || relation == ancestor) {
 		// The site is the latest primary itself.
