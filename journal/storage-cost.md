@@ -24,6 +24,9 @@ space, or indexes and filters take the cache's last eighth.** A constant would h
 [paid for a merge](short-scans.md). The model cannot show the CPU time, since its small checkpoints are mostly fixed cost. In a profile at a quarter of 5 GB,
 compression, checksums, copies and system calls were over half of it, so the time should follow the bytes.
 
+The final code, with `-from 40 -to 100 -divisor 50`, merged 1,026 B per commit from 64 to 100 GB. Indexes and filters took 0.85 to 0.90 B per key, and the upper runs stayed at 24 to 27% of the rows.
+No shard of full size was aged again.
+
 ## The log's second sync
 
 A throwaway program wrote 600 frames of 64 KiB to recycled space per mode, in rotation, on ext4 without a journal.
@@ -63,6 +66,11 @@ Deltas had a tournament tree and tables a binary heap, and both compared whole k
 | One table (`BenchmarkScanDirection`) | 126-200 | 148-159 | 81-119, the same |
 
 I expected most from the comparisons. Cache misses and copies of a 72-byte struct through five layers were each as large.
+
+## Loads
+
+`Load.readAhead` allocated 7% of a primary's bytes, and now reuses its buffers. I suspected that it kept reading rows that were cached, and counted. That is so for 98% of them after
+40 s, but a shard's loads fall from 260 to 10 per second within a minute. They are a cost of the first minute, so nothing else was changed.
 
 ## Checkpoints
 
