@@ -130,7 +130,7 @@ func NewPlan(reports Reports, shardCount int, timeline uint64) *Plan {
 			search.missingShards = append(search.missingShards, shard)
 			continue
 		}
-		source := slices.MaxFunc(replicas, compareReplicas)
+		source := slices.MaxFunc(excludeAbandonedReplicas(replicas, state), compareReplicas)
 		plan.Shards[shard] = ShardPlan{source.Node, source.CompleteUpTo, source.CompleteWallTime, source.HasDamagedTables, reports.isTailCommitted(source)}
 		search.sources = append(search.sources, source)
 		for _, other := range replicas {
@@ -144,6 +144,19 @@ func NewPlan(reports Reports, shardCount int, timeline uint64) *Plan {
 	plan.addOutageLogs(state)
 	plan.setCut(search)
 	return plan
+}
+
+// excludeAbandonedReplicas returns one shard's replicas without those on a timeline that the site has given up, unless no other is complete.
+// A node that was down during a rejoin still has that timeline, whose timestamps can be above those of the kept one.
+func excludeAbandonedReplicas(replicas []*ReplicaReport, state *wire.SiteState) []*ReplicaReport {
+	current := slices.DeleteFunc(slices.Clone(replicas), func(replica *ReplicaReport) bool {
+		_, isListed := wire.ListDescendants(state.GetTimelines(), replica.Mode.GetTimeline())
+		return !isListed && replica.Mode.GetVersion() < state.GetMode().GetVersion()
+	})
+	if slices.ContainsFunc(current, func(replica *ReplicaReport) bool { return replica.CompleteUpTo > 0 }) {
+		return current
+	}
+	return replicas
 }
 
 // compareReplicas orders the replicas of one shard by how current they are. A primary's log

@@ -23,7 +23,7 @@ require_read_only "may still accept writes"
 check_step "the read-only deployment has no backup" run_detached_cli backup "$directory/backup"
 
 stop_detached_nodes
-check_step "the second detachment fails" run_detached_cli site detach east "$directory/writable" --force --allow-unreported-loss --lost 2,3
+check_step "the second detachment fails" run_detached_cli site detach east "$directory/writable" --force --allow-unreported-loss --allow-fewer-replicas --lost 2,3
 detached=$directory/writable
 start_detached_nodes 1
 poll_until 60 run_detached_cli put marker value || report_failure "the override has not made the deployment writable: $(get_last_line)"
