@@ -52,13 +52,16 @@ func BenchmarkSmallCallerBesideLargeWrites(b *testing.B) {
 		return database
 	}
 	small, large := openClient("billing"), openClient("customs")
+	const duration = 6 * time.Second
+	var aloneSum, besideSum, largeSum float64
 	for b.Loop() {
-		aloneRate := measurePutRate(b, small, 4, 200, 8*time.Second)
+		aloneSum += measurePutRate(b, small, 4, 200, duration)
 		largeRate := make(chan float64)
-		go func() { largeRate <- measurePutRate(b, large, 16, 1<<20, 20*time.Second) }()
-		besideRate := measurePutRate(b, small, 4, 200, 20*time.Second)
-		b.ReportMetric(aloneRate, "alone-commits/s")
-		b.ReportMetric(besideRate, "beside-commits/s")
-		b.ReportMetric(<-largeRate, "large-MiB/s")
+		go func() { largeRate <- measurePutRate(b, large, 16, 1<<20, duration) }()
+		besideSum += measurePutRate(b, small, 4, 200, duration)
+		largeSum += <-largeRate
 	}
+	b.ReportMetric(aloneSum/float64(b.N), "alone-commits/s")
+	b.ReportMetric(besideSum/float64(b.N), "beside-commits/s")
+	b.ReportMetric(largeSum/float64(b.N), "large-MiB/s")
 }
