@@ -13,7 +13,7 @@ cut billing from 898 to 71 commits/s with 16 writers of 1 MiB. The target is tha
 | How does cf0baf1d treat a restricted credential? | As unknown | It ignores unknown JSON fields and a URI's query. So such tokens are in their own list, and such certificates have their own path. |
 | Jobs | Refused | Their records are shared keys. |
 
-Real cf0baf1d nodes answered 401 to a token with prefixes and to one with only a limit, and ended the handshake of a restricted certificate.
+Beside an upgraded node that enforced the prefixes, real cf0baf1d nodes answered 401 to a restricted token, and ended the handshake of a restricted certificate.
 That release's `cert renew` stops at the certificate, and its `token create` rewrites the file without the restricted tokens.
 
 ## Large writes
@@ -31,6 +31,24 @@ connections, workers and logs. A caller with 4 ms per commit loses almost all of
 Each period of 500 ms ends with a phase in which no paced commit starts. The gateway compares the other callers' request rate in that phase
 with their rate in the whole period, and moves the quota toward a slowdown of 5%. Periods follow the wall clock, so the gateways agree without a message.
 
+`go test ./internal/server -run NONE -bench SmallCaller -benchtime 2x` runs both sites on one machine: 4 closed loops of 200 bytes, alone and beside 16 writers of 1 MiB.
+The versions alternated, except for the rows marked with *, which alternated with each other.
+
+| Machine and version | Small commits/s alone | Beside the writers | Share kept | Writers' MiB/s |
+|---|---|---|---|---|
+| 32 quiet cores, before | 2,015, 1,987, 1,806 | 1,467, 1,534, 1,326 | 73-77% | 28-29 |
+| 32 quiet cores, paced | 1,945, 2,074, 1,859 | 1,763, 1,922, 1,762 | 91-95% | 3.9-4.4 |
+| 2 cores of a busy machine, one phase of 20 s, before | 442, 312, 455 | 28, 27, 16 | 3-9% | 31-41 |
+| The same, paced | 329, 358, 532 | 210, 213, 293 | 55-64% | 4.0-5.6 |
+| 2 cores, three phases of 6 s, paced * | 305, 430 | 244, 328 | 80%, 76% | 5.9, 4.1 |
+| The same with half the base quota and a target of 0% * | 414, 437 | 354, 336 | 86%, 77% | 3.6, 2.2 |
+
+So the target holds with cores to spare, and is missed when all processes share two. The likely cause, which was not profiled, is work that also falls into the quiet phase:
+checkpoints, the standby's apply, and uploads that are repeated after a refusal. The stricter setting was dropped: its gain is within the noise, and with a target of 0% the quota has no upward drift.
+
+A single caller is never paced. `plimsoll bench --tls --rate 60000 --duration 10s --scale 0.05` on the 32 cores took 160.2, 151.3 and 154.1 µs of the primary's CPU per commit
+before prefixes and pacing, and 150.3, 142.4 and 150.7 µs with them. No run had a miss.
+
 Runs of one sample each, with six nodes of 16 shards and the load on two cores of a busy machine:
 
 | Small caller | 16 writers of | Small commits/s alone | Beside them | Writers' MiB/s |
@@ -43,7 +61,7 @@ Runs of one sample each, with six nodes of 16 shards and the load on two cores o
 | 200/s | 1 MiB | 201 | 200 | 5.8 |
 | 40/s | 1 MiB | 40 | 43 | 34 |
 
-The writers alone reach 79 MiB/s there, so they pay much more than the small caller gains in bytes.
+The writers alone reach 79 MiB/s there, so pacing costs them over 90% of their rate.
 
 ## Mistakes of the first version
 
