@@ -28,6 +28,7 @@ func stageDiff(t testContext, source *storage.Snapshot, importer *storage.Import
 		response, err := export.Serve(request)
 		require.NoError(t, err)
 		if step%2 == 1 {
+			response = bytes.Clone(response)
 			repeated, err := export.Serve(request)
 			require.NoError(t, err)
 			requireEqual(t, "repeated response is equal", bytes.Equal(repeated, response), true)

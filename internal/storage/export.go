@@ -33,6 +33,8 @@ type Export struct {
 	// imageView is the view whose image was offered, or nil.
 	imageView   *sharedView
 	imageReader ImageReader
+	// imagePart is the last response with a part of the image.
+	imagePart []byte
 }
 
 // NewExport returns a source for the state of snapshot.
@@ -42,7 +44,7 @@ func (snapshot *Snapshot) NewExport() *Export { return &Export{openSnapshot: sna
 func (export *Export) ReplaceMeta(encode func() []Meta) { export.getMeta = sync.OnceValue(encode) }
 
 // Serve answers a request from Import.NextRequest. It blocks. A repeated request
-// gets the same response.
+// gets the same response. The next call may overwrite the result.
 func (export *Export) Serve(encodedRequest []byte) ([]byte, error) {
 	var request diffpb.Request
 	if err := request.UnmarshalVTUnsafe(encodedRequest); err != nil {
@@ -50,6 +52,9 @@ func (export *Export) Serve(encodedRequest []byte) ([]byte, error) {
 	}
 	if err := checkDiffFormat(request.FormatVersion); err != nil {
 		return nil, err
+	}
+	if request.GetImage() == nil {
+		export.imagePart = nil
 	}
 	previous := export.snapshot
 	export.snapshot = export.openSnapshot()
@@ -67,7 +72,9 @@ func (export *Export) Serve(encodedRequest []byte) ([]byte, error) {
 			export.offerImage(response)
 		}
 	case *diffpb.Request_Image:
-		err = export.serveImage(step.Image, response)
+		if err = export.serveImage(step.Image, response); err == nil {
+			return export.imagePart, nil
+		}
 	case *diffpb.Request_ArchiveSegment:
 		err = export.serveArchiveSegment(step.ArchiveSegment, response)
 	case *diffpb.Request_Ranges:

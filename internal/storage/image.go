@@ -3,6 +3,9 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/jinhai-freight/plimsoll/internal/storage/diffpb"
 )
@@ -13,6 +16,9 @@ import (
 
 // minImageBytes is the size below which a full copy takes seconds either way, and goes by rows for the smaller pieces.
 const minImageBytes = 64 << 20
+
+// imageFieldNumber is that of diffpb.Response.Image.
+const imageFieldNumber protowire.Number = 10
 
 // ImageSource is a View that may have an image.
 type ImageSource interface {
@@ -53,6 +59,7 @@ func (export *Export) offerImage(response *responseBuilder) {
 	}
 }
 
+// serveImage encodes response in export.imagePart, and reads the part straight into it.
 func (export *Export) serveImage(request *diffpb.ImageRequest, response *responseBuilder) error {
 	if export.imageView == nil {
 		return errors.New("no image was offered")
@@ -61,9 +68,18 @@ func (export *Export) serveImage(request *diffpb.ImageRequest, response *respons
 	if request.Offset < 0 || request.Offset >= source.GetImageBytes() {
 		return fmt.Errorf("offset %d is outside the image of %d bytes", request.Offset, source.GetImageBytes())
 	}
-	response.Image = make([]byte, min(int64(response.remainingBytes), source.GetImageBytes()-request.Offset))
-	return export.imageReader.ReadImage(response.Image, request.Offset)
+	header, err := response.MarshalVT()
+	if err != nil {
+		return err
+	}
+	partBytes := int(min(int64(response.remainingBytes), source.GetImageBytes()-request.Offset))
+	header = protowire.AppendVarint(protowire.AppendTag(header, imageFieldNumber, protowire.BytesType), uint64(partBytes))
+	export.imagePart = slices.Grow(append(export.imagePart[:0], header...), partBytes)[:len(header)+partBytes]
+	return export.imageReader.ReadImage(export.imagePart[len(header):], request.Offset)
 }
+
+// IsServingImage reports whether the last response is a part of an image, whose blocks are already compressed.
+func (export *Export) IsServingImage() bool { return export.imagePart != nil }
 
 // Close releases the image without blocking. No request may be running.
 func (export *Export) Close() {

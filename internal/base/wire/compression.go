@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -48,6 +49,8 @@ type Scratch struct {
 	Version version.Deployment
 	// Encoder, unless it is nil, replaces minlz.Encode.
 	Encoder BlockEncoder
+	// MayAliasInput lets Decompress return a part of its input, if that is one uncompressed block.
+	MayAliasInput bool
 
 	block   blockcodec.Buffers
 	decoded []byte
@@ -67,11 +70,24 @@ func (s *Scratch) Compress(prefix, data []byte) []byte {
 		block := s.encodeBlock(chunk)
 		result = slices.Grow(result, headerBytes+maxLengthBytes+len(block))
 		if len(result) == len(prefix) {
-			result = binary.LittleEndian.AppendUint32(append(result, headerMarker, headerFormat), blockcodec.ComputeChecksum(data))
+			result = appendHeader(result, data)
 		}
 		result = kv.AppendField(result, block)
 	}
 	return result
+}
+
+func appendHeader(buffer, data []byte) []byte {
+	return binary.LittleEndian.AppendUint32(append(buffer, headerMarker, headerFormat), blockcodec.ComputeChecksum(data))
+}
+
+// EncodeLiteral returns a copy of data in the format of Compress, but without compressing it.
+func EncodeLiteral(data []byte) []byte {
+	parts := [][]byte{appendHeader(nil, data)}
+	for chunk := range slices.Chunk(data, minlz.MaxBlockSize) {
+		parts = append(parts, binary.AppendUvarint(nil, uint64(len(literalBlockPrefix)+len(chunk))), literalBlockPrefix, chunk)
+	}
+	return bytes.Join(parts, nil)
 }
 
 // encodeBlock returns a block that is known to decode to chunk.
@@ -112,6 +128,9 @@ func (s *Scratch) decodeBlocks(compressed []byte) ([]byte, error) {
 		size, err := minlz.DecodedLen(block)
 		if !ok || err != nil || size > maxDecompressedBytes-len(result) {
 			return nil, errors.New("compressed block has an invalid length")
+		}
+		if literal, isLiteral := bytes.CutPrefix(block, literalBlockPrefix); isLiteral && s.MayAliasInput && len(result) == 0 && len(rest) == 0 {
+			return slices.Clip(literal), nil
 		}
 		result = slices.Grow(result, size)
 		decoded, err := minlz.Decode(result[len(result):][:size], block)

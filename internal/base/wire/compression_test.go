@@ -24,6 +24,22 @@ func TestCompressionRoundTripsAcrossBlockBoundaries(t *testing.T) {
 	}
 }
 
+func TestLiteralDataIsDecodedAndVerified(t *testing.T) {
+	for _, size := range []int{1, 1000, 17 << 20} {
+		data := bytes.Repeat([]byte{7}, size)
+		for _, scratch := range []wire.Scratch{{}, {MayAliasInput: true}} {
+			encoded := wire.EncodeLiteral(data)
+			if decoded, err := scratch.Decompress(encoded); err != nil || !bytes.Equal(decoded, data) {
+				t.Fatalf("%d bytes: decoded %d bytes, error %v", size, len(decoded), err)
+			}
+			encoded[len(encoded)-1]++
+			if _, err := scratch.Decompress(encoded); err == nil {
+				t.Fatalf("%d bytes: damaged input is accepted", size)
+			}
+		}
+	}
+}
+
 // The portable encoder of minlz before v1.2.2 overflowed the offset of this match.
 func TestCompressionRoundTripsAMatchAtTheMaximumOffset(t *testing.T) {
 	data := make([]byte, 3<<20)

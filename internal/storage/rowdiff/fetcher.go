@@ -171,7 +171,7 @@ func (f *Fetcher) sendRequest() {
 func stageResponse(target *storage.Import, compressed []byte) (request []byte, byteCount int, err error) {
 	var body []byte
 	if compressed != nil {
-		if body, err = new(wire.Scratch).Decompress(compressed); err == nil {
+		if body, err = (&wire.Scratch{MayAliasInput: true}).Decompress(compressed); err == nil {
 			err = target.Accept(body)
 		}
 	}

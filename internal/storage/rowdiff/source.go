@@ -133,7 +133,12 @@ func (s *Source) sendResponse(to kv.NodeID, e *export, request *wire.DiffRequest
 	scratch := s.scratch.Clone()
 	e.isServing = true
 	s.runJob(func() {
-		if body, err = e.rows.Serve(request.Body); err == nil {
+		switch body, err = e.rows.Serve(request.Body); {
+		case err != nil:
+		case e.isWithinSite && e.rows.IsServingImage():
+			// A second compression saves about 2%, which is worth its time only between the sites.
+			body = wire.EncodeLiteral(body)
+		default:
 			body = scratch.Compress(nil, body)
 		}
 	}, send)

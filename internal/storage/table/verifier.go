@@ -9,19 +9,38 @@ type Verifier struct {
 	partial, decoded []byte
 }
 
-// Append checks the frames that data completes.
+// Append checks the frames that data completes. It copies only those that span several calls.
 func (v *Verifier) Append(data []byte) error {
-	v.partial = append(v.partial, data...)
-	unread := v.partial
-	for len(unread) >= frameHeaderBytes && len(unread) >= getFrameBytes(unread) {
-		frame := unread[:getFrameBytes(unread)]
+	for len(data) > 0 {
+		frame := data[:min(len(data), v.countMissingBytes(data))]
+		data = data[len(frame):]
+		if len(v.partial) > 0 || !isCompleteFrame(frame) {
+			if v.partial = append(v.partial, frame...); !isCompleteFrame(v.partial) {
+				continue
+			}
+			frame, v.partial = v.partial, v.partial[:0]
+		}
 		if _, err := decodeFrame(frame, v.offset, &v.decoded); err != nil {
 			return err
 		}
-		v.offset, unread = v.offset+int64(len(frame)), unread[len(frame):]
+		v.offset += int64(len(frame))
 	}
-	v.partial = append(v.partial[:0], unread...)
 	return nil
+}
+
+// countMissingBytes returns what the frame at offset lacks, or what its header lacks. data follows partial.
+func (v *Verifier) countMissingBytes(data []byte) int {
+	switch {
+	case len(v.partial) >= frameHeaderBytes:
+		return getFrameBytes(v.partial) - len(v.partial)
+	case len(v.partial) == 0 && len(data) >= frameHeaderBytes:
+		return getFrameBytes(data)
+	}
+	return frameHeaderBytes - len(v.partial)
+}
+
+func isCompleteFrame(data []byte) bool {
+	return len(data) >= frameHeaderBytes && len(data) == getFrameBytes(data)
 }
 
 // Finish checks that the table has ended with a frame, and prepares for the next table.
