@@ -279,7 +279,7 @@ func (s *server) openStorage(options Options) error {
 	s.engine, err = diskbase.Open(s.directory.joinPath(baseDirectoryName), diskbase.Options{
 		CacheBytes: s.budgets.blockCacheBytes, DiffBudgetPercent: diffBudgetPercent, Logger: s.logger, OnFailure: s.runtime.Abort,
 		FS:          fsutil.WithSpaceWaits(s.runtime.Context(), vfs.Default, tiers.CompactionWrites, s.logger),
-		WaitToWrite: pacer.WaitToWrite, Gate: s.directory.gate,
+		WaitToWrite: pacer.WaitToWrite, WaitToCopy: pacer.WaitToCopy, Gate: s.directory.gate,
 		WaitToCompact: func(byteCount int, urgency float64) {
 			if !s.log.GetStats().LowSpace {
 				pacer.WaitToCompact(byteCount, urgency)

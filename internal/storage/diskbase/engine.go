@@ -81,6 +81,8 @@ type Options struct {
 	WaitToWrite func(byteCount int)
 	// WaitToCompact does so for a compaction, less the nearer urgency is to 1. The default is WaitToWrite.
 	WaitToCompact func(byteCount int, urgency float64)
+	// WaitToCopy does so for the tables of a full copy. The default is WaitToWrite.
+	WaitToCopy func(byteCount int)
 	// IsSpaceLow, if not nil, is called from any goroutine. While it returns true, a commit starts the merges that deletions allow.
 	IsSpaceLow func() bool
 	// FS replaces the operating system's file system in tests.
@@ -120,6 +122,9 @@ func Open(directory string, options Options) (*Engine, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.WaitToWrite == nil {
 		options.WaitToWrite = func(int) {}
+	}
+	if options.WaitToCopy == nil {
+		options.WaitToCopy = options.WaitToWrite
 	}
 	if options.WaitToCompact == nil {
 		options.WaitToCompact = func(byteCount int, _ float64) { options.WaitToWrite(byteCount) }
@@ -275,10 +280,9 @@ func (engine *Engine) admitWrite(byteCount int) {
 	engine.writtenBytes.Add(uint64(byteCount))
 }
 
-// admitImageWrite paces a full copy like a compaction, because it has no bound of its own and would delay the checkpoints.
+// admitImageWrite paces and counts a write of a full copy.
 func (engine *Engine) admitImageWrite(byteCount int) {
-	const urgency = 0.5
-	engine.options.WaitToCompact(byteCount, urgency)
+	engine.options.WaitToCopy(byteCount)
 	engine.writtenBytes.Add(uint64(byteCount))
 }
 

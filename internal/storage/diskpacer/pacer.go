@@ -4,6 +4,7 @@
 // for a compaction until runs accumulate. So while log writes are slow, a Pacer lowers the rates of
 // both. Afterwards it raises that of checkpoints, and only then that of compactions. It never starves
 // them: each has a lowest rate that rises with its urgency, gradually, because a burst on a slow disk stalls the log.
+// Full copies of a replica have a third rate, which falls before the other two.
 // The measurements are in journal/disk-priority.md.
 package diskpacer
 
@@ -34,6 +35,7 @@ const (
 type Pacer struct {
 	getPressure              func() float64
 	checkpoints, compactions throttle
+	copies                   copyThrottle
 
 	mutex          sync.Mutex
 	latencies      congestionDetector
@@ -45,7 +47,7 @@ type Pacer struct {
 func New(getPressure func() float64) *Pacer {
 	return &Pacer{
 		getPressure: getPressure, latencies: congestionDetector{fastestWrite: time.Hour}, intervalStart: time.Now(),
-		checkpoints: throttle{rate: maxRate}, compactions: throttle{rate: maxRate},
+		checkpoints: newThrottle(), compactions: newThrottle(), copies: copyThrottle{throttle: newThrottle()},
 	}
 }
 
@@ -61,6 +63,14 @@ func (p *Pacer) RecordLogWrite(duration time.Duration, byteCount int) {
 func (p *Pacer) WaitToWrite(byteCount int) {
 	p.checkpoints.waitToWrite(byteCount, func() float64 {
 		return max((p.getPressure()-minPressure)/(maxPressure-minPressure), float64(p.getCongestionTime()-minCongestionTime)/float64(maxCongestionTime-minCongestionTime))
+	})
+}
+
+// WaitToCopy returns when a full copy may write byteCount bytes.
+func (p *Pacer) WaitToCopy(byteCount int) {
+	p.copies.waitToWrite(byteCount, func() float64 {
+		p.endIdleInterval()
+		return 0
 	})
 }
 
@@ -94,11 +104,14 @@ func (p *Pacer) adjustRates(now time.Time) {
 	if elapsed < adjustmentInterval {
 		return
 	}
-	if isCongested := p.latencies.endInterval(elapsed); isCongested {
+	isCongested := p.latencies.endInterval(elapsed)
+	switch haveCopiesYielded := p.copies.endInterval(elapsed, isCongested); {
+	case haveCopiesYielded:
+	case isCongested:
 		p.checkpoints.halveRate(elapsed)
 		p.compactions.halveRate(elapsed)
 		p.congestionTime = min(p.congestionTime+elapsed, maxCongestionTime)
-	} else {
+	default:
 		for range min(elapsed/adjustmentInterval, 100) {
 			if hasDelayed := p.checkpoints.raiseRate(rateGrowthFactor, rateIncrease); !hasDelayed {
 				p.compactions.raiseRate(1, compactionRateIncrease)

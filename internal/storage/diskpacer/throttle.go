@@ -8,8 +8,8 @@ import (
 
 // throttle spaces the writes of one kind. It is safe for concurrent use.
 type throttle struct {
-	// queue is held by the one writer that waits for nextWrite.
-	queue sync.Mutex
+	// queue has an element while a writer waits for nextWrite. Unlike a mutex, it lets a test's fake clock advance.
+	queue chan struct{}
 
 	mutex     sync.Mutex
 	rate      float64
@@ -19,11 +19,13 @@ type throttle struct {
 	hasDelayed bool
 }
 
+func newThrottle() throttle { return throttle{queue: make(chan struct{}, 1), rate: maxRate} }
+
 // waitToWrite returns when a write of byteCount bytes may start. The lowest rate grows
 // exponentially from minRate to maxRate as the result of getUrgency goes from 0 to 1.
 func (t *throttle) waitToWrite(byteCount int, getUrgency func() float64) {
-	t.queue.Lock()
-	defer t.queue.Unlock()
+	t.queue <- struct{}{}
+	defer func() { <-t.queue }()
 	for delay := t.reserveBytes(byteCount, getUrgency()); delay > 0; delay = t.reserveBytes(byteCount, getUrgency()) {
 		time.Sleep(min(delay, adjustmentInterval))
 	}
