@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -136,4 +137,15 @@ func TestStepsReachBalancedTargetOneReplicaAtATime(t *testing.T) {
 			}
 		}
 	})
+}
+
+func BenchmarkRebalance(b *testing.B) {
+	for _, nodeCounts := range [][2]int{{50, 100}, {100, 99}, {99, 100}, {100, 50}} {
+		b.Run(fmt.Sprintf("%d-to-%d", nodeCounts[0], nodeCounts[1]), func(b *testing.B) {
+			current := PlaceShards(kv.MaxShardCount, listNodes(nodeCounts[0]), nil, 3)
+			for b.Loop() {
+				Rebalance(current, listNodes(nodeCounts[1]), nil, 3)
+			}
+		})
+	}
 }

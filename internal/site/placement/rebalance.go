@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -35,11 +34,7 @@ func Rebalance(current []*wire.Placement, nodes []kv.NodeID, domains Domains, re
 	for shard := range b.shards {
 		b.resizeShard(shard, replicaCount)
 	}
-	for targets := b.nodes; len(targets) > 0; {
-		if idlest := slices.MinFunc(targets, b.compareLoad); !b.moveReplica(current, idlest) {
-			targets = remove(targets, idlest)
-		}
-	}
+	b.balanceReplicas(current)
 	b.balanceLeaders()
 	b.spreadSuccessors()
 	result := make([]*wire.Placement, len(b.shards))
@@ -67,57 +62,6 @@ func (b *balancer) resizeShard(shard, replicaCount int) {
 	}
 }
 
-// moveReplica moves one replica to idlest from the busiest node that can give it
-// one, unless they are balanced. It prefers a replica that is not in current,
-// which costs no extra copy, then a shard that has not changed yet, and then one
-// that gives the idlest node the fewest new peers.
-func (b *balancer) moveReplica(current []*wire.Placement, idlest uint32) bool {
-	highestCount, isPeer := b.replicaCounts[idlest]+2, b.findPeers(idlest)
-	var best *uint32
-	bestCost := math.MaxInt
-	for shard, replicas := range b.shards {
-		for index, node := range replicas {
-			if b.replicaCounts[node] < highestCount || !b.rule.allows(replicas, idlest, node) {
-				continue
-			}
-			cost := 0
-			if slices.Contains(current[shard].Nodes, node) {
-				cost = 1 + countMissing(replicas, current[shard].Nodes)
-			}
-			// The number of new peers is below len(replicas), so it only breaks ties.
-			cost *= len(replicas)
-			for _, other := range replicas {
-				if other != node && !isPeer[other] {
-					cost++
-				}
-			}
-			if cost < bestCost || b.replicaCounts[node] > highestCount {
-				best, bestCost, highestCount = &replicas[index], cost, b.replicaCounts[node]
-			}
-		}
-	}
-	if best == nil {
-		return false
-	}
-	b.replicaCounts[*best]--
-	b.replicaCounts[idlest]++
-	*best = idlest
-	return true
-}
-
-// findPeers returns, indexed by node ID, which nodes share a shard with node.
-func (b *balancer) findPeers(node uint32) []bool {
-	isPeer := make([]bool, len(b.replicaCounts))
-	for _, replicas := range b.shards {
-		if slices.Contains(replicas, node) {
-			for _, peer := range replicas {
-				isPeer[peer] = true
-			}
-		}
-	}
-	return isPeer
-}
-
 // balanceLeaders reorders replicas until no chain of followers connects a node to
 // one that leads two shards fewer. With few peers per node, single moves do not suffice.
 func (b *balancer) balanceLeaders() {
@@ -136,8 +80,12 @@ func (b *balancer) balanceLeaders() {
 // shiftLeadership searches breadth-first for a node that leads two shards fewer
 // than source, and passes one leadership along each step of the path to it.
 func (b *balancer) shiftLeadership(source uint32, ledShards [][]int) bool {
-	// reachedBy maps a node to the shard that it would take over.
-	reachedBy := map[uint32]int{source: -1}
+	if !slices.ContainsFunc(b.nodes, func(node uint32) bool { return len(ledShards[source])-len(ledShards[node]) > 1 }) {
+		return false
+	}
+	// reachedBy has, by node ID, the shard that the node would take over.
+	reachedBy, isReached := make([]int, len(ledShards)), make([]bool, len(ledShards))
+	isReached[source] = true
 	for queue := []uint32{source}; len(queue) > 0; queue = queue[1:] {
 		node := queue[0]
 		if len(ledShards[source])-len(ledShards[node]) > 1 {
@@ -148,8 +96,8 @@ func (b *balancer) shiftLeadership(source uint32, ledShards [][]int) bool {
 		}
 		for _, shard := range ledShards[node] {
 			for _, follower := range b.shards[shard][1:] {
-				if _, isReached := reachedBy[follower]; !isReached {
-					reachedBy[follower], queue = shard, append(queue, follower)
+				if !isReached[follower] {
+					reachedBy[follower], isReached[follower], queue = shard, true, append(queue, follower)
 				}
 			}
 		}
