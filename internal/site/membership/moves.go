@@ -24,6 +24,8 @@ type groupMove struct {
 	// awaitsRestoreCheck means that the leader's data is from unchecked restored disks. The mark
 	// belongs to their nodes, so a copy on another node would count as trusted.
 	awaitsRestoreCheck bool
+	// liveVoterCount is set only by AdvanceChange.
+	liveVoterCount int
 }
 
 // isSettled reports whether the group's replicas match its current placement.
@@ -56,10 +58,10 @@ func (v View) listMoves() []groupMove {
 	for shard := range v.State.Shards {
 		report, hasLeader := v.Reports.GetShardReport(shard)
 		awaitsRestoreCheck := hasLeader && v.Restore.IsRestoredShard(v.State.Shards[shard])
-		moves = append(moves, groupMove{kv.ShardID(shard), v.State.Shards[shard], target.Shards[shard], report.GetVoters(), len(report.GetLearners()) > 0, hasLeader, awaitsRestoreCheck})
+		moves = append(moves, groupMove{kv.ShardID(shard), v.State.Shards[shard], target.Shards[shard], report.GetVoters(), len(report.GetLearners()) > 0, hasLeader, awaitsRestoreCheck, 0})
 	}
 	voters, learners := v.Reports.ListControlMembers()
-	return append(moves, groupMove{kv.ControlGroup, v.State.Control, target.Control, voters, len(learners) > 0, true, false})
+	return append(moves, groupMove{kv.ControlGroup, v.State.Control, target.Control, voters, len(learners) > 0, true, false, 0})
 }
 
 // AdvanceChange returns the state that changes one replica in the placement of each group that has
@@ -94,6 +96,12 @@ func (v View) AdvanceChange() *wire.SiteState {
 			copyCounts[node]++
 		}
 	}
+	// The groups with the fewest live voters get a node's free copy slots first.
+	isLive := func(node kv.NodeID) bool { return !v.Detector.IsDead(node) }
+	for index := range moves {
+		moves[index].liveVoterCount = placement.CountMatchingNodes(moves[index].voters, isLive)
+	}
+	slices.SortStableFunc(moves, func(left, right groupMove) int { return left.liveVoterCount - right.liveVoterCount })
 	var next *wire.SiteState
 	for _, move := range moves {
 		step := v.planStep(move, copyCounts)

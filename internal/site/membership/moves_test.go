@@ -30,3 +30,36 @@ func TestShardRestoredDuringMoveStaysRestored(t *testing.T) {
 		t.Errorf("a shard copied from a restored node has awaitsRestoreCheck %t, and is settled: %t", move.awaitsRestoreCheck, move.isSettled())
 	}
 }
+
+// settledReports says that every group has the voters of its placement.
+type settledReports struct {
+	Reports
+	state *wire.SiteState
+}
+
+func (r settledReports) GetShardReport(shard int) (*wire.ShardReport, bool) {
+	return &wire.ShardReport{Voters: r.state.Shards[shard].Nodes}, true
+}
+
+func (r settledReports) ListControlMembers() (voters, learners []uint32) {
+	return r.state.Control.Nodes, nil
+}
+
+func TestLeastRedundantShardsAreCopiedFirst(t *testing.T) {
+	const newNode = 3
+	state, log := newSiteState(3), memlog.New()
+	state.Shards, state.MembershipTarget = nil, &wire.MembershipTarget{Control: state.Control}
+	for _, nodes := range [][]uint32{{1, 2}, {1}} {
+		for range maxCopiesPerNode {
+			state.Shards = append(state.Shards, &wire.Placement{Nodes: nodes})
+			state.MembershipTarget.Shards = append(state.MembershipTarget.Shards, &wire.Placement{Nodes: append(slices.Clone(nodes), newNode)})
+		}
+	}
+	nodes := detector.New(nil, log, newNode)
+	next := View{State: state, Detector: nodes, Restore: restorecheck.NewChecker(log, nodes, newNode, 1, false), Reports: settledReports{state: state}}.AdvanceChange()
+	for shard, before := range state.Shards {
+		if isCopied := slices.Contains(next.Shards[shard].Nodes, newNode); isCopied != (len(before.Nodes) == 1) {
+			t.Errorf("shard %d with %d replicas: isCopied is %t", shard, len(before.Nodes), isCopied)
+		}
+	}
+}
