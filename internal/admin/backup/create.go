@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +22,9 @@ const (
 	// fileBytes is the size of the keys and values at which a file ends.
 	fileBytes             = 64 << 20
 	throttleIntervalBytes = 1 << 20
+	// The copy of a shard waits for each page and each upload, so a core serves several. Each holds up to two files in memory.
+	copiesPerCore = 3
+	maxCopyCount  = 24
 )
 
 // Create writes a backup of one snapshot to store, which must be empty.
@@ -39,7 +43,7 @@ func Create(ctx context.Context, db *client.Client, store objectstore.Store, opt
 	snapshot := &Snapshot{store: store}
 	snapshot.SnapshotTime = startTime.Add(-source.ReadPoint().Age).UTC().Truncate(time.Millisecond)
 	err = snapshot.write(ctx, Source{
-		DB: db, Snapshot: source, Throttle: context.Context.Err,
+		DB: db, Snapshot: source, Throttle: context.Context.Err, CopyCount: min(copiesPerCore*runtime.GOMAXPROCS(0), maxCopyCount),
 		WaitToRetry: func(_ context.Context, err error, _ time.Duration) error { return err },
 	}, progress)
 	return snapshot.Summary, err
@@ -63,6 +67,8 @@ type Source struct {
 	WaitToRetry func(ctx context.Context, err error, failureDuration time.Duration) error
 	// Throttle is called after each MiB of a shard, and may block.
 	Throttle func(context.Context) error
+	// CopyCount, if it exceeds concurrentFileCount, is the number of shards that are copied at once.
+	CopyCount int
 }
 
 // write stores the rows of source, and completes the manifest.
@@ -76,7 +82,7 @@ func (s *Snapshot) write(ctx context.Context, source Source, progress *bulk.Prog
 	s.FormatVersion, s.DeploymentID, s.ShardCount = formatVersion, source.DB.DeploymentID(), source.DB.ShardCount()
 	s.Timeline, s.Timestamp = source.ReadPoint().Timeline, source.ReadPoint().Timestamp
 	filesByShard := make([][]dataFile, s.ShardCount)
-	err := runConcurrently(ctx, s.ShardCount, concurrentFileCount, func(ctx context.Context, shard int) (err error) {
+	err := runConcurrently(ctx, s.ShardCount, max(source.CopyCount, concurrentFileCount), func(ctx context.Context, shard int) (err error) {
 		series := fileSeries{store: s.store, namePrefix: fmt.Sprintf("shard-%04d", shard), shard: shard}
 		filesByShard[shard], err = series.copyRange(ctx, source, client.Range{}.InShard(shard), progress)
 		return err

@@ -1022,7 +1022,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "Backup: a block is not compared with its input", test: "TestEncoderFaultFailsTheBackup",
-		original:    `|| !bytes.Equal(w.scratch, data)`,
+		original:    `|| !bytes.Equal(w.decoded, data)`,
 		replacement: ``,
 	},
 	{

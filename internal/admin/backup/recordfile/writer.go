@@ -89,12 +89,14 @@ type block struct {
 // Writer builds one file in memory. The zero value is empty.
 type Writer struct {
 	blocks []block
-	body   []byte
+	// frames has the contents of blocks, bodyBytes in all. One growing buffer would copy them five times.
+	frames    [][]byte
+	bodyBytes int64
 	// open is the uncompressed last block, and bounds has its keys.
-	open    []byte
-	bounds  Bounds
-	scratch []byte
-	err     error
+	open             []byte
+	bounds           Bounds
+	encoded, decoded []byte
+	err              error
 }
 
 // Add appends record, whose key must not be below the previous one.
@@ -109,21 +111,19 @@ func (w *Writer) Add(record Record) {
 }
 
 func (w *Writer) closeBlock() {
-	offset := len(w.body)
-	w.body = w.appendFrame(w.body, w.open)
-	frame := w.body[offset:]
-	w.blocks = append(w.blocks, block{w.bounds, int64(offset), int64(len(frame)), crc32.Checksum(frame, castagnoli)})
-	w.open = w.open[:0]
+	frame := w.encodeFrame(w.open)
+	w.blocks = append(w.blocks, block{w.bounds, w.bodyBytes, int64(len(frame)), crc32.Checksum(frame, castagnoli)})
+	w.frames, w.bodyBytes, w.open = append(w.frames, frame), w.bodyBytes+int64(len(frame)), w.open[:0]
 }
 
-// appendFrame decodes its result again, because an encoder fault must fail the backup and not its restore.
-func (w *Writer) appendFrame(buffer, data []byte) []byte {
-	result := getEncoder().EncodeAll(data, buffer)
+// encodeFrame decodes its result again, because an encoder fault must fail the backup and not its restore.
+func (w *Writer) encodeFrame(data []byte) []byte {
+	w.encoded = getEncoder().EncodeAll(data, w.encoded[:0])
 	var err error
-	if w.scratch, err = getDecoder().DecodeAll(result[len(buffer):], w.scratch[:0]); err != nil || !bytes.Equal(w.scratch, data) {
+	if w.decoded, err = getDecoder().DecodeAll(w.encoded, w.decoded[:0]); err != nil || !bytes.Equal(w.decoded, data) {
 		w.err = errors.Join(errors.New("a compressed block does not decode to its input"), err)
 	}
-	return result
+	return bytes.Clone(w.encoded)
 }
 
 // Finish returns the contents of the file and its Checksum, and empties w.
@@ -132,10 +132,10 @@ func (w *Writer) Finish(metadata json.RawMessage) (contents []byte, checksum str
 		w.closeBlock()
 	}
 	encoded, err := json.Marshal(header{metadata, w.blocks})
-	frame := w.appendFrame(nil, encoded)
+	frame := w.encodeFrame(encoded)
 	preamble := binary.BigEndian.AppendUint32(append([]byte(magic), formatVersion), uint32(len(frame)))
-	contents = slices.Concat(binary.BigEndian.AppendUint32(preamble, crc32.Checksum(frame, castagnoli)), frame, w.body)
-	w.blocks, w.body = nil, w.body[:0]
+	contents = bytes.Join(slices.Insert(w.frames, 0, binary.BigEndian.AppendUint32(preamble, crc32.Checksum(frame, castagnoli)), frame), nil)
+	w.blocks, w.frames, w.bodyBytes = nil, nil, 0
 	return contents, hashHeader(frame), errors.Join(err, w.err)
 }
 
