@@ -89,21 +89,28 @@ func (i *importer) invalidateBase(index uint64, l *standbyLeader) {
 	}
 }
 
-// maybeStartCatchUp takes the number of diffs that the worker is fetching.
-func (i *importer) maybeStartCatchUp(role leadership, fetchCount int) {
-	if i.catchUp != nil || i.env.Now() < i.repair.nextAttempt || fetchCount >= maxFetchCount {
+// maybeStartCatchUp takes a function that counts the diffs that the worker is fetching, which visits all of its replicas.
+func (i *importer) maybeStartCatchUp(role leadership, countFetches func() int) {
+	if i.catchUp != nil || i.env.Now() < i.repair.nextAttempt {
 		return
 	}
-	if i.replacement != nil {
+	source, needsPeer := i.findPeerSource(role.leader != nil)
+	if i.replacement == nil && !needsPeer && (role.standby == nil || !role.standby.mayStartRefill()) {
+		return
+	}
+	fetchCount := countFetches()
+	switch {
+	case fetchCount >= maxFetchCount:
+	case i.replacement != nil:
 		i.maybeStartReplacementRefill()
-	} else if source, found := i.findPeerSource(role.leader != nil); found {
+	case needsPeer:
 		if i.store.CheckpointTimestamp() == 0 && fetchCount >= maxFullCopyCount {
 			return
 		}
 		i.repair.attemptCount++
 		leader, isBehindLog := i.raft.Snapshot.GetSource()
 		i.startCatchUp(&catchUp{isFallback: isBehindLog && source != leader}, source, func(err error) { i.finishCatchUp(source, err) })
-	} else if role.standby != nil && role.standby.mayStartRefill() {
+	default:
 		i.startRefill(role.standby)
 	}
 }

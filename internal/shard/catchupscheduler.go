@@ -24,7 +24,7 @@ func (s *replicaSet) tickCatchUp(r *replica) {
 
 func (s *replicaSet) maybeStartCatchUp(r *replica) {
 	if !r.checkpoints.isRunning {
-		r.imports.maybeStartCatchUp(r.leadership, s.countFetches())
+		r.imports.maybeStartCatchUp(r.leadership, s.countFetches)
 	}
 }
 
