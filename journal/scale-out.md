@@ -112,3 +112,15 @@ count but dominate at low load: about 0.25 cores per node at 1,000 commits/s.
 Reading the beacon code after some nodes drained at start-up showed a latent fault. Probes to the other site's nodes
 went only in beacons without details, and a leader that ran less than five times a second sent no such beacon. All
 those nodes would then have drained. Whether that caused the drains, or the slow first dials did, is not known.
+
+## Placement on the sequencer's loop
+
+`Rebalance` delays every epoch while it runs. A background job would need its inputs copied, and its outdated results discarded, at each of its callers. So it was made cheap instead.
+I expected the search for each replica's move to dominate, but indexing the replicas by node only halved the time. The rest was a map in the search for leader swaps, which also ran for nodes that had nothing to give.
+The old and the new code gave equal placements for 5,000 random sites. `BenchmarkRebalance` has 1,024 shards; these are three runs on a loaded machine, in ms:
+
+| Nodes | Before | With the index | And without the map |
+|---|---|---|---|
+| 50 to 100 | 95 to 120 | 45 to 55 | 11 to 16 |
+| 100 to 99 | 11 to 15 | 9 to 11 | 1.0 to 1.8 |
+| 100 to 50 | 16 to 30 | 20 to 29 | 1.7 to 2.7 |
