@@ -27,6 +27,8 @@ type Snapshot struct {
 	// segments is nil unless the snapshot has the base's metadata.
 	segments  SegmentStore
 	closeOnce sync.Once
+	// deletionCount, unless it is nil, counts the deleted keys that the only scan passes.
+	deletionCount *int
 }
 
 // NewSnapshot returns a Snapshot at a timestamp, or false if that is below the checkpoint
@@ -165,13 +167,19 @@ func (snapshot *Snapshot) visitRowsInDirection(r kv.Range, direction kv.Directio
 	change, hasChange := cursor.next()
 	visitChange := func(previous []byte) bool {
 		row, exists := change.ApplyTo(previous)
-		change, hasChange = cursor.next()
+		if change, hasChange = cursor.next(); !exists && snapshot.deletionCount != nil {
+			*snapshot.deletionCount++
+		}
 		return !exists || visit(row)
 	}
 	proceed := true
 	scanBase := snapshot.view.Scan
 	if direction == kv.Descending {
 		scanBase = snapshot.view.ScanReverse
+	} else if counting, ok := snapshot.view.View.(DeletionCountingView); ok && snapshot.deletionCount != nil {
+		scanBase = func(r kv.Range, visit func(kv.Row) bool) error {
+			return counting.ScanCountingDeletions(r, snapshot.deletionCount, visit)
+		}
 	}
 	err := scanBase(r, func(row kv.Row) bool {
 		for proceed && hasChange && direction.Compare(change.Key, row.Key) < 0 {
@@ -200,6 +208,8 @@ type Scan struct {
 	direction kv.Direction
 	rowLimit  int
 	sizeLimit SizeLimit
+	// gaps is the zero value in a scan of a Snapshot.
+	gaps gapSearch
 
 	nextRowBytes int
 }
@@ -212,7 +222,9 @@ func (s *Store) NewScan(r kv.Range, at kv.Timestamp, rowLimit int, sizeLimit Siz
 	if !ok {
 		return nil, false
 	}
-	return newScan(snapshot, r, rowLimit, sizeLimit), true
+	scan := newScan(snapshot, r, rowLimit, sizeLimit)
+	scan.gaps = s.newGapSearch(r.Start, at)
+	return scan, true
 }
 
 // NewScan prepares a Scan of r. The caller must call Run once.
@@ -231,6 +243,9 @@ func (scan *Scan) SetDirection(direction kv.Direction) { scan.direction = direct
 // Run reads the rows. It blocks.
 func (scan *Scan) Run() (rows []kv.Row, nextKey []byte, err error) {
 	defer scan.snapshot.Close()
+	if scan.gaps.cache != nil && scan.direction == kv.Ascending {
+		return scan.runAcrossGap()
+	}
 	return scan.snapshot.scanRows(scan.keyRange, scan.direction, scan.rowLimit, scan.sizeLimit, &scan.nextRowBytes)
 }
 

@@ -48,6 +48,7 @@ type Store struct {
 	// indexBuild is the running build whose segments are still the delta's, or nil.
 	indexBuild *IndexBuild
 	cache      *rowCache
+	gaps       *gapCache
 	pins       []*PinnedSnapshot
 	// coldCounters are keys that the last checkpoint added to and the row cache lacks.
 	coldCounters [][]byte
@@ -93,6 +94,7 @@ func newStore(base Base, view View, options Options, pins []*PinnedSnapshot, arc
 		view:                newSharedView(view),
 		checkpointTimestamp: view.Timestamp(),
 		cache:               newRowCache(options.RowCacheBytes),
+		gaps:                new(gapCache),
 		archive:             archived,
 
 		mayHaveUnlistedSegments: true,
@@ -187,7 +189,7 @@ func (s *Store) Rollback(to kv.Timestamp) []kv.Commit {
 		return nil
 	}
 	s.delta.truncate(to)
-	s.versions, s.indexBuild = nil, nil
+	s.versions, s.indexBuild, s.gaps = nil, nil, new(gapCache)
 	return removed
 }
 

@@ -30,7 +30,7 @@ func BenchmarkScanDirection(b *testing.B) {
 			b.Run(fmt.Sprintf("rows=%d/reverse=%t", rowLimit, direction), func(b *testing.B) {
 				for offset := 0; b.Loop(); offset = (offset + 1) % offsetCount {
 					visitedCount := 0
-					err := opened.(*view).scanRows(kv.Range{Start: changes[offset].Key, End: changes[offset+rowCount].Key}, direction, func(kv.Row) bool {
+					err := opened.(*view).scanRows(kv.Range{Start: changes[offset].Key, End: changes[offset+rowCount].Key}, direction, nil, func(kv.Row) bool {
 						visitedCount++
 						return visitedCount < rowLimit
 					})

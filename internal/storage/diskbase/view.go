@@ -132,14 +132,19 @@ func (v *view) getRows(keys [][]byte, access table.Access, getFromLevels levelsL
 }
 
 func (v *view) Scan(r kv.Range, visit func(row kv.Row) bool) error {
-	return v.scanRows(r, kv.Ascending, visit)
+	return v.scanRows(r, kv.Ascending, nil, visit)
+}
+
+func (v *view) ScanCountingDeletions(r kv.Range, deletionCount *int, visit func(row kv.Row) bool) error {
+	return v.scanRows(r, kv.Ascending, deletionCount, visit)
 }
 
 func (v *view) ScanReverse(r kv.Range, visit func(row kv.Row) bool) error {
-	return v.scanRows(r, kv.Descending, visit)
+	return v.scanRows(r, kv.Descending, nil, visit)
 }
 
-func (v *view) scanRows(r kv.Range, direction kv.Direction, visit func(row kv.Row) bool) error {
+// scanRows adds to deletionCount, unless that is nil.
+func (v *view) scanRows(r kv.Range, direction kv.Direction, deletionCount *int, visit func(row kv.Row) bool) error {
 	return v.withRows(func() (err error) {
 		tables := v.tables.AcquireMerged()
 		defer tables.Release()
@@ -156,6 +161,9 @@ func (v *view) scanRows(r kv.Range, direction kv.Direction, visit func(row kv.Ro
 		for err == nil && !s.isStopped && s.change != nil {
 			s.visitChange(nil)
 		}
+		if deletionCount != nil {
+			*deletionCount += s.deletionCount
+		}
 		if needsCompaction := s.changes.Close(); needsCompaction {
 			v.base.compactor.requestStep()
 		}
@@ -171,9 +179,10 @@ type scanner struct {
 	visit     func(row kv.Row) bool
 
 	// change is the first that has not been visited, or nil.
-	change    *storage.Change
-	isStopped bool
-	pollErr   error
+	change        *storage.Change
+	isStopped     bool
+	pollErr       error
+	deletionCount int
 }
 
 // canContinue precedes each row.
@@ -185,6 +194,9 @@ func (s *scanner) canContinue() bool {
 // visitChange applies the pending change to the previous value of its key. The copies of ApplyTo's result would take a fifth of a scan's time.
 func (s *scanner) visitChange(previous []byte) {
 	change := s.change
+	if change.Kind == kv.Delete {
+		s.deletionCount++
+	}
 	s.isStopped = !s.canContinue() || change.Kind != kv.Delete && !s.visit(kv.Row{Key: change.Key, Value: change.ComputeValue(previous), Version: change.Version})
 	if !s.isStopped {
 		s.change = s.changes.Next()
