@@ -327,3 +327,23 @@ median of 36 ms, while [balancing](leader-balancing.md) was switched off. At 1,0
 
 My first range validation relied on the scans alone, and its benchmark was flat. An overloaded local cluster under `freight-scan` still spent 18% of a node's CPU there,
 because scans and commits then arrive in bursts. A validation now sorts the rest itself, once decoding has cost as much. It then vanished from the profile, and `FindRangeWriter` had 4%.
+
+## 11. Overwrites without a read, and thousands of callers
+
+Two loads still collapsed without any fault.
+
+- Cross-shard `Put`s of one row take no advisory lock, so wait-die aborted all but the oldest, each abort was a replicated record, and each retry came within 20 ms.
+  At 1,000 offered a second, 713 commits took 635,782 attempts, and 4,376 outcomes were unknown.
+- With 2,000 callers of `GetForUpdate`, those beyond the queue and the 1,024 retries failed at once and started again. Their 27,000 refusals a second, each
+  followed by an unlock, shared the loops of the lock's owner. Its turns grew, which shortened the queue and freed more callers.
+
+| Option | Verdict |
+|---|---|
+| Make `Put`s compatible with each other, like `Add`s | Not built. The delta and pending writes need a key's `Put`s in timestamp order. |
+| **After two conflicts, lock the key before the commit, as do the client's other cross-shard overwrites for 1 s** (`9decf9c3`) | Chosen. The commit keeps its own read point, so it does not depend on the lock's read. |
+| A queue per key in the client, and a backoff of up to 250 ms between clients (`741e09be`) | Reverted. Equal with one client. With 400 callers in 100 clients it had 77 to 106 commits/s, 20 attempts per commit and some unknown outcomes, against 110 to 124, 2 and none. |
+| **For up to 100 ms after a full queue, the client itself refuses younger requests for that lock, and unlocked rewrites of the row** | Chosen. The queue holds 2 s of work, so it does not drain meanwhile. |
+| **A refusal that is not retried returns after 100 to 200 ms** | Chosen. A local refusal would otherwise let a closed loop spin. At section 6's 23,000 refusals a second, 3,500 more calls are in flight. |
+
+I built the client's queue because of a wrong measurement. With 90% `Add`s and 10% `Put`s on one key, the lock seemed to cut 2,100 commits/s to 130, as section 4 had feared.
+My load drew the operation inside the function, so each retried `Put` became an `Add`. With that fixed, the three versions had 575-742, 754-905 and 607-800.
