@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/server/eventloop"
 	"github.com/jinhai-freight/plimsoll/internal/server/faults"
@@ -109,9 +110,7 @@ func (f *frontend) submitCalls(ctx context.Context, byteCount int, calls ...*gat
 	}
 	f.countRequests(len(calls))
 	f.loop.Post(func() {
-		for _, call := range calls {
-			f.gateway.Submit(call)
-		}
+		f.gateway.SubmitAll(calls)
 		f.queuedRequestBytes.Release(weight)
 	})
 	return nil
@@ -172,6 +171,9 @@ type topologyWatcher struct {
 	actor.Actor
 	frontend *frontend
 }
+
+// Prefetch implements actor.Prefetcher.
+func (w topologyWatcher) Prefetch(messages []wire.Message) { actor.Prefetch(w.Actor, messages) }
 
 func (w topologyWatcher) Tick() {
 	w.Actor.Tick()

@@ -71,11 +71,11 @@ func newPrimaryLeader(local *localShard, shared *resources, reads *readServer) *
 		token:        local.env.Random() | 1,
 		timeline:     local.state.Mode().Timeline,
 		maxTimestamp: max(local.state.Closed(), local.state.LastCommit(), local.state.GetUnloggedCheckpoint()),
-		locks:        locks.NewTable[*transaction](),
+		locks:        shared.lockPool.NewTable(),
 		waiters:      waiterQueue{env: local.env, scheduleResume: local.flushTask.schedule},
 	}
 	l.advisory = newLockService(local.env, &l.waiters, l.answerLock)
-	l.transactions = transactionTable{localShard: local, timeline: l.timeline, locks: l.locks, waiters: &l.waiters}
+	l.transactions = transactionTable{localShard: local, timeline: l.timeline, locks: l.locks, waiters: &l.waiters, recycled: &shared.freeTransactions}
 	l.validator = validator{store: local.store, locks: l.locks, at: kv.MaxTimestamp}
 	l.shipper, l.lastSubscription = newShipper(local, &l.leader), local.env.Now()
 	l.fetcher = recoveryFetcher{leader: &l.leader}

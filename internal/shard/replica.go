@@ -68,15 +68,15 @@ func newReplica(shared *resources, shard kv.ShardID, store *storage.Store, state
 
 // Apply implements multiraft.StateMachine.
 func (r *replica) Apply(index uint64, data []byte) {
-	var observe shardstate.Observer
+	var observer shardstate.Observer
 	if r.primary != nil {
-		observe = r.primary.transactions.observe
+		observer = &r.primary.transactions
 	}
 	if r.leader != nil {
 		r.flushTask.schedule()
 	}
 	previous, staleness, rollbackCount := r.state.Mode(), r.state.GetStaleness(), r.state.GetRollbackCount()
-	if err := r.state.Apply(data, observe); err != nil {
+	if err := r.state.Apply(data, observer); err != nil {
 		r.jobs.fail(fmt.Errorf("apply entry %d: %w", index, err))
 	}
 	if r.state.GetStaleness() != staleness {

@@ -4,8 +4,10 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
 	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
+	"github.com/jinhai-freight/plimsoll/internal/sys/intrusive"
 )
 
 // resources is what the replicas of one worker share. Each part of a replica gets only the fields that it needs.
@@ -28,6 +30,9 @@ type resources struct {
 	slowReads  slowReads
 	sizeHints  sizeHints
 	scanQueues scanQueues
+
+	lockPool         locks.Pool[*transaction]
+	freeTransactions intrusive.FreeList[transaction]
 }
 
 func newResources(env actor.Env, log wal.Log, config Config, isDead func(kv.NodeID) bool) *resources {

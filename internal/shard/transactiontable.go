@@ -20,7 +20,7 @@ type transactionTable struct {
 
 	// byID has every transaction that is waiting, proposed or undecided.
 	byID     kv.TxnMap[*transaction]
-	recycled intrusive.FreeList[transaction]
+	recycled *intrusive.FreeList[transaction]
 	inDoubt  inDoubtQueue
 }
 
@@ -36,9 +36,9 @@ func (table *transactionTable) recoverPrepare(prepare *shardstate.Prepare) {
 	table.inDoubt.addOrphan(t)
 }
 
-// observe implements shardstate.Observer. Every answer about a transaction comes
+// ObserveStatus implements shardstate.Observer. Every answer about a transaction comes
 // from here or from the applied state, never from what the leader intended (C3).
-func (table *transactionTable) observe(id kv.TxnID, status shardstate.Status) {
+func (table *transactionTable) ObserveStatus(id kv.TxnID, status shardstate.Status) {
 	t, _ := table.byID.Get(id)
 	if t == nil {
 		return

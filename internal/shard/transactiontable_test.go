@@ -18,11 +18,11 @@ func TestTransactionTableReportsVoteAndOrphan(t *testing.T) {
 		voted := &transaction{id: kv.NewTxnID(1, 1, 1), phase: phaseVoting, vote: 10, coordinator: coordinator, request: request, claim: newClaim(request)}
 		table.byID.Put(voted.id, voted)
 		voted.grant = table.locks.Acquire(voted)
-		table.observe(voted.id, shardstate.Status{State: wire.TxnState_TXN_STATE_PREPARED, Timestamp: voted.vote})
+		table.ObserveStatus(voted.id, shardstate.Status{State: wire.TxnState_TXN_STATE_PREPARED, Timestamp: voted.vote})
 		table.reportInDoubt()
 		requireEqual(t, "the vote's recipient", actortest.Take[*wire.Vote](env)[0].To, coordinator)
 		requireEqual(t, "the report count", len(actortest.Take[*wire.InDoubt](env)), expectedReportCount)
-		table.observe(voted.id, shardstate.Status{State: wire.TxnState_TXN_STATE_ABORTED})
+		table.ObserveStatus(voted.id, shardstate.Status{State: wire.TxnState_TXN_STATE_ABORTED})
 		_, isLocked := table.locks.FindWriter([]byte("key"), kv.MaxTimestamp)
 		requireEqual(t, "isLocked after the abort", isLocked, false)
 	}

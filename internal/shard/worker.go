@@ -75,6 +75,7 @@ type Worker struct {
 	host       *multiraft.Host
 	replicas   *replicaSet
 	outageLogs *outagelog.Holder
+	prefetcher keyPrefetcher
 
 	// isApplyDue makes the next Flush apply a slice of each standby replica's backlog.
 	isApplyDue bool

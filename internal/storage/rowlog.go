@@ -56,8 +56,12 @@ func newRowLog() *rowLog {
 }
 
 func (log *rowLog) getRow(l location) (key []byte, entry rowEntry) {
-	key, entry, _ = kv.CutField(log.segments[l.getSegmentNumber()-log.firstSegmentNumber].data[l.getOffset():])
+	key, entry, _ = kv.CutField(log.bytesAt(l))
 	return key, entry
+}
+
+func (log *rowLog) bytesAt(l location) []byte {
+	return log.segments[l.getSegmentNumber()-log.firstSegmentNumber].data[l.getOffset():]
 }
 
 // find returns the entry of key, whose hashKey is hash, and about how much has been appended after it.

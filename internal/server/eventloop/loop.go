@@ -42,6 +42,7 @@ type Loop struct {
 	local      *router
 	remote     Outbox
 	afterFlush []func()
+	prefetched []wire.Message
 	stages     stageRecorder
 }
 
@@ -85,6 +86,9 @@ func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
 	timer := l.runtime.loadMeter.GetTimer(l.id)
 	timer.StartBatch(l.now)
 	for index := range events {
+		if index%actor.MaxPrefetchedCount == 0 {
+			l.prefetchEvents(target, events[index:min(index+actor.MaxPrefetchedCount, len(events))])
+		}
 		if event := &events[index]; event.posted != nil {
 			event.posted()
 		} else {
@@ -101,6 +105,17 @@ func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
 	if duration := timer.FinishBatch(l.runtime.Now()); duration > slowBatchDuration {
 		l.Logger().Debug("slow batch", "actor", l.id, "duration", duration, "event_count", len(events))
 	}
+}
+
+func (l *Loop) prefetchEvents(target actor.Actor, events []event) {
+	for index := range events {
+		if message := events[index].message; message != nil {
+			l.prefetched = append(l.prefetched, message)
+		}
+	}
+	actor.Prefetch(target, l.prefetched)
+	clear(l.prefetched)
+	l.prefetched = l.prefetched[:0]
 }
 
 // FlushMessages implements actor.Env.

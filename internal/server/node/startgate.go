@@ -36,6 +36,9 @@ func (a *gatedReceiver) Receive(from kv.NodeID, message wire.Message) {
 	}
 }
 
+// Prefetch implements actor.Prefetcher.
+func (a *gatedReceiver) Prefetch(messages []wire.Message) { actor.Prefetch(a.Actor, messages) }
+
 // heldActor also drops the ticks and flushes, in which replicas campaign and send.
 type heldActor struct {
 	gatedReceiver

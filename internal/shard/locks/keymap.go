@@ -18,10 +18,12 @@ type keyMap[H Holder] struct {
 	// The length of buckets is a power of two.
 	buckets []*keyLock[H]
 	count   int
-	free    intrusive.FreeList[keyLock[H]]
+	free    *intrusive.FreeList[keyLock[H]]
 }
 
-func newKeyMap[H Holder]() keyMap[H] { return keyMap[H]{buckets: make([]*keyLock[H], minBucketCount)} }
+func newKeyMap[H Holder](pool *Pool[H]) keyMap[H] {
+	return keyMap[H]{buckets: make([]*keyLock[H], minBucketCount), free: &pool.locks}
+}
 
 func (m *keyMap[H]) getBucket(hash uint64) **keyLock[H] {
 	return &m.buckets[hash&uint64(len(m.buckets)-1)]

@@ -8,7 +8,7 @@ import (
 
 func TestKeyMapGrowsAndShrinks(t *testing.T) {
 	const keyCount = 20_000
-	keys, expected := newKeyMap[*keyWriter](), make([]*keyLock[*keyWriter], keyCount)
+	keys, expected := newKeyMap(new(Pool[*keyWriter])), make([]*keyLock[*keyWriter], keyCount)
 	for index := range expected {
 		expected[index] = keys.findOrInsert([]byte(strconv.Itoa(index)))
 	}

@@ -65,16 +65,27 @@ type Table[H Holder] struct {
 	writes     intervalTree[H]
 	unindexed  intrusive.List[*Grant[H]]
 	ranges     intervalTree[H]
-	freeGrants intrusive.FreeList[Grant[H]]
+	freeGrants *intrusive.FreeList[Grant[H]]
 	// lastVote is that of the latest Acquire.
 	lastVote kv.Timestamp
 }
 
-// NewTable returns an empty table.
-func NewTable[H Holder]() *Table[H] { return &Table[H]{keys: newKeyMap[H]()} }
+// Pool recycles the memory of the tables of one goroutine. The zero value is empty.
+type Pool[H Holder] struct {
+	grants intrusive.FreeList[Grant[H]]
+	locks  intrusive.FreeList[keyLock[H]]
+}
 
-// maxRecycledHoldCount bounds the size of a Grant that is reused.
-const maxRecycledHoldCount = 8
+// NewTable returns an empty table that uses pool.
+func (pool *Pool[H]) NewTable() *Table[H] {
+	return &Table[H]{keys: newKeyMap(pool), freeGrants: &pool.grants}
+}
+
+// NewTable returns an empty table with a pool of its own.
+func NewTable[H Holder]() *Table[H] { return new(Pool[H]).NewTable() }
+
+// inlineHoldCount is the number of keys for which a Grant needs no second allocation.
+const inlineHoldCount = 4
 
 // Grant is the locks of one holder, from Acquire until Release.
 type Grant[H Holder] struct {
@@ -83,11 +94,13 @@ type Grant[H Holder] struct {
 	// member is in Table.unindexed while its value is set.
 	member         intrusive.Node[*Grant[H]]
 	writes, ranges []*interval[H]
+	inlineHolds    [inlineHoldCount]holdNode[H]
 }
 
 // Acquire takes the locks of holder's claim, which must not conflict.
 func (t *Table[H]) Acquire(holder H) *Grant[H] {
 	claim, grant := holder.GetClaim(), t.freeGrants.Take()
+	grant.keyHolds = grant.inlineHolds[:0]
 	for _, key := range claim.ReadKeys {
 		grant.keyHolds = append(grant.keyHolds, holdNode[H]{Value: hold[H]{holder: holder, lock: t.keys.findOrInsert(key), mode: shared}})
 	}
@@ -143,10 +156,8 @@ func (t *Table[H]) Release(grant *Grant[H]) {
 		t.unindexed.Remove(&grant.member)
 	}
 	// A recycled grant must not retain its holder.
-	clear(grant.keyHolds)
-	if *grant = (Grant[H]{keyHolds: grant.keyHolds[:0]}); cap(grant.keyHolds) <= maxRecycledHoldCount {
-		t.freeGrants.Put(grant)
-	}
+	*grant = Grant[H]{}
+	t.freeGrants.Put(grant)
 }
 
 // FindConflict returns a holder whose locks conflict with claim, and the key if

@@ -106,9 +106,9 @@ func splitCommits(commits []kv.Commit, timestamp kv.Timestamp) (upTo, above []kv
 }
 
 func (s *State) storeCommits(commits []kv.Commit) {
-	for group := range slices.Chunk(commits, prefetchedRecordCount) {
+	for group := range slices.Chunk(commits, MaxPrefetchedRecordCount) {
 		for _, commit := range group {
-			s.prefetchStatus(commit.ID)
+			s.PrefetchStatus(commit.ID)
 		}
 		for _, commit := range group {
 			s.storeCommit(commit)

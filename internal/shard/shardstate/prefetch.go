@@ -5,11 +5,17 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/sys/prefetch"
 )
 
-// prefetchedRecordCount is about as many records as a core can have cache misses in flight for.
-const prefetchedRecordCount = 16
+// MaxPrefetchedRecordCount is about as many records as a core can have cache misses in flight for.
+const MaxPrefetchedRecordCount = 16
 
-// prefetchStatus precedes GetStatus.
-func (t *statusTable) prefetchStatus(id kv.TxnID) {
+// TransactionRecord is a commit, a prepare or a decision that is about to be applied.
+type TransactionRecord struct {
+	ID        kv.TxnID
+	IsPrepare bool
+}
+
+// PrefetchStatus precedes GetStatus.
+func (t *statusTable) PrefetchStatus(id kv.TxnID) {
 	t.prepares.byID.Prefetch(id)
 	if len(t.outcomes.buckets) > 0 {
 		t.outcomes.findBucket(id).outcomes.Prefetch(id)
@@ -18,18 +24,22 @@ func (t *statusTable) prefetchStatus(id kv.TxnID) {
 
 // prefetchRecords returns the number of reader's next records that it has prefetched for. It stops at one about no transaction.
 // Each pass reads what the previous one has requested, and requests the next link of the chain to a prepare's mutations.
-func (t *statusTable) prefetchRecords(reader recordReader) (count int) {
-	decidedIDs := make([]kv.TxnID, 0, prefetchedRecordCount)
-	for ; count < prefetchedRecordCount; count++ {
+func (t *statusTable) prefetchRecords(reader recordReader, observer Observer) (count int) {
+	decidedIDs := make([]kv.TxnID, 0, MaxPrefetchedRecordCount)
+	for ; count < MaxPrefetchedRecordCount; count++ {
 		kind, id, ok := reader.skipTransactionRecord()
 		if !ok {
 			break
 		}
-		if t.prefetchStatus(id); kind == recordDecision {
+		t.prefetchedRecords[count] = TransactionRecord{id, kind == recordPrepare}
+		if t.PrefetchStatus(id); kind == recordDecision {
 			decidedIDs = append(decidedIDs, id)
 		}
 	}
-	decided := make([]*Prepare, 0, prefetchedRecordCount)
+	if observer != nil && count > 0 {
+		observer.PrefetchRecords(t.prefetchedRecords[:count])
+	}
+	decided := make([]*Prepare, 0, MaxPrefetchedRecordCount)
 	for _, id := range decidedIDs {
 		if prepare, found := t.prepares.byID.Get(id); found {
 			prefetch.Value(prepare)

@@ -36,8 +36,13 @@ func (status Status) BelongsToOtherRequest(fingerprint kv.Fingerprint) bool {
 	return status.Timestamp != 0 && status.Fingerprint != fingerprint
 }
 
-// Observer is told the resulting Status after each record about a transaction.
-type Observer func(id kv.TxnID, status Status)
+// Observer follows the records about transactions.
+type Observer interface {
+	// ObserveStatus gets the resulting Status after each record.
+	ObserveStatus(id kv.TxnID, status Status)
+	// PrefetchRecords announces the next records. It changes no result, and does not retain the slice.
+	PrefetchRecords(records []TransactionRecord)
+}
 
 // State is one replica's copy of a shard's state.
 type State struct {
@@ -92,20 +97,21 @@ func (s *State) Applied() kv.Timestamp { return s.applied }
 // LastCommit returns the highest commit timestamp in the store.
 func (s *State) LastCommit() kv.Timestamp { return s.lastCommit }
 
-// Apply executes the records of a committed log entry. observe may be nil; it
+// Apply executes the records of a committed log entry. observer may be nil; it
 // must not use the state's wire.Scratch. After an error the state is unusable.
-func (s *State) Apply(entry []byte, observe Observer) error {
+func (s *State) Apply(entry []byte, observer Observer) error {
 	records, err := unpackEntry(entry, s.scratch)
 	if err != nil {
 		return err
 	}
-	if observe == nil {
-		observe = func(kv.TxnID, Status) {}
+	observe := func(kv.TxnID, Status) {}
+	if observer != nil {
+		observe = observer.ObserveStatus
 	}
 	prefetchedCount := 0
 	for reader := (recordReader{rest: records}); len(reader.rest) > 0; prefetchedCount-- {
 		if prefetchedCount <= 0 {
-			prefetchedCount = s.prefetchRecords(reader)
+			prefetchedCount = s.prefetchRecords(reader, observer)
 		}
 		if err := s.applyRecord(&reader, observe); err != nil {
 			return err
@@ -118,7 +124,7 @@ func (s *State) Apply(entry []byte, observe Observer) error {
 	return nil
 }
 
-func (s *State) applyRecord(reader *recordReader, observe Observer) error {
+func (s *State) applyRecord(reader *recordReader, observe func(kv.TxnID, Status)) error {
 	switch kind := reader.readBytes(1)[0]; kind {
 	case recordCommit:
 		commit := reader.readCommit()

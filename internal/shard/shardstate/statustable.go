@@ -12,6 +12,8 @@ type statusTable struct {
 	prepares    prepareTable
 	outcomes    outcomeTable
 	gcThreshold kv.Timestamp
+	// prefetchedRecords is the memory of prefetchRecords.
+	prefetchedRecords [MaxPrefetchedRecordCount]TransactionRecord
 }
 
 // GCThreshold returns the GC threshold (C4).

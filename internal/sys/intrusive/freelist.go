@@ -1,8 +1,14 @@
 package intrusive
 
-const maxFreeCount = 1024
+import "github.com/jinhai-freight/plimsoll/internal/sys/prefetch"
 
-// FreeList recycles values, whose memory is then still in the CPU cache. The zero value is empty.
+const (
+	maxFreeCount = 1024
+	// prefetchDistance is the number of calls of Take during which a value is loaded.
+	prefetchDistance = 3
+)
+
+// FreeList recycles values, and has their memory in the CPU cache when they are taken. The zero value is empty.
 type FreeList[T any] []*T
 
 // Take returns the value that was put last, or a new one.
@@ -10,6 +16,9 @@ func (l *FreeList[T]) Take() *T {
 	last := len(*l) - 1
 	if last < 0 {
 		return new(T)
+	}
+	if last >= prefetchDistance {
+		prefetch.Value((*l)[last-prefetchDistance])
 	}
 	value := (*l)[last]
 	*l = (*l)[:last]

@@ -2,10 +2,18 @@
 // usually as fields. That avoids the allocation per element of container/list.
 package intrusive
 
+import "github.com/jinhai-freight/plimsoll/internal/sys/prefetch"
+
 // Node is an element of at most one List. It must not move while it is in one.
 type Node[T any] struct {
 	previous, next *Node[T]
 	Value          T
+}
+
+// PrefetchNeighbors precedes the removal of n.
+func (n *Node[T]) PrefetchNeighbors() {
+	prefetch.Value(n.previous)
+	prefetch.Value(n.next)
 }
 
 // List keeps nodes in the order of their insertion. The zero value is empty.

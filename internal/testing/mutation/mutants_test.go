@@ -848,7 +848,7 @@ var mutants = []mutant{
 	{
 		name: "C1 a no vote is not replicated", test: "TestSeeds",
 		original:    `l.appendRecords().AddDecision(t.id, 0)`,
-		replacement: `l.transactions.observe(t.id, l.state.GetStatus(t.id)); vote := l.transactions.newVote(t.id, t.fingerprint, l.state.GetStatus(t.id)); vote.State, vote.Failure, vote.Key = wire.TxnState_TXN_STATE_ABORTED, failure, key; l.env.Send(max(t.coordinator, 1), vote)`,
+		replacement: `l.transactions.ObserveStatus(t.id, l.state.GetStatus(t.id)); vote := l.transactions.newVote(t.id, t.fingerprint, l.state.GetStatus(t.id)); vote.State, vote.Failure, vote.Key = wire.TxnState_TXN_STATE_ABORTED, failure, key; l.env.Send(max(t.coordinator, 1), vote)`,
 	},
 	{
 		name: "C3 a refusal is not recorded", test: "TestSeeds",

@@ -257,6 +257,7 @@ func (l *loop) runBatch(eventCount int) {
 				l.instance.liftedStateCount++
 			}
 		}
+		actor.Prefetch(l.actor, []wire.Message{event.message})
 		l.actor.Receive(event.from, event.message)
 	}
 	if l.isTickDue {
