@@ -43,12 +43,30 @@ type read struct {
 
 	from      kv.NodeID
 	request   *wire.Read
-	result    *wire.ReadResult
+	result    *readResult
 	byteCount int
 }
 
+// readResult is a wire.ReadResult with the memory of its first value. It outlives its read.
+type readResult struct {
+	wire.ReadResult
+	firstValue  plimsollv1.Value
+	firstValues [1]*plimsollv1.Value
+}
+
+func (result *readResult) appendValue(row kv.Row, found bool) {
+	value := &result.firstValue
+	if len(result.Values) == 0 {
+		result.Values = result.firstValues[:0]
+	} else {
+		value = new(plimsollv1.Value)
+	}
+	value.Found, value.Value, value.Version = found, row.Value, uint64(row.Version)
+	result.Values = append(result.Values, value)
+}
+
 func (s *readServer) newRead(from kv.NodeID, request *wire.Read, l *primaryLeader) *read {
-	result := &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId}
+	result := &readResult{ReadResult: wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId}}
 	return &read{server: s, leader: l, at: kv.Timestamp(request.Timestamp), from: from, request: request, result: result}
 }
 
@@ -187,7 +205,7 @@ func (rd *read) addValue(row kv.Row, found bool) {
 	if rd.excludeIfTooLarge(len(row.Value)) {
 		return
 	}
-	rd.result.Values = append(rd.result.Values, &plimsollv1.Value{Found: found, Value: row.Value, Version: uint64(row.Version)})
+	rd.result.appendValue(row, found)
 	rd.byteCount += len(row.Value)
 }
 
@@ -218,5 +236,5 @@ func (rd *read) send() {
 	} else {
 		rd.server.slowReads.remove(rd)
 	}
-	rd.server.responder.sendReadResult(rd.from, rd.result)
+	rd.server.responder.sendReadResult(rd.from, &rd.result.ReadResult)
 }

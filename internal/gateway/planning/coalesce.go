@@ -26,7 +26,7 @@ type write struct {
 
 func (w write) isAdd() bool { return w.kind == kv.Add }
 
-func hasSameKey(a, b *write) bool { return bytes.Equal(a.key, b.key) }
+func hasSameKey(a, b write) bool { return bytes.Equal(a.key, b.key) }
 
 // coalescedWrites holds the mutations of a request in the form that the shards get.
 type coalescedWrites struct {
@@ -97,9 +97,9 @@ func hasOperand(mutation *pb.Mutation) bool {
 func coalesceWrites(writes []write) (coalescedWrites, *pb.Error) {
 	sortWrites(writes)
 	result := coalescedWrites{writes: writes[:0], steps: listSteps(writes)}
-	for keyWrites := range splitRuns(writes, hasSameKey) {
-		combined := keyWrites[0]
-		for _, next := range keyWrites[1:] {
+	for start, end := range findRuns(writes, hasSameKey) {
+		combined := writes[start]
+		for _, next := range writes[start+1 : end] {
 			if combined.isAdd() && combined.hasBound && !next.isAdd() {
 				return coalescedWrites{}, newKeyError(pb.Error_INVALID_ARGUMENT, next.key, "an ADD with a minimum or maximum is followed by a PUT or DELETE of the same key")
 			}
@@ -123,14 +123,15 @@ func sortWrites(writes []write) {
 	})
 }
 
-// splitRuns iterates over the longest runs of writes whose elements are in the same group.
-func splitRuns(writes []write, isSameGroup func(a, b *write) bool) iter.Seq[[]write] {
-	return func(yield func([]write) bool) {
+// findRuns iterates over the bounds of the longest runs of writes whose elements are in the same group.
+// Passing a pointer or a slice to isSameGroup or yield would move writes to the heap.
+func findRuns(writes []write, isSameGroup func(a, b write) bool) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
 		for start, end := 0, 1; start < len(writes); start, end = end, end+1 {
-			for end < len(writes) && isSameGroup(&writes[start], &writes[end]) {
+			for end < len(writes) && isSameGroup(writes[start], writes[end]) {
 				end++
 			}
-			if !yield(writes[start:end]) {
+			if !yield(start, end) {
 				return
 			}
 		}

@@ -13,12 +13,13 @@ import (
 
 // listSteps returns the steps of all shards. writes is sorted by sortWrites.
 func listSteps(writes []write) (steps []write) {
-	for shardWrites := range splitRuns(writes, func(a, b *write) bool { return a.shard == b.shard }) {
+	for shardStart, shardEnd := range findRuns(writes, func(a, b write) bool { return a.shard == b.shard }) {
+		shardWrites := writes[shardStart:shardEnd]
 		if !needsSteps(shardWrites) {
 			continue
 		}
-		for keyWrites := range splitRuns(shardWrites, hasSameKey) {
-			if slices.ContainsFunc(keyWrites, write.isAdd) {
+		for start, end := range findRuns(shardWrites, hasSameKey) {
+			if keyWrites := shardWrites[start:end]; slices.ContainsFunc(keyWrites, write.isAdd) {
 				steps = append(steps, keyWrites...)
 			}
 		}
@@ -30,8 +31,8 @@ func listSteps(writes []write) (steps []write) {
 // needsSteps reports whether an Add among the writes of one shard shares its key, or is out of request order.
 func needsSteps(writes []write) bool {
 	var lastIndex int32
-	for keyWrites := range splitRuns(writes, hasSameKey) {
-		if slices.ContainsFunc(keyWrites, write.isAdd) {
+	for start, end := range findRuns(writes, hasSameKey) {
+		if keyWrites := writes[start:end]; slices.ContainsFunc(keyWrites, write.isAdd) {
 			if len(keyWrites) > 1 || keyWrites[0].index < lastIndex {
 				return true
 			}

@@ -26,6 +26,7 @@ func (t *statusTable) PrefetchStatus(id kv.TxnID) {
 // Each pass reads what the previous one has requested, and requests the next link of the chain to a prepare's mutations.
 func (t *statusTable) prefetchRecords(reader recordReader, observer Observer) (count int) {
 	decidedIDs := make([]kv.TxnID, 0, MaxPrefetchedRecordCount)
+	prepareCount := 0
 	for ; count < MaxPrefetchedRecordCount; count++ {
 		kind, id, ok := reader.skipTransactionRecord()
 		if !ok {
@@ -34,7 +35,13 @@ func (t *statusTable) prefetchRecords(reader recordReader, observer Observer) (c
 		t.prefetchedRecords[count] = TransactionRecord{id, kind == recordPrepare}
 		if t.PrefetchStatus(id); kind == recordDecision {
 			decidedIDs = append(decidedIDs, id)
+		} else if kind == recordPrepare {
+			prepareCount++
 		}
+	}
+	reused := t.prepares.free[max(len(t.prepares.free)-prepareCount, 0):]
+	for _, prepare := range reused {
+		prefetch.Value(prepare)
 	}
 	if observer != nil && count > 0 {
 		observer.PrefetchRecords(t.prefetchedRecords[:count])
@@ -47,6 +54,9 @@ func (t *statusTable) prefetchRecords(reader recordReader, observer Observer) (c
 		}
 	}
 	for _, prepare := range decided {
+		prefetch.Slice(prepare.body)
+	}
+	for _, prepare := range reused {
 		prefetch.Slice(prepare.body)
 	}
 	return count
