@@ -193,6 +193,9 @@ func (model *storeModel) checkAllReads(t *rapid.T) {
 }
 
 func (model *storeModel) checkKey(t *rapid.T, key string, at kv.Timestamp) {
+	var prefetcher storage.ReadPrefetcher
+	prefetcher.Add(model.store, []byte(key), true)
+	prefetcher.Finish()
 	value, version, result := model.store.Get([]byte(key), at, model.lastLoad)
 	if result == storage.NeedsLoad {
 		value, version, result = model.store.Get([]byte(key), at, runLoad(t, model.store, []byte(key)))

@@ -33,6 +33,16 @@ func TestCombinedOperandBoundsOnlyIntermediateExtremes(t *testing.T) {
 	}
 }
 
+func TestSmallCommitAllocatesOnlyPreparesAndMutations(t *testing.T) {
+	request := &pb.CommitRequest{Mutations: []*pb.Mutation{
+		{Kind: pb.Mutation_PUT, Key: []byte("{tag}b"), Value: []byte("value")}, {Kind: pb.Mutation_ADD, Key: []byte("{tag}a"), Amount: 1},
+	}}
+	var failure *pb.Error
+	allocationCount := testing.AllocsPerRun(10, func() { _, failure = testPlanner.PlanCommit(request) })
+	require.Nil(t, failure)
+	require.EqualValues(t, 2, allocationCount)
+}
+
 // applyMutation updates rows, and returns false if the result of an Add is out of bounds.
 func applyMutation(rows map[string]int64, kind kv.MutationKind, key, value []byte, operand kv.Operand) bool {
 	switch kind {

@@ -27,11 +27,20 @@ type recorder struct {
 	messages []wire.Message
 	// calls holds "receive", "tick" and "flush" in call order.
 	calls []string
+	// prefetched has the announced messages, and maxLead is how far they were ahead of messages.
+	prefetched []wire.Message
+	maxLead    int
 }
 
 func (r *recorder) Receive(_ kv.NodeID, message wire.Message) {
 	r.messages, r.calls = append(r.messages, message), append(r.calls, "receive")
 }
+
+func (r *recorder) Prefetch(messages []wire.Message) {
+	r.prefetched = append(r.prefetched, messages...)
+	r.maxLead = max(r.maxLead, len(r.prefetched)-len(r.messages))
+}
+
 func (r *recorder) Tick()  { r.calls = append(r.calls, "tick") }
 func (r *recorder) Flush() { r.calls = append(r.calls, "flush") }
 
@@ -99,6 +108,22 @@ func TestLocalMessagesReachTheirActorsOnceAndInOrder(t *testing.T) {
 		}
 		if n.outbox.flushed != 1 || n.observedStates != 1 {
 			t.Errorf("%d remote messages and %d observed states, expected 1 and 1", n.outbox.flushed, n.observedStates)
+		}
+	})
+}
+
+func TestMessagesArePrefetchedInBoundedGroups(t *testing.T) {
+	runNode(t, func(t *testing.T, n *testNode) {
+		loop, worker := n.GetLoop(actor.Agent), n.recorders[n.config.Assignment.GetWorker(0)]
+		loop.Post(func() {
+			for range 3*actor.MaxPrefetchedCount + 1 {
+				loop.Send(selfID, &wire.Decide{})
+			}
+		})
+		synctest.Wait()
+		if !slices.Equal(worker.prefetched, worker.messages) || worker.maxLead != actor.MaxPrefetchedCount {
+			t.Errorf("%d of %d messages were prefetched, up to %d ahead; expected all, and %d",
+				len(worker.prefetched), len(worker.messages), worker.maxLead, actor.MaxPrefetchedCount)
 		}
 	})
 }
