@@ -158,6 +158,7 @@ linters:
             - github.com/jinhai-freight/plimsoll/internal/base/grpccodec
             - github.com/jinhai-freight/plimsoll/internal/base/kv
             - github.com/jinhai-freight/plimsoll/internal/base/timing
+            - github.com/jinhai-freight/plimsoll/internal/sys/prefetch
             - github.com/jinhai-freight/plimsoll/internal/sys/tcpdial
             - github.com/jinhai-freight/plimsoll/internal/sys/wakeup
           deny:

@@ -2,6 +2,7 @@ package client
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -77,8 +78,11 @@ func (c *completer) completeChunk(calls []*call) time.Duration {
 	}
 	c.mutex.Unlock()
 	start := time.Now()
-	for _, waiter := range calls {
-		waiter.complete()
+	for group := range slices.Chunk(calls, prefetchedCallCount) {
+		prefetchSubmissions(group)
+		for _, waiter := range group {
+			waiter.complete()
+		}
 	}
 	duration := time.Since(start)
 	c.mutex.Lock()

@@ -236,6 +236,7 @@ func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) erro
 func (conn *connection) claimCalls(responses []*pb.Response, completed []*call) []*call {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
+	conn.pending.prefetchPending(responses)
 	conn.window.recordResponses(responses, conn.pending.count)
 	for _, response := range responses {
 		if waiter := conn.pending.remove(response.Id); waiter != nil {

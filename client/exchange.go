@@ -63,8 +63,10 @@ type exchange struct {
 	pendingCount atomic.Int32
 	// onComplete, unless it is nil, replaces wait. It must not block.
 	onComplete func()
-	done       chan struct{}
-	direct     directRead
+	// submitter is the transaction of onComplete, or nil. It is only prefetched.
+	submitter *update
+	done      chan struct{}
+	direct    directRead
 	// isRetry puts the request ahead of first attempts in a sendWindow.
 	isRetry bool
 }
@@ -86,7 +88,7 @@ func (e *exchange) release() {
 // reset drops all references, and keeps the memory.
 func (e *exchange) reset() {
 	clear(e.calls)
-	e.ctx, e.onComplete, e.direct, e.isRetry = nil, nil, directRead{}, false
+	e.ctx, e.onComplete, e.submitter, e.direct, e.isRetry = nil, nil, nil, directRead{}, false
 }
 
 // prepare precedes callCount calls of send.

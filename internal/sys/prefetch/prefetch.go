@@ -4,13 +4,13 @@ package prefetch
 
 import "unsafe"
 
-// maxBytes bounds one request. The hardware follows a longer sequential access by itself.
+// maxBytes bounds the request for a slice. The hardware follows a longer sequential access by itself.
 const maxBytes = 1024
 
 // Value prefetches *pointer. pointer may be nil.
 func Value[T any](pointer *T) {
 	if pointer != nil {
-		prefetchRange(unsafe.Pointer(pointer), min(unsafe.Sizeof(*pointer), maxBytes)) //nolint:gosec // The address is not dereferenced.
+		prefetchRange(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) //nolint:gosec // The address is not dereferenced.
 	}
 }
 
