@@ -1,12 +1,9 @@
 package shard
 
 import (
-	"maps"
 	"slices"
 	"sort"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
@@ -56,54 +53,6 @@ func (log *fetchLog) findTimestamp(number uint64) (kv.Timestamp, bool) {
 	return log.results[index].timestamp, number > log.discarded
 }
 
-// readBarriers holds the keys that direct reads have returned before their fetches finished, by hash.
-type readBarriers map[uint64]readBarrier
-
-type readBarrier struct {
-	fetch uint64
-	// hasWriter keeps further reads from extending the barrier, which would starve the write.
-	hasWriter bool
-}
-
-// tryPlace returns false if a write waits for the barrier on key.
-func (barriers readBarriers) tryPlace(key []byte, fetch uint64) bool {
-	hash := xxhash.Sum64(key)
-	barrier := barriers[hash]
-	if !barrier.hasWriter {
-		barriers[hash] = readBarrier{fetch: max(barrier.fetch, fetch)}
-	}
-	return !barrier.hasWriter
-}
-
-// blockWrites reports whether a key of mutations has a barrier, and if so keeps reads from placing later ones on any.
-func (barriers readBarriers) blockWrites(mutations kv.Mutations) (isBlocked bool) {
-	if len(barriers) == 0 {
-		return false
-	}
-	var lastFetch uint64
-	for mutation := range mutations.All() {
-		lastFetch = max(lastFetch, barriers[xxhash.Sum64(mutation.Key)].fetch)
-	}
-	if lastFetch == 0 {
-		return false
-	}
-	for mutation := range mutations.All() {
-		barriers[xxhash.Sum64(mutation.Key)] = readBarrier{fetch: lastFetch, hasWriter: true}
-	}
-	return true
-}
-
-// removeUpTo returns a new map after a large transaction, because iteration takes time in proportion to the capacity.
-func (barriers readBarriers) removeUpTo(fetch uint64) readBarriers {
-	const maxReusedCount = 1024
-	isLarge := len(barriers) > maxReusedCount
-	maps.DeleteFunc(barriers, func(_ uint64, barrier readBarrier) bool { return barrier.fetch <= fetch })
-	if isLarge {
-		return maps.Collect(maps.All(barriers))
-	}
-	return barriers
-}
-
 // directReads is a leader's state for direct reads.
 type directReads struct {
 	barriers readBarriers
@@ -118,7 +67,7 @@ func (w *Worker) receiveFetchResult(result *wire.FetchResult) {
 	for _, r := range w.replicas.running {
 		if l := r.primary; l != nil && l.isPrimaryOf(result.Timeline) {
 			l.maxTimestamp = max(l.maxTimestamp, kv.Epoch(result.Epoch).Timestamp())
-			l.direct.barriers = l.direct.barriers.removeUpTo(result.Number)
+			l.direct.barriers.removeUpTo(result.Number)
 			// The waiting writes go ahead of the next read, which would place a new barrier.
 			l.waiters.wake(&l.direct.waiters)
 			l.waiters.resumeReady()
@@ -153,9 +102,6 @@ func (rd *read) startDirect() {
 }
 
 func (l *primaryLeader) tryPlaceBarriers(request *wire.Read) bool {
-	if l.direct.barriers == nil {
-		l.direct.barriers = readBarriers{}
-	}
 	return !slices.ContainsFunc(request.Keys, func(key []byte) bool {
 		// A barrier on a row with a lock queue would delay every owner.
 		return l.advisory.HasWaiters(key) || !l.direct.barriers.tryPlace(key, request.PendingFetch)

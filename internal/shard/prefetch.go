@@ -67,6 +67,7 @@ func (w *Worker) prefetchFields(message wire.Message) {
 		if l := w.findLeader(request.Shard); l != nil {
 			l.state.PrefetchStatus(request.TxnID())
 			l.transactions.byID.Prefetch(request.TxnID())
+			prefetch.Slice(l.direct.barriers.list)
 		}
 	case *wire.Read:
 		prefetch.Slice(request.Keys)

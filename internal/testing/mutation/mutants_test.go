@@ -377,7 +377,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "T6 writes pass the barrier of a direct read", test: "TestWriteVotesAboveEpochOfDirectReadAndIsNotStarved",
-		original:    `if len(barriers) == 0 {`,
+		original:    `if len(barriers.list) == 0 {`,
 		replacement: `if true {`,
 	},
 	{
