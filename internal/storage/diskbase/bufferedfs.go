@@ -72,10 +72,9 @@ func (fs *bufferedFS) isWorthCaching(path string, category vfs.DiskWriteCategory
 	if fs.engine.environment.Reader.UsesQueue() {
 		return false
 	}
-	directory := fs.PathDir(path)
-	servesNoReads := slices.ContainsFunc(fs.engine.listOpenBases(), func(b *base) bool { return b.directory == directory && b.servesNoReads.Load() })
+	b := fs.engine.findOpenBase(fs.PathDir(path))
 	// A replica may lead as soon as its full copy is installed.
-	return !servesNoReads || category == tiers.ImageWrites
+	return b == nil || !b.servesNoReads.Load() || category == tiers.ImageWrites
 }
 
 func (fs *bufferedFS) Unwrap() vfs.FS { return fs.FS }

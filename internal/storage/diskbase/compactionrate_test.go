@@ -37,7 +37,7 @@ func TestCompactionRateFollowsDebt(t *testing.T) {
 			require.NoError(t, errors.Join(err, commitStep(b, 1)))
 			b.(*base).levels.Load().metrics.Store(summarizeMetrics(&metrics, 0))
 		}
-		engine.bases[1].closing.Store(test.isClosing)
+		engine.findOpenBase(engine.getShardDirectory(1)).closing.Store(test.isClosing)
 		if actual := engine.computeCompactionRate(); actual != test.expected {
 			t.Errorf("%s: rate is %v, expected %v", test.name, actual, test.expected)
 		}

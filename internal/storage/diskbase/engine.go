@@ -107,8 +107,10 @@ type Engine struct {
 	temporaryCount atomic.Uint64
 
 	mutex sync.Mutex
-	// bases has a nil entry for a shard that is being opened or destroyed.
-	bases map[kv.ShardID]*base
+	// bases is by directory, and has a nil entry for a shard that is being opened or destroyed.
+	bases map[string]*base
+	// openBases is immutable, and nil if bases has changed since it was listed.
+	openBases []*base
 }
 
 // Open returns the engine whose shards are subdirectories of directory.
@@ -146,7 +148,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		},
 		levelsCache: levelsCache{capacityBytes: options.CacheBytes, maxOpenTableCount: descriptorCount},
 		scheduler:   newCompactionScheduler(options.CompactionConcurrency),
-		bases:       map[kv.ShardID]*base{},
+		bases:       map[string]*base{},
 
 		migrationBudget:   migrationBudget{reservedBytes: map[*base]int64{}},
 		compactionLimiter: rate.NewLimiter(defaultMinCompactionRate, 4*writeBufferBytes),
@@ -177,10 +179,11 @@ func (engine *Engine) getShardDirectory(shard kv.ShardID) string {
 func (engine *Engine) reserveShard(shard kv.ShardID) error {
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()
-	if _, exists := engine.bases[shard]; exists {
+	directory := engine.getShardDirectory(shard)
+	if _, exists := engine.bases[directory]; exists {
 		return fmt.Errorf("base of shard %d is already in use", shard)
 	}
-	engine.bases[shard] = nil
+	engine.bases[directory] = nil
 	return nil
 }
 
@@ -188,15 +191,27 @@ func (engine *Engine) reserveShard(shard kv.ShardID) error {
 func (engine *Engine) setBase(shard kv.ShardID, b *base) {
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()
-	if engine.bases[shard] = b; b == nil {
-		delete(engine.bases, shard)
+	directory := engine.getShardDirectory(shard)
+	if engine.bases[directory], engine.openBases = b, nil; b == nil {
+		delete(engine.bases, directory)
 	}
 }
 
+// findOpenBase returns nil unless the base in directory is open.
+func (engine *Engine) findOpenBase(directory string) *base {
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	return engine.bases[directory]
+}
+
+// listOpenBases returns a slice that the caller must not change.
 func (engine *Engine) listOpenBases() []*base {
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()
-	return slices.DeleteFunc(slices.Collect(maps.Values(engine.bases)), func(b *base) bool { return b == nil })
+	if engine.openBases == nil {
+		engine.openBases = slices.DeleteFunc(slices.Collect(maps.Values(engine.bases)), func(b *base) bool { return b == nil })
+	}
+	return engine.openBases
 }
 
 // getShare divides a budget of the node among its open shards.
@@ -220,10 +235,8 @@ func (engine *Engine) OpenBase(shard kv.ShardID) (storage.Base, error) {
 
 // DestroyBase implements storage.Engine. It closes the base if that is open.
 func (engine *Engine) DestroyBase(shard kv.ShardID) error {
-	engine.mutex.Lock()
-	b := engine.bases[shard]
-	engine.mutex.Unlock()
-	if b != nil {
+	fs, directory := engine.options.FS, engine.getShardDirectory(shard)
+	if b := engine.findOpenBase(directory); b != nil {
 		if err := b.Close(); err != nil {
 			return err
 		}
@@ -233,7 +246,6 @@ func (engine *Engine) DestroyBase(shard kv.ShardID) error {
 	}
 	defer engine.setBase(shard, nil)
 	// The rename makes the deletion atomic.
-	fs, directory := engine.options.FS, engine.getShardDirectory(shard)
 	err := fs.Rename(directory, directory+destroyedSuffix)
 	if isNotExist(err) {
 		return nil
