@@ -72,9 +72,19 @@ func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 	}
 }
 
+// checkAckBelowFork reports a loss if the shard's log ends below the fork of its timeline, and the standby has a part of that
+// timeline (H2). A copy from the site's time as the standby has such a log. Its base is stale, so no other check applies.
+func (s *shipper) checkAckBelowFork(ack *wire.StreamAck) {
+	mode, end := s.state.Mode(), uint64(s.state.ResolvedTimestamp())
+	if ack.Timeline == mode.Timeline && end < mode.ForkTimestamp && mode.ForkTimestamp < ack.Received && !s.state.IsRecovered() {
+		s.historyChecker.CheckAck(ack, changestream.Primary{History: &wire.History{End: end}, ForkTimestamp: kv.Timestamp(mode.ForkTimestamp)})
+	}
+}
+
 // checkAck returns the leader's history if it continues that of ack, and tells a diverged sender to roll back.
 func (s *shipper) checkAck(from kv.NodeID, ack *wire.StreamAck) (history *wire.History, isProven bool) {
 	if !s.isOnTimeline(ack.Timeline) {
+		s.checkAckBelowFork(ack)
 		return nil, false
 	}
 	history, isComparable := s.digests.checkAck(ack)

@@ -4,6 +4,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
 - [A rejoin of 384 shards catches up for 40 s after its last refill](backlog-share-slows-rejoin.md)
+- [A primary on a copy from its time as the standby never fenced itself](copy-of-former-standby-never-fences.md)
 - [A second detachment accepted writes with one replica](second-detach-drops-replica-count.md)
 - [`promote` reported an empty loss window beside a restored primary node](restored-copy-from-before-switchover.md)
 - [`site detach` continued from a replica on an abandoned timeline](detach-prefers-abandoned-timeline.md)
