@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -61,6 +62,7 @@ func TestConformance(t *testing.T) {
 			t.Run("Pages", f.testPages)
 			t.Run("Conditions", f.testConditions)
 			t.Run("Contention", f.testContention)
+			t.Run("ContendedOverwrites", f.testContendedOverwrites)
 			t.Run("Snapshots", f.testSnapshots)
 			t.Run("Feed", f.testFeed)
 			t.Run("DroppedReplies", f.testDroppedReplies)
@@ -176,6 +178,33 @@ func (f fixture) testContention(t *testing.T) {
 		}
 		require.ElementsMatch(t, expected, actual, name)
 	}
+}
+
+// testContendedOverwrites makes clients lock a key that they do not read. The last commit must win on every shard.
+func (f fixture) testContendedOverwrites(t *testing.T) {
+	const writerCount = 48
+	keys := []string{"overwritten/a", "overwritten/b", "overwritten/c", "overwritten/d"}
+	replies := make([]response, writerCount)
+	var writers sync.WaitGroup
+	for index := range writerCount {
+		steps := []step{newAdd("overwritten/count", 1)}
+		for _, key := range keys {
+			steps = append(steps, newPut(key, fmt.Sprint(index)))
+		}
+		writers.Go(func() {
+			replies[index] = f.sendRequest(request{Op: []string{"update", "commit"}[index%2], Steps: steps})
+		})
+	}
+	writers.Wait()
+	lastIndex := 0
+	for index, reply := range replies {
+		require.Empty(t, reply.Error, reply.Message)
+		if reply.Timestamp > replies[lastIndex].Timestamp {
+			lastIndex = index
+		}
+	}
+	expected := strings.Join(keys, fmt.Sprintf("=%d ", lastIndex)) + fmt.Sprint("=", lastIndex)
+	requireReads(t, f.runSteps(t, "view", newGet(keys...), newGet("overwritten/count")), expected, fmt.Sprint("overwritten/count=", writerCount))
 }
 
 func (f fixture) testSnapshots(t *testing.T) {

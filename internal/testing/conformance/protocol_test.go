@@ -93,7 +93,7 @@ type driver struct {
 	outputEnded chan struct{}
 }
 
-func startDriver(t *testing.T, shellCommand string) *driver {
+func startDriver(t testing.TB, shellCommand string) *driver {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), "sh", "-c", "exec "+shellCommand)
 	command.Stderr = os.Stderr
@@ -147,14 +147,14 @@ func (d *driver) sendRequest(call request) response {
 	return response{Error: "unexpected", Message: err.Error()}
 }
 
-func (d *driver) requireSuccess(t *testing.T, call request) response {
+func (d *driver) requireSuccess(t testing.TB, call request) response {
 	t.Helper()
 	reply := d.sendRequest(call)
 	require.Empty(t, reply.Error, "%s: %s", call.Op, reply.Message)
 	return reply
 }
 
-func (d *driver) runSteps(t *testing.T, op string, steps ...step) response {
+func (d *driver) runSteps(t testing.TB, op string, steps ...step) response {
 	t.Helper()
 	return d.requireSuccess(t, request{Op: op, Steps: steps})
 }
@@ -169,7 +169,7 @@ func (d *driver) requireError(t *testing.T, expected, op string, steps ...step) 
 }
 
 // requireReads compares each read with a list of KEY=VALUE, separated by spaces.
-func requireReads(t *testing.T, reply response, expected ...string) {
+func requireReads(t testing.TB, reply response, expected ...string) {
 	t.Helper()
 	var actual []string
 	for _, rows := range reply.Reads {

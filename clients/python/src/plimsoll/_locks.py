@@ -51,7 +51,7 @@ class Locks:
         return dict(zip(keys, rows, strict=True))
 
     def record_conflict(
-        self, key: bytes, read_keys: Collection[bytes], ranges: Sequence[Range], duration: float
+        self, key: bytes, is_overwritten: bool, read_keys: Collection[bytes], ranges: Sequence[Range], duration: float
     ) -> None:
         """Extend the locks after an attempt that ran for duration seconds has had a conflict on key."""
         self._conflict_count += 1
@@ -61,6 +61,9 @@ class Locks:
         if locks_all:
             self.add_keys(read_keys)
         if self._conflict_count > 1:
+            if is_overwritten:
+                # Cross-shard commits that overwrite one key abort each other even if they have not read it.
+                self.add_keys([key])
             contended = [key_range for key_range in ranges if key in key_range]
             self.ranges = list(dict.fromkeys([*contended, *self.ranges, *(ranges if locks_all else ())]))[
                 :_MAX_RANGE_COUNT

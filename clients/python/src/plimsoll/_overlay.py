@@ -36,9 +36,12 @@ class Overlay:
                 self._mutations[mutation.key] = [mutation]
         self._indexed_count = len(mutations)
 
+    def has_put_or_delete(self, key: bytes) -> bool:
+        return key in self._mutations and self._mutations[key][0].kind != pb.Mutation.ADD
+
     def is_overwritten(self, key: bytes) -> bool:
         """Whether the value of key is independent of the stored one."""
-        if key in self._mutations and self._mutations[key][0].kind != pb.Mutation.ADD:
+        if self.has_put_or_delete(key):
             return True
         return any(key in deleted for deleted in self.deleted_ranges) and not key.startswith(_SYSTEM_PREFIX)
 

@@ -131,7 +131,7 @@ class Transaction(WriteBuffer):
             if self._request.mutations and not self._locks:
                 raise InvalidArgumentError("a read-only transaction cannot write")
             if self._request.mutations:
-                # A range delete without reads has not taken them yet.
+                # A transaction without reads has not taken them yet.
                 self._acquire_earlier_locks()
             return value
         finally:
@@ -167,9 +167,8 @@ class Transaction(WriteBuffer):
 
     def _record_conflict(self, locks: Locks, key: bytes, duration: float) -> None:
         self._overlay.index_mutations(self._request.mutations)
-        locks.record_conflict(
-            key, self._read_versions, [*self._observed_ranges.values(), *self._overlay.deleted_ranges], duration
-        )
+        ranges = [*self._observed_ranges.values(), *self._overlay.deleted_ranges]
+        locks.record_conflict(key, self._overlay.has_put_or_delete(key), self._read_versions, ranges, duration)
 
 
 def _get_version(row: Row | None) -> int:

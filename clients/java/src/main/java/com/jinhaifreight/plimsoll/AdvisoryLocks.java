@@ -49,6 +49,10 @@ final class AdvisoryLocks {
     if (!isEscalated) {
       return;
     }
+    if (failed.overlay.hasPutOrDelete(key)) {
+      // Cross-shard commits that overwrite one key abort each other even if they have not read it.
+      keys.add(key);
+    }
     boolean locksAllReads = key.isEmpty() || conflictCount >= WIDENING_CONFLICT_COUNT;
     if (locksAllReads) {
       keys.addAll(failed.readVersions.keySet());

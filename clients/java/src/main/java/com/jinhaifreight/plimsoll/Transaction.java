@@ -103,7 +103,7 @@ public final class Transaction implements ReadView {
     try {
       T value = function.apply(this);
       return runStep(() -> {
-        if (locks != null && !locks.isEmpty() && !writes.listDeletedRanges().isEmpty()) {
+        if (!writes.mutations.isEmpty()) {
           acquireLockSet();
         }
         return value;

@@ -41,8 +41,12 @@ final class WriteOverlay {
 
   /** Returns true if the value of key is independent of the stored one. */
   boolean isOverwritten(ByteString key) {
+    return hasPutOrDelete(key) || isInDeletedRange(key);
+  }
+
+  boolean hasPutOrDelete(ByteString key) {
     List<Kv.Mutation> mutations = mutationsByKey.get(key);
-    return mutations != null && mutations.get(0).getKind() != Kv.Mutation.Kind.ADD || isInDeletedRange(key);
+    return mutations != null && mutations.get(0).getKind() != Kv.Mutation.Kind.ADD;
   }
 
   /** Returns the row of key after the mutations. The bounds of adds are left to the commit. */
