@@ -28,7 +28,7 @@ const (
 	fixtureContentsName = "contents.json"
 )
 
-// fixtureCluster is the shape of every fixture: one site has a Raft group of three, and the other a sole voter.
+// fixtureCluster is the shape of the fixtures without outage logs: one site has a Raft group of three, and the other a sole voter.
 var fixtureCluster = localcluster.Options{ShardCount: 2, StandbyNodeCount: 1}
 
 // fixtureContents is what the deployment served just before it was killed.

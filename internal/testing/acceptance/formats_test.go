@@ -42,7 +42,7 @@ func runOnFixtures(t *testing.T, fixtureDirectory string, test func(t *testing.T
 func TestFrozenDataDirectoriesOpen(t *testing.T) {
 	runOnFixtures(t, "testdata", func(t *testing.T, directory string, expected fixtureContents) {
 		localclustertest.MustRunCommand(t, "config", "check", "--config", filepath.Join(directory, fixtureConfigName))
-		o := startOnDataOf(t, directory, expected.DeploymentID)
+		o := startOnDataOf(t, fixtureCluster, directory, expected.DeploymentID)
 		o.requireNoError(o.cluster.WaitUntilAvailable(t.Context()))
 		o.waitForRole(localcluster.West, "PRIMARY")
 		o.waitUntilHealthy()
@@ -75,8 +75,8 @@ func (o operator) waitForRefusal(entry exportedEntry, reason string) {
 }
 
 // startOnDataOf starts a cluster with free ports on the data directories of a fixture.
-func startOnDataOf(t *testing.T, directory, deploymentID string) operator {
-	o := operator{t, localclustertest.Create(t, fixtureCluster)}
+func startOnDataOf(t *testing.T, options localcluster.Options, directory, deploymentID string) operator {
+	o := operator{t, localclustertest.Create(t, options)}
 	configuration, err := os.ReadFile(o.cluster.ConfigPath())
 	o.requireNoError(err)
 	configuration = bytes.ReplaceAll(configuration, []byte(o.cluster.Config().DeploymentID), []byte(deploymentID))
