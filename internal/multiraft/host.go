@@ -55,6 +55,8 @@ type resources struct {
 	cacheBytes, replicaCount int
 	lastRebalance            time.Duration
 	electionCount, shedCount uint64
+	// hasTermChange is the next result of PollTermChange.
+	hasTermChange bool
 }
 
 // NewHost returns a host without replicas.
@@ -200,6 +202,12 @@ func (h *Host) IsDead(node kv.NodeID) bool { return h.site.IsDead(node) }
 // leadership transfers included.
 func (h *Host) ElectionCount() uint64 { return h.electionCount }
 
+// PollTermChange reports whether, since the last call, a replica has been opened or closed, or its Term or MayAnswer has changed.
+func (h *Host) PollTermChange() (hasChanged bool) {
+	hasChanged, h.hasTermChange = h.hasTermChange, false
+	return hasChanged
+}
+
 // Flush sends pending messages, applies committed entries and starts one log
 // write for all replicas.
 func (h *Host) Flush() {
@@ -247,5 +255,5 @@ func (h *Host) CloseReplica(replica *Replica) {
 	replica.isClosed = true
 	delete(h.byGroup, replica.group)
 	h.replicas = slices.DeleteFunc(slices.Clone(h.replicas), func(r *Replica) bool { return r == replica })
-	h.replicaCount = len(h.replicas)
+	h.replicaCount, h.hasTermChange = len(h.replicas), true
 }

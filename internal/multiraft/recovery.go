@@ -81,6 +81,9 @@ func (s *replicaState) getView() recovery.View {
 }
 
 func (r *Replica) applyEffects(effects recovery.Effects) {
+	if r.MayAnswer() != r.couldAnswer {
+		r.couldAnswer, r.shared.hasTermChange = r.MayAnswer(), true
+	}
 	if effects.ForgottenIndex != 0 {
 		r.env.Logger().Warn("the log is older than what this replica acknowledged; it does not vote until it has caught up",
 			"group", r.group, "last_index", r.last.Index, "acknowledged_index", effects.ForgottenIndex)

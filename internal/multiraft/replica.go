@@ -53,6 +53,8 @@ type Replica struct {
 	// tail is nil unless the replica has delegated the end of its log. It continues last.
 	tail    *logTail
 	isDirty bool
+	// couldAnswer is MayAnswer as of the last event of the recovery.Machine.
+	couldAnswer bool
 
 	outbox       outbox
 	election     elector
@@ -127,7 +129,7 @@ func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine 
 	r.members = memberSet{self: r.id, site: &h.site, applied: r.applied}
 	r.recovery = recovery.NewMachine(new(r.getView()), h.log.GetMetadata(formatSuspectKey(group)) != nil, h.env.Random)
 	h.replicas, h.replicaCount = append(h.replicas, r), h.replicaCount+1
-	h.byGroup[group] = r
+	h.byGroup[group], h.hasTermChange, r.couldAnswer = r, true, r.MayAnswer()
 	delete(h.abandoned, group)
 	r.markDirty()
 	return r, nil
@@ -182,6 +184,7 @@ func (r *Replica) refreshStatus() {
 	previous := r.status
 	r.status = r.raft.BasicStatus()
 	if r.Term() != previous.GetTerm() {
+		r.shared.hasTermChange = true
 		r.election.recordTermChange(previous.RaftState)
 	}
 	if !r.isRaftLeader() && previous.LeadTransferee != raft.None && r.Supervisor.leader.isShedding {

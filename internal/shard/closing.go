@@ -17,7 +17,7 @@ func (w *Worker) receiveFreshEpoch(fresh *wire.FreshEpoch) {
 	if fresh.Worker != uint32(w.config.Actor) {
 		return
 	}
-	for _, r := range w.replicas.running {
+	for _, r := range w.replicas.listLeaders() {
 		if l := r.primary; l != nil && l.isCurrent() && l.isPrimaryOf(fresh.Timeline) && fresh.Sequence >= l.firstEpochSequence {
 			l.epochSequence = max(l.epochSequence, fresh.Sequence)
 			wallTime := wire.ClampWallTime(l.env.WallTime(), l.env.Now(), fresh.MinClockOrigin, fresh.MaxClockOrigin)

@@ -64,7 +64,7 @@ type directReads struct {
 
 func (w *Worker) receiveFetchResult(result *wire.FetchResult) {
 	w.epochs.fetches.add(result, w.env.Now())
-	for _, r := range w.replicas.running {
+	for _, r := range w.replicas.listLeaders() {
 		if l := r.primary; l != nil && l.isPrimaryOf(result.Timeline) {
 			l.maxTimestamp = max(l.maxTimestamp, kv.Epoch(result.Epoch).Timestamp())
 			l.direct.barriers.removeUpTo(result.Number)

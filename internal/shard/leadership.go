@@ -20,7 +20,7 @@ func (r *replica) SetLeading(leading bool) {
 	if r.leader != nil {
 		r.leader.hasEnded = true
 	}
-	r.leadership = leadership{}
+	r.leadership, r.shared.areLeadersOutdated = leadership{}, true
 	if !leading {
 		return
 	}

@@ -23,6 +23,8 @@ type replicaSet struct {
 	// running is replaced by a copy when a replica leaves it, so a loop over it may close replicas.
 	running []*replica
 	byShard map[kv.ShardID]*replica
+	// leaders caches the result of listLeaders.
+	leaders []*replica
 	// changing has the shards whose replica is being created, reopened or deleted.
 	// closing has those of their replicas that still wait for background jobs.
 	changing map[kv.ShardID]bool
@@ -42,7 +44,16 @@ func newReplicaSet(shared *resources, engine storage.Engine, host *multiraft.Hos
 }
 
 func (s *replicaSet) setRunning(replicas []*replica) {
-	s.running, s.budgets.replicaCount = replicas, len(replicas)
+	s.running, s.budgets.replicaCount, s.areLeadersOutdated = replicas, len(replicas), true
+}
+
+// listLeaders returns the running replicas that lead. A later call does not modify the result.
+func (s *replicaSet) listLeaders() []*replica {
+	if s.areLeadersOutdated {
+		s.leaders = slices.DeleteFunc(slices.Clone(s.running), func(r *replica) bool { return r.leader == nil })
+		s.areLeadersOutdated = false
+	}
+	return s.leaders
 }
 
 // receive passes a request to the replica of its shard, or rejects it.

@@ -226,6 +226,7 @@ func (rd *read) finish() {
 		rd.send()
 	default:
 		rd.finishTime, l.confirmations.reads = l.env.Now(), append(l.confirmations.reads, rd)
+		l.flushTask.schedule()
 	}
 }
 

@@ -43,6 +43,8 @@ type replica struct {
 	publishedCounters storage.CommitCounters
 	// isSuccessor marks the follower that would win the election if the leader failed.
 	isSuccessor bool
+	// isPolled is set while the replica is in its worker's polledReplicas.
+	isPolled bool
 	// hasRetiredLog is set while a retired replica deletes its log.
 	hasRetiredLog bool
 }
@@ -158,6 +160,7 @@ func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 		}
 	case *wire.Relay:
 		r.relays.add(request, r.env.Now())
+		r.shared.polled.add(r)
 		return true
 	case *wire.EndFetch:
 		r.changes.RemoveCursor(request.FeedId)
@@ -198,6 +201,7 @@ func (r *replica) flush() {
 	r.reads.scans.startScans()
 	if r.leader != nil {
 		r.flushAsLeader()
+		r.shared.polled.add(r)
 	}
 }
 

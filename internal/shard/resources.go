@@ -18,6 +18,9 @@ type resources struct {
 	scratch wire.Scratch
 	budgets budgets
 	flushes flushQueue
+	polled  polledReplicas
+	// areLeadersOutdated is set when the result of replicaSet.listLeaders may have changed.
+	areLeadersOutdated bool
 
 	epochs    epochSource
 	reporter  reporter

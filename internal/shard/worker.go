@@ -283,7 +283,8 @@ func (w *Worker) updateAppender() {
 // Flush implements actor.Actor.
 func (w *Worker) Flush() {
 	w.applyBacklogs()
-	for _, r := range w.replicas.running {
+	w.polled.removeFinished()
+	for _, r := range w.polled.replicas {
 		r.deliverRelays()
 		if r.leader != nil && r.leader.isProposalDue() {
 			r.flushTask.schedule()
@@ -301,13 +302,15 @@ func (w *Worker) flushReplicas(flushHost func()) {
 	for flushHost(); !w.flushes.isEmpty(); flushHost() {
 		w.flushes.runTasks()
 	}
-	for _, r := range w.replicas.running {
+	for _, r := range w.polled.replicas {
 		if r.primary != nil {
 			r.primary.confirmations.sendConfirmedResults()
 		}
 	}
-	w.reporter.sendReports(w.replicas.running)
-	w.terms.publish(w.config.Terms, w.replicas.running)
+	w.reporter.sendReports(w.replicas.listLeaders())
+	if w.host.PollTermChange() {
+		w.terms.publish(w.config.Terms, w.replicas.running)
+	}
 }
 
 // updateInitialHold keeps a shard from starting empty after `init` has run again on all
