@@ -90,6 +90,9 @@ func (w *tailWrite) addEntries(tail *logTail, request *wire.Raft) {
 func (w *tailWrite) complete(sendMessages func([]actor.Envelope)) {
 	for _, end := range w.ends {
 		end.tail.durableIndex.Store(end.index)
+		if end.tail.isLarge() {
+			end.tail.hasLargeTail.Store(true)
+		}
 		if notify := end.tail.afterWrite.Swap(nil); notify != nil {
 			(*notify)()
 		}

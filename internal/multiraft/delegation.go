@@ -34,7 +34,7 @@ func (s *replicaState) mayDelegate() bool {
 // maybeDelegate requires that the library has no pending work, and that the log has queued all of the replica's writes.
 func (r *Replica) maybeDelegate() {
 	if r.tail == nil && r.shared.appender != nil && r.mayDelegate() {
-		r.tail = &logTail{replicaID: r.id, leaderID: r.status.Lead, state: r.loggedState, lastIndex: r.last.Index}
+		r.tail = &logTail{replicaID: r.id, leaderID: r.status.Lead, state: r.loggedState, lastIndex: r.last.Index, hasLargeTail: r.shared.hasLargeTail}
 		r.shared.appender.addTail(r.group, r.tail)
 	}
 }

@@ -16,10 +16,12 @@ package multiraft
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
@@ -35,6 +37,8 @@ type Host struct {
 	replicas  []*Replica // in the order in which they were opened
 	byGroup   map[kv.ShardID]*Replica
 	tickCount int
+	// nextReplicaTick applies at an interval scale above 1.
+	nextReplicaTick time.Duration
 	// leaderWaits has at most one element per group.
 	leaderWaits []leaderWait
 	// abandoned is set by AbandonReplica, until the group has an open replica again.
@@ -51,7 +55,10 @@ type resources struct {
 	// appender may be nil.
 	appender *Appender
 	loads    loadQueue
+	// hasLargeTail is set by the Appender.
+	hasLargeTail *atomic.Bool
 
+	intervalScale            int
 	cacheBytes, replicaCount int
 	lastRebalance            time.Duration
 	electionCount, shedCount uint64
@@ -62,7 +69,7 @@ type resources struct {
 // NewHost returns a host without replicas.
 func NewHost(env actor.Env, log wal.Log, self kv.NodeID) *Host {
 	site := siteView{Site: recovery.Site{Self: self, StartedAt: env.Now(), Liveness: &wire.Liveness{}}}
-	shared := resources{loads: loadQueue{env: env, log: log}, cacheBytes: maxCachedBytes}
+	shared := resources{loads: loadQueue{env: env, log: log}, cacheBytes: maxCachedBytes, intervalScale: 1, hasLargeTail: new(atomic.Bool)}
 	return &Host{resources: shared, env: env, log: log, site: site, byGroup: map[kv.ShardID]*Replica{}, abandoned: map[kv.ShardID]bool{}}
 }
 
@@ -133,11 +140,17 @@ func (h *Host) findAddressee(group uint32, replicaID uint64) *Replica {
 	return nil
 }
 
-// Tick drives heartbeats, elections and leader rebalancing.
-func (h *Host) Tick() {
+// Tick drives heartbeats, elections and leader rebalancing. It returns false if the interval scale has made the replicas skip this tick.
+func (h *Host) Tick() bool {
 	h.tickPostponed()
 	h.loads.tick()
 	h.expireLeaderWaits()
+	now, interval := h.env.Now(), timing.TickInterval*time.Duration(h.intervalScale)
+	if h.intervalScale > 1 && now < h.nextReplicaTick {
+		return false
+	}
+	// All hosts of a node act in the same tick, and share their socket writes.
+	h.nextReplicaTick = now.Truncate(interval) + interval
 	for _, r := range h.replicas {
 		r.applyEffects(r.recovery.Tick(new(r.getView())))
 		r.applyEffects(r.recovery.TickHistoryLease(new(r.getView()), r.hasLiveLeader()))
@@ -148,7 +161,11 @@ func (h *Host) Tick() {
 			r.joining.maybeRequestJoin()
 		}
 	}
+	return true
 }
+
+// SetIntervalScale makes a replica act on one in scale ticks, and lengthens the intervals of heartbeats and of followers' applies as much.
+func (h *Host) SetIntervalScale(scale int) { h.intervalScale = scale }
 
 // SetLiveness applies a new verdict of the failure detector.
 func (h *Host) SetLiveness(liveness *wire.Liveness) {

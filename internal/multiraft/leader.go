@@ -15,8 +15,10 @@ const transferTimeoutTicks = 4
 func (r *Replica) tickLeader() {
 	if r.Supervisor.pollHeartbeat() {
 		r.election.timer.recordLeader(true)
-		r.raft.Tick()
-		r.refreshStatus()
+		if !r.Supervisor.maybeSkipHeartbeat(r.shared.intervalScale) {
+			r.raft.Tick()
+			r.refreshStatus()
+		}
 		r.Supervisor.updateSynchronized()
 		r.members.maybeFinishAnnouncement()
 		r.members.maybeCancelShedding()

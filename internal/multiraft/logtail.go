@@ -26,9 +26,13 @@ type logTail struct {
 	entries      []wal.Entry
 	durableIndex atomic.Uint64
 	byteCount    atomic.Int64
+	// hasLargeTail is shared by the tails of a host. It is set after each write that leaves one of them large.
+	hasLargeTail *atomic.Bool
 	// afterWrite, unless it is nil, is called once when durableIndex has been set.
 	afterWrite atomic.Pointer[func()]
 }
+
+func (t *logTail) isLarge() bool { return t.byteCount.Load() >= maxPostponedBytes }
 
 // isContinuedBy returns false for a message that the Raft library must handle.
 func (t *logTail) isContinuedBy(request *wire.Raft) bool {

@@ -1,6 +1,10 @@
 package multiraft
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"iter"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // No commit waits for a follower to apply an entry. Its entries therefore collect for a few ticks, and its
 // state enters the CPU cache once for all of them. To the protocol, that is a commit index that arrives
@@ -50,18 +54,36 @@ func (r *Replica) ApplyPostponedEntries() { r.applyPostponed() }
 
 func (h *Host) tickPostponed() {
 	h.tickCount++
-	for index, r := range h.replicas {
-		if r.tail != nil && (index%applyIntervalTicks == h.tickCount%applyIntervalTicks || r.tail.byteCount.Load() >= maxPostponedBytes) {
-			r.absorbDurableEntries()
+	stride := applyIntervalTicks * h.intervalScale
+	for r := range h.listReplicasInTurn(stride) {
+		r.absorbDurableEntries()
+	}
+	if h.hasLargeTail.Swap(false) {
+		for _, r := range h.replicas {
+			if r.tail != nil && r.tail.isLarge() {
+				r.absorbDurableEntries()
+			}
 		}
 	}
-	h.scheduleApplies(applyIntervalTicks)
+	h.scheduleApplies(stride)
+}
+
+// listReplicasInTurn iterates over one in stride replicas, and over others in the next tick.
+func (h *Host) listReplicasInTurn(stride int) iter.Seq[*Replica] {
+	return func(yield func(*Replica) bool) {
+		replicas := h.replicas
+		for index := h.tickCount % stride; index < len(replicas); index += stride {
+			if !yield(replicas[index]) {
+				return
+			}
+		}
+	}
 }
 
 // scheduleApplies makes the postponed entries of one in stride replicas due, of others in each tick. It returns HasDueEntries.
 func (h *Host) scheduleApplies(stride int) bool {
-	for index := h.tickCount % stride; index < len(h.replicas); index += stride {
-		if r := h.replicas[index]; len(r.postponed.requests) > 0 {
+	for r := range h.listReplicasInTurn(stride) {
+		if len(r.postponed.requests) > 0 {
 			h.due = append(h.due, r)
 		}
 	}

@@ -28,6 +28,8 @@ type Supervisor struct {
 // leaderState is reset whenever the replica wins an election.
 type leaderState struct {
 	nextHeartbeat time.Duration
+	// skippedHeartbeatCount counts the heartbeats since the last one that was sent.
+	skippedHeartbeatCount int
 	// isShedding means that the latest transfer went to the memberSet's sheddingTarget.
 	isShedding bool
 	// previousApplied is the applied index at the previous heartbeat.
@@ -47,6 +49,20 @@ func (s *Supervisor) pollHeartbeat() bool {
 	// All leaders of a node send in the same tick, so an idle peer wakes once per interval.
 	s.leader.nextHeartbeat = now.Truncate(timing.RaftHeartbeatInterval) + timing.RaftHeartbeatInterval
 	return true
+}
+
+// maybeSkipHeartbeat returns true for all but one in intervalScale heartbeats, while appends
+// reach every follower and the leader awaits no other answer from them.
+func (s *Supervisor) maybeSkipHeartbeat(intervalScale int) bool {
+	followers := s.members.followers.synchronized
+	isOffered := func(follower synchronizedFollower) bool { return s.members.offersLeadershipTo(follower.id) }
+	s.leader.skippedHeartbeatCount++
+	if s.leader.skippedHeartbeatCount < intervalScale && s.applied.Index > s.leader.previousApplied && s.CanPropose() &&
+		len(followers) == len(s.applied.Voters)-1 && len(s.applied.Learners) == 0 && s.members.announcement.previous == nil && !slices.ContainsFunc(followers, isOffered) {
+		return true
+	}
+	s.leader.skippedHeartbeatCount = 0
+	return false
 }
 
 // queryMissingNodes asks for the answers that reveal a competing leader.

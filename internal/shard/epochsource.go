@@ -40,7 +40,7 @@ func (s *epochSource) requestEpochAt(notBefore time.Duration) uint64 {
 func (s *epochSource) maybeRequestEpoch() {
 	now, interval := s.env.Now(), timing.IdleCloseInterval
 	if now-s.lastActivity < timing.WriteActivityTimeout {
-		interval = timing.ActiveCloseInterval
+		interval = timing.ActiveCloseInterval * time.Duration(s.site.intervalScale)
 	}
 	// The workers of a node ask one tick ahead, so that they share one fetch and their log syncs.
 	if due := (now + timing.TickInterval).Truncate(interval); s.site.GetMode().GetRole().IsPrimary() && due > s.lastClose {

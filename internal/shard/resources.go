@@ -41,7 +41,7 @@ type resources struct {
 func newResources(env actor.Env, log wal.Log, config Config, isDead func(kv.NodeID) bool) *resources {
 	shared := &resources{
 		env: env, config: config, budgets: newBudgets(config),
-		site:      siteView{SiteState: &wire.SiteState{}, self: config.Node, progress: &wire.SiteProgress{}, isDead: isDead},
+		site:      siteView{SiteState: &wire.SiteState{}, self: config.Node, progress: &wire.SiteProgress{}, isDead: isDead, intervalScale: 1},
 		slowReads: slowReads{}, sizeHints: sizeHints{}, scanQueues: newScanQueues(),
 	}
 	shared.scratch.Encoder = config.Encoder

@@ -9,6 +9,8 @@ import (
 
 // siteView is what a worker knows about its site.
 type siteView struct {
+	// intervalScale is the result of computeIntervalScale for the worker.
+	intervalScale int
 	*wire.SiteState
 	self     kv.NodeID
 	progress *wire.SiteProgress

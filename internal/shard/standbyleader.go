@@ -93,6 +93,7 @@ func (l *standbyLeader) tick(c *catchUp) {
 	l.receiver.SetRefillHistory(c.getRefillHistory())
 	l.receiver.SetVersion(l.scratch.Version)
 	l.updateReceivedDigest()
+	l.receiver.SetIntervalScale(l.site.intervalScale)
 	l.receiver.Tick(l.state, freeBytes, l.site.remoteNodes)
 }
 

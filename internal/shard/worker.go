@@ -221,7 +221,18 @@ func (w *Worker) setLiveness(liveness *wire.Liveness) {
 
 // Tick implements actor.Actor.
 func (w *Worker) Tick() {
-	w.host.Tick()
+	if w.host.Tick() {
+		w.tickReplicas()
+	}
+	w.tickOutageLogs()
+	w.epochs.maybeRequestEpoch()
+	if now := w.env.Now(); now >= w.maintenance {
+		w.maintenance = now.Truncate(timing.WorkerMaintenanceInterval) + timing.WorkerMaintenanceInterval
+		w.runMaintenance()
+	}
+}
+
+func (w *Worker) tickReplicas() {
 	w.measureBorrowedBacklog()
 	for _, r := range w.replicas.running {
 		r.forwardStrayDecisions()
@@ -231,17 +242,12 @@ func (w *Worker) Tick() {
 			r.tickAsLeader()
 		}
 	}
-	w.tickOutageLogs()
-	w.epochs.maybeRequestEpoch()
 	w.reporter.isDue, w.isApplyDue = true, true
-	if now := w.env.Now(); now >= w.maintenance {
-		w.maintenance = now.Truncate(timing.WorkerMaintenanceInterval) + timing.WorkerMaintenanceInterval
-		w.runMaintenance()
-	}
 }
 
 func (w *Worker) runMaintenance() {
 	w.measureUsage()
+	w.updateIntervalScale()
 	w.updateAppender()
 	w.reporter.setCapacity(w.budgets.getCapacity())
 	w.takeovers.prepareSuccessors(w.replicas.running)

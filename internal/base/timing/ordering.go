@@ -34,6 +34,14 @@ const (
 // Work that ticks drive cannot be more frequent than they are.
 const _ = nonNegative(min(ActiveCloseInterval, EpochRetransmitInterval, CrossShardGrantTimeout, CampaignStagger, StreamAckInterval) - TickInterval)
 
+// The same holds at the largest interval scale.
+const (
+	_ = nonNegative(LeaderSilenceTimeout - 3*MaxIntervalScale*RaftHeartbeatInterval)
+	_ = nonNegative(StreamAckTimeout - 4*MaxIntervalScale*StreamAckInterval)
+	_ = nonNegative(IdleCloseInterval - MaxIntervalScale*ActiveCloseInterval)
+	_ = nonNegative(CampaignStagger - MaxIntervalScale*TickInterval)
+)
+
 // The cheaper or more precise reaction to a failure comes first.
 const (
 	_ = nonNegative(LeaderSilenceTimeout - NodeSilenceTimeout)

@@ -12,4 +12,7 @@ const (
 
 	// WorkerMaintenanceInterval paces the work that is not on a request's path.
 	WorkerMaintenanceInterval = 100 * time.Millisecond
+
+	// MaxIntervalScale is the largest factor by which a worker that leads many shards lengthens the intervals of their periodic work.
+	MaxIntervalScale = 4
 )

@@ -15,6 +15,9 @@ import (
 // maxWindowBytes allows about 20 MB/s per shard at a round trip of 120 ms.
 const maxWindowBytes = 4 << 20
 
+// maxDeferredAckBytes is a small part of a new stream's window.
+const maxDeferredAckBytes = 8 << 10
+
 // Receiver is the standby's end of a stream, within one timeline.
 type Receiver struct {
 	env      actor.Env
@@ -56,6 +59,10 @@ type Receiver struct {
 	lastCommitsEnd kv.Timestamp
 
 	lastBatch, nextAck time.Duration
+	// Until deferredAckTime, an acknowledgment is due only if it matters to the sender. unacknowledgedBytes have arrived since the last.
+	deferredAckTime     time.Duration
+	unacknowledgedBytes int
+	intervalScale       int
 }
 
 // NewReceiver returns a receiver that continues history after received.
@@ -67,7 +74,7 @@ func NewReceiver(env actor.Env, leadership Leadership, shard kv.ShardID, timelin
 }
 
 func (r *Receiver) restart() {
-	r.streamID, r.nextAck = r.streamID+1, 0
+	r.streamID, r.nextAck, r.deferredAckTime = r.streamID+1, 0, 0
 	r.early, r.earlyBytes = nil, 0
 }
 
@@ -77,6 +84,9 @@ func (r *Receiver) Accept(from kv.NodeID, batch *wire.ChangeBatch) (accepted []*
 	// A site stays below the sender's version while it has a node that cannot read that version's formats from the log.
 	if batch.Timeline != r.timeline || version.Deployment(batch.DeploymentVersion) > r.version {
 		return nil
+	}
+	if r.unacknowledgedBytes += len(batch.Commits); from != r.source || r.unacknowledgedBytes >= maxDeferredAckBytes {
+		r.deferredAckTime = 0
 	}
 	r.source, r.lastBatch = from, r.env.Now()
 	if r.token.maybeSwap(batch, r.accepted); !r.token.isHeldBy(batch) {
@@ -232,6 +242,9 @@ func (r *Receiver) SetVersion(deployment version.Deployment) {
 	r.version = deployment
 }
 
+// SetIntervalScale lengthens the interval between the acknowledgments of a stream with few commits.
+func (r *Receiver) SetIntervalScale(scale int) { r.intervalScale = scale }
+
 // GetSource returns the primary node that sent last, or zero.
 func (r *Receiver) GetSource() kv.NodeID { return r.source }
 
@@ -252,9 +265,12 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 	if len(r.early) > 0 && now-r.gapSince >= timing.StreamGapTimeout {
 		r.restart()
 	}
-	if hasNewToken := r.token.updateAnnounced(log); now < r.nextAck && !hasNewToken {
+	searchTime := time.Duration(len(primaryNodes)) * timing.SourceSearchTimePerNode
+	isSourceSilent := r.source == 0 || now-r.lastBatch >= max(timing.SourceSearchTimeout, searchTime)
+	if hasNewToken := r.token.updateAnnounced(log); !hasNewToken && (now < r.nextAck || now < r.deferredAckTime && !isSourceSilent) {
 		return
 	}
+	r.unacknowledgedBytes, r.deferredAckTime = 0, 0
 	if r.isUnproven || r.isPassive {
 		freeBytes = 0
 	}
@@ -277,11 +293,13 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 		ack.History = incarnation.Chain(staged.Incarnations).Describe(kv.MaxTimestamp, kv.Timestamp(staged.End))
 		ack.History.EndDigest = staged.EndDigest
 	}
-	searchTime := time.Duration(len(primaryNodes)) * timing.SourceSearchTimePerNode
-	if r.source != 0 && now-r.lastBatch < max(timing.SourceSearchTimeout, searchTime) {
+	if !isSourceSilent {
 		r.env.Send(r.source, ack)
 		// All shards of a node acknowledge in the same tick, and share one socket write.
 		r.nextAck = now.Truncate(timing.StreamAckInterval) + timing.StreamAckInterval
+		if interval := timing.StreamAckInterval * time.Duration(r.intervalScale); interval > timing.StreamAckInterval && ack.WindowBytes >= 2*maxDeferredAckBytes {
+			r.deferredAckTime = now.Truncate(interval) + interval
+		}
 		return
 	}
 	for _, node := range primaryNodes {
