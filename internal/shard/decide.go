@@ -35,7 +35,7 @@ func (l *primaryLeader) receiveDecide(request *wire.Decide) {
 			if request.IsUnchecked {
 				l.holdShipping(id)
 			}
-			l.appendRecords().AddDecision(id, commitTimestamp)
+			l.appendDecision(t, commitTimestamp)
 			l.expediteGrant(t)
 			if commitTimestamp != 0 {
 				l.publishPendingWrites(t, commitTimestamp)

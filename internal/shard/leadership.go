@@ -66,7 +66,7 @@ func (r *replica) flushAsLeader() {
 		r.primary.waiters.resumeReady()
 	}
 	switch {
-	case !r.leader.isProposalDue() || !r.raft.CanPropose():
+	case !r.isProposalDue() || !r.raft.CanPropose():
 	case !r.leader.proposeEntry():
 		// The replica was removed from its group. Its votes are void.
 		r.SetLeading(false)

@@ -41,6 +41,7 @@ type primaryLeader struct {
 	transactions transactionTable
 	// unproposed has the transactions whose yes vote is in entry.
 	unproposed []*transaction
+	deferral   deferral
 	locks      *locks.Table[*transaction]
 	validator  validator
 	intents    intentTable

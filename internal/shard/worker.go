@@ -292,7 +292,7 @@ func (w *Worker) Flush() {
 	w.polled.removeFinished()
 	for _, r := range w.polled.replicas {
 		r.deliverRelays()
-		if r.leader != nil && r.leader.isProposalDue() {
+		if r.isProposalDue() {
 			r.flushTask.schedule()
 		}
 	}
