@@ -49,7 +49,7 @@ type Config struct {
 }
 
 // alignmentPeriod is the interval of a busy shard's close records. It divides those of other periodic work.
-const alignmentPeriod = 2 * timing.TickInterval
+const alignmentPeriod = 40 * timing.TickInterval
 
 // ErrStopped is the cause of a Runtime that Stop ended.
 var ErrStopped = errors.New("the node is stopping")
