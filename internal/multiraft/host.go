@@ -39,6 +39,7 @@ type Host struct {
 	tickCount int
 	// nextReplicaTick applies at an interval scale above 1.
 	nextReplicaTick time.Duration
+	hasSkippedTick  bool
 	// leaderWaits has at most one element per group.
 	leaderWaits []leaderWait
 	// abandoned is set by AbandonReplica, until the group has an open replica again.
@@ -140,14 +141,14 @@ func (h *Host) findAddressee(group uint32, replicaID uint64) *Replica {
 	return nil
 }
 
-// Tick drives heartbeats, elections and leader rebalancing. It returns false if the interval scale has made the replicas skip this tick.
-func (h *Host) Tick() bool {
+// Tick drives heartbeats, elections and leader rebalancing.
+func (h *Host) Tick() {
 	h.tickPostponed()
 	h.loads.tick()
 	h.expireLeaderWaits()
 	now, interval := h.env.Now(), timing.TickInterval*time.Duration(h.intervalScale)
-	if h.intervalScale > 1 && now < h.nextReplicaTick {
-		return false
+	if h.hasSkippedTick = h.intervalScale > 1 && now < h.nextReplicaTick; h.hasSkippedTick {
+		return
 	}
 	// All hosts of a node act in the same tick, and share their socket writes.
 	h.nextReplicaTick = now.Truncate(interval) + interval
@@ -161,8 +162,10 @@ func (h *Host) Tick() bool {
 			r.joining.maybeRequestJoin()
 		}
 	}
-	return true
 }
+
+// HasSkippedTick reports whether the interval scale has made the replicas skip the last Tick.
+func (h *Host) HasSkippedTick() bool { return h.hasSkippedTick }
 
 // SetIntervalScale makes a replica act on one in scale ticks, and lengthens the intervals of heartbeats and of followers' applies as much.
 func (h *Host) SetIntervalScale(scale int) { h.intervalScale = scale }

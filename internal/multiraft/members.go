@@ -85,6 +85,9 @@ func isMajority(voters []uint64, isCounted func(voter uint64) bool) bool {
 }
 
 func (m *memberSet) hasLiveQuorum() bool {
+	if len(m.site.Liveness.Dead) == 0 {
+		return len(m.applied.Voters) > 0
+	}
 	return isMajority(m.applied.Voters, func(voter uint64) bool { return !m.site.IsOnDeadNode(voter) })
 }
 

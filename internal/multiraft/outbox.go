@@ -26,7 +26,7 @@ func (o *outbox) sendRaft(message *raftpb.Message) {
 		return
 	}
 	encoded := encodeRaftMessage(o.group, message)
-	if !recovery.FilterOutgoing(new(o.getView()), encoded) {
+	if message.GetType() == raftpb.MsgAppResp && !recovery.FilterOutgoing(new(o.getView()), encoded) {
 		return
 	}
 	switch message.GetType() {

@@ -125,7 +125,7 @@ func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine 
 	if err != nil {
 		return nil, fmt.Errorf("start group %d: %w", group, err)
 	}
-	r.status = r.raft.BasicStatus()
+	r.loadStatus()
 	r.members = memberSet{self: r.id, site: &h.site, applied: r.applied}
 	r.recovery = recovery.NewMachine(new(r.getView()), h.log.GetMetadata(formatSuspectKey(group)) != nil, h.env.Random)
 	h.replicas, h.replicaCount = append(h.replicas, r), h.replicaCount+1
@@ -179,10 +179,15 @@ func (r *Replica) markDirty() {
 	}
 }
 
+func (r *Replica) loadStatus() {
+	r.status = r.raft.BasicStatus()
+	r.term = r.status.GetTerm()
+}
+
 // refreshStatus must follow every call that can change the term or the role.
 func (r *Replica) refreshStatus() {
 	previous := r.status
-	r.status = r.raft.BasicStatus()
+	r.loadStatus()
 	if r.Term() != previous.GetTerm() {
 		r.shared.hasTermChange = true
 		r.election.recordTermChange(previous.RaftState)

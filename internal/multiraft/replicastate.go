@@ -25,7 +25,9 @@ type replicaState struct {
 	id    uint64
 	raft  *raft.RawNode
 	// status is the library's state as of the last call to refreshStatus.
-	status   raft.BasicStatus
+	status raft.BasicStatus
+	// term is that of status, which keeps it behind two pointers.
+	term     uint64
 	recovery *recovery.Machine
 	members  memberSet
 	offer    offerState
@@ -56,7 +58,7 @@ type replicaState struct {
 func (s *replicaState) ID() uint64 { return s.id }
 
 // Term returns the highest term that the replica has seen.
-func (s *replicaState) Term() uint64 { return s.status.GetTerm() }
+func (s *replicaState) Term() uint64 { return s.term }
 
 // Leader returns the node that the replica takes for the leader, or zero.
 func (s *replicaState) Leader() kv.NodeID { return kv.NodeOfReplica(s.status.Lead) }

@@ -22,7 +22,7 @@ func newLeadingState() (*replicaState, *actortest.Env) {
 		env: env, id: testVoters[0], log: &logCache{}, site: &siteView{Site: recovery.Site{Self: 1, Liveness: &wire.Liveness{}}},
 		applied: &wire.LogPosition{Index: 10, Term: 5, Voters: testVoters}, leadingTerm: 5, isLeading: true,
 	}
-	state.status.HardState, state.status.RaftState = &raftpb.HardState{Term: &state.leadingTerm}, raft.StateLeader
+	state.term, state.status.RaftState = state.leadingTerm, raft.StateLeader
 	state.members = memberSet{self: state.id, site: state.site, applied: state.applied}
 	state.members.startTerm()
 	return state, env

@@ -18,6 +18,6 @@ func computeIntervalScale(leaderCount int) int {
 }
 
 func (w *Worker) updateIntervalScale() {
-	w.site.intervalScale = computeIntervalScale(len(w.replicas.listLeaders()))
+	w.site.intervalScale = max(computeIntervalScale(len(w.replicas.listLeaders())), w.config.MinIntervalScale)
 	w.host.SetIntervalScale(w.site.intervalScale)
 }

@@ -62,6 +62,8 @@ type Config struct {
 	RowCacheBytes int64
 	// OutageLogBytes bounds the outage logs of all workers together.
 	OutageLogBytes int64
+	// MinIntervalScale is a lower bound on the result of computeIntervalScale. It must be zero, or a power of two up to timing.MaxIntervalScale.
+	MinIntervalScale int
 	// GetMemoryLimit, which may be nil, returns what the rest of the process leaves
 	// to all its workers. Below their budgets, it shrinks their row caches and backlogs.
 	GetMemoryLimit func() int64
@@ -221,7 +223,7 @@ func (w *Worker) setLiveness(liveness *wire.Liveness) {
 
 // Tick implements actor.Actor.
 func (w *Worker) Tick() {
-	if w.host.Tick() {
+	if w.host.Tick(); !w.host.HasSkippedTick() {
 		w.tickReplicas()
 	}
 	w.tickOutageLogs()

@@ -40,6 +40,8 @@ type Config struct {
 	actor.Assignment
 	// WorkerMemoryBytes is divided among the workers.
 	WorkerMemoryBytes int64
+	// MinIntervalScale is that of shard.Config.
+	MinIntervalScale int
 	// RowCacheBytes, unless it is zero, bounds the part of it that caches rows.
 	RowCacheBytes int64
 	// GetWorkerMemoryLimit, which may be nil, returns what the rest of the process leaves to all workers.
@@ -157,6 +159,7 @@ func (n *Node) createWorker(config Config, host Host, index int) (err error) {
 		Node: config.Self, Actor: id, Assignment: config.Assignment, Terms: &n.Terms, Encoder: host.Encoder, DeliverRelay: host.DeliverRelay,
 		MemoryBytes: config.WorkerMemoryBytes / int64(config.WorkerCount), Stats: n.ShardStats, GetMemoryLimit: config.GetWorkerMemoryLimit,
 		RowCacheBytes: config.RowCacheBytes, DeliverReadResult: n.Gateway.Bypass.FinishRead, Appender: n.Appender, OutageLogBytes: int64(config.OutageLogBytes),
+		MinIntervalScale: config.MinIntervalScale,
 	})
 	if err != nil {
 		return fmt.Errorf("restore shard worker %d: %w", index, err)

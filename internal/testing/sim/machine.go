@@ -89,7 +89,7 @@ func (m *machine) start() {
 		AutoFailoverDelay: i.settings.autoFailoverDelay, AllowsFewerReplicas: i.settings.allowsFewerReplicas,
 		LagLimit: i.settings.lagLimit, AutoSuspendDelay: i.settings.autoSuspendDelay, BinaryVersion: i.settings.binaryVersion, ConfiguredNodes: m.listConfiguredNodes(),
 		Assignment: m.assignment, WorkerMemoryBytes: s.scenario.workerMemoryBytes, RereplicationDelay: s.options.rereplicationDelay,
-		OutageLogBytes: s.getOutageLogBytes(),
+		OutageLogBytes: s.getOutageLogBytes(), MinIntervalScale: s.options.minIntervalScale,
 	}, node.Host{
 		GetEnv: func(id actor.ID) actor.Env { return i.loops[id] }, Forwarder: i.forwarder,
 		Log: m.disk, Engine: m.disk.engine, Encoder: s.encodeWithFaults, DeliverRelay: s.deliverRelay,

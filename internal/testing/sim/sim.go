@@ -30,6 +30,8 @@ type Options struct {
 	hasLargePrimary bool
 	// shardCount, unless zero, replaces the drawn one.
 	shardCount int
+	// minIntervalScale makes the workers act as they do with many shards.
+	minIntervalScale int
 	// rereplicationDelay is that of every node. Zero turns automatic moves off.
 	rereplicationDelay time.Duration
 	// outageLogBytes, unless nil, replaces defaultOutageLogBytes as the budget of every node.

@@ -1,0 +1,75 @@
+package shard_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// scaledShardCount gives the leaders' worker the largest interval scale.
+const scaledShardCount = 100
+
+// shardZeroKey is a hash tag, so its extensions belong to shard 0 too.
+var shardZeroKey = func() string {
+	for tag := 0; ; tag++ {
+		if key := fmt.Sprintf("{%d}", tag); kv.ShardOfKey([]byte(key), scaledShardCount) == 0 {
+			return key
+		}
+	}
+}()
+
+func TestDecisionIsDeferredUntilSomethingNeedsIt(t *testing.T) {
+	for name, trigger := range map[string]func(c *testCluster){
+		"a read": func(c *testCluster) { c.requireValue(shardZeroKey, "") },
+		"a vote": func(c *testCluster) { c.commit(newPut(shardZeroKey+"other", "1")) },
+		"the deadline": func(c *testCluster) {
+			c.isSequencerDown = true
+			c.advance(timing.IdleCloseInterval)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithShards(t, 1, scaledShardCount)
+			prepare := c.newCrossShardPrepare(newPut(shardZeroKey, "1"))
+			c.requireVote(c.requestVote(prepare), prepared, noFailure)
+			c.decide(prepare, 0)
+			c.requireVote(c.requestVote(newQuery(prepare)), prepared, noFailure)
+			trigger(c)
+			c.requireVote(c.requestVote(newQuery(prepare)), aborted, noFailure)
+		})
+	}
+}
+
+func TestDecisionThatHoldsTheCutBackIsNotDeferred(t *testing.T) {
+	c := newClusterWithShards(t, 1, scaledShardCount)
+	prepare := c.newCrossShardPrepare(newPut(shardZeroKey, "1"))
+	vote := c.requireVote(c.requestVote(prepare), prepared, noFailure)
+	c.advance(timing.IdleCloseInterval)
+	c.decide(prepare, vote)
+	c.requireVote(c.requestVote(newQuery(prepare)), committed, noFailure)
+}
+
+func TestWorkerWithManyLeadersSendsFewerMessagesPerShard(t *testing.T) {
+	countMessages := func(shardCount int) (raftCount, ackCount int) {
+		c := newClusterWithShards(t, 1, shardCount)
+		c.commit(newPut(shardZeroKey, "1"))
+		c.drops = func(_ *testNode, message wire.Message) bool {
+			if raftMessage, isRaft := message.(*wire.Raft); isRaft && raftMessage.Shard == 0 {
+				raftCount++
+			} else if ack, isAck := message.(*wire.StreamAck); isAck && ack.Shard == 0 && ack.Subscriber == 0 {
+				ackCount++
+			}
+			return false
+		}
+		c.advance(timing.WriteActivityTimeout)
+		return raftCount, ackCount
+	}
+	raftCount, ackCount := countMessages(1)
+	scaledRaftCount, scaledAckCount := countMessages(scaledShardCount)
+	require.Less(t, scaledRaftCount, raftCount/3)
+	require.Less(t, scaledAckCount, ackCount/3)
+}
