@@ -26,6 +26,8 @@ const (
 	intervalStep = minBusyInterval / 4
 	// syncsPerProposal relates GetProposal to GetLogSync. See journal/thread-preemption.md.
 	syncsPerProposal = 3
+	// standbyLogSyncInterval adds to the lag. No client waits for a standby's log, whose batches arrive from all shards' leaders.
+	standbyLogSyncInterval = 5 * time.Millisecond
 	// rateWindow is the time constant of the request rate's moving average.
 	rateWindow = 100 * time.Millisecond
 
@@ -44,6 +46,8 @@ type Intervals struct {
 	Batch time.Duration
 	// FetchesShareWrites makes epoch fetches wait for the writes of data. On a fast network, that would multiply their latency.
 	FetchesShareWrites bool
+	// IsStandby means that the node's site follows the primary.
+	IsStandby bool
 }
 
 // GetRound returns the age at which an unanswered epoch fetch no longer holds back the next one.
@@ -54,8 +58,13 @@ func (intervals Intervals) GetProposal() time.Duration {
 	return max(intervals.GetRound(), syncsPerProposal*intervals.GetLogSync())
 }
 
-// GetLogSync applies to the write-ahead log. It depends only on the load.
-func (intervals Intervals) GetLogSync() time.Duration { return min(2*intervals.Batch, minBusyInterval) }
+// GetLogSync applies to the write-ahead log. On a primary, it depends only on the load.
+func (intervals Intervals) GetLogSync() time.Duration {
+	if intervals.IsStandby {
+		return standbyLogSyncInterval
+	}
+	return min(2*intervals.Batch, minBusyInterval)
+}
 
 // Policy derives a node's Intervals from its measurements. It has no clock. The zero value is ready for use.
 type Policy struct {

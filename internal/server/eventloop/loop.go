@@ -160,6 +160,7 @@ func (l *Loop) Send(to kv.NodeID, message wire.Message) {
 	if to == config.Node {
 		if state, ok := message.(*wire.SiteState); ok {
 			l.runtime.siteNodeCount.Store(int64(len(state.ListLocalNodes())))
+			l.runtime.pacing.isStandby.Store(state.GetMode().GetRole() == wire.Role_ROLE_STANDBY && !wire.IsRunning(state.SiteProcedure))
 			config.ObserveSiteState(state)
 		}
 		l.local.add(to, message, 0)

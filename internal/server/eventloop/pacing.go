@@ -12,6 +12,8 @@ import (
 // pacing makes a node's flush.Policy safe for concurrent use.
 type pacing struct {
 	requestCount atomic.Uint64
+	// isStandby is false during a procedure, whose steps wait for the log.
+	isStandby atomic.Bool
 	// intervals is nil before the first update.
 	intervals atomic.Pointer[flush.Intervals]
 
@@ -22,7 +24,9 @@ type pacing struct {
 func (p *pacing) update(now time.Duration, nodeCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.intervals.Store(new(p.policy.Update(now, p.requestCount.Load(), nodeCount)))
+	intervals := p.policy.Update(now, p.requestCount.Load(), nodeCount)
+	intervals.IsStandby = p.isStandby.Load()
+	p.intervals.Store(&intervals)
 }
 
 // CountRequests adds to the client requests that determine the flush intervals. Any goroutine may call it.

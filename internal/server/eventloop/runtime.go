@@ -48,7 +48,7 @@ type Config struct {
 	PollDisk func()
 }
 
-// alignmentPeriod is the interval of a busy shard's close records. It divides those of other periodic work.
+// alignmentPeriod is a multiple of the intervals of close records, heartbeats and stream acknowledgments.
 const alignmentPeriod = 40 * timing.TickInterval
 
 // ErrStopped is the cause of a Runtime that Stop ended.
