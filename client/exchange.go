@@ -63,10 +63,10 @@ type exchange struct {
 	pendingCount atomic.Int32
 	// onComplete, unless it is nil, replaces wait. It must not block.
 	onComplete func()
-	// submitter is the transaction of onComplete, or nil. It is only prefetched.
-	submitter *update
-	done      chan struct{}
-	direct    directRead
+	// owner is the transaction that contains the exchange, or nil. It is only prefetched.
+	owner  *update
+	done   chan struct{}
+	direct directRead
 	// isRetry puts the request ahead of first attempts in a sendWindow.
 	isRetry bool
 }
@@ -88,7 +88,7 @@ func (e *exchange) release() {
 // reset drops all references, and keeps the memory.
 func (e *exchange) reset() {
 	clear(e.calls)
-	e.ctx, e.onComplete, e.submitter, e.direct, e.isRetry = nil, nil, nil, directRead{}, false
+	e.ctx, e.onComplete, e.owner, e.direct, e.isRetry = nil, nil, nil, directRead{}, false
 }
 
 // prepare precedes callCount calls of send.
@@ -121,6 +121,7 @@ func (e *exchange) start(conn *connection, request *pb.Request) {
 // wait returns when e is complete. Under load it leaves the context to expireCalls: a
 // select would make all callers that share a context contend for the lock of its Done channel.
 func (e *exchange) wait() {
+	defer e.prefetchOwner()
 	if !e.calls[0].underLoad || hasImminentDeadline(e.ctx) {
 		select {
 		case <-e.done:

@@ -33,36 +33,49 @@ func (t *callTable) prefetchPending(responses []*pb.Response) {
 // Nothing modifies a submission while one of its calls is incomplete.
 func prefetchSubmissions(calls []*call) {
 	for _, c := range calls {
-		prefetch.Value(c.exchange.submitter)
+		prefetch.Value(c.getSubmission())
 	}
 	for _, c := range calls {
-		if u := c.exchange.submitter; u != nil {
-			prefetch.Value(u.attempt.writes.memory)
-			if c.response.GetGet() != nil {
-				u.prefetchBuffers()
-			}
-		}
-	}
-	for _, c := range calls {
-		if u := c.exchange.submitter; u != nil && c.response.GetGet() != nil {
-			for _, mutation := range listReusedMutations(&u.attempt.writes) {
-				prefetch.Value(mutation)
-			}
+		if u := c.getSubmission(); u != nil {
+			u.prefetchAfterResponse(c)
 		}
 	}
 }
 
-// prefetchBuffers requests the memory that the read's handler and its commit will fill.
+// getSubmission returns nil unless the completion of c continues a transaction on the same goroutine.
+func (c *call) getSubmission() *update {
+	if c.exchange.onComplete == nil {
+		return nil
+	}
+	return c.exchange.owner
+}
+
+// prefetchOwner runs on the goroutine that has waited for e, which may be on another core by now.
+func (e *exchange) prefetchOwner() {
+	if e.owner != nil {
+		prefetch.Value(e.owner)
+		e.owner.prefetchAfterResponse(&e.calls[0])
+	}
+}
+
+func (u *update) prefetchAfterResponse(answered *call) {
+	if answered.response.GetGet() != nil {
+		u.prefetchBuffers()
+	} else {
+		prefetch.Value(u.attempt.writes.memory)
+	}
+}
+
+// prefetchBuffers requests the memory that an attempt fills.
 func (u *update) prefetchBuffers() {
 	a := &u.attempt
+	prefetch.Value(a.writes.memory)
 	prefetch.Slice(u.keys[0])
-	prefetch.Slice(listReusedMutations(&a.writes))
 	prefetch.Slice(a.writes.arena[:cap(a.writes.arena)])
 	prefetch.Slice(a.readKeys[:min(cap(a.readKeys), 1)])
-	prefetch.Slice(a.readArena[:min(cap(a.readArena), len(u.keys[0]))])
+	prefetch.Slice(a.readArena[:min(cap(a.readArena), 1)])
 	prefetch.Slice(a.observed.values[:min(cap(a.observed.values), 1)])
-}
-
-func listReusedMutations(writes *OneShot) []*pb.Mutation {
-	return writes.mutations[:min(cap(writes.mutations), prefetchedMutationCount)]
+	for _, mutation := range a.writes.mutations[:min(cap(a.writes.mutations), prefetchedMutationCount)] {
+		prefetch.Value(mutation)
+	}
 }

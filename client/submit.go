@@ -32,7 +32,6 @@ func (c *Client) Submit(ctx context.Context, key []byte, handler Handler) {
 		u.onRead, u.onCommit = u.handleRead, u.handleCommit
 	}
 	u.handler, u.hasKey, u.keys[0] = handler, key != nil, append(u.keys[0][:0], key...)
-	u.exchange.submitter = u
 	u.startAttempt()
 	if key == nil {
 		u.buildAndCommit(Value{})
@@ -111,7 +110,7 @@ func (u *update) handleCommit() {
 
 // continueBlocking takes the first attempt's failure from lastStep, and runs any further attempts.
 func (u *update) continueBlocking(lastStep func(*exchange) *Error) {
-	u.exchange.onComplete, u.exchange.submitter = nil, nil
+	u.exchange.onComplete = nil
 	if u.failure = lastStep(&u.exchange); u.finishAttempt() {
 		u.finishSubmission()
 	} else {
@@ -120,7 +119,7 @@ func (u *update) continueBlocking(lastStep func(*exchange) *Error) {
 }
 
 func (u *update) restartBlocking() {
-	u.exchange.onComplete, u.exchange.submitter = nil, nil
+	u.exchange.onComplete = nil
 	u.runAttempts(func(txn *Txn) (err error) {
 		var value Value
 		if u.hasKey {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"github.com/jinhai-freight/plimsoll/internal/sys/prefetch"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
@@ -49,7 +51,9 @@ var updatePool = sync.Pool{New: func() any { return new(update) }}
 
 func (c *Client) acquireUpdate(ctx context.Context) *update {
 	u := updatePool.Get().(*update)
-	u.client, u.exchange.ctx, u.mayReadPendingWrites = c, ctx, c.config.ReadPendingWrites
+	prefetch.Value(u)
+	u.prefetchBuffers()
+	u.client, u.exchange.ctx, u.exchange.owner, u.mayReadPendingWrites = c, ctx, u, c.config.ReadPendingWrites
 	return u
 }
 
