@@ -35,6 +35,7 @@ type resources struct {
 	scanQueues scanQueues
 
 	lockPool         locks.Pool[*transaction]
+	votes            intrusive.Slab[wire.Vote]
 	freeTransactions intrusive.FreeList[transaction]
 }
 
