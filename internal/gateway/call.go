@@ -94,15 +94,7 @@ type Call struct {
 // Mutation messages. The call aliases all else, which must not be modified afterwards.
 // Any goroutine may call NewCall, which keeps its cost off the loop.
 func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *Call {
-	var call *Call
-	var memory *commitMemory
-	if request.GetCommit() != nil {
-		memory = new(commitMemory)
-		call = &memory.call
-	} else {
-		call = new(Call)
-	}
-	call.sink, call.byteCount, call.arrivalTime, call.ignoresLag = sink, measureRequest(request), options.ArrivalTime, options.IgnoresLag
+	call := &Call{sink: sink, byteCount: measureRequest(request), arrivalTime: options.ArrivalTime, ignoresLag: options.IgnoresLag}
 	call.caller, call.maxBytesPerSecond = options.Caller, options.MaxBytesPerSecond
 	call.response.Id, call.keyBuckets = request.GetId(), computeKeyBuckets(request)
 	planner := planner{planning.Planner{ShardCount: g.config.ShardCount, IsInternal: options.Internal}}
@@ -110,7 +102,7 @@ func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *
 	case count != 1:
 		call.rejection = newError(pb.Error_INVALID_ARGUMENT, "the request sets %d operation fields, expected 1", count)
 	case request.Commit != nil:
-		call.rejection = planner.planCommit(memory, request.Commit)
+		call.rejection = planner.planCommit(call, request.Commit)
 	case request.Get != nil:
 		call.rejection = planner.planGet(call, request.Get)
 	case request.Scan != nil:

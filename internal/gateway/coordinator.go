@@ -9,7 +9,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/sys/intrusive"
 )
 
 // resolutionLatencyFactor covers a shard's backlog for the prepare and for the decision, with a margin.
@@ -32,7 +31,6 @@ type coordinator struct {
 	// awaitingEpoch has the transactions that entered phaseAwaitingEpoch, in the order of their fetches.
 	awaitingEpoch []*transaction
 	finished      list[transaction]
-	decisions     intrusive.Slab[wire.Decide]
 }
 
 func newCoordinator(env actor.Env, router *router, stats *Stats) *coordinator {
@@ -260,7 +258,7 @@ func (c *coordinator) decide(t *transaction, result outcome) {
 		c.router.schedule.recordLatency(c.env.Now() - t.prepareTime)
 	}
 	if len(t.participants) > 1 {
-		decisions := c.decisions.Allocate(len(t.participants))
+		decisions := make([]wire.Decide, len(t.participants))
 		for index := range t.participants {
 			p, decision := &t.participants[index], &decisions[index]
 			if p.state == wire.TxnState_TXN_STATE_UNKNOWN || p.mayHavePrepare() {

@@ -9,26 +9,18 @@ import (
 // planner turns requests into the operations of calls. It runs outside the loop.
 type planner struct{ planning.Planner }
 
-// commitMemory is a commit's call and operation in one allocation.
-type commitMemory struct {
-	call         Call
-	operation    commitOperation
-	participants [2]participant
-}
-
-func (p planner) planCommit(memory *commitMemory, request *pb.CommitRequest) *pb.Error {
+func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 	plan, err := p.PlanCommit(request)
 	if err != nil {
 		return err
 	}
-	call, commit := &memory.call, &memory.operation
-	commit.prepares, commit.voteShards = plan.Prepares, request.VoteShards
+	commit := &commitOperation{prepares: plan.Prepares, voteShards: request.VoteShards}
 	if plan.Expansion != nil {
 		commit.expansion = &expansionReader{Expansion: plan.Expansion}
 	}
 	t := &commit.transaction
 	t.id, commit.hasID = kv.DecodeTxnID(request.TransactionId)
-	t.fingerprint, t.elements, t.participants = plan.Fingerprint, plan.Elements, allocateSlice(memory.participants[:], len(plan.Prepares))
+	t.fingerprint, t.elements, t.participants = plan.Fingerprint, plan.Elements, make([]participant, len(plan.Prepares))
 	for index := range t.participants {
 		shard := kv.ShardID(plan.Prepares[index].Shard)
 		t.participants[index].shard, t.participants[index].isLate = shard, plan.IsLate(shard)

@@ -35,7 +35,6 @@ type resources struct {
 	scanQueues scanQueues
 
 	lockPool         locks.Pool[*transaction]
-	votes            intrusive.Slab[wire.Vote]
 	freeTransactions intrusive.FreeList[transaction]
 }
 

@@ -21,7 +21,6 @@ type transactionTable struct {
 	// byID has every transaction that is waiting, proposed or undecided.
 	byID     kv.TxnMap[*transaction]
 	recycled *intrusive.FreeList[transaction]
-	votes    *intrusive.Slab[wire.Vote]
 	inDoubt  inDoubtQueue
 }
 
@@ -73,8 +72,7 @@ func (table *transactionTable) ObserveStatus(id kv.TxnID, status shardstate.Stat
 
 // newVote returns what the status of id means for the request with fingerprint (C7).
 func (table *transactionTable) newVote(id kv.TxnID, fingerprint kv.Fingerprint, status shardstate.Status) *wire.Vote {
-	vote := &table.votes.Allocate(1)[0]
-	*vote = wire.Vote{
+	vote := &wire.Vote{
 		Shard: uint32(table.shard), IdHigh: id.High, IdLow: id.Low, Fingerprint: uint64(fingerprint), Timeline: table.state.Mode().Timeline,
 		IsUnchecked: table.mayBeRolledBack(),
 	}

@@ -14,7 +14,7 @@ import (
 // same, so this does not hash the protobuf encoding, which may change with the library.
 func ComputeFingerprint(request *pb.CommitRequest) kv.Fingerprint {
 	var hasher fieldHasher
-	hasher.digest.Reset()
+	hasher.Reset()
 	hasher.writeIntegers(request.ReadPoint.GetTimestamp(), request.ReadPoint.GetBinding().GetLeaderToken(),
 		uint64(len(request.ReadKeys)), uint64(len(request.ReadRanges)), uint64(len(request.Conditions)))
 	for _, key := range request.ReadKeys {
@@ -38,45 +38,24 @@ func ComputeFingerprint(request *pb.CommitRequest) kv.Fingerprint {
 	if fetch := request.ReadPoint.GetBinding().GetPendingFetch(); fetch != 0 {
 		hasher.writeIntegers(fetch)
 	}
-	hasher.flush()
-	return kv.Fingerprint(hasher.digest.Sum64())
+	return kv.Fingerprint(hasher.Sum64())
 }
 
 // fieldHasher hashes a sequence of fields in an unambiguous encoding.
-type fieldHasher struct {
-	digest xxhash.Digest
-	// buffer collects small fields, because a Write costs as much as hashing a hundred bytes.
-	buffer [512]byte
-	length int
-}
-
-func (h *fieldHasher) flush() {
-	_, _ = h.digest.Write(h.buffer[:h.length]) // A hash never fails.
-	h.length = 0
-}
+type fieldHasher struct{ xxhash.Digest }
 
 func (h *fieldHasher) writeIntegers(values ...uint64) {
-	if len(values)*binary.MaxVarintLen64 > len(h.buffer)-h.length {
-		h.flush()
-	}
+	encoded := make([]byte, 0, 64)
 	for _, value := range values {
-		h.length += binary.PutUvarint(h.buffer[h.length:], value)
+		encoded = binary.AppendUvarint(encoded, value)
 	}
-}
-
-func (h *fieldHasher) write(data []byte) {
-	if len(data) <= len(h.buffer)-h.length {
-		h.length += copy(h.buffer[h.length:], data)
-		return
-	}
-	h.flush()
-	_, _ = h.digest.Write(data)
+	_, _ = h.Write(encoded) // A hash never fails.
 }
 
 func (h *fieldHasher) writeBytes(first, second []byte) {
 	h.writeIntegers(uint64(len(first)), uint64(len(second)))
-	h.write(first)
-	h.write(second)
+	_, _ = h.Write(first)
+	_, _ = h.Write(second)
 }
 
 func (h *fieldHasher) writeRange(keyRange *pb.KeyRange) {
