@@ -20,8 +20,6 @@ const maxPrefetchedKeyCount = 8
 type keyPrefetcher struct {
 	rows  storage.ReadPrefetcher
 	locks locks.SearchPrefetcher[*transaction]
-	// These count the prepares and their mutations.
-	prepareCount, mutationCount int
 }
 
 // Prefetch implements actor.Prefetcher.
@@ -47,12 +45,8 @@ func (w *Worker) Prefetch(messages []wire.Message) {
 	for _, message := range messages {
 		w.prefetchTargets(message)
 	}
-	p := &w.prefetcher
-	p.rows.Finish()
-	p.locks.Finish()
-	w.freeTransactions.Prefetch(p.prepareCount)
-	w.lockPool.PrefetchFree(p.prepareCount, p.mutationCount)
-	p.prepareCount, p.mutationCount = 0, 0
+	w.prefetcher.rows.Finish()
+	w.prefetcher.locks.Finish()
 }
 
 // findLeader returns nil unless this worker has the primary leader of shard.
@@ -124,8 +118,6 @@ func (w *Worker) prefetchTargets(message wire.Message) {
 }
 
 func (p *keyPrefetcher) addPrepare(l *primaryLeader, request *wire.Prepare) {
-	p.prepareCount++
-	l.locks.PrefetchAcquire()
 	for _, key := range limitKeys(request.ReadKeys) {
 		p.addKey(l, key, false)
 	}
@@ -138,7 +130,6 @@ func (p *keyPrefetcher) addPrepare(l *primaryLeader, request *wire.Prepare) {
 			p.rows.Add(l.store, mutation.Key, true)
 		}
 		p.locks.Add(l.locks, mutation.Key)
-		p.mutationCount++
 		mutation, rest, ok = rest.Cut()
 	}
 }

@@ -25,15 +25,6 @@ func (p *SearchPrefetcher[H]) Finish() {
 	p.buckets = p.buckets[:0]
 }
 
-// PrefetchFree precedes grantCount calls of Acquire that lock keyCount keys in all.
-func (pool *Pool[H]) PrefetchFree(grantCount, keyCount int) {
-	pool.grants.Prefetch(grantCount)
-	pool.locks.Prefetch(keyCount)
-}
-
-// PrefetchAcquire precedes Acquire.
-func (t *Table[H]) PrefetchAcquire() { t.unindexed.PrefetchBack() }
-
 const maxPrefetchedHoldCount = 8
 
 // PrefetchReleases precedes the Release of grants. Each pass reads what the previous one has requested.

@@ -28,9 +28,6 @@ func (l *List[T]) Len() int { return l.length }
 // Front returns the oldest node, or nil.
 func (l *List[T]) Front() *Node[T] { return l.front }
 
-// PrefetchBack precedes PushBack.
-func (l *List[T]) PrefetchBack() { prefetch.Value(l.back) }
-
 // PushBack appends node, which must be in no list.
 func (l *List[T]) PushBack(node *Node[T]) {
 	if node.previous = l.back; l.back != nil {
