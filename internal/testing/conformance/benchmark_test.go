@@ -34,7 +34,9 @@ func BenchmarkUpdate(b *testing.B) {
 			}
 			d.measureRate(b, warmUp, rewriteRow)
 			b.ReportMetric(d.measureRate(b, duration, rewriteRow), "updates/s")
-			b.ReportMetric(d.measureRate(b, duration, func() []step { return []step{newPut("hot", name)} }), "hot-row-puts/s")
+			// The second row keeps a worker whose counter is on the hot row's shard from committing on one shard.
+			overwriteHotRow := func() []step { return []step{newPut("hot", name), newPut(fmt.Sprint("row/", rand.N(1_000_000)), name)} }
+			b.ReportMetric(d.measureRate(b, duration, overwriteHotRow), "hot-row-puts/s")
 		})
 	}
 }
