@@ -267,13 +267,6 @@ func (b *batchStream) hasRoomLocked(result sizedResponse) bool {
 // isBusy reports whether the stream's responses are worth collecting.
 func (b *batchStream) isBusy() bool { return b.unansweredCount.Load() >= flush.MinStreamRequestCount }
 
-func (b *batchStream) getWriteInterval() time.Duration {
-	if !b.isBusy() {
-		return 0
-	}
-	return b.frontend.runtime.GetFlushIntervals().Write
-}
-
 func (b *batchStream) wakeSender() { wakeup.Notify(b.senderWakeup) }
 
 // sendResponses returns nil once the stream is finishing and every request is
@@ -287,13 +280,13 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 	}
 	message.AcceptsChecksum = message.AcceptsCompression
 	for !b.isFinishing.Load() || b.unansweredCount.Load() > 0 {
-		if !spacer.TryWaitAhead(b.getWriteInterval(), b.senderWakeup, b.urgentWakeup) {
-			select {
-			case <-b.senderWakeup:
-			case <-b.stream.Context().Done():
-				return b.stream.Context().Err()
-			}
-			spacer.Wait(b.getWriteInterval(), b.urgentWakeup)
+		select {
+		case <-b.senderWakeup:
+		case <-b.stream.Context().Done():
+			return b.stream.Context().Err()
+		}
+		if b.isBusy() {
+			spacer.Wait(b.frontend.runtime.GetFlushIntervals().Write, b.urgentWakeup)
 		}
 		b.mutex.Lock()
 		taken, b.ready = b.ready, taken[:0]

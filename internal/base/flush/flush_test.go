@@ -61,33 +61,6 @@ func TestSpacerDelaysOnlyAFlushThatFollowsAnother(t *testing.T) {
 	})
 }
 
-func TestBusySpacerWaitsAheadOfItsWork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var spacer flush.Spacer
-		pending, urgent := make(chan struct{}, 1), make(chan struct{}, 1)
-		check := func(name string, signaled chan struct{}, expected bool, expectedDelay time.Duration) {
-			if signaled != nil {
-				time.AfterFunc(100*microsecond, func() { signaled <- struct{}{} })
-			}
-			start := time.Now()
-			if isDue := spacer.TryWaitAhead(millisecond, pending, urgent); isDue != expected || time.Since(start) != expectedDelay {
-				t.Errorf("%s: got %v after %v, expected %v after %v", name, isDue, time.Since(start), expected, expectedDelay)
-			}
-		}
-		spacer.Wait(millisecond, nil)
-		check("after a single flush", nil, false, 0)
-		spacer.Wait(millisecond, nil)
-		check("work during the interval", pending, true, millisecond)
-		check("urgent work", urgent, true, 100*microsecond)
-		check("work after an urgent flush", pending, true, 900*microsecond)
-		check("no work", nil, false, millisecond)
-		start := time.Now()
-		if spacer.Wait(millisecond, nil); time.Since(start) != 0 {
-			t.Errorf("work after an empty interval waited %v", time.Since(start))
-		}
-	})
-}
-
 func TestOnlyLoadDelaysLogSyncs(t *testing.T) {
 	for name, test := range map[string]struct {
 		intervals         flush.Intervals

@@ -316,24 +316,15 @@ func (c *outbound) sendFrames(current *session) error {
 		if cap(frames.last) > maxRetainedBufferBytes {
 			frames.last = nil
 		}
-		if current.ended.Err() == nil && spacer.TryWaitAhead(c.getWriteInterval(), c.queueFilled, c.urgentFrame) {
-			continue
-		}
 		select {
 		case <-c.queueFilled:
 		case <-current.ended.Done():
 			return context.Cause(current.ended)
 		}
-		spacer.Wait(c.getWriteInterval(), c.urgentFrame)
+		if getIntervals := c.transport.config.GetFlushIntervals; getIntervals != nil && c.lane == wire.DataLane {
+			spacer.Wait(getIntervals().Write, c.urgentFrame)
+		}
 	}
-}
-
-// getWriteInterval returns zero if the writes are not spaced.
-func (c *outbound) getWriteInterval() time.Duration {
-	if getIntervals := c.transport.config.GetFlushIntervals; getIntervals != nil && c.lane == wire.DataLane {
-		return getIntervals().Write
-	}
-	return 0
 }
 
 func (c *outbound) writeFrames(current *session, frames frameQueue) error {
