@@ -41,3 +41,46 @@ The new build also keeps a commit's parsed writes on the stack, and allocates a 
 The p99 followed the time that the host took, and shows no effect. The prefetch instruction is now the hottest user code, at 5.3 µs, so what remains is the number of misses and not their order.
 
 [An earlier attempt](cpu-per-commit.md#changes) on a Xeon lost 1 µs. I have not repeated this one there. It differs in following each chain to its end.
+
+## Smaller changes
+
+Each was measured in such pairs, against the build before it. Identical builds differed by up to 4.5% in the primaries' total, so the figures are those of the functions that a change touches.
+
+| Change | By itself, per commit | Kept |
+|---|---|---|
+| The Go client prefetches the transactions that a batch of responses completes | Its receiving goroutines fell from 4.7 to 4.0 µs, in one overloaded pair | Yes |
+| Also a transaction that starts, or whose caller wakes up | The generator fell from 29.9 to 29.1 µs with `Submit`, and from 38.2 to 37.7 with `Update`, in one pair each | Yes |
+| A leader's few read barriers in a list, not a map | A vote's check fell from 0.21 to 0.17 µs, within the noise | Yes |
+| Votes and decisions allocated 32 at a time, a commit's call in one allocation with its operation, and small fields of the fingerprint hashed together (`901ac763`) | 0.3 to 0.4 µs less, in two pairs | No |
+| Free transactions, grants and locks prefetched per batch (`8466f121`) | Votes 0.5 µs less, and prefetching 0.2 to 0.5 µs more | No |
+
+`Update` still takes 1.3 times the CPU of `Submit` in the generator. Most of the difference is the goroutine per transaction: its start and exit, the growth of its stack, and two wake-ups.
+
+## Threads, wake-ups and the heap
+
+Here one of three primaries ran a variant, and the others were its control: 100,000 commits/s on 64 shards without a standby, on a busy 32-core machine. The variant moved to another node in each run.
+Figures are three times a node's µs per commit.
+
+| Variant | Runs | Effect | Kept |
+|---|---|---|---|
+| The gateway and the workers locked to their threads | 2 | Their work fell by up to about 2 µs, and Go's scheduler rose from 9 and 12 to 21 and 27 | No |
+| A collection every second, not every 4 s | 2 | In seconds 14 to 24, page faults took 1.9 and 1.3 µs against 7.2 and 6.3, and collection 2.9 and 2.6 against 1.9 and 1.5 | No |
+| A busy connection's sender sleeps until its next write, and does not first wake for its first frame (`336191eb`) | 3 | Scheduler and transport within 0.3 µs, in either direction | No |
+
+The heap's growth is a cost of the first half minute, and mostly the host's. At the peak, its page faults took 5.2 µs in the first run on a new virtual machine, and 0.2 in the next five.
+A smaller heap would avoid most of that, but would pay 1 µs and [four times the collections](thread-preemption.md#eight-factors-at-once) for ever.
+
+I expected 1 µs from the last row. A trace at the peak showed 20,000 goroutine wake-ups a second on a primary: 8,400 of loops, 5,500 of peer senders, 3,500 for clients' streams and 2,400 of peer receivers.
+The machine had few idle cores during the comparison, which may make wake-ups cheaper, so the change deserves a trial on a quiet one.
+
+## Not built
+
+The aim was 15 to 20 µs, and it was missed. After prefetching, the largest parts of the request path are about 1 µs each.
+
+| Idea | Why |
+|---|---|
+| Recycle calls, prepares and receive buffers | All of the request path's allocations take about 3.4 µs. The gateway, a worker and a stream's sender share them, so reuse needs reference counts, and a mistake gives a wrong answer. |
+| The client packs mutations per shard | Packing takes 0.6 µs, and the gateway would still have to validate them. |
+| Hash each key once | The two hash functions take 0.4 µs each. |
+| One slot for a key's lock, barrier and newest version | Their misses now overlap. |
+| Take a leader's transactions from a queue in log order | The lookup by ID took 0.4 µs before it was prefetched. |
