@@ -38,6 +38,8 @@ type ImageReader interface {
 type ImageTarget interface {
 	// NewImageWriter returns false unless the base has no rows and may store the format of images.
 	NewImageWriter(meta []Meta) (ImageWriter, bool)
+	// NewCopyBatch is NewBatch(false) for a full copy by rows, whose writes are paced like those of an image.
+	NewCopyBatch() (Batch, error)
 }
 
 // ImageWriter receives an image in order. Whenever a key range is complete, it commits the rows
@@ -101,6 +103,13 @@ type imageMethod struct {
 
 // acceptsImage reports whether the Import is a full copy.
 func (i *Import) acceptsImage() bool { return i.own.Timestamp() == 0 && i.reportReplaced == nil }
+
+func (i *Import) newBatch(recordKeys bool) (Batch, error) {
+	if target, isTarget := i.base.(ImageTarget); isTarget && i.acceptsImage() && !recordKeys {
+		return target.NewCopyBatch()
+	}
+	return i.base.NewBatch(recordKeys)
+}
 
 // maybeUseImage replaces the method of a full copy, if both sides can use the image that offer describes.
 func (i *Import) maybeUseImage(offer *diffpb.Response) {

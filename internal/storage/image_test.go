@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -133,4 +134,24 @@ func TestDamagedOrNewerImageIsRejected(t *testing.T) {
 			t.Errorf("the copy returned %v, expected an error with %q", err, expectedText)
 		}
 	}
+}
+
+func TestFullCopyByRowsIsPacedAsCopy(t *testing.T) {
+	source, expected := newImageSource(t, version.V2)
+	var copyBytes, checkpointBytes atomic.Int64
+	engine, err := diskbase.Open("/data", diskbase.Options{
+		FS: vfs.NewMem(), Gate: version.NewGate(version.V2), OnFailure: func(err error) { t.Errorf("engine failure: %v", err) },
+		WaitToCopy:  func(byteCount int) { copyBytes.Add(int64(byteCount)) },
+		WaitToWrite: func(byteCount int) { checkpointBytes.Add(int64(byteCount)) }, WaitToCompact: func(int, float64) {},
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
+	target, _ := openStore(t, engine, 0)
+	importer := target.NewImport(0)
+	importer.ResponseBytes, importer.MinPieceBytes = 16<<10, 32<<10
+	stageDiff(t, source, importer)
+	installDiff(t, target, importer)
+	requireEqual(t, "rows", scanAll(t, target, kv.MaxTimestamp), expected)
+	require.Positive(t, copyBytes.Load())
+	require.Zero(t, checkpointBytes.Load())
 }

@@ -176,7 +176,7 @@ func (i *Import) startMethod(usesDigests bool) (err error) {
 	}
 	// Digests miss a key that changed and changed back, which a third replica may
 	// need, so they cannot continue the key history.
-	i.batch, err = i.base.NewBatch(!usesDigests)
+	i.batch, err = i.newBatch(!usesDigests)
 	return err
 }
 

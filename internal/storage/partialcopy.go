@@ -84,7 +84,7 @@ func (i *Import) maybeCommitPiece() error {
 	}
 	i.committedBytes = i.progress.RowBytes
 	var err error
-	i.batch, err = i.base.NewBatch(false)
+	i.batch, err = i.newBatch(false)
 	return err
 }
 

@@ -3,6 +3,8 @@ package diskbase
 import (
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -56,13 +58,20 @@ type batch struct {
 }
 
 func (b *base) NewBatch(recordKeys bool) (storage.Batch, error) {
+	return b.newBatch(recordKeys, tiers.BatchWrites)
+}
+
+// NewCopyBatch implements storage.ImageTarget.
+func (b *base) NewCopyBatch() (storage.Batch, error) { return b.newBatch(false, tiers.ImageWrites) }
+
+func (b *base) newBatch(recordKeys bool, category vfs.DiskWriteCategory) (storage.Batch, error) {
 	if !b.beginUse() {
 		return nil, storage.ErrClosed
 	}
 	defer b.endUse()
 	created := &batch{base: b, recordKeys: recordKeys, rows: &levelsWriter{base: b}}
 	if b.format.beginBatch(created) {
-		created.rows = tiersWriter{b.tree.NewBuilder(tiers.BatchWrites), b}
+		created.rows = tiersWriter{b.tree.NewBuilder(category), b}
 	}
 	return created, nil
 }
