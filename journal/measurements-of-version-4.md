@@ -8,3 +8,23 @@ One 32-core machine cannot answer these. Both need more cores than it has, a dis
    The smallest setup is 10 machines with 8 cores for each pair of runs.
 2. Does a site that grows from 6 to 16 machines under load commit 400,000 a second, with one machine down in each site? How fast does it copy?
    The smallest setup is 16 primary, 6 standby and 5 generator machines.
+
+## From 6 to 16 machines, and 400,000 commits/s
+
+One verified run each at 0172053e, on 16 + 6 machines that were not picked, with 5 generators, TLS, `memory = "4GiB"` and `cache = "80MB"`. Times are in ms.
+
+| Run | Commits/s | Misses | p50 | p99 | Lag p99 | Floor's p50, p99 | When idle |
+|---|---|---|---|---|---|---|---|
+| `node add` of ten nodes to six, at 100,000/s and scale 5, for 70 s | 99,988 | 0 | 41 | 201 | 3,113 | 27, 90 | 14, 52 |
+| 400,000/s at scale 20 for 120 s, with 105 MB/s of added compactions per primary, and one node dead in each site | 387,388 | 3.1% | 102 | 5,014 | 11,928 | 30, 91 | 12, 35 |
+
+The floor's p99 was above the target of 50 ms, so these machines could not have shown it. The primaries were 10 to 30% idle. Fourteen lost 3 to 29% of their time to their hosts, and node 9 lost 61%.
+
+**The growth** took 64 s for 7.3 GB. It began at 590 MB/s in all, and ended with over 30 s at 3 to 4 MB/s. Node 9 had a slow disk, and its small shards came as rows, which had the checkpoints' lowest pace.
+81efa575 gives them the pace of copies. That was not measured again, and the lag during the moves was not traced.
+
+**At 400,000/s,** one generator's seconds mostly had a p50 of 60 to 130 ms and a p99 of 140 to 500 ms. Most misses came from three stalls.
+In the longest, 77 transactions stayed in doubt on one shard for about 10 s, until the lag limit refused all writes. A few misses per second came from the lock queue of the hottest row.
+
+The benchmark needed two changes first. Its lag probe had waited for a read that a dead standby node's shards refuse, and now stops when the standby has logged the commit.
+Its verifier had compared digests before that node was back, and then read every row across the link.
