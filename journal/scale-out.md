@@ -124,3 +124,17 @@ The old and the new code gave equal placements for 5,000 random sites. `Benchmar
 | 50 to 100 | 95 to 120 | 45 to 55 | 11 to 16 |
 | 100 to 99 | 11 to 15 | 9 to 11 | 1.0 to 1.8 |
 | 100 to 50 | 16 to 30 | 20 to 29 | 1.7 to 2.7 |
+
+## Idle cost per node
+
+`scripts/measure-scale.sh`, three runs each, with all nodes on four cores of a loaded machine. Sharing cores merges wake-ups, so the CPU figures are low.
+
+| Nodes | Shards | Median primary node | Busiest primary node | Median standby node |
+|---|---|---|---|---|
+| 3 + 3 | 64 | 0.11 to 0.12 cores, 240 socket writes/s, 135 kB/s | 0.13, 380, 150 | 0.09 to 0.10, 160, 64 |
+| 19 + 6 | 256 | 0.10, 735, 114 | 0.15 to 0.16, 2,000, 1,245 | 0.10, 425, 132 |
+
+The median node's CPU is flat. Its writes triple, as its replication peers grow from two to at least six. 100 nodes do not fit on four cores, and were not measured again.
+By the code, two costs still grow with the site: a primary node probes each standby node 6.7 times a second, and sends each distant peer at least two heartbeats a second.
+At 75 + 25 nodes, that is about 300 messages a second, and 500 replies from a standby node. Probing only stream peers was not built: a node drains if a neighbor reaches
+a superset of its standby nodes, and that comparison needs equal probes.
