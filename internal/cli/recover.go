@@ -43,8 +43,8 @@ to the reconciliation log. If the survivors cannot reach the standby's cut, the
 command refuses, and names "plimsoll promote --force" or "plimsoll site detach".
 
 A lost node must never start with its old disk again. Wipe it, or remove it with
-"plimsoll node remove". Omit --lost if all nodes are running, some of them with
-empty or rolled-back disks.`,
+"plimsoll node remove", unless it has rejoined the site. Omit --lost if all nodes
+are running, some of them with empty or rolled-back disks.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ids, err := parseNodeIDs(lost)
@@ -66,6 +66,7 @@ empty or rolled-back disks.`,
 }
 
 func (r *recoverCommand) run(ctx context.Context) (err error) {
+	startTime := time.Now()
 	if r.clientConfig, err = r.loadClientConfig(); err != nil {
 		return err
 	}
@@ -91,10 +92,7 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	outcome := fmt.Sprintf("site %q is available. Wipe or remove node %s unless it already runs on a new disk, and run `plimsoll verify`", site.Site, health.FormatIDs(r.lostNodes))
-	if len(r.lostNodes) == 0 {
-		outcome = fmt.Sprintf("site %q is available. Run `plimsoll verify`", site.Site)
-	}
+	outcome := fmt.Sprintf("site %q is available%s. Run `plimsoll verify`", site.Site, r.formatLostNodeAdvice())
 	nextStep := "Use `plimsoll node remove` to replace the lost replicas"
 	// A superseded site can only rejoin, which takes its shards back to the other site's fork.
 	isSuperseded := site.Role != pb.SiteRole_STANDBY && r.isSuperseded(ctx, site)
@@ -124,7 +122,7 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 	default:
 		r.reportProgress("%s", description)
 	}
-	if err := adminclient.RecoverQuorums(ctx, r.clientConfig, r.newOrder(false), r.isRecovered); err != nil {
+	if err := adminclient.RecoverQuorums(ctx, r.clientConfig, r.newOrder(false), startTime.Add(timing.MaxShardStatusAge), r.isRecovered); err != nil {
 		return err
 	}
 	if continuesAsPrimary {
@@ -136,11 +134,20 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 		if err := r.waitForCut(ctx, site.Site); err != nil && !r.hasPrimaryReplied(ctx) {
 			return fmt.Errorf("the groups have leaders again, but the surviving replicas cannot be promoted, and no primary has replied: %w", err)
 		} else if err != nil {
-			outcome = fmt.Sprintf("the groups of site %q have leaders, and it can be promoted once the primary has refilled it. Wipe or remove node %s unless it already runs on a new disk",
-				site.Site, health.FormatIDs(r.lostNodes))
+			outcome = fmt.Sprintf("the groups of site %q have leaders, and it can be promoted once the primary has refilled it%s", site.Site, r.formatLostNodeAdvice())
 		}
 	}
 	return r.printLine(plan, "Done: %s.", outcome)
+}
+
+// formatLostNodeAdvice returns a period and the sentences that follow it, or "" without lost nodes.
+// A node that was only cut off can rejoin at any time, and is then a voter again.
+func (r *recoverCommand) formatLostNodeAdvice() string {
+	if len(r.lostNodes) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(". Wipe or remove node %s, but no node that `plimsoll status` has since shown as up: it has rejoined, and a majority may need its disk",
+		health.FormatIDs(r.lostNodes))
 }
 
 // fetchPlan repeats a refused dry run, because the node may be about to hear from the other site.
@@ -196,9 +203,15 @@ func (r *recoverCommand) isSuperseded(ctx context.Context, site *pb.SiteStatus) 
 
 func (r *recoverCommand) isRecovered(reply adminclient.Reply) bool {
 	if len(r.skippedShards) == 0 {
-		return reply.Status.Available
+		return reply.Status.Available && (reply.Status.Role != pb.SiteRole_PRIMARY || !slices.ContainsFunc(reply.Status.Shards, lacksCurrentMajority))
 	}
 	return reply.Status.ControlLeader != 0 && len(placement.Subtract(adminclient.FindLeaderlessShards(reply.Status), r.skippedShards)) == 0
+}
+
+// lacksCurrentMajority detects a leader that still reports, because the nodes of its lost followers have restarted at once.
+func lacksCurrentMajority(shard *pb.ShardStatus) bool {
+	laggingVoters := placement.Subtract(shard.Voters, append(slices.Clone(shard.Synchronized), shard.Leader))
+	return len(laggingVoters) > 0 && 2*len(laggingVoters) >= len(shard.Voters)
 }
 
 // describeRecovery returns "" if no group has to be recovered.

@@ -227,6 +227,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [`node recover` marked the standby's last replica as stale, and reported the site as available](recover-invalidates-standby.md)
 - [A `node recover` that named running voters let a partition split the site](recover-of-running-nodes-splits-site.md)
 - [`node recover`, and keeping the primary's history after a loss, left a cross-shard transaction on only some of its shards](recover-splits-transaction.md)
+- [`node recover` printed "Done" before it had recovered anything](recover-trusts-outdated-reports.md)
 - [After `node recover` and a promotion of the standby, entries named the wrong timeline and reported false changes](recover-then-promote-mislabels-entries.md)
 - [A prepare had an entry of its own beside that of its commit](recovered-prepare-exported-twice.md)
 - [A refill of the standby ended its open snapshots](refill-drops-snapshot.md)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -40,7 +41,7 @@ func TestRecoveryOrderReachesActiveLostNode(t *testing.T) {
 		t.Cleanup(server.Stop)
 		config.Endpoints, recorders = append(config.Endpoints, listener.Addr().String()), append(recorders, recorder)
 	}
-	require.NoError(t, RecoverQuorums(t.Context(), config, &plimsollv1.ReformGroupsRequest{LostNodes: []uint32{2, 3}}, func(Reply) bool { return true }))
+	require.NoError(t, RecoverQuorums(t.Context(), config, &plimsollv1.ReformGroupsRequest{LostNodes: []uint32{2, 3}}, time.Time{}, func(Reply) bool { return true }))
 	for _, recorder := range recorders[:2] {
 		require.Len(t, recorder.orders, 1, "node %d", recorder.status.NodeId)
 		require.Equal(t, []uint32{3}, (<-recorder.orders).LostNodes)

@@ -82,13 +82,14 @@ func omitActiveNodes(replies []Reply, lostNodes []uint32) []uint32 {
 	})
 }
 
-// RecoverQuorums repeats order, which expires, until isRecovered holds for a survivor.
+// RecoverQuorums repeats order, which expires, until isRecovered holds for a survivor's status that was requested after notBefore.
 // A lost node that is or becomes active is omitted from order.LostNodes, and gets the order too.
-func RecoverQuorums(ctx context.Context, config client.Config, order *plimsollv1.ReformGroupsRequest, isRecovered func(Reply) bool) error {
+func RecoverQuorums(ctx context.Context, config client.Config, order *plimsollv1.ReformGroupsRequest, notBefore time.Time, isRecovered func(Reply) bool) error {
 	order = order.CloneVT()
 	order.RequestId = rand.Uint64() | 1
 	lostNodes := order.LostNodes
 	for deadline := time.Now().Add(timing.NodeRecoveryTimeout); time.Now().Before(deadline); time.Sleep(timing.NodeRecoveryPollInterval) {
+		isConclusive := time.Now().After(notBefore)
 		replies := FetchAllStatuses(ctx, AddMissingNodes(ctx, config))
 		survivors, err := requireSurvivors(replies, lostNodes)
 		if err != nil {
@@ -109,7 +110,7 @@ func RecoverQuorums(ctx context.Context, config client.Config, order *plimsollv1
 			}
 		}
 		// The order comes first, because a leader that has just lost its majority still looks recovered.
-		if slices.ContainsFunc(survivors, isRecovered) {
+		if isConclusive && slices.ContainsFunc(survivors, isRecovered) {
 			return nil
 		}
 	}
@@ -189,7 +190,7 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 		return nil
 	}
 	order := &plimsollv1.ReformGroupsRequest{LostNodes: silentNodes, PrecedesRemoval: !request.Force, AllowUnreportedLoss: request.AllowUnreportedLoss}
-	return RecoverQuorums(ctx, config, order, func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
+	return RecoverQuorums(ctx, config, order, time.Time{}, func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
 }
 
 // hasRoomInOutageLogs reports whether the standby of reply follows without its dead nodes.

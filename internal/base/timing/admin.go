@@ -14,6 +14,8 @@ const (
 	ProcedureReconnectInterval = 100 * time.Millisecond
 	NodeRecoveryTimeout        = 30 * time.Second
 	NodeRecoveryPollInterval   = 500 * time.Millisecond
+	// MaxShardStatusAge is how long a status can show a shard as working after its nodes have restarted without their replicas.
+	MaxShardStatusAge = ShardReportTimeout + FailureDetectionTime
 	// NodeRestartTimeout is how long the removal of a silent standby node waits for it, before its disk counts as lost.
 	NodeRestartTimeout = 5 * time.Second
 	// FailureDetectionTime is enough for a site to notice that a node has gone silent.
