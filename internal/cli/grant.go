@@ -23,7 +23,7 @@ func (g *grantFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&g.roleName, "role", "", "`role` to grant: monitor, read, write or admin")
 	flags.StringArrayVar(&g.restrictions.ReadPrefixes, "read-prefix", nil, "permit reads under this key `prefix`; repeatable (default: all keys, unless a prefix is given)")
-	flags.StringArrayVar(&g.restrictions.WritePrefixes, "write-prefix", nil, "permit reads, writes and locks under this key `prefix`; repeatable")
+	flags.StringArrayVar(&g.restrictions.WritePrefixes, "write-prefix", nil, "permit reads and writes under this key `prefix`; repeatable")
 	flags.Var(&g.maxBytesPerSecond, "max-bytes-per-second", "limit on requests plus responses, except feeds, at each node, such as 10MiB")
 	flags.Uint32Var(&g.restrictions.MaxSnapshotCount, "max-snapshots", 0, "limit on the `count` of open snapshots")
 	cobra.CheckErr(command.MarkFlagRequired("role"))

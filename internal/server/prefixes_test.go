@@ -40,11 +40,9 @@ func listRequests(directory string) (reads, writes []*pb.Request) {
 		{Commit: &pb.CommitRequest{ReadKeys: [][]byte{key}}},
 		{Commit: &pb.CommitRequest{ReadRanges: []*pb.KeyRange{keyRange}}},
 		{Commit: &pb.CommitRequest{Conditions: []*pb.Condition{{Kind: pb.Condition_PRESENT, Key: key}}}},
-	}
-	writes = []*pb.Request{
 		{Get: &pb.GetRequest{Keys: [][]byte{key}, LockOwner: 1}},
-		{Get: &pb.GetRequest{Keys: [][]byte{key}, LockOwner: 1, Unlock: true}},
 		{Get: &pb.GetRequest{LockRanges: []*pb.KeyRange{keyRange}, LockOwner: 1}},
+		{Get: &pb.GetRequest{Keys: [][]byte{key}, LockRanges: []*pb.KeyRange{keyRange}, LockOwner: 1, Unlock: true}},
 	}
 	for _, mutation := range []*pb.Mutation{
 		{Kind: pb.Mutation_PUT, Key: key}, {Kind: pb.Mutation_DELETE, Key: key}, {Kind: pb.Mutation_ADD, Key: key}, {Kind: pb.Mutation_DELETE_RANGE, Range: keyRange},

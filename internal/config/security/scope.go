@@ -68,7 +68,7 @@ func (s Scope) IsRestricted() bool { return s != Scope{} }
 // CanRead reports whether key is readable. If it is, so is every key that starts with it.
 func (s Scope) CanRead(key []byte) bool { return s.CanWrite(key) || s.read.findPrefix(key) != "" }
 
-// CanWrite reports whether key may be written and locked.
+// CanWrite reports whether key may be written.
 func (s Scope) CanWrite(key []byte) bool { return !s.IsRestricted() || s.write.findPrefix(key) != "" }
 
 // CanReadRange reports whether [start, end) lies within one readable prefix. An empty end means no upper bound.

@@ -73,17 +73,9 @@ func (c checker) newRefusal(format string, arguments ...any) *pb.Error {
 	return &pb.Error{Code: pb.Error_PERMISSION_DENIED, Message: fmt.Sprintf("%q ", c.Name) + fmt.Sprintf(format, arguments...)}
 }
 
-// checkGet needs writePermission for a lock, which delays the key's writers.
+// checkGet permits a lock on any readable key, because a client locks what a transaction has read once it has conflicted.
 func (c checker) checkGet(request *pb.GetRequest) *pb.Error {
-	if request == nil {
-		return nil
-	}
-	lockedCount := 0
-	if request.LockOwner != 0 {
-		lockedCount = max(len(request.Keys)-int(request.UnlockedKeyCount), 0)
-	}
-	return cmp.Or(c.checkKeys(writePermission, request.Keys[:lockedCount]...), c.checkKeys(readPermission, request.Keys[lockedCount:]...),
-		c.checkRanges(writePermission, request.LockRanges...))
+	return cmp.Or(c.checkKeys(readPermission, request.GetKeys()...), c.checkRanges(readPermission, request.GetLockRanges()...))
 }
 
 func (c checker) checkScan(request *pb.ScanRequest) *pb.Error {
