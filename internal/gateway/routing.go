@@ -68,6 +68,8 @@ type router struct {
 	routes     []route
 	placements []*wire.Placement
 	schedule   windowSchedule
+	// intermediates is the result of siteView.listIntermediates.
+	intermediates []kv.NodeID
 	// hasChanged is set when a route becomes active or inactive.
 	hasChanged bool
 }
@@ -133,6 +135,7 @@ func (r *router) retransmitExpired() {
 			isDue = isDue && (!e.isLarge || e.timeoutCount >= minLargeTimeoutCount)
 			if isDue && time.Duration(e.timeoutCount)*timing.RequestRetransmitTimeout >= minAge {
 				r.transmit(e)
+				r.maybeForwardQuery(e)
 			}
 			r.scheduleRetransmission(e)
 		}

@@ -19,6 +19,7 @@ const (
 func (g *Gateway) handleSiteState(site *wire.SiteState) {
 	previousTimeline, wasPrimary := g.getTimeline(), g.getRole().IsPrimary()
 	g.site, g.coordinator.site, g.router.placements = site, site, site.Shards
+	g.router.intermediates = g.listIntermediates()
 	previousClientTimeline := g.clientTimeline
 	g.clientTimelines, g.clientTimeline = site.ListClientTimelines(), site.GetClientTimeline()
 	g.epochs.setSite(site)
@@ -70,6 +71,7 @@ func (g *Gateway) applyProgress() {
 func (g *Gateway) handleLiveness(liveness *wire.Liveness) {
 	previouslyDead := g.deadNodes
 	g.deadNodes = liveness.Dead
+	g.router.intermediates = g.listIntermediates()
 	g.hasUncheckedRestore = liveness.HasUncheckedRestore
 	if g.isWithdrawn = liveness.Withdrawn; g.isWithdrawn {
 		err := g.newWithdrawnError()

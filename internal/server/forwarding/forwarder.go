@@ -1,5 +1,6 @@
 // Package forwarding carries messages around a failed link within a site, through one intermediate node.
-// It lies between actor.Env and the network, in the server and in the simulator. The failure detector selects the routes.
+// It lies between actor.Env and the network, in the server and in the simulator. The failure detector selects the routes,
+// except for overdue queries, which a gateway forwards itself, and their answers.
 //
 // Invariants:
 //   - A message takes at most two hops, so routes cannot form a loop.
@@ -22,7 +23,8 @@ type Forwarder struct {
 	self    kv.NodeID
 	members atomic.Pointer[[]kv.NodeID]
 	// routes is nil while no peer needs an intermediate.
-	routes atomic.Pointer[map[kv.NodeID]kv.NodeID]
+	routes     atomic.Pointer[map[kv.NodeID]kv.NodeID]
+	voteRoutes voteRouteTable
 }
 
 // New returns the Forwarder of node self. It accepts no message before SetMembers.
@@ -48,6 +50,11 @@ func (f *Forwarder) SetRoutes(routes map[kv.NodeID]kv.NodeID) {
 
 // RouteMessage returns what to give to the network, and for which node, so that message reaches destination.
 func (f *Forwarder) RouteMessage(destination kv.NodeID, message wire.Message) (kv.NodeID, wire.Message) {
+	if vote, isVote := message.(*wire.Vote); isVote {
+		if intermediate := f.voteRoutes.takeIntermediate(destination, vote); intermediate != 0 {
+			return intermediate, wire.NewForwarded(f.self, destination, message)
+		}
+	}
 	routes := f.routes.Load()
 	if routes == nil {
 		return destination, message
@@ -74,6 +81,9 @@ func (f *Forwarder) AcceptMessage(from kv.NodeID, forwarded *wire.Forwarded) (ne
 		return actor.Envelope{To: destination, Message: forwarded}, from == origin && f.isPeer(destination)
 	}
 	message, _, err := wire.CutMessage(forwarded.Frame)
+	if query, isQuery := message.(*wire.Query); isQuery {
+		f.voteRoutes.recordQuery(origin, from, query)
+	}
 	return actor.Envelope{To: f.self, Message: message}, err == nil && message.Kind() != forwarded.Kind()
 }
 

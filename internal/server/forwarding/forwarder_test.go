@@ -75,3 +75,21 @@ func BenchmarkRouteMessageWithoutRoutes(b *testing.B) {
 		f.RouteMessage(2, message)
 	}
 }
+
+func TestFirstAnswerToForwardedQueryTakesItsIntermediate(t *testing.T) {
+	leader := newMember(3)
+	_, isValid := leader.AcceptMessage(2, wire.NewForwarded(1, 3, &wire.Query{Shard: 5, IdHigh: 6, IdLow: 7}))
+	require.True(t, isValid)
+	requireNextHop := func(expected, destination kv.NodeID, vote *wire.Vote) {
+		t.Helper()
+		nextHop, routed := leader.RouteMessage(destination, vote)
+		require.Equal(t, expected, nextHop)
+		_, isForwarded := routed.(*wire.Forwarded)
+		require.Equal(t, expected != destination, isForwarded)
+	}
+	answer := &wire.Vote{Shard: 5, IdHigh: 6, IdLow: 7}
+	requireNextHop(4, 4, answer)
+	requireNextHop(1, 1, &wire.Vote{Shard: 5, IdHigh: 8, IdLow: 7})
+	requireNextHop(2, 1, answer)
+	requireNextHop(1, 1, answer)
+}

@@ -99,8 +99,9 @@ func (s *simulation) transmitMessage(from, to *machine, message wire.Message) {
 	s.network.digest = (s.network.digest+uint64(s.now))*31 + xxhash.Sum64(frame)
 	deliver := func() { s.deliverFrame(from, to, frame) }
 	latency, isDelayed := s.drawLatency(from, to), false
+	subject := unwrapResolutionMessage(message)
 	for _, rule := range s.network.rules {
-		if !rule.matches(from, to, message) {
+		if !rule.matches(from, to, subject) {
 			continue
 		}
 		if s.drawChance(rule.lossChance) {
@@ -119,6 +120,18 @@ func (s *simulation) transmitMessage(from, to *machine, message wire.Message) {
 		latency = *arrivalTime - s.now
 	}
 	s.schedule(latency, deliver)
+}
+
+// unwrapResolutionMessage returns the query or vote that message forwards, or else message.
+// An overdue query would otherwise bypass the rules that keep a transaction in doubt.
+func unwrapResolutionMessage(message wire.Message) wire.Message {
+	if forwarded, isForwarded := message.(*wire.Forwarded); isForwarded {
+		switch enclosed, _, _ := wire.CutMessage(forwarded.Frame); enclosed.(type) {
+		case *wire.Query, *wire.Vote:
+			return enclosed
+		}
+	}
+	return message
 }
 
 func (s *simulation) deliverFrame(from, to *machine, frame []byte) {

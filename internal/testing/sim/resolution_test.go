@@ -90,3 +90,30 @@ func (s *simulation) requireWatermarkProgress(p *process, observers []*machine, 
 		}
 	}
 }
+
+// A connection that is slow but makes progress has no TCP timeout, and heartbeats use another, so no node reports it.
+func TestResolutionDuringUndetectedDataStall(t *testing.T) {
+	runSeeds(t, Options{hasLargePrimary: true}, (*simulation).resolveDuringDataStall, 8, "transaction in doubt")
+}
+
+// resolveDuringDataStall stops the data lane between the preferred leaders of two shards, and commits to both through one of them.
+func (s *simulation) resolveDuringDataStall(p *process) {
+	p.sleep(3 * time.Second)
+	keys, placements := s.listKeysOfDifferentShards(flagPrefix), s.monitor.siteStates[east].Shards
+	findLeader := func(key []byte) *machine {
+		return s.findMachineByID(kv.NodeID(placements[kv.ShardOfKey(key, len(placements))].Nodes[0]))
+	}
+	for tag := 0; findLeader(keys[0]) == findLeader(keys[1]); tag++ {
+		keys[1] = formatKey(flagPrefix, tag)
+	}
+	first, second := findLeader(keys[0]), findLeader(keys[1])
+	undo := s.dropMessages(func(from, to *machine, message wire.Message) bool {
+		return wire.GetLane(message) == wire.DataLane && (from == first && to == second || from == second && to == first)
+	})
+	s.startProcess(func(p *process) { s.tryPut(p, first, keys...) })
+	for range 2 {
+		p.sleep(100 * time.Millisecond)
+		s.requireWatermarkProgress(p, s.listMembers(east), "data stall on a link")
+	}
+	undo()
+}
