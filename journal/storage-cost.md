@@ -77,4 +77,19 @@ I expected most from the comparisons. Cache misses and copies of a 72-byte struc
 With 1,024 shards, checkpoints took 22% of a primary: 2.5 ms each, mostly for their files and syncs. A node with over 125 replicas now stretches the interval
 of deltas below 2 MiB, up to 40 s at 500 replicas. Memory pressure and a log over its budget still shorten it. The price is a restart that replays up to 2 MiB per replica.
 
+Each checkpoint also listed all of the node's bases three times. Finding them by directory took the user time of a checkpoint of 100 KB among 1,024 bases from 1.43 to 1.03 ms, in one
+simultaneous pair. The kernel's 2.7 to 3.1 ms remain, half of them in creating four files. Fewer files need another format, which was not built.
+
 A longer interval for large deltas was rejected again. It would save 18% of a large shard's merged bytes at 30 s, but more than double the deltas' memory and the replay.
+
+## Result
+
+`plimsoll bench --rate 150000 --duration 25s --warm-up 12s --timeout 5s` on a 32-core AMD EPYC virtual machine, alternating and verified. The runs end before the first merge,
+so they show the manifest, the merging of runs and the buffers together.
+
+| | 171d268b | 8d741f14 |
+|---|---|---|
+| CPU per commit | 147.2, 140.3, 142.6 µs | 141.4, 134.1, 137.1 µs |
+| In the primary | 107.4, 101.2, 103.1 µs | 101.1, 96.8, 99.3 µs |
+| p99 | 61, 46, 32 ms | 37, 46, 27 ms |
+| Bytes to disk per commit | 2,970, 2,993, 3,032 | 3,028, 3,018, 3,039 |
