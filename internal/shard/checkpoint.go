@@ -47,7 +47,12 @@ func (c *checkpointer) getSpan() time.Duration {
 	if interval < timing.CheckpointInterval/2 || c.store.DeltaBytes() < idleDeltaBytes {
 		return interval
 	}
-	return min(c.env.Now()-c.last, 2*timing.CheckpointInterval)
+	return min(c.env.Now()-c.last, max(2*timing.CheckpointInterval, min(c.getInterval(), c.getSpacedInterval())))
+}
+
+// getSpacedInterval returns the interval of the deltas below minEfficientDeltaBytes.
+func (c *checkpointer) getSpacedInterval() time.Duration {
+	return min(max(time.Duration(c.stats.ReplicaCount.Load())*minCheckpointSpacing, timing.CheckpointInterval), timing.SmallDeltaCheckpointInterval)
 }
 
 // pollMark reports whether a mark is due, and if so schedules the next.
@@ -130,7 +135,7 @@ func (c *checkpointer) getInterval() time.Duration {
 	case c.store.IsDeltaSmall() && !isPinningLog:
 		return timing.SmallDeltaCheckpointInterval
 	case c.store.DeltaBytes() < minEfficientDeltaBytes && !isPinningLog:
-		return min(max(time.Duration(c.stats.ReplicaCount.Load())*minCheckpointSpacing, timing.CheckpointInterval), timing.SmallDeltaCheckpointInterval)
+		return c.getSpacedInterval()
 	}
 	return timing.CheckpointInterval
 }

@@ -53,5 +53,7 @@ func TestManyReplicasCheckpointSmallDeltasLessOften(t *testing.T) {
 		}}
 		c.stats.ReplicaCount.Store(int64(test.replicaCount))
 		requireEqual(t, fmt.Sprintf("the interval for %+v", test), c.getInterval(), test.expected)
+		c.last = c.env.Now() - test.expected
+		requireEqual(t, fmt.Sprintf("the span of a round for %+v", test), c.getSpan(), test.expected)
 	}
 }
