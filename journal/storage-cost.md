@@ -77,6 +77,10 @@ I expected most from the comparisons. Cache misses and copies of a 72-byte struc
 With 1,024 shards, checkpoints took 22% of a primary: 2.5 ms each, mostly for their files and syncs. A node with over 125 replicas now stretches the interval
 of deltas below 2 MiB, up to 40 s at 500 replicas. Memory pressure and a log over its budget still shorten it. The price is a restart that replays up to 2 MiB per replica.
 
+With 384 shards at 3,500 commits/s, two pairs of clusters side by side spent 21.8 and 20.9 s in checkpoints before, and 10.4 and 9.0 s after. But the p50 was 40% higher in both pairs,
+whose cores were saturated, and a pair with 512 shards had misses only with the change. A round was still spread over at most 15 s, and now takes three quarters of its interval.
+With that, alternating runs of one cluster had a p50 of 15.6 and 11.4 ms before, and 15.4 and 6.8 ms after. Their total CPU time varied too much to compare, and the pairs were not repeated.
+
 Each checkpoint also listed all of the node's bases three times. Finding them by directory took the user time of a checkpoint of 100 KB among 1,024 bases from 1.43 to 1.03 ms, in one
 simultaneous pair. The kernel's 2.7 to 3.1 ms remain, half of them in creating four files. Fewer files need another format, which was not built.
 
