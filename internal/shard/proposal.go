@@ -49,8 +49,7 @@ func (l *leader) isProposalDue() bool {
 	depth := l.raft.UnappliedCount()
 	// Other records do not justify an entry of their own, because no client waits for them.
 	hasOverdueVotes := l.hasUnproposedVotes && l.env.Now()-l.proposalTime >= l.env.GetFlushIntervals().GetProposal()
-	isEarly := l.env.GetFlushIntervals().Strict && l.env.Now()-l.proposalTime < l.env.GetFlushIntervals().GetProposal()
-	return depth == 0 && !isEarly || depth < maxPipelineDepth && (hasOverdueVotes || l.isEntryUrgent || l.entry.Len() >= pipelineEntryBytes)
+	return depth == 0 || depth < maxPipelineDepth && (hasOverdueVotes || l.isEntryUrgent || l.entry.Len() >= pipelineEntryBytes)
 }
 
 // proposeEntry requires that Raft accepts proposals. It returns false if the replica has been removed from its group.

@@ -47,9 +47,7 @@ type Intervals struct {
 	// FetchesShareWrites makes epoch fetches wait for the writes of data. On a fast network, that would multiply their latency.
 	FetchesShareWrites bool
 	// IsStandby means that the node's site follows the primary.
-	IsStandby         bool
-	Proposal, LogSync time.Duration
-	Strict            bool
+	IsStandby bool
 }
 
 // GetRound returns the age at which an unanswered epoch fetch no longer holds back the next one.
@@ -57,9 +55,6 @@ func (intervals Intervals) GetRound() time.Duration { return max(intervals.Write
 
 // GetProposal is GetRound for a shard's Raft entries. Each costs CPU on three nodes, so a busy node waits longer.
 func (intervals Intervals) GetProposal() time.Duration {
-	if intervals.Proposal != 0 {
-		return intervals.Proposal
-	}
 	return max(intervals.GetRound(), syncsPerProposal*intervals.GetLogSync())
 }
 
@@ -67,9 +62,6 @@ func (intervals Intervals) GetProposal() time.Duration {
 func (intervals Intervals) GetLogSync() time.Duration {
 	if intervals.IsStandby {
 		return standbyLogSyncInterval
-	}
-	if intervals.LogSync != 0 {
-		return intervals.LogSync
 	}
 	return min(2*intervals.Batch, minBusyInterval)
 }
@@ -98,11 +90,6 @@ func (p *Policy) Update(now time.Duration, requestCount uint64, nodeCount int) I
 	busyInterval := min(max(time.Duration(nodeCount)*intervalPerNode, minBusyInterval), MaxInterval)
 	interval := time.Duration(load * float64(busyInterval)).Round(intervalStep)
 	intervals := Intervals{Write: interval, Batch: interval / 2}
-	if load == 1 {
-		v := [][5]time.Duration{{1000, 500, 1000, 3000, 0}, {1000, 500, 1000, 4000, 1}, {1000, 1000, 1000, 3000, 0}, {2000, 1000, 2000, 6000, 0}, {1000, 500, 2000, 3000, 0}, {2000, 500, 1000, 3000, 0}, {2000, 2000, 2000, 4000, 1}}[time.Now().Unix()/3%7]
-		intervals = Intervals{Write: v[0] * 1000, Batch: v[1] * 1000, LogSync: v[2] * 1000, Proposal: v[3] * 1000, Strict: v[4] == 1}
-		interval = intervals.Write
-	}
 	if p.roundTrip >= slowRoundTrip {
 		intervals.FetchesShareWrites = interval > 0
 		intervals.Write = min(max(interval, (p.roundTrip/roundTripDivisor).Round(intervalStep)), MaxInterval)
