@@ -7,8 +7,8 @@ A comparison of 150,000 with 300,000 commits/s had also suggested that half of t
 
 ## The cost per batch is small at the peak
 
-A temporary build switched all nodes between seven sets of intervals every 3 s, at 150,000 commits/s on 32 cores with 64 shards and `--scale 0.3`.
-Six verified runs of 42 s gave 8 to 12 periods for each set. The host was busy, and single periods differ by up to 25%.
+A temporary build (543e360a) switched all nodes between seven sets of intervals every 3 s, at 150,000 commits/s on 32 cores with 64 shards and `--scale 0.3`.
+Six verified runs of 42 s gave 8 to 12 periods for each set. The host was busy: periods of one set differ by up to 34%, and one run had a p50 of 1 s.
 
 | Writes, batches, log syncs, entries (ms) | Primary µs per commit | The median second's p50, p99 |
 |---|---|---|
@@ -56,5 +56,30 @@ Two clusters ran at once on the same six cores of a loaded machine, once for eac
 | The standby's log syncs | 64 shards, 6,000 commits/s | 108 µs in the standby, lag p50 207 ms | 99 µs, 205 ms |
 | All | 512 shards, 1,500 commits/s | 1,788 µs in all, 80 ms | 1,631 µs, 41 ms |
 | All but the standby's log syncs | 1,024 shards, idle | 2.55 cores | 1.93 |
+
+The first, third and fourth rows are within the noise, or were not confirmed below.
+
+## Result
+
+9ec5963e and 4065bf4b ran alternately, three times each, on a quiet machine. Each run had four clusters of 3 + 3 nodes side by side, on 8 cores each and one disk. Three were saturated by
+`plimsoll bench --shards N --scale 0.1 --rate 90000 --max-in-flight 8192 --warm-up 5s --duration 20s` and verified, and the fourth was idle.
+Both versions already checkpoint small deltas less often. Such checkpoints had been a fifth to a third of the CPU with 1,024 shards.
+
+| | Before | After |
+|---|---|---|
+| Commits/s with 64 shards | 53,867; 62,438; 63,326 | 66,748; 64,543; 69,012 |
+| With 256 | 42,263; 43,109; 44,251 | 52,464; 47,911; 51,629 |
+| With 1,024 | 22,430; 19,040; 21,061 | 30,815; 27,121; 32,336 |
+| Their medians against that of 64 | 69% and 34% | 77% and 46% |
+| Lag p99 at saturation with 1,024 (ms) | 643, 602, 623 | 651, 803, 627 |
+| Idle cores of the nodes with 64 shards | 0.78, 0.77, 0.93 | 0.78, 0.80, 0.77 |
+| With 1,024 | 2.78, 3.01, 2.84 | 2.02, 2.16, 2.55 |
+
+**The targets of 90% and 70%, and of 0.2 and 0.4 idle cores, are missed.** With 1,024 shards, a shard has 30 commits/s, so nearly every vote is a Raft entry of its own.
+The next step would be to replicate steady entries without the Raft library on the leader too, as followers do. An idle node with 64 shards runs about 700 loop batches and 375 socket writes per second,
+which only an idle mode of the whole site would remove.
+
+After a kill at 2,000 commits/s on the loaded machine, the longest stall with 64 shards was 133 and 83 ms before, and 155 and 164 after. With 512 it was 400 and 845 ms, and 326 and 1,107.
+The machine's load varied between those runs, and two of each cannot show a difference.
 
 The simulator has at most 12 shards, so `TestSeedsAtLargestIntervalScale` sets a minimum scale.
