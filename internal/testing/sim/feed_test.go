@@ -7,7 +7,8 @@ import (
 )
 
 func TestChangeFeeds(t *testing.T) {
-	runSeeds(t, Options{watchesFeed: true}, (*simulation).injectFaults, min(max(10*runtime.GOMAXPROCS(0), 40), 100), checkedFeedCountName, remoteFeedCountName, expiredFeedCountName)
+	// Only about one seed in 20 has an expired feed.
+	runSeeds(t, Options{watchesFeed: true}, (*simulation).injectFaults, 300, checkedFeedCountName, remoteFeedCountName, expiredFeedCountName)
 }
 
 func TestChangeFeedsAcrossFailovers(t *testing.T) {
