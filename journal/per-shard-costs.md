@@ -27,8 +27,8 @@ Messages of all shards already share frames and writes. So the primary's interva
 ## The cost per shard
 
 A close record of an idle shard takes about 150 µs of CPU in both sites together (1.8 cores for 960 more shards, at 12.5 records per second).
-It is a Raft entry on three replicas, a change batch, an entry on the standby, and reports on both sides, with ticks and heartbeats in between. None of
-those is above 15% of a profile. Each step meets a shard whose state has left the CPU cache, so only fewer visits help.
+It is a Raft entry on three replicas, a change batch, an entry on the standby, and reports on both sides, with ticks and heartbeats in between.
+No function stands out. Each step meets a shard whose state has left the CPU cache, so only fewer visits help.
 
 | Option | Verdict |
 |---|---|
@@ -37,7 +37,7 @@ those is above 15% of a profile. Each step meets a shard whose state has left th
 | Visit only the replicas with pending work after a batch of events | Kept |
 | **An interval scale of 2 above 40 leaders per worker, and of 4 above 80** | Kept. It applies to close records under load, replicas' ticks, followers' applies, heartbeats beside appends, and acknowledgments of streams with few commits. |
 | At such a scale, a decision waits for the shard's next entry, unless a request or the cut needs it | Kept |
-| Tick a quarter of the replicas in each tick | Dropped. It spreads the heartbeats over all ticks, and an idle site of 1,024 shards had 32,000 context switches per second in place of 17,000 (one run each). |
+| Tick a quarter of the replicas in each tick | Dropped. It spreads the heartbeats over all ticks, and an idle site of 1,024 shards had 32,000 context switches per second in place of 17,000 (one run each, under changing load). |
 | Give all nodes the same phase over 400 ms, in place of 20 ms | Kept |
 | Space a standby's log syncs 5 ms apart. It has no clients, so its interval was zero. | Kept |
 
@@ -57,7 +57,7 @@ Two clusters ran at once on the same six cores of a loaded machine, once for eac
 | All | 512 shards, 1,500 commits/s | 1,788 µs in all, 80 ms | 1,631 µs, 41 ms |
 | All but the standby's log syncs | 1,024 shards, idle | 2.55 cores | 1.93 |
 
-The first, third and fourth rows are within the noise, or were not confirmed below.
+The first and third rows are within the noise, and the runs below do not confirm the fourth.
 
 ## Result
 
@@ -79,7 +79,7 @@ Both versions already checkpoint small deltas less often. Such checkpoints had b
 The next step would be to replicate steady entries without the Raft library on the leader too, as followers do. An idle node with 64 shards runs about 700 loop batches and 375 socket writes per second,
 which only an idle mode of the whole site would remove.
 
-After a kill at 2,000 commits/s on the loaded machine, the longest stall with 64 shards was 133 and 83 ms before, and 155 and 164 after. With 512 it was 400 and 845 ms, and 326 and 1,107.
-The machine's load varied between those runs, and two of each cannot show a difference.
+After a kill at 2,000 commits/s on the loaded machine, the longest stall with 64 shards was 133, 83, 61, 87 and 56 ms before, and 155, 164, 64, 86 and 45 after. With 512 it was 400 and 845 ms, and 326 and 1,107.
+The machine's load varied between those runs.
 
 The simulator has at most 12 shards, so `TestSeedsAtLargestIntervalScale` sets a minimum scale.
