@@ -84,6 +84,9 @@ func TestPrefixesAndLimits(t *testing.T) {
 		for _, keyRange := range []*pb.KeyRange{nil, {Start: start}, {End: start}, {Start: start, End: []byte("customs0\x00")}, {Start: start, End: []byte("tracking0")}} {
 			expectDenial(t, customs, &pb.Request{Scan: &pb.ScanRequest{Range: keyRange}}, true)
 		}
+		mergedRanges := []*pb.KeyRange{{Start: start, End: []byte("tracking0")}}
+		expectDenial(t, customs, &pb.Request{Get: &pb.GetRequest{LockRanges: mergedRanges, LockOwner: 2}}, false)
+		expectDenial(t, customs, &pb.Request{Get: &pb.GetRequest{LockRanges: mergedRanges, LockOwner: 2, Unlock: true}}, false)
 		expectDenial(t, customs, &pb.Request{Commit: newPutRequest("\xff\xffjob/restore", nil)}, true)
 	})
 	t.Run("HTTP", func(t *testing.T) {

@@ -6,6 +6,6 @@
 
 **Fix.** The role `write` may lock whatever it may read. Dropping those locks in the clients would let the transaction starve. The price is that such a caller can delay the prefix's writers.
 
-**Limit.** Beyond 16 ranges, a client merges the ranges that it locks. A merged range that spans two prefixes is still refused. That is known only from reading.
+Beyond 16 ranges, a client merges those that it locks, and the tester showed the same failure for a range that spanned two prefixes. The server now ends such a lock with its first prefix.
 
-**Test.** `TestPrefixesAndLimits`.
+**Test.** `TestPrefixesAndLimits` and `TestLockRangeEndsWithItsPrefix`.

@@ -2,6 +2,7 @@ package security
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -67,6 +68,11 @@ func (s Scope) IsRestricted() bool { return s != Scope{} }
 
 // CanRead reports whether key is readable. If it is, so is every key that starts with it.
 func (s Scope) CanRead(key []byte) bool { return s.CanWrite(key) || s.read.findPrefix(key) != "" }
+
+// FindReadPrefix returns a readable prefix of key, or an empty string.
+func (s Scope) FindReadPrefix(key []byte) string {
+	return cmp.Or(s.read.findPrefix(key), s.write.findPrefix(key))
+}
 
 // CanWrite reports whether key may be written.
 func (s Scope) CanWrite(key []byte) bool { return !s.IsRestricted() || s.write.findPrefix(key) != "" }

@@ -74,7 +74,13 @@ func (c checker) newRefusal(format string, arguments ...any) *pb.Error {
 }
 
 // checkGet permits a lock on any readable key, because a client locks what a transaction has read once it has conflicted.
+// A client also merges the ranges that it locks. Locks are advisory, so a range that leaves its prefix is shortened in place.
 func (c checker) checkGet(request *pb.GetRequest) *pb.Error {
+	for _, keyRange := range request.GetLockRanges() {
+		if prefix := c.Scope.FindReadPrefix(keyRange.GetStart()); prefix != "" && !c.Scope.CanReadRange(keyRange.Start, keyRange.End) {
+			keyRange.End = kv.PrefixRange([]byte(prefix)).End
+		}
+	}
 	return cmp.Or(c.checkKeys(readPermission, request.GetKeys()...), c.checkRanges(readPermission, request.GetLockRanges()...))
 }
 
