@@ -347,3 +347,20 @@ Two loads still collapsed without any fault.
 
 I built the client's queue because of a wrong measurement. With 90% `Add`s and 10% `Put`s on one key, the lock seemed to cut 2,100 commits/s to 130, as section 4 had feared.
 My load drew the operation inside the function, so each retried `Put` became an `Add`. With that fixed, the three versions had 575-742, 754-905 and 607-800.
+
+Commits per second of one row with a second shard, from a temporary program. The versions alternated, and the runs were not verified.
+
+| Load | Machine | Before | After |
+|---|---|---|---|
+| 50 callers of `GetForUpdate`, 2 s | Idle, 32 cores | 460, 506, 553 | 490, 457, 478 |
+| 2,000 callers, 2 s | The same | 136, 161, 170 | 471, 452, 513 |
+| 2,000 callers, 4 s | Three busy cores, where 50 callers had 180-250 | 113, 31, 37 | 106, 177, 186 |
+| `Put`s offered at 1,000/s, 4 s | The same | 74, 69, 85 | 238, 201, 196 |
+| Their unknown outcomes, of 4,000 | | 2,130, 2,217, 2,199 | 0 |
+
+The first two rows compare whole builds, and the others only the clients. I did not time the local refusal and the delay separately.
+With 50 callers the new client was slower in five of these six pairs, and faster in two of four further ones in the opposite order.
+
+On three cores, 5,000 callers in a closed loop still left only 130 to 200 of about 440 commits/s in one run, because the refusals take the client's CPU.
+
+The Java and Python clients only lock the key after two conflicts, and share nothing between transactions. With 64 writers that gave 264, then 377, and 243, then 316 commits/s in single runs on three busy cores.

@@ -118,3 +118,25 @@ go test ./internal/storage -run '^$' -bench 'Freight$' -benchtime 1x [FLAGS]
 | Row diff from key lists, both ends, without a network | 47 MB/s per shard | `FreightReads` |
 | Checkpoint without rows, and with one row | 0.8-1.9 ms and 4-7 ms of CPU | `IdleReplicas` in `pebblebase` |
 | Opening a nearly empty replica | 0.5 ms of CPU, 7 KiB | `IdleReplicas` |
+
+## `txn`, `export`, range deletes and the other clients
+
+Alternating runs of whole builds on an idle 32-core machine:
+
+| Command | Before | After | Change |
+|---|---|---|---|
+| `txn` with 10,000 `get`s | 3.13, 3.62, 3.14 s | 0.11, 0.09, 0.09 s | One `GetMany` reads all keys that no earlier statement writes. A `get` after an `add` still takes a round trip. |
+| `export` of a million rows, 237 MB | 2.92, 3.02, 2.68 s | 1.94, 1.88, 1.76 s | It encodes in parallel while it requests the next page, and the gateway's merge caches each shard's first key. |
+
+The parallel encoding alone took an export from 4.0, 3.5 and 3.5 s to 3.0, 2.8 and 3.0 s on three busy cores. The later build above also has faster scans of tables.
+An export still requests one merged page at a time. Merging per-shard scans in the client would remove that limit, but needs up to 4 MiB per shard, and was not built.
+
+`DeleteRange` removed 70,000 rows in 157 ms across all shards and 135 ms in one, against 439 and 294 ms for a scan with `Delete`s. These are single runs on three busy cores.
+
+`BenchmarkUpdate` of the conformance suite, on the idle machine. With 64 workers, round trips bound Go and Java. On three cores that they shared with the nodes, Java had only 44 to 62% of Go's rate, while its compiler was still running.
+
+| Client | Updates/s | Cross-shard `Put`s of one row per second |
+|---|---|---|
+| Go | 9,561, 11,006, 10,992 | 384, 466, 479 |
+| Java | 9,174, 9,977, 10,350 | 349, 415, 403 |
+| Python | 646, 615, 689 | 266, 237, 264 |

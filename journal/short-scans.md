@@ -63,3 +63,24 @@ So a burst of scans is still twice as slow for its first seconds, and rare scans
 paid for the flush intervals and gained nothing from direct reads. A first scan of one shard is now [bound](bound-reads.md), like a `Get`.
 Epoch fetches also stopped waiting for the data's writes on a fast network, and the two were not timed separately. Three more pairs, on a busy host, had p50s of
 32.1, 17.8 and 21.9 ms with 4d6bfe6, and 21.0, 18.8 and 18.9 now. No quiet host has confirmed that the loss is gone.
+
+## A queue's head
+
+A scan from the start of a queue passed every deleted key that the delta and the tables still had: 7 ms after 59,000 deletions, and 42 ms after 249,000.
+
+| Option | Verdict |
+|---|---|
+| Compact once scans have passed many deletions | Not built. The newest deletions are in the delta, which no compaction reaches. |
+| Remember the empty range with the scan's timestamp, and check the later commits | Rejected on paper. After a bound scan on a deposed leader, a commit can still arrive below that timestamp. |
+| **Remember it with a location in the delta, before which the scan has read every commit** | Chosen. The next scan ends the range at the first key that a commit from there on mutates, whichever timestamp is higher. |
+
+Only a scan that has passed 64 deletions records a gap, so other scans decode nothing more. A replica keeps 32 gaps, which need the same start key and an ascending scan.
+A rollback drops them all, and a checkpoint those whose location it frees, after which one scan pays in full.
+
+One caller put 100 rows and then scanned and deleted them, for 16 s on three busy cores. In three alternating pairs, the scan's median in the last 2 s was 14.9, 15.0 and 16.1 ms before,
+and 1.0, 1.2 and 1.1 ms after. In a run of 80 s it was still 1.1 ms after 882,000 deletions.
+
+## Not changed: 20 rows across 64 shards
+
+On a million rows and three busy cores, 32 callers ran 1,318 such scans a second, against 10,031 in one shard. In reverse they ran 1,261 and 10,805. These are single runs.
+A shard costs about 24 µs, of which 45% is its seeks in the delta and the tables, and 28% the event loops. The profile has no hot spot, and one request per worker could save only a part of the latter.
