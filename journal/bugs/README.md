@@ -10,6 +10,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [`promote` reported an empty loss window beside a restored primary node](restored-copy-from-before-switchover.md)
 - [`site detach` continued from a replica on an abandoned timeline](detach-prefers-abandoned-timeline.md)
 - [An `Update` that read under a read prefix failed after two conflicts](read-prefix-refuses-escalated-lock.md)
+- [With a lag limit of 1 s, a standby's feed never got history from the primary](low-lag-limit-starves-standby-feed.md)
 - [Six reports were false or silent](false-reports-and-leaks.md)
 - [A merge that had filled the disk kept its deleted output open, so the disk stayed full](abandoned-merge-keeps-disk-full.md)
 - [The snapshots of timed-out `OpenSnapshot` calls took all pins after a short link failure](abandoned-snapshots-block-backup.md)

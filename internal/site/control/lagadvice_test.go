@@ -2,6 +2,7 @@ package control
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,5 +29,13 @@ func TestLagAdviceFollowsCause(t *testing.T) {
 		if expectedAdvice != wire.StandbyLagRemedy {
 			require.NotContains(t, cause, "suspend")
 		}
+	}
+}
+
+// A healthy standby across a round trip of 120 ms can lag by 300 ms. If that counted as high, its feeds would never get history.
+func TestHighLagLiesBetweenHealthyLagAndRefusal(t *testing.T) {
+	for _, limit := range []time.Duration{time.Second, 10 * time.Second} {
+		require.Greater(t, computeHighLag(limit), 300*time.Millisecond)
+		require.Less(t, computeHighLag(limit), limit*8/10)
 	}
 }

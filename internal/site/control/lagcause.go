@@ -41,10 +41,16 @@ func (n *nodeView) findOutagePin() *wire.CutPin {
 	return &wire.CutPin{Node: dead[0], Cause: fmt.Sprintf("the standby has no control leader, because it has lost contact with %d of its nodes", len(dead))}
 }
 
+// minHighLag is above the lag of a healthy distant standby, and below 80% of the lowest lag limit.
+const minHighLag = 600 * time.Millisecond
+
+// computeHighLag returns the lag from which a primary names a cause, and sends no history to the feeds of the other site.
+func computeHighLag(limit time.Duration) time.Duration { return max(limit/4, minHighLag) }
+
 // describeLagCause returns the cause and the remedy that a primary's gateways tell the clients that they refuse.
 // It is empty while the lag is low.
 func (l *leader) describeLagCause() string {
-	isLagLow := l.lag.isMeasured && l.lag.getLag(l.env.Now()) < l.getLagLimit()/4
+	isLagLow := l.lag.isMeasured && l.lag.getLag(l.env.Now()) < computeHighLag(l.getLagLimit())
 	if !l.state.Mode.Role.IsPrimary() || !l.state.IsLimitEnforced() || isLagLow {
 		return ""
 	}
