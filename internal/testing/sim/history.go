@@ -51,6 +51,8 @@ type call struct {
 	neededLease bool
 	// precedesLoss means that the primary had lost no history when the request arrived.
 	precedesLoss bool
+	// precedesVersion4 means that the gateway was below deployment version 4 when the request arrived.
+	precedesVersion4 bool
 }
 
 type timelineProgress struct {
@@ -78,7 +80,7 @@ type transaction struct {
 	wasLimitLifted bool
 	// abortReason is the response that promised that the transaction never commits.
 	abortReason *pb.Response
-	// abortLimit is above every timestamp that had been issued at that response.
+	// abortLimit is above every timestamp that had been issued at that response, if it is a failed condition.
 	abortLimit kv.Timestamp
 	// isFinal means that a Resolve has excluded a later commit.
 	isFinal bool
@@ -108,6 +110,7 @@ func (c *call) getProgress(t *timeline) timelineProgress {
 
 func (s *simulation) recordRequest(m *machine, request *pb.Request) *call {
 	c := &call{machine: m, request: request, neededLease: s.isLeasePromised(m), precedesLoss: s.faults.historyLoss == nil}
+	c.precedesVersion4 = !m.instance.gatewayState.Allows(version.V4)
 	for _, t := range s.monitor.timelineOrder {
 		c.before = append(c.before, timelineProgress{t, t.completed, t.isSuperseded, t.isReplaced})
 	}
@@ -155,8 +158,8 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 	case s.faults.historyLoss.isEarlier(t):
 		s.recordRepeatedCall(c)
 	case s.isRefusedForLostEpoch(c):
-	case code == pb.Error_INVALID_ARGUMENT && c.request.Scan.GetReverse() && !c.machine.instance.gatewayState.Allows(version.V4):
-	case code == pb.Error_INVALID_ARGUMENT && hasRangeDelete(c.request.Commit) && !c.machine.instance.gatewayState.Allows(version.V4):
+	case code == pb.Error_INVALID_ARGUMENT && c.request.Scan.GetReverse() && c.isUnfinalized():
+	case code == pb.Error_INVALID_ARGUMENT && hasRangeDelete(c.request.Commit) && c.isUnfinalized():
 		if response.Error.Aborted {
 			s.recordAbort(c, response)
 		}
@@ -176,12 +179,18 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 		s.recordAbort(c, response)
 	case c.request.Commit != nil && code != pb.Error_OUTCOME_UNKNOWN && t.submitCount == 1:
 		// An error for a repeated ID may be a refusal to admit it, which says nothing about the first request.
-		s.recordRejection(c, response)
+		s.recordAbort(c, response)
 	case c.request.Commit != nil && response.Error.GetAborted() && t.abortReason == nil && t.timeline.getID() == c.machine.instance.gatewayState.Mode.Timeline:
-		s.recordRejection(c, response)
+		s.recordAbort(c, response)
 	case c.request.Commit.GetRepeatable() && response.Error.GetAborted():
 		s.recordAbort(c, response)
 	}
+}
+
+// isUnfinalized reports whether the gateway may have refused c for a deployment version below 4.
+// The refusal of a repeatable commit is sent only after its resolution, during which the version can rise.
+func (c *call) isUnfinalized() bool {
+	return !c.machine.instance.gatewayState.Allows(version.V4) || c.request.Commit.GetRepeatable() && c.precedesVersion4
 }
 
 // getReadPoints returns the requested and the used read point of a successful read.
@@ -283,9 +292,8 @@ func isShardVerdict(response *pb.Response) bool {
 	return response.Error.GetAborted() || code == pb.Error_CONFLICT || code == pb.Error_CONDITION_FAILED || code == pb.Error_INVALID_ARGUMENT
 }
 
-// recordRejection records the error of c, a transaction's only Commit call.
-func (s *simulation) recordRejection(c *call, response *pb.Response) {
-	t := c.transaction
+// setAbortLimit sets t.abortLimit from the epochs that have been issued so far.
+func (s *simulation) setAbortLimit(t *transaction) {
 	if epochs := t.timeline.epochs; len(epochs) > 0 {
 		t.abortLimit = (epochs[len(epochs)-1].epoch + 1).Timestamp()
 	}
@@ -293,7 +301,6 @@ func (s *simulation) recordRejection(c *call, response *pb.Response) {
 	if loss := s.faults.historyLoss; loss.isAmbiguous(t.timeline) && loss.thirdNode != nil && len(loss.epochs) > 0 {
 		t.abortLimit = max(t.abortLimit, (loss.epochs[len(loss.epochs)-1].epoch + 1).Timestamp())
 	}
-	s.recordAbort(c, response)
 }
 
 func (s *simulation) recordAbort(c *call, response *pb.Response) {
@@ -307,5 +314,8 @@ func (s *simulation) recordAbort(c *call, response *pb.Response) {
 	}
 	if t.abortReason == nil || !isShardVerdict(t.abortReason) && (response.Resolve != nil || isShardVerdict(response)) {
 		t.abortReason = response
+		if response.Error.GetCode() == pb.Error_CONDITION_FAILED {
+			s.setAbortLimit(t)
+		}
 	}
 }
