@@ -87,3 +87,19 @@ A consumer on the far side of the 120 ms link fell 68 s behind without compressi
 With compression, `watch` kept up with the peak, in two runs of 15 s at 8.9 and 8.5 µs per transaction, of which the pipe's reader is a part. It now builds its lines without reflection, and receives while it prints:
 6.9 and 7.3 µs, at the same 149,000 a second. `BenchmarkWriteBatch` on one core went from 4.6 to 1.2 µs for text, 3.0 to 1.5 for binary values, and 4.2 to 2.8 for text that the library must escape.
 Its highest rate, and its rate from the log, were not measured again. [Later work on the delay](standby-lag.md) has its own entry.
+
+## A token from an abandoned branch
+
+Seed 220654 of `TestChangeFeedsAcrossFailovers` on 6fc44e80 reported "the token was refused, although it is above no fork". No transaction was lost or delivered wrongly.
+
+1. East drained T0 for a switchover, and west began A at 124. A crash then gave east's shard 0 a new leader, whose incarnation began at 192.
+2. East was promoted by force to B at 16777281. With its lag limit lifted, it issued a token for that timestamp, which belongs to T0.
+3. B was abandoned. West moved the token back to 124, where its sum of incarnations differs in shard 0 alone, and refused it.
+
+| Option | Decision |
+|---|---|
+| Skip the proof above a lossless fork | Rejected: it would accept a token from before a rollback of the disks. |
+| No new incarnation on a drained primary | Not tried: it changes the detection of lost history, and each later token of B is refused anyway. |
+| The check accepts this refusal | Chosen. The token must be above the refusing node's fork of its timeline, and from a node on another branch of that timeline. |
+
+The error's text names a restore or a recovery as the cause, which is misleading here.

@@ -134,13 +134,13 @@ func (d *delivery) joinReusedID() *delivery {
 	return &joined
 }
 
-// checkRefusal requires the token to be above a forced fork of the refusing node's timeline, or on a sibling of it.
+// checkRefusal requires the token to be above a forced fork of the refusing node's timeline, on a sibling of it, or from an abandoned branch.
 func (s *simulation) checkRefusal(r refusal) {
 	if r.delivery == nil {
 		s.fail("F3 token", "a feed without a token got HISTORY_DIVERGED")
 	}
 	line := s.monitor.timelines[r.position.Timeline]
-	if s.faults.historyLoss.isOnOtherHistory(r, line) {
+	if s.faults.historyLoss.isOnOtherHistory(r, line) || r.isFromAbandonedBranch(line) {
 		return
 	}
 	limit, fork := r.timeline.getSharedLimit(line)
@@ -151,6 +151,15 @@ func (s *simulation) checkRefusal(r refusal) {
 	if isSibling := limit == 0 && fork == nil && reverseLimit == 0; !isSibling && (fork == nil || fork.Lossless || fork.KeepsAllCommits || r.position.Timestamp <= limit) {
 		s.fail("F3 token", "the token %+v was refused on timeline %x, although it is above no fork", r.position, r.timeline.getID())
 	}
+}
+
+// isFromAbandonedBranch reports whether the token is above the refusing node's fork of line, and was issued on another branch of line.
+// Its proof can then have an incarnation that began above that fork, which the refusing site cannot distinguish from a rollback.
+func (r refusal) isFromAbandonedBranch(line *timeline) bool {
+	issuer, refuser := r.delivery.timeline, r.timeline
+	limit, fork := refuser.getSharedLimit(line)
+	depth := len(line.lineage)
+	return fork != nil && r.position.Timestamp > limit && len(issuer.lineage) > depth && issuer.lineage[depth].Id != refuser.lineage[depth].Id
 }
 
 // wasUnprotectedSince reports whether a standby of line or of a later timeline has lost confirmed commits.
