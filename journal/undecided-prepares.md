@@ -65,5 +65,6 @@ An unknown outcome remains where only lost replicas had the deciding vote. That 
 
 - `TestKeptVoteStaysUntilAnotherPartProvesTheLoss` required no entry for a lone kept vote under the first two designs, and now again requires one.
 - The simulator forbade every entry of a live marker. It now allows an incomplete one with an unknown outcome, if all that survives of the marker's part is an uncertain kept vote (`TestLostHistory` 100007).
+  The check of a run with one `node recover` lacked that exception, and failed `TestRecoveryBesideWitness` 220347 and 220627 at 6fc44e80. Their entries had one and two uncertain votes below the fork, and no other part.
 - `TestKeptCommitOfLonePrepareHasNoEntry` gave the primary no row of its live commit, which is also the state after a loss. It now has the row.
 - `TestRecoveryExportsNoPrepareThatAnIntactShardLacks` required a recovery to succeed while all queries are lost. They are now lost until the first attempt ends, and its repeat must succeed.

@@ -46,12 +46,17 @@ func (s *simulation) checkOutcome(t *transaction, final *timeline, live map[stri
 			continue
 		}
 		markerCount++
-		if commitTimestamp, isLive := live[string(mutation.Key)]; isLive {
+		commitTimestamp, isLive := live[string(mutation.Key)]
+		if isLive {
 			liveCount++
 			s.recordCommit(t, commitTimestamp, "the final state")
 		}
 		if marker, isExported := exported[string(mutation.Key)]; isExported {
-			exportedCount++
+			if isLive && marker.mayBeLive {
+				s.counts["live marker of an uncertain vote"]++
+			} else {
+				exportedCount++
+			}
 			if !marker.entry.OutcomeUnknown {
 				s.recordCommit(t, kv.Timestamp(marker.entry.CommitTimestamp), "the reconciliation log")
 			}

@@ -147,7 +147,7 @@ func (s *simulation) indexDivergedMarkers(final finalState) map[string]exportedM
 				s.fail("P8 export", "%q is in the entries {%v} and {%v}", mutation.Key, other.entry, entry)
 			}
 			if !isRepeated || !isRow {
-				markers[string(mutation.Key)] = exportedMarker{entry, isRow}
+				markers[string(mutation.Key)] = exportedMarker{entry: entry, isRow: isRow}
 			}
 		}
 	}

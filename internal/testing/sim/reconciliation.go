@@ -18,6 +18,8 @@ type exportedMarker struct {
 	entry *pb.LostTransaction
 	// isRow means that the entry is a single row, exported from a base that was past the fork.
 	isRow bool
+	// mayBeLive means that the run has a `node recover`, and that hasOnlyUncertainKeptVote holds for the marker.
+	mayBeLive bool
 }
 
 func (s *simulation) decodeEntries(final finalState) []*pb.LostTransaction {
@@ -30,7 +32,7 @@ func (s *simulation) decodeEntries(final finalState) []*pb.LostTransaction {
 
 // indexExportedMarkers returns the markers in the reconciliation log by key.
 func (s *simulation) indexExportedMarkers(final finalState) map[string]exportedMarker {
-	entries := s.decodeEntries(final)
+	entries, loss := s.decodeEntries(final), s.faults.historyLoss
 	markers := map[string]exportedMarker{}
 	for _, entry := range entries {
 		id, _ := kv.DecodeTxnID(entry.TransactionId)
@@ -52,7 +54,8 @@ func (s *simulation) indexExportedMarkers(final finalState) map[string]exportedM
 			if other, isRepeated := markers[string(mutation.Key)]; isRepeated && other.isRow == isRow {
 				s.fail("P8 export", "%q is in the entries {%v} and {%v}", mutation.Key, other.entry, entry)
 			} else if !isRepeated || !isRow {
-				markers[string(mutation.Key)] = exportedMarker{entry, isRow}
+				mayBeLive := loss != nil && loss.isRecovery && s.hasOnlyUncertainKeptVote(final, entry, mutation.Key)
+				markers[string(mutation.Key)] = exportedMarker{entry, isRow, mayBeLive}
 			}
 		}
 	}
