@@ -96,7 +96,10 @@ func (r *Replica) receiveLogTruncated(notice *wire.LogTruncated) {
 	mayReplace := notice.IsForLearner && (hasOnlyCopies || r.group == kv.ControlGroup)
 	if r.applied.Index+1 < notice.FirstIndex && (mayReplace || !recovery.AreDivergent(r.applied, notice.Applied)) {
 		if leader := kv.NodeOfReplica(notice.From); r.mayDiscard(leader, notice.Applied) {
-			r.Snapshot.truncation = truncationNotice{leader, r.env.Now() + timing.TruncationNoticeExpiry, notice.IsForLearner || notice.Applied == nil}
+			r.Snapshot.truncation = truncationNotice{
+				node: leader, expiry: r.env.Now() + timing.TruncationNoticeExpiry,
+				mayReplaceHistory: notice.IsForLearner || notice.Applied == nil, hasOtherMajority: notice.Applied.GetTerm() == notice.Term,
+			}
 		}
 		return
 	}

@@ -25,6 +25,8 @@ type truncationNotice struct {
 	expiry time.Duration
 	// mayReplaceHistory means that the leader does not count this replica as a voter.
 	mayReplaceHistory bool
+	// hasOtherMajority means that the leader has committed an entry of its term, beyond the end of this replica's log.
+	hasOtherMajority bool
 }
 
 // GetSource returns the node to fetch a snapshot from, or false if the
@@ -39,6 +41,13 @@ func (n *SnapshotNeed) GetSource() (kv.NodeID, bool) {
 func (n *SnapshotNeed) IsNeededAsVoter() bool {
 	_, isNeeded := n.GetSource()
 	return isNeeded && !n.truncation.mayReplaceHistory
+}
+
+// MayDiscardLog reports whether the replica needs a snapshot, and its group has had a majority without it in the leader's term.
+// A replica that restarts with a discarded log loses its vote, and only a majority can replace it.
+func (n *SnapshotNeed) MayDiscardLog() bool {
+	_, isNeeded := n.GetSource()
+	return isNeeded && (n.truncation.mayReplaceHistory || n.truncation.hasOtherMajority)
 }
 
 // MayInstall is false if the snapshot of source at position would replace entries that this voter has committed.

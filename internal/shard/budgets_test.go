@@ -119,6 +119,46 @@ func TestReplicaThatWaitsForRowDiffFreesItsLogWhenSpaceIsLow(t *testing.T) {
 	}
 }
 
+// Both followers have restored disks, so the leader cannot commit before one of them has installed a row diff.
+func TestVoterKeepsItsLogAtLowSpaceUntilLeaderCommitsWithoutIt(t *testing.T) {
+	c := newCluster(t, 1)
+	c.writeRows(0, 10)
+	leader := c.waitForLeader(c.primary)
+	followers := slices.DeleteFunc(slices.Clone(c.primary.nodes), func(n *testNode) bool { return n == leader })
+	restoreFirst, restoreSecond := c.saveDisk(followers[0]), c.saveDisk(followers[1])
+	c.writeRows(10, 20)
+	c.truncateLogs()
+	diffCount := 0
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		_, isDiff := message.(*wire.DiffResponse)
+		if isDiff {
+			diffCount++
+		}
+		return isDiff
+	}
+	restoreFirst(true)
+	restoreSecond(true)
+	c.start(followers[0])
+	c.start(followers[1])
+	lagging := followers[0]
+	before, _ := lagging.log.GetGroup(0)
+	lagging.log.Stats.LowSpace = true
+	c.advance(3 * time.Second)
+	if diffCount == 0 {
+		t.Fatal("no follower waits for a row diff")
+	}
+	lagging.log.Compact()
+	c.drops, lagging.log.Stats.LowSpace = nil, false
+	c.crash(lagging)
+	c.start(lagging)
+	c.advance(5 * time.Second)
+	if after, _ := lagging.log.GetGroup(0); after.ReplicaID != before.ReplicaID {
+		t.Fatalf("the replica ID is %d, expected the voter %d to survive the restart", after.ReplicaID, before.ReplicaID)
+	}
+	c.writeRows(20, 21)
+	c.requireEqualReplicas(21, 1, 2, 3)
+}
+
 func TestLostCommitsShrinkTheOtherBudgetsUntilDiscarded(t *testing.T) {
 	const memoryBytes, valueBytes, lostCount = 4 << 20, 50 << 10, 40
 	c := newCluster(t, 1)

@@ -111,9 +111,9 @@ func (c *checkpointer) findPinnedCheckpoint(limit kv.Timestamp) (kv.Timestamp, b
 
 // getReleasableIndex returns how much of the log the replica can do without. One
 // that waits for a row diff cannot checkpoint, and pins the log of all shards. It
-// discards its entries before the disk fills; a restart then makes it a learner.
+// discards its entries before the disk fills, unless its group needs its vote; a restart then makes it a learner.
 func (c *checkpointer) getReleasableIndex() uint64 {
-	if _, needsDiff := c.raft.Snapshot.GetSource(); needsDiff && c.budgets.isDiskSpaceLow && !c.state.IsStale() {
+	if c.raft.Snapshot.MayDiscardLog() && c.budgets.isDiskSpaceLow && !c.state.IsStale() {
 		return c.raft.AppliedPosition().Index
 	}
 	return c.replayIndex
