@@ -142,10 +142,12 @@ func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 	} else if err != nil {
 		next = nil
 	}
+	// Two majorities can depose each other's leaders before any has warmed up, and no report could change this refusal.
+	isSplitPromotion := request.Kind == pb.ProcedureKind_PROMOTE && l.state.IsSplit()
 	switch _, isTransient := errors.AsType[failover.TransientError](err); {
 	case isTransient && call.MayWait:
 		// The reply has no procedure.
-	case err != nil && l.env.Now()-l.startedAt < timing.ControlWarmUpTime:
+	case err != nil && !isSplitPromotion && l.env.Now()-l.startedAt < timing.ControlWarmUpTime:
 		return
 	case err != nil:
 		procedure = &pb.Procedure{Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED, Message: err.Error()}

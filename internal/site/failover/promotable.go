@@ -12,7 +12,8 @@ func (t *transition) requirePromotable() error {
 	if err := t.requireRowsOfLoggedShards(); err != nil {
 		return TransientError{err}
 	}
-	if err := t.requireShardLeaders(); err != nil {
+	// A split site may never know all of its shard leaders, and requireCompleteCut refuses it in any case.
+	if err := t.requireShardLeaders(); err != nil && !t.state.IsSplit() {
 		return TransientError{err}
 	}
 	if len(t.state.DestroyedShards) > 0 {
