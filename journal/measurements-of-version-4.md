@@ -1,4 +1,4 @@
-# Measurements of deployment version 4 on separate machines
+# Measurements of deployment version 4
 
 ## Questions
 
@@ -28,3 +28,26 @@ In the longest, 77 transactions stayed in doubt on one shard for about 10 s, unt
 
 The benchmark needed two changes first. Its lag probe had waited for a read that a dead standby node's shards refuse, and now stops when the standby has logged the commit.
 Its verifier had compared digests before that node was back, and then read every row across the link.
+
+## One machine
+
+`plimsoll bench --workload freight --rate 150000 --duration 5m --timeout 5s`, alternately on one otherwise idle 32-core AMD EPYC virtual machine. All six runs were verified, with 64.2 million rows.
+Times are in ms, and CPU and bytes per commit. The wait is that of all virtual CPUs for their host, during a whole run.
+
+| Commit | Commits/s | Misses | p50 | p99 | Longest stall | Lag p99 | CPU (primary), µs | Disk, B | Debt, B | Wait, s | `dd`, GB/s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| cf0baf1d | 149,204 | 27,380 | 37.4 | 1,794 | 644 | 1,163 | 143.2 (99.9) | 2,954 | 735 | 724 | 2.7 |
+| f592b5b3 | 149,989 | 870 | 18.2 | 401 | 459 | 639 | 132.4 (93.3) | 3,057 | 495 | 18 | 1.9 |
+| cf0baf1d | 149,997 | 282 | 18.6 | 190 | 235 | 465 | 135.5 (96.3) | 3,055 | 575 | 17 | 1.5 |
+| f592b5b3 | 149,999 | 333 | 17.4 | 217 | 380 | 449 | 129.6 (91.3) | 3,033 | 533 | 30 | 1.7 |
+| cf0baf1d | 149,972 | 790 | 17.3 | 247 | 474 | 477 | 131.2 (93.4) | 3,039 | 456 | 3 | 1.7 |
+| f592b5b3 | 149,930 | 848 | 16.6 | 420 | 811 | 586 | 126.7 (89.3) | 3,058 | 436 | 5 | 1.7 |
+
+**The targets of a p99 of 50 ms, a lag of 250 ms and 100 µs are missed.** The first run is no fair comparison, since its host was busy. Against the other two, f592b5b3 takes about 3% less CPU time.
+Its p99 is no better, and was about twice as high in two of three runs. These runs cannot tell whether that is a regression.
+
+The bytes are below the target of 3,200 only because compactions were behind. With their debt, they are 3,490 to 3,570 for f592b5b3.
+
+The p99 comes from single seconds. In f592b5b3's runs, the median second had a p99 of 24 to 45 ms in each of the first five half minutes, and 75 to 83 ms in the last, while compactions ran.
+Every half minute had a second of 88 to 1,302 ms. Their cause was not traced. The runs wrote about 460 MB/s, which is where [such disks have stalled before](disk-priority.md#where-the-disks-limit-is).
+`dd` wrote 1,500 MiB with `oflag=direct conv=fsync` before each run. That took at most a second, so it shows a burst and not what the disk sustains.
