@@ -8,6 +8,7 @@ One 32-core machine cannot answer these. Both need more cores than it has, a dis
    The smallest setup is 10 machines with 8 cores for each pair of runs.
 2. Does a site that grows from 6 to 16 machines under load commit 400,000 a second, with one machine down in each site? How fast does it copy?
    The smallest setup is 16 primary, 6 standby and 5 generator machines.
+3. In the first three pairs of question 1, the new code had the higher p99. Is that the code or the machines? Three more pairs on the same machines, in the other order, with the nodes' stage times.
 
 ## From 6 to 16 machines, and 400,000 commits/s
 
