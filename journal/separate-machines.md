@@ -2,7 +2,7 @@
 
 The machines were 8-core virtual machines whose traffic goes through tunnels. They differed in speed by a factor
 of 2.5, and some lost up to a quarter of their time to the host. Every figure is one run unless it says otherwise.
-The current results are in [performance.md](../docs/reference/performance.md#separate-machines).
+The results are in [a later entry](figures-before-version-3.md#separate-machines).
 
 ## The tools came first
 
