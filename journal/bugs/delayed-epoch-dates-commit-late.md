@@ -1,6 +1,6 @@
 # An epoch that reaches a leader after a later commit gives that commit a late `commit_time` (open)
 
-**Found by** the simulator: `TestOverloadedSites`, seed 220411 at 6fc44e80.
+**Found by** the simulator: `TestOverloadedSites`, seed 220411 at 6fc44e80, and seed 230401 at 3b2b32d7 (507 ms late, with a slow gateway alone).
 
 **Symptom.** A reconciliation entry's `commit_time` was 65.4 s after the acknowledgment. The manual allows about 200 ms, so the check is right.
 
