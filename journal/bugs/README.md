@@ -116,6 +116,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A multi-key Get with a small value before large ones loaded up to 256 MiB at once](get-many-exceeds-memory.md)
 - [The resume token that `feed.proto` described skipped the second of two requests with one ID](grpc-token-recipe-skips-transaction.md)
 - [A link failure after a switchover's handover offer leaves no site that accepts writes](handover-link-failure.md)
+- [The simulator did not count the proposal of a reinstatement as a vote](reinstatement-vote-not-counted.md)
 - [A restored primary continues through a witness that has missed a promotion](restored-primary-votes-twice.md)
 - [Nodes that `node recover` has given up keep serving through the witness](recovered-site-votes-twice.md)
 - [A re-formed standby is promoted below a cut that it has confirmed](promotion-below-forgotten-cut.md)

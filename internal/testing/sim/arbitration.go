@@ -93,6 +93,10 @@ func (s *simulation) isStandbyPromotionRefused(site string, procedure *pb.Proced
 func (s *simulation) checkArbitration(state *wire.SiteState) {
 	record := state.GetArbiterRecord()
 	s.observeVote(state.Site, record)
+	if proposal := state.Arbitration.GetProposal(); proposal.GetPrimarySite() == getOtherSite(state.Site) {
+		// The proposal of a reinstatement is this site's vote. The primary may act on it before this site learns of the decision.
+		s.observeVote(state.Site, proposal)
+	}
 	s.observeOverrideEffect(state)
 	if record == nil || state.Mode.Role != wire.Role_ROLE_PRIMARY {
 		return
