@@ -10,6 +10,17 @@ One 32-core machine cannot answer these. Both need more cores than it has, a dis
    The smallest setup is 16 primary, 6 standby and 5 generator machines.
 3. In the first three pairs of question 1, the new code had the higher p99. Is that the code or the machines? Three more pairs on the same machines, in the other order, with the nodes' stage times.
 
+## 6 + 2 machines
+
+[Performance](../docs/reference/performance.md#separate-machines) has all 18 runs. Each set of machines ran both versions in turn, and the three sets ran at once.
+
+In memory, the new code had the lower p99 in all three pairs. In the large run it had the higher one in the first three pairs, and in one of the next three.
+One version's p99 on one set varied by a factor of up to six, so the pairs settle nothing. The primaries were only 15 to 30% idle in the first three pairs, and many reported slow disks.
+
+The mean stage times of the last three pairs, initial load included, show no slower stage but the log's sync (1.1 against 0.8 ms), the confirmation (13.6 against 12.1) and the lock wait (24.9 against 24.4).
+A quorum took 25.6 against 29.1 ms. The direct write of the manifest (91a44174) is therefore the first change to try reverting, on quieter machines.
+The new code's worst runs had episodes in which one shard refused commits as overloaded. They were not traced.
+
 ## From 6 to 16 machines, and 400,000 commits/s
 
 One verified run each at 0172053e, on 16 + 6 machines that were not picked, with 5 generators, TLS, `memory = "4GiB"` and `cache = "80MB"`. Times are in ms.
