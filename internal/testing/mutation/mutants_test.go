@@ -1031,7 +1031,7 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
-		name: "Backup: a log segment claims a timestamp that is not resolved", test: "TestReplayToAnyPointGivesThatPrefix",
+		name: "Backup: a log segment claims a timestamp that is not resolved", test: "TestSegmentEndsBeforeTimestampThatSpansBatches",
 		original:    `batch.Transactions[resolvedCount-1].Timestamp-1)`,
 		replacement: `batch.Transactions[resolvedCount-1].Timestamp+1)`,
 	},

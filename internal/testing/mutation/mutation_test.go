@@ -53,6 +53,8 @@ func buildTestBinary(t *testing.T, directory string, replaced sourceFiles) testB
 func (b testBinary) runTest(t *testing.T, test string, flags ...string) (string, error) {
 	command := exec.CommandContext(t.Context(), b.path, append(flags, "-test.run", "^"+strings.ReplaceAll(test, "/", "$/^")+"$")...)
 	command.Dir = b.directory
+	// With a random seed, a property test may miss a mutant. With a fail file, later runs would replay this one's input.
+	command.Env = append(command.Environ(), "RAPID_SEED=1", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s")
 	output, err := command.CombinedOutput()
 	return string(output), err
 }
