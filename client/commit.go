@@ -94,6 +94,7 @@ func (c *committer) finishCommit(e *exchange) *Error {
 		c.result.CommitTimestamp, failure = c.client.resolve(e.ctx, &c.commit, conn, failure)
 	}
 	if failure != nil {
+		explainUnknownRangeDelete(&c.commit, failure)
 		c.target.exclude(conn, failure)
 		if failure.is(ErrThrottled) && c.byteCount >= largeBatchBytes {
 			// Each node has its own memory for large requests.

@@ -43,6 +43,19 @@ func hasRangeDelete(mutations []*pb.Mutation) bool {
 	return slices.ContainsFunc(mutations, func(mutation *pb.Mutation) bool { return mutation.Range != nil })
 }
 
+// explainUnknownRangeDelete rewrites the message with which a node below deployment version 4 refuses the Commit or
+// the Resolve of a range delete, which has no key.
+func explainUnknownRangeDelete(commit *pb.CommitRequest, failure *Error) {
+	if failure.Message == "a key is empty" && !hasEmptyKey(commit) {
+		failure.Message = "the node's release has no range deletes: upgrade all nodes, and run `plimsoll upgrade finalize`"
+	}
+}
+
+func hasEmptyKey(commit *pb.CommitRequest) bool {
+	return slices.ContainsFunc(commit.Mutations, func(mutation *pb.Mutation) bool { return len(mutation.Key) == 0 && mutation.Range == nil }) ||
+		slices.ContainsFunc(commit.Conditions, func(condition *pb.Condition) bool { return len(condition.Key) == 0 })
+}
+
 // commitAsUpdate runs transaction as an Update, which locks a range once writers keep it from being deleted.
 func (c *Client) commitAsUpdate(ctx context.Context, transaction *OneShot) (Result, error) {
 	return c.UpdateWithResult(ctx, func(txn *Txn) error {

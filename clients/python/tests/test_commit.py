@@ -96,6 +96,14 @@ def test_refusal_of_only_call_is_definite(node: ScriptedNode) -> None:
         node.client.put(b"key", b"")
 
 
+def test_range_delete_that_older_release_refuses_is_explained(node: ScriptedNode) -> None:
+    node.errors = 2 * [pb.Error(code=pb.Error.INVALID_ARGUMENT, message="a key is empty")]
+    with pytest.raises(plimsoll.InvalidArgumentError, match="has no range deletes"):
+        node.client.delete_range(plimsoll.Range.from_prefix(b"key"))
+    with pytest.raises(plimsoll.InvalidArgumentError, match="a key is empty"):
+        node.client.put(b"", b"")
+
+
 def test_interrupt_is_unknown_outcome(node: ScriptedNode) -> None:
     # A shell starts background jobs with SIGINT ignored.
     signal.signal(signal.SIGINT, signal.default_int_handler)

@@ -116,6 +116,18 @@ func TestReleaseBelowOldestVersionRefusesRollingUpgrade(t *testing.T) {
 	previous.waitForOutput("are equal", "verify")
 }
 
+// The previous release ignores the fields of a reverse scan and of a range delete.
+func TestReleaseRefusesRangeFeaturesWithUpgradeSteps(t *testing.T) {
+	skipWithoutRollingUpgrade(t)
+	previous, current := startRelease(t, "--primary-nodes", "1", "--no-standby")
+	previous.run("txn", "put row/1 first", "put row/2 second")
+	current.expectFailure("has no reverse scans: upgrade all nodes", "scan", "row/", "--reverse")
+	current.expectFailure("has no range deletes: upgrade all nodes", "delete", "--atomic", "--start", "row/", "--end", "row0")
+	current.expectFailure("has no range deletes: upgrade all nodes", "txn", "put row/3 third", "delete-prefix row/")
+	current.expectFailure("a key is empty", "put", "", "value")
+	current.expectOutput("row/1\tfirst\nrow/2\tsecond\n", "scan")
+}
+
 func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
 	hashes := map[string][sha256.Size]byte{}
 	require.NoError(t, filepath.WalkDir(directory, func(path string, entry os.DirEntry, err error) error {

@@ -5,6 +5,7 @@ import os
 from ._errors import (
     CallError,
     CommitInterruptedError,
+    InvalidArgumentError,
     OutcomeUnknownError,
     PlimsollError,
     SnapshotExpiredError,
@@ -52,12 +53,23 @@ def _repeat_until_final(pool: Pool, route: Route, request: pb.CommitRequest, ret
             are_all_definite = are_all_definite and failure.is_definite
             if are_all_definite and failure.detail.not_prepared:
                 return SnapshotExpiredError(failure.detail.message)
+            if are_all_definite and _is_unknown_range_delete(request, failure.detail):
+                return InvalidArgumentError("the node's release has no range deletes: finish the upgrade")
             if are_all_definite or failure.detail.aborted:
                 return failure.error
             if failure.detail.permanent:
                 raise failure.error from None
             retrier.wait_for_retry(failure.error)
         route = _wait_for_route(pool, route, retrier)
+
+
+def _is_unknown_range_delete(request: pb.CommitRequest, error: pb.Error) -> bool:
+    """A node below deployment version 4 takes a range delete for a mutation with an empty key."""
+    return (
+        error.message == "a key is empty"
+        and all(mutation.key or mutation.HasField("range") for mutation in request.mutations)
+        and all(condition.key for condition in request.conditions)
+    )
 
 
 def _wait_for_route(pool: Pool, excluded: Route, retrier: Retrier) -> Route:

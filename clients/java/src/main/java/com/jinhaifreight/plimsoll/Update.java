@@ -105,6 +105,8 @@ final class Update {
       return node.executeRequest(operation, Kv.Request.newBuilder().setCommit(request), retryCount).getCommit().getCommitTimestamp();
     } catch (PlimsollException failure) {
       if (failure.isDefinite()) {
+        Limits.checkArgument(!isUnknownRangeDelete(request, failure),
+            "the node's release has no range deletes: upgrade all nodes, and run `plimsoll upgrade finalize`");
         throw failure;
       }
       if (failure.detail.getPermanent()) {
@@ -116,6 +118,13 @@ final class Update {
       }
       return outcome.getCommitTimestamp();
     }
+  }
+
+  /** A node below deployment version 4 takes a range delete for a mutation with an empty key. */
+  private static boolean isUnknownRangeDelete(Kv.CommitRequest request, PlimsollException failure) {
+    return failure.detail.getMessage().equals("a key is empty")
+        && request.getMutationsList().stream().allMatch(mutation -> mutation.hasRange() || !mutation.getKey().isEmpty())
+        && request.getConditionsList().stream().noneMatch(condition -> condition.getKey().isEmpty());
   }
 
   private Kv.ResolveResponse resolveCommit(Node failedNode, Kv.CommitRequest commit) {

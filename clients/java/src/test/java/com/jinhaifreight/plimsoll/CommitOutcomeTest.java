@@ -133,6 +133,26 @@ public final class CommitOutcomeTest {
     assertEquals(OutcomeUnknownException.class, getFailure(future).getClass());
   }
 
+  private String getMessageAfterEmptyKeyError(OneShot transaction) throws InterruptedException {
+    CompletableFuture<Result<Void>> future = client.commitAsync(transaction);
+    Exchange exchange = takeExchange();
+    if (exchange.request().hasBegin()) {
+      Kv.ReadPoint point = Kv.ReadPoint.newBuilder().setTimestamp(COMMIT_TIMESTAMP).setTimeline(1).build();
+      exchange.sendResponse(Kv.Response.newBuilder().setBegin(Kv.BeginResponse.newBuilder().setReadPoint(point)));
+      exchange = takeExchange();
+    }
+    assertTrue(exchange.request().hasCommit());
+    exchange.sendResponse(Kv.Response.newBuilder().setError(Kv.Error.newBuilder().setCode(Kv.Error.Code.INVALID_ARGUMENT).setMessage("a key is empty")));
+    return getFailure(future).getMessage();
+  }
+
+  @Test
+  public void explainsRangeDeleteThatOlderReleaseRefuses() throws Exception {
+    Range range = Range.ofPrefix(new byte[] {'k'});
+    assertTrue(getMessageAfterEmptyKeyError(new OneShot().deleteRange(range)).contains("has no range deletes"));
+    assertEquals("INVALID_ARGUMENT: a key is empty", getMessageAfterEmptyKeyError(new OneShot().deleteRange(range).delete(new byte[0])));
+  }
+
   @Test
   public void reportsUnknownOutcomeAfterInterrupt() throws Exception {
     CompletableFuture<Thread> worker = new CompletableFuture<>();
