@@ -2,7 +2,8 @@ package cli
 
 import (
 	"errors"
-	"strconv"
+	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // timeFlag is a flag whose value is an instant. The zero Time means that it is not set.
@@ -76,14 +78,23 @@ type pointFlag struct{ *changelog.Point }
 
 func (pointFlag) Type() string { return "time" }
 
+// unixTimePattern matches an integer, or ten digits of seconds with a fraction.
+var unixTimePattern = regexp.MustCompile(`^(\d+|\d{10}\.\d+)$`)
+
+// Set accepts a time with its zone, or a timestamp. One that could be a Unix time needs changelog.TimestampPrefix.
 func (f pointFlag) Set(text string) error {
-	digits, isTimestamp := strings.CutPrefix(strings.ToLower(strings.TrimSpace(text)), changelog.TimestampPrefix)
-	if timestamp, err := strconv.ParseUint(digits, 10, 64); isTimestamp && err == nil && timestamp > 1 {
-		*f.Point = changelog.Point{Timestamp: client.Timestamp(timestamp)}
-	} else if instant, isValid := parseAbsoluteTime(text); isValid {
+	if instant, isValid := parseAbsoluteTime(text); isValid {
 		*f.Point = changelog.Point{Time: instant}
-	} else {
-		return errors.New(expectedTimeMessage + ", or a commit timestamp as timestamp:N")
+		return nil
 	}
+	number, hasPrefix := strings.CutPrefix(strings.ToLower(strings.TrimSpace(text)), changelog.TimestampPrefix)
+	timestamp, isValid := kv.ParseTimestamp(number)
+	switch {
+	case !isValid || timestamp <= 1:
+		return errors.New(expectedTimeMessage + ", or a timestamp, such as 300.0 or timestamp:19660800")
+	case !hasPrefix && unixTimePattern.MatchString(number):
+		return fmt.Errorf("%s could be a Unix time: write %s%[1]s if it is a timestamp, or else a time with its zone", number, changelog.TimestampPrefix)
+	}
+	*f.Point = changelog.Point{Timestamp: client.Timestamp(timestamp)}
 	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"strconv"
+	"strings"
 )
 
 // Limits on client input.
@@ -59,6 +61,18 @@ func (t Timestamp) Epoch() Epoch { return Epoch(t >> counterBits) }
 func (t Timestamp) Next() (Timestamp, bool) { return t + 1, (t + 1).Epoch() == t.Epoch() }
 
 func (t Timestamp) String() string { return fmt.Sprintf("%d.%d", t.Epoch(), uint16(t)) }
+
+// ParseTimestamp accepts the two forms in which timestamps are printed: one decimal integer, and that of Timestamp.String.
+func ParseTimestamp(text string) (Timestamp, bool) {
+	epochText, counterText, hasCounter := strings.Cut(text, ".")
+	if !hasCounter {
+		value, err := strconv.ParseUint(text, 10, 64)
+		return Timestamp(value), err == nil
+	}
+	epoch, epochErr := strconv.ParseUint(epochText, 10, 64-counterBits)
+	counter, counterErr := strconv.ParseUint(counterText, 10, counterBits)
+	return Epoch(epoch).Timestamp() + Timestamp(counter), epochErr == nil && counterErr == nil
+}
 
 // TxnID identifies one attempt of a transaction. The upper 48 bits of High are
 // an epoch at or below the attempt's start timestamp.
