@@ -114,7 +114,7 @@ func (q *spoolQueue) readFirstPage() {
 	id := q.getFirstID()
 	var request *wire.DivergedExport
 	var err error
-	q.runInfallible(func() { request, err = readSpoolPage(q.disk, id) }, func() {
+	q.runInfallible(func() { request, err = ReadSpoolPage(q.disk, id) }, func() {
 		switch {
 		case errors.Is(err, storage.ErrDamagedSpoolPage):
 			q.env.Logger().Error("the commits of a spooled page cannot be exported", "shard", q.shard, "error", err)
@@ -133,7 +133,8 @@ func EncodeSpoolPage(batches []*wire.LostBatch) []byte {
 	return append([]byte{spoolFormatVersion}, wire.Marshal(&wire.DivergedExport{Batches: batches})...)
 }
 
-func readSpoolPage(disk storage.Spool, id storage.SpoolPageID) (*wire.DivergedExport, error) {
+// ReadSpoolPage decodes a page from EncodeSpoolPage.
+func ReadSpoolPage(disk storage.Spool, id storage.SpoolPageID) (*wire.DivergedExport, error) {
 	page, err := disk.ReadSpoolPage(id)
 	if err != nil {
 		return nil, err

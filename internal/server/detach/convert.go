@@ -79,7 +79,7 @@ func (p *Plan) Convert(disk Disk, deployment *config.Config) (wal.Batch, error) 
 			return wal.Batch{}, fmt.Errorf("shard %d: %w", shard, err)
 		}
 	}
-	pages, err := disk.Engine.ListSpoolPages()
+	pages, err := listUnusablePages(disk.Engine)
 	for _, page := range pages {
 		err = errors.Join(err, disk.Engine.DeleteSpoolPage(page))
 	}

@@ -30,10 +30,33 @@ type outageSpooler struct {
 	lastSequence uint64
 }
 
-// spoolOutageLogs replaces the outage logs of engine, whose spool must be empty.
+// listUnusablePages returns the spooled pages that are damaged or from a second majority.
+// The others are the outage logs of an earlier detachment, which the new deployment must still merge.
+func listUnusablePages(spool storage.Spool) (unusable []storage.SpoolPageID, err error) {
+	ids, err := spool.ListSpoolPages()
+	for _, id := range ids {
+		page, readErr := shard.ReadSpoolPage(spool, id)
+		if readErr != nil && !errors.Is(readErr, storage.ErrDamagedSpoolPage) {
+			return nil, readErr
+		}
+		if readErr != nil || slices.ContainsFunc(page.Batches, (*wire.LostBatch).GetDiverged) {
+			unusable = append(unusable, id)
+		}
+	}
+	return unusable, err
+}
+
+// spoolOutageLogs appends the outage logs of engine to its spool, and deletes them.
 func (p *Plan) spoolOutageLogs(engine storage.Engine) error {
-	segments, err := engine.ListOutageSegments()
+	pages, err := engine.ListSpoolPages()
+	if err != nil {
+		return err
+	}
 	spooler := outageSpooler{engine: engine}
+	for _, page := range pages {
+		spooler.lastSequence = max(spooler.lastSequence, page.Sequence)
+	}
+	segments, err := engine.ListOutageSegments()
 	for _, segment := range segments {
 		if index := slices.IndexFunc(p.OutageLogs, func(log *wire.OutageLog) bool { return log.Id == segment.LogID }); index >= 0 {
 			liveUpTo := cmp.Or(uint64(min(p.Cut, p.Shards[segment.Shard].CompleteUpTo)), p.OutageLogs[index].Start)

@@ -94,9 +94,9 @@ func Inspect(disk Disk, shardCount int) (*Report, error) {
 	for _, part := range parts {
 		report.Replicas, report.Warnings = append(report.Replicas, part.Replicas...), append(report.Warnings, part.Warnings...)
 	}
-	pages, err := disk.Engine.ListSpoolPages()
+	pages, err := listUnusablePages(disk.Engine)
 	if len(pages) > 0 {
-		report.addWarning("it has %d spooled pages with the commits of a second majority, which the new deployment lacks", len(pages))
+		report.addWarning("it has %d spooled pages that are damaged or have the commits of a second majority, which the new deployment lacks", len(pages))
 	}
 	return report, err
 }
