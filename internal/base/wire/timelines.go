@@ -46,7 +46,7 @@ func FindTimelineAt(history []*Timeline, timestamp kv.Timestamp) (id uint64) {
 
 // GetTombstoneState returns the most demanding state among the site's timelines.
 func (state *SiteState) GetTombstoneState() (highest Timeline_TombstoneState) {
-	for _, timeline := range state.Timelines {
+	for _, timeline := range state.GetTimelines() {
 		highest = max(highest, timeline.Tombstones)
 	}
 	return highest

@@ -110,7 +110,9 @@ func MayLackDismissals(state *wire.SiteState, status *pb.SiteStatus) bool {
 	// In the other states, the old primary has caught up, or has been replaced or detached.
 	isAwaited := state.GetLimitState() == wire.LimitState_LIMIT_CATCHING_UP || state.GetLimitState() == wire.LimitState_LIMIT_SUSPENDED
 	_, hasRejoined := wire.ListDescendants(state.GetRemote().GetTimelines(), state.GetMode().GetTimeline())
-	return status.GetUnmergedLostBatchCount() > 0 || isAwaited && (!hasRejoined || status.GetUnreportedShardCount() > 0)
+	// A site that has caught up can still hold lost batches. Tombstones are recorded until the last one is merged.
+	mayHoldLostBatches := isAwaited || state.GetTombstoneState() == wire.Timeline_RECORDING
+	return status.GetUnmergedLostBatchCount() > 0 || isAwaited && !hasRejoined || mayHoldLostBatches && status.GetUnreportedShardCount() > 0
 }
 
 // appendMergedRows appends the writes to the log by which commit, which is in lost, has added,

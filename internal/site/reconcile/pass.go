@@ -42,8 +42,11 @@ func (log Log) Settle(ctx context.Context, request *pb.SettleLostTransactionsReq
 		if err != nil {
 			return nil, err
 		}
-		if latest := timelines[len(timelines)-1]; !latest.Lossless {
-			pass.unconfirmedFork = latest.ForkTimestamp
+		// A switchover does not wait until the commits that an earlier failover has lost are merged.
+		for _, timeline := range timelines {
+			if !timeline.Lossless {
+				pass.unconfirmedFork = timeline.ForkTimestamp
+			}
 		}
 	}
 	if prefixes := pass.selectEntries(); len(prefixes) > 0 {

@@ -110,6 +110,22 @@ func TestEntryOfEarlierForkNeedsOverwriteWhileDismissalsMayBeMissing(t *testing.
 	s.requireApply("", true, older)
 }
 
+func TestSwitchoverDoesNotHideMissingDismissals(t *testing.T) {
+	s := newMemorySite(t)
+	s.log.MayLackDismissals = true
+	older := s.mergeWrite(110, "add k 1")
+	s.timelines = append(s.timelines, &wire.Timeline{Id: 4, ForkTimestamp: secondFork + 100, Lossless: true})
+	s.requireApply("may have dismissed it", false, older)
+}
+
+func TestUnreportedShardMayHoldDismissalsUnderEnforcedLimit(t *testing.T) {
+	state := &wire.SiteState{LimitState: wire.LimitState_LIMIT_ENFORCED, Timelines: []*wire.Timeline{{Id: 1, Tombstones: wire.Timeline_RECORDING}}}
+	require.False(t, MayLackDismissals(state, &pb.SiteStatus{}))
+	require.True(t, MayLackDismissals(state, &pb.SiteStatus{UnreportedShardCount: 1}))
+	state.Timelines[0].Tombstones = wire.Timeline_NONE
+	require.False(t, MayLackDismissals(state, &pb.SiteStatus{UnreportedShardCount: 1}), "all lost commits have been merged")
+}
+
 func TestEntryNamesItsOwnOfSeveralAbandonedTimelines(t *testing.T) {
 	laterFork := kv.Epoch(3<<33).Timestamp() + 10
 	for timestamp, expected := range map[kv.Timestamp]uint64{firstFork + 1: 1, laterFork: 8, kv.Epoch(7 << 33).Timestamp(): 9} {
