@@ -6,7 +6,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
 // maxUnusedCloseCount bounds the close records that nothing has used, which no checkpoint
@@ -20,25 +19,20 @@ func (w *Worker) receiveFreshEpoch(fresh *wire.FreshEpoch) {
 	for _, r := range w.replicas.listLeaders() {
 		if l := r.primary; l != nil && l.isCurrent() && l.isPrimaryOf(fresh.Timeline) && fresh.Sequence >= l.firstEpochSequence {
 			l.epochSequence = max(l.epochSequence, fresh.Sequence)
-			wallTime := wire.ClampWallTime(l.env.WallTime(), l.env.Now(), fresh.MinClockOrigin, fresh.MaxClockOrigin)
-			l.raiseToEpoch(kv.Epoch(fresh.Epoch).Timestamp(), fresh.FetchWallTime, wallTime)
+			l.closing.fetchWallTime, l.closing.minClockOrigin, l.closing.maxClockOrigin = fresh.FetchWallTime, fresh.MinClockOrigin, fresh.MaxClockOrigin
+			l.raiseToEpoch(kv.Epoch(fresh.Epoch).Timestamp())
 		}
 	}
-}
-
-// closeRecord is a timestamp, and the site's wall times from before and after its issue.
-type closeRecord struct {
-	timestamp                  kv.Timestamp
-	earliestWallTime, wallTime int64
 }
 
 // closingState remembers the records that a leader has appended last.
 type closingState struct {
 	closed kv.Timestamp
-	// closeTime is when the record of closed was appended.
+	// closeTime is the monotonic time that the wall time in the record of closed corresponds to.
 	closeTime time.Duration
-	// newest is the record of the last fresh epoch, which may not have been appended.
-	newest closeRecord
+	// fetchWallTime and the clock origins are those of the last wire.FreshEpoch.
+	fetchWallTime, minClockOrigin, maxClockOrigin int64
+	votes                                         unclosedVotes
 	// unusedCount counts the close records since the last vote, change of the
 	// site's state, or change of frontier.
 	unusedCount int
@@ -69,14 +63,13 @@ func (l *primaryLeader) isCloseNeeded() bool {
 }
 
 // raiseToEpoch raises maxTimestamp to a fresh epoch and closes that timestamp.
-func (l *primaryLeader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime, wallTime int64) {
+func (l *primaryLeader) raiseToEpoch(timestamp kv.Timestamp) {
 	// A vote before the first close record would count as inherited (wire.Incarnation.FirstClose).
 	isFirstEpoch := !l.hasFreshEpoch
 	l.maxTimestamp, l.hasFreshEpoch = max(l.maxTimestamp, timestamp), true
-	l.closing.newest = closeRecord{timestamp, fetchWallTime, wallTime}
 	// One close record at a time keeps a stalled log from growing.
 	if closed := l.state.Closed(); l.isCloseNeeded() && l.closing.closed <= closed && timestamp > closed || isFirstEpoch {
-		l.appendClose()
+		l.closeEpoch(timestamp)
 	}
 	waiting := l.awaitingEpoch
 	l.awaitingEpoch = nil
@@ -85,18 +78,14 @@ func (l *primaryLeader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime, wall
 	}
 }
 
-func (l *primaryLeader) appendClose() {
-	record := l.closing.newest
-	l.closing.closed, l.closing.closeTime = record.timestamp, l.env.Now()
-	l.closing.unusedCount++
-	l.appendRecords().AddClose(record.timestamp, record.earliestWallTime, record.wallTime)
-}
-
-// closeBeforeVote appends the close record that a stalled log has held back, because the record before a vote dates its commit.
-func (l *primaryLeader) closeBeforeVote() {
-	if l.env.Now()-l.closing.closeTime >= shardstate.MaxCloseGap && l.closing.newest.timestamp > max(l.closing.closed, l.state.Closed()) {
-		l.appendClose()
-	}
+// appendClose dates timestamp at closeTime, which is monotonic and must follow its issue. earliestWallTime must precede that.
+func (l *primaryLeader) appendClose(timestamp kv.Timestamp, earliestWallTime int64, closeTime time.Duration) (wallTime int64) {
+	c, now := &l.closing, l.env.Now()
+	wallTime = wire.ClampWallTime(l.env.WallTime(), now, c.minClockOrigin, c.maxClockOrigin) - int64(now-closeTime)
+	c.closed, c.closeTime = timestamp, closeTime
+	c.unusedCount++
+	l.appendRecords().AddClose(timestamp, earliestWallTime, wallTime)
+	return wallTime
 }
 
 func (l *primaryLeader) waitForEpoch(t *transaction) {

@@ -160,11 +160,11 @@ func (l *primaryLeader) checkAdmission(t *transaction) wire.Failure {
 }
 
 func (l *primaryLeader) voteYes(t *transaction, vote kv.Timestamp) {
+	vote = l.dateVote(vote)
 	t.phase, t.vote, t.failedKey, l.maxTimestamp = phaseVoting, vote, nil, vote
 	l.intents.remove(t)
 	t.grant = l.locks.Acquire(t)
 	t.stageStart, l.unproposed, l.hasUnproposedVotes = l.env.Now(), append(l.unproposed, t), true
-	l.closeBeforeVote()
 	l.closing.unusedCount = 0
 	l.expediteGrant(t)
 	participants := encodeParticipants(make([]byte, 0, 16), t.request, l.site.SiteState)

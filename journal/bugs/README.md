@@ -86,7 +86,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [An entry took the fork of its last part, which could hide a client's write from `reconcile apply`](entry-takes-highest-fork.md)
 - [After a stall, a reconciliation entry's `commit_time` was seconds before the request was sent](entry-time-precedes-request.md)
 - [A retransmitted batch gave a lost commit a later time](retransmitted-batch-redates-commit.md)
-- [An epoch that reaches a leader after a later commit gives that commit a late `commit_time` (open)](delayed-epoch-dates-commit-late.md)
+- [An epoch that reached a leader after a later commit gave that commit a late `commit_time`](delayed-epoch-dates-commit-late.md)
 - [An added node and one restored node count as a restored majority, and the site refuses clients (open)](added-node-forms-restored-majority.md)
 - [While the control group moved, a majority of its voters did not suffice for epochs](epochs-from-moving-control-group.md)
 - [With one dead node, the exclusion of a flapping or stalled peer took a group's majority away](exclusion-removes-majority.md)

@@ -14,8 +14,8 @@
 `TestRecoveryKeepsTransactionsWhole`. A standby saved its unapplied change batches with their own time, which is that of the first close record after the outage. A fork now adds samples
 that date each commit as the primary does. Packing those batches anew was rejected, because replicas of two releases must form the same batches.
 
-**What remains.** The same comparison showed times that were early by 0.2 to 0.6 s, for commits during a sequencer's failover: the leader has no newer epoch to close.
-Closing its own last vote would date them, but would advance the resolved timestamp without the sequencer, for an advisory value. That was not tried, and the manual states the error.
+**What remained.** The same comparison showed times that were early by 0.2 to 0.6 s, for commits during a sequencer's failover: the leader has no newer epoch to close.
+Closing its own last vote would date them, but would advance the resolved timestamp without the sequencer, for an advisory value. That was [built later](delayed-epoch-dates-commit-late.md), and has replaced this fix.
 By reading, no promise depends on it: `estimateCommitTime` dates only lost batches and archive records, and an entry's time is only displayed. Feeds, `restore --to` and the loss window use the close records' own times.
 
 **Tests.** `sim`: `checkEntryTime`, in every run. `shardstate`: `TestLostBatchOfStandbyDatesCommitBeforeOutage`. `shard`: `TestCommitAtTheEndOfAStallHasItsOwnTime`.

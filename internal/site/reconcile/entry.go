@@ -95,7 +95,11 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 		}
 		participants, votes, chunks = chunk.Participants, append(votes, getVoteBound(id, chunk)), append(chunks, chunk)
 		hasDecidedPart = hasDecidedPart || !chunk.OutcomeUnknown
-		entry.CommitUnixMs, entry.OutcomeUnknown = time.Unix(0, chunk.WallTime).UnixMilli(), entry.OutcomeUnknown || chunk.OutcomeUnknown
+		entry.OutcomeUnknown = entry.OutcomeUnknown || chunk.OutcomeUnknown
+		// The shard with the highest vote dates the commit. Another one can have learned of that timestamp only after a stall.
+		if unixMs := time.Unix(0, chunk.WallTime).UnixMilli(); unixMs != 0 && (entry.CommitUnixMs == 0 || unixMs < entry.CommitUnixMs) {
+			entry.CommitUnixMs = unixMs
+		}
 		if shard != current.shard || chunk.Uncertain != current.isUncertain {
 			current = part{shard: shard, isUncertain: chunk.Uncertain}
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -79,6 +80,25 @@ func TestEntryIsIncompleteUntilEveryShardHasReported(t *testing.T) {
 	delete(store, slices.Sorted(maps.Keys(store))[1])
 	if store.requireOneEntry(t).Complete {
 		t.Fatal("an entry that lacks a chunk is complete")
+	}
+}
+
+func TestEntryHasTheEarliestKnownTimeOfItsParts(t *testing.T) {
+	for _, unixTimesMs := range [][]int64{{1000, 5000}, {5000, 1000}, {0, 1000}, {1000, 0}} {
+		store := testStore{}
+		store.merge(t, 0, 1, 100, newCommit(101, nil, 0, 5))
+		store.merge(t, 5, 1, 100, newCommit(101, nil, 0, 5))
+		for index, key := range slices.Sorted(maps.Keys(store)) {
+			chunk := &wire.LostChunk{}
+			if err := chunk.UnmarshalVT(store[key]); err != nil {
+				t.Fatal(err)
+			}
+			chunk.WallTime = time.UnixMilli(unixTimesMs[index]).UnixNano()
+			store[key] = wire.Marshal(chunk)
+		}
+		if entry := store.requireOneEntry(t); entry.CommitUnixMs != 1000 {
+			t.Errorf("parts with the times %v give commit_unix_ms %d, expected 1000", unixTimesMs, entry.CommitUnixMs)
+		}
 	}
 }
 
