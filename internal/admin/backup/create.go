@@ -16,15 +16,18 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
+	"github.com/jinhai-freight/plimsoll/internal/sys/machine"
 )
 
 const (
 	// fileBytes is the size of the keys and values at which a file ends.
 	fileBytes             = 64 << 20
 	throttleIntervalBytes = 1 << 20
-	// The copy of a shard waits for each page and each upload, so a core serves several. Each holds up to two files in memory.
+	// The copy of a shard waits for each page and each upload, so a core serves several.
 	copiesPerCore = 3
 	maxCopyCount  = 24
+	// copyMemoryBytes covers a file as blocks and as one buffer, and as much garbage.
+	copyMemoryBytes = 4 * fileBytes
 )
 
 // Create writes a backup of one snapshot to store, which must be empty.
@@ -67,8 +70,13 @@ type Source struct {
 	WaitToRetry func(ctx context.Context, err error, failureDuration time.Duration) error
 	// Throttle is called after each MiB of a shard, and may block.
 	Throttle func(context.Context) error
-	// CopyCount, if it exceeds concurrentFileCount, is the number of shards that are copied at once.
+	// CopyCount, if it exceeds concurrentFileCount, is the number of shards that are copied at once, as far as the memory allows.
 	CopyCount int
+}
+
+// selectCopyCount returns the number of concurrent copies. They get half of memoryBytes, or else there is only one.
+func (s Source) selectCopyCount(memoryBytes int64) int {
+	return min(max(s.CopyCount, concurrentFileCount), max(int(memoryBytes/2/copyMemoryBytes), 1))
 }
 
 // write stores the rows of source, and completes the manifest.
@@ -82,7 +90,7 @@ func (s *Snapshot) write(ctx context.Context, source Source, progress *bulk.Prog
 	s.FormatVersion, s.DeploymentID, s.ShardCount = formatVersion, source.DB.DeploymentID(), source.DB.ShardCount()
 	s.Timeline, s.Timestamp = source.ReadPoint().Timeline, source.ReadPoint().Timestamp
 	filesByShard := make([][]dataFile, s.ShardCount)
-	err := runConcurrently(ctx, s.ShardCount, max(source.CopyCount, concurrentFileCount), func(ctx context.Context, shard int) (err error) {
+	err := runConcurrently(ctx, s.ShardCount, source.selectCopyCount(machine.GetMemoryBytes()), func(ctx context.Context, shard int) (err error) {
 		series := fileSeries{store: s.store, namePrefix: fmt.Sprintf("shard-%04d", shard), shard: shard}
 		filesByShard[shard], err = series.copyRange(ctx, source, client.Range{}.InShard(shard), progress)
 		return err
