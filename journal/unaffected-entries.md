@@ -24,6 +24,12 @@ A repeat that shares no key with the original is a different transaction to the 
 | Store the read keys and ranges in each commit | Exact, but every commit would carry them through the log and across the link. Not built |
 | One more value of the existing byte: all reads were on written keys | Chosen. No byte is added. Two reads among three writes take 170 ns instead of 9 ns at the leader, without an allocation, on a loaded machine |
 
+### An export with a gap
+
+A tester (a model) discarded the archive. A lost deposit had left the log, and a later payment that required it was still there. The payment was the key's last change,
+so the deposit left no entry for that key, and `apply --all` applied the payment to a balance of 0. The proof from earlier entries had assumed that every lost write has one.
+`LostReader` now exports each commit after a gap as if it had read other keys, so it needs its ID (`TestCommitAfterGapMayHaveReadUnexportedWrite`).
+
 ## Remembering settled entries
 
 A dismissal could write a receipt per key, as an apply does. But earlier releases' dismissals have none, and neither has one that

@@ -132,6 +132,33 @@ func TestArchiveWithLateStartIsExportedWithRows(t *testing.T) {
 	require.Len(t, keys, 5+archivedRowCount)
 }
 
+func TestCommitAfterGapMayHaveReadUnexportedWrite(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	for hasArchive, expected := range map[bool]kv.Dependency{true: kv.ConditionalOnWrittenKeys, false: kv.Conditional} {
+		c, _ := writeWithoutStandby(t, hasArchive)
+		c.setArchiveDiscarded(false)
+		c.setVersion4()
+		prepare := c.newPrepare(newPut("row/00000", "changed"))
+		prepare.CheckedKeys = [][]byte{[]byte("row/00000")}
+		timestamp := c.requireVote(c.requestVote(prepare), committed, noFailure)
+		c.advance(12 * time.Minute)
+		c.truncateLogs()
+		c.promoteStandby()
+		var dependencies []kv.Dependency
+		c.visitLostBatches(func(lost *wire.LostBatch) {
+			commits, err := lost.Batch.DecodeCommits()
+			require.NoError(t, err)
+			for _, commit := range commits {
+				if commit.Timestamp == timestamp {
+					dependencies = append(dependencies, commit.Participants.Dependency())
+				}
+			}
+		})
+		require.Equal(t, []kv.Dependency{expected}, dependencies, "hasArchive is %v", hasArchive)
+	}
+}
+
 func TestArchiveEndsWhenStandbyHasItsCommits(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()

@@ -19,10 +19,14 @@ const checkpointDelay = 2*timing.LiftedRetention + time.Minute
 
 func newClusterAtVersion4(t *testing.T) *testCluster {
 	c := newCluster(t, 1)
+	c.setVersion4()
+	return c
+}
+
+func (c *testCluster) setVersion4() {
 	for _, site := range []*testSite{c.standby, c.primary} {
 		c.updateSite(site, func(state *wire.SiteState) { state.DeploymentVersion = uint32(version.V4) })
 	}
-	return c
 }
 
 // commitIntoTables leaves commits of the primary only in its tables and its archive, and restarts it.

@@ -73,16 +73,23 @@ func (c *testCluster) decodeLostKeys(lost *wire.LostBatch) (keys []string) {
 // collectLostRows simulates the collector for the standby's stale base. It returns the keys and its barrier.
 func (c *testCluster) collectLostRows() (keys []string, barrier kv.Timestamp) {
 	c.t.Helper()
+	barrier = c.visitLostBatches(func(lost *wire.LostBatch) { keys = append(keys, c.decodeLostKeys(lost)...) })
+	return keys, barrier
+}
+
+func (c *testCluster) visitLostBatches(visit func(*wire.LostBatch)) (barrier kv.Timestamp) {
+	c.t.Helper()
 	leader, request := c.waitForLeader(c.standby), &wire.FetchLost{BaseStale: true}
 	for {
 		c.send(leader, request.CloneVT())
 		switch batches := take[*wire.FetchLostResult](c).Lost; {
 		case len(batches) > 0:
 			for _, lost := range batches {
-				keys, request.AfterSequence = append(keys, c.decodeLostKeys(lost)...), lost.Sequence
+				visit(lost)
+				request.AfterSequence = lost.Sequence
 			}
 		case request.Barrier != 0:
-			return keys, kv.Timestamp(request.Barrier)
+			return kv.Timestamp(request.Barrier)
 		default:
 			request.Barrier = uint64(c.issueTimestamp())
 		}
