@@ -10,7 +10,7 @@ var outageMutants = []mutant{
 		replacement: `l.unsynced, l.appended = append(l.unsynced, batch), newBatchEnd(batch); l.synced = l.appended; l.syncedEnds = append(l.syncedEnds, l.synced)`,
 	},
 	{
-		name: "O1 a holder continues a log below the cut", test: "TestOutageLogOutlastsItsHolder",
+		name: "O1 a holder continues a log below the cut", test: "TestOutageLogOutlastsItsHolder/wiped",
 		original:    `if log.synced.timestamp < site.Cut {`,
 		replacement: `if false {`,
 	},
