@@ -27,7 +27,7 @@ func (a adminService) getReconciliationLog() reconcile.Log {
 		GetTimelines: func(ctx context.Context) ([]*wire.Timeline, error) {
 			return queryAgent(ctx, a.server, func(agent *control.Agent) []*wire.Timeline { return agent.GetState().GetTimelines() })
 		},
-	}
+	}.WithReadRetries()
 }
 
 // getWritableReconciliationLog returns a Log that knows what it lacks, and so may apply and join entries.

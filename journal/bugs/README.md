@@ -348,6 +348,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [The rolled-back majority of a split shard answers clients](split-shard-answers.md)
 - [Two majorities that lead in one term did not fence the site](two-majorities-in-one-term.md)
 - [`promote --force` on a site with two majorities timed out instead of being refused](split-site-promotion-hangs.md)
+- [`reconcile` failed while the control group had no leader for a second](reconcile-fails-during-election.md)
 - [An old primary that had not heard of a promotion served stale reads without a time limit](stale-reads-on-old-primary.md)
 - [One stalled S3 listing stopped a continuous backup's bases and retention](stalled-listing-stops-bases.md)
 - [A paused `restore` overwrote acknowledged commits after a repeated `restore` had finished](stalled-restore-overwrites-live-data.md)
