@@ -87,9 +87,12 @@ func (t *transition) maybeCreateRecord() {
 	})
 }
 
+// drawClaimID never returns zero, which means that a site has no claim.
+func (t *transition) drawClaimID() uint64 { return t.Random() | 1 }
+
 // newClaim returns the change that makes this site the holder. From now on it does not hold the current record.
 func (t *transition) newClaim(parentTimeline uint64, liftsLimit bool) arbiter.Change {
-	claimID, state := t.Random()|1, t.edit()
+	claimID, state := t.drawClaimID(), t.edit()
 	t.editArbitration().ClaimId = claimID
 	return func(record *wire.ArbiterRecord) {
 		record.Term, record.ClaimId = max(record.Term, uint64(len(state.Timelines)))+1, claimID
@@ -100,7 +103,13 @@ func (t *transition) newClaim(parentTimeline uint64, liftsLimit bool) arbiter.Ch
 }
 
 func (t *transition) adoptRecord(record *wire.ArbiterRecord) {
-	arbiter.Adopt(t.editArbitration(), record)
+	site := t.editArbitration()
+	if site.Record == nil && site.ClaimId == 0 && t.getRole().IsPrimary() {
+		// A primary that was fenced when it reached version.V4 has created no record. It needs
+		// a claim ID that a reinstatement can name. No record has that ID yet, so it permits nothing.
+		site.ClaimId = t.drawClaimID()
+	}
+	arbiter.Adopt(site, record)
 	t.edit().Witness = t.getRecord().Witness
 }
 

@@ -9,7 +9,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // waitForSetup fails the run unless condition holds within 10 s.
@@ -69,18 +68,13 @@ func (s *simulation) failPromotionDuringSwitchover(p *process, finalizesWhileFen
 func TestFailedPromotionReinstatesPrimaryFinalizedWhileFenced(t *testing.T) {
 	t.Parallel()
 	options := Options{initialBinaryVersion: version.V3, standbyShapes: []siteShape{{1, 1}}}
-	checkReinstatement := func(finalizesWhileFenced bool) error {
-		return checkScriptAlone(options, func(s *simulation, p *process) {
+	for _, finalizesWhileFenced := range []bool{false, true} {
+		require.NoError(t, checkScriptAlone(options, func(s *simulation, p *process) {
 			s.failPromotionDuringSwitchover(p, finalizesWhileFenced)
 			s.requireService(p, east)
-		})
+			s.requireProcedure(p, s.listMembers(west)[0], pb.ProcedureKind_PROMOTE)
+			s.requireService(p, west)
+			s.requireNoService(p, east)
+		}), "finalizesWhileFenced=%v", finalizesWhileFenced)
 	}
-	require.NoError(t, checkReinstatement(false))
-	knownissue.RequireFailure(t, `^availability at .*: site east does not serve: .*cause:\s*PROMOTION`, checkReinstatement(true))
-
-	require.NoError(t, checkScriptAlone(options, func(s *simulation, p *process) {
-		s.failPromotionDuringSwitchover(p, true)
-		s.requireProcedure(p, s.listMembers(west)[0], pb.ProcedureKind_PROMOTE)
-		s.requireService(p, west)
-	}), "a repeated promotion must end the outage")
 }
