@@ -154,6 +154,8 @@ type SiteStatus struct {
 	DivergedShards []uint32 `protobuf:"varint,100,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
 	// The primary has lost commits that the standby has, and is fenced until one site is promoted.
 	PrimaryLostHistory bool `protobuf:"varint,101,opt,name=primary_lost_history,json=primaryLostHistory,proto3" json:"primary_lost_history,omitempty"`
+	// The site is fenced because some Raft groups have two majorities. fence_reason ends with the remedy.
+	HasTwoMajorities bool `protobuf:"varint,103,opt,name=has_two_majorities,json=hasTwoMajorities,proto3" json:"has_two_majorities,omitempty"`
 	// Decides the formats and features in use. Zero from a node of the first release, which has version 1.
 	DeploymentVersion uint32 `protobuf:"varint,30,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
 	// The nodes of both sites that refuse connections from the node that answered.
@@ -401,6 +403,13 @@ func (x *SiteStatus) GetDivergedShards() []uint32 {
 func (x *SiteStatus) GetPrimaryLostHistory() bool {
 	if x != nil {
 		return x.PrimaryLostHistory
+	}
+	return false
+}
+
+func (x *SiteStatus) GetHasTwoMajorities() bool {
+	if x != nil {
+		return x.HasTwoMajorities
 	}
 	return false
 }
@@ -1963,7 +1972,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a!api/plimsollv1/autofailover.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\x1a\x1capi/plimsollv1/witness.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xb9\x10\n" +
+	"\x10GetStatusRequest\"\xe7\x10\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -1994,7 +2003,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x16rereplication_obstacle\x18F \x01(\tR\x15rereplicationObstacle\x123\n" +
 	"\arebuild\x18G \x01(\v2\x19.plimsoll.v1.RefillStatusR\arebuild\x12'\n" +
 	"\x0fdiverged_shards\x18d \x03(\rR\x0edivergedShards\x120\n" +
-	"\x14primary_lost_history\x18e \x01(\bR\x12primaryLostHistory\x12-\n" +
+	"\x14primary_lost_history\x18e \x01(\bR\x12primaryLostHistory\x12,\n" +
+	"\x12has_two_majorities\x18g \x01(\bR\x10hasTwoMajorities\x12-\n" +
 	"\x12deployment_version\x18\x1e \x01(\rR\x11deploymentVersion\x12=\n" +
 	"\rpeer_refusals\x18\x1f \x03(\v2\x18.plimsoll.v1.PeerRefusalR\fpeerRefusals\x122\n" +
 	"\x15ignored_replica_count\x18  \x01(\rR\x13ignoredReplicaCount\x12.\n" +

@@ -63,6 +63,7 @@ func (m *SiteStatus) CloneVT() *SiteStatus {
 	r.RereplicationObstacle = m.RereplicationObstacle
 	r.Rebuild = m.Rebuild.CloneVT()
 	r.PrimaryLostHistory = m.PrimaryLostHistory
+	r.HasTwoMajorities = m.HasTwoMajorities
 	r.DeploymentVersion = m.DeploymentVersion
 	r.IgnoredReplicaCount = m.IgnoredReplicaCount
 	r.OtherSiteConflict = m.OtherSiteConflict
@@ -789,6 +790,18 @@ func (m *SiteStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.HasTwoMajorities {
+		i--
+		if m.HasTwoMajorities {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.AwaitsRecoveryCut {
 		i--
@@ -2618,6 +2631,9 @@ func (m *SiteStatus) SizeVT() (n int) {
 	if m.AwaitsRecoveryCut {
 		n += 3
 	}
+	if m.HasTwoMajorities {
+		n += 3
+	}
 	if m.UnreportedShardCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreportedShardCount))
 	}
@@ -4172,6 +4188,26 @@ func (m *SiteStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsRecoveryCut = bool(v != 0)
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasTwoMajorities", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasTwoMajorities = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedShardCount", wireType)
@@ -9169,6 +9205,26 @@ func (m *SiteStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsRecoveryCut = bool(v != 0)
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasTwoMajorities", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasTwoMajorities = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedShardCount", wireType)

@@ -347,6 +347,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [Concurrent scans of a pinned snapshot took a node to six times its memory budget](snapshot-reads-exceed-memory.md)
 - [The rolled-back majority of a split shard answers clients](split-shard-answers.md)
 - [Two majorities that lead in one term did not fence the site](two-majorities-in-one-term.md)
+- [`status` of a site with two majorities advised commands that were refused](split-site-advice.md)
 - [`promote --force` on a site with two majorities timed out instead of being refused](split-site-promotion-hangs.md)
 - [`reconcile` failed while the control group had no leader for a second](reconcile-fails-during-election.md)
 - [An old primary that had not heard of a promotion served stale reads without a time limit](stale-reads-on-old-primary.md)

@@ -88,9 +88,14 @@ func checkShardLeaders(site *pb.SiteStatus) (predicate, nextStep string) {
 	return "has no leader for " + FormatShardList(shards), getMajorityStep(site)
 }
 
+// canAssessReplicas is false for a site with two majorities, whose replicas count as lagging in the other majority and never catch up.
+func canAssessReplicas(site *pb.SiteStatus) bool {
+	return !isPartialView(site) && !site.GetHasTwoMajorities()
+}
+
 func checkShardReplicas(site *pb.SiteStatus) (predicate, nextStep string) {
 	shards := adminclient.FindDegradedShards(site)
-	if len(shards) == 0 || isPartialView(site) {
+	if len(shards) == 0 || !canAssessReplicas(site) {
 		return "", ""
 	}
 	predicate = fmt.Sprintf("has fewer than %d current replicas of %s", site.GetReplicaCount(), FormatShardList(shards))
@@ -102,7 +107,7 @@ func checkShardReplicas(site *pb.SiteStatus) (predicate, nextStep string) {
 }
 
 func checkControlReplicas(site *pb.SiteStatus) (predicate, nextStep string) {
-	if len(site.GetLaggingControlNodes()) == 0 || isPartialView(site) {
+	if len(site.GetLaggingControlNodes()) == 0 || !canAssessReplicas(site) {
 		return "", ""
 	}
 	return "has no current control replica on node " + FormatIDs(site.GetLaggingControlNodes()), catchUpStep

@@ -18,6 +18,9 @@ func checkFence(site *pb.SiteStatus) (predicate, nextStep string) {
 	if isRunning(site.GetSiteProcedure()) {
 		return predicate, procedureStep
 	}
+	if reason, remedy, hasRemedy := strings.Cut(predicate, "; "); site.GetHasTwoMajorities() && hasRemedy {
+		return reason, remedy
+	}
 	if site.GetAwaitsRecoveryCut() {
 		return predicate, "repeat `plimsoll node recover --force`, which takes them there or names the alternatives"
 	}

@@ -22,7 +22,7 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	status.ReplicaCount, status.Watermark, status.FenceReason = state.ReplicaCount, a.progress.Watermark, failover.DescribeFence(state)
 	status.Nodes, status.OtherSiteConflict = a.listNodeStatuses(a.getCounters()), a.link.describeConflict(state, a.env.Now())
 	status.DeploymentVersion = uint32(wire.ToDeploymentVersion(state.DeploymentVersion))
-	status.PrimaryLostHistory = failover.HasPrimaryLostHistory(state)
+	status.PrimaryLostHistory, status.HasTwoMajorities = failover.HasPrimaryLostHistory(state), state.IsSplit()
 	status.SiteProcedure = mergeProcedure(failover.DescribeSiteProcedure(state), status.SiteProcedure)
 	status.MembershipProcedure = mergeProcedure(state.MembershipProcedure, status.MembershipProcedure)
 	status.OtherSite, status.LastAutoFailover = state.GetOtherSiteName(), state.GetLastAutoFailover()

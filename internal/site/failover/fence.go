@@ -118,8 +118,7 @@ func DescribeFence(state *wire.SiteState) string {
 		return "the site has been initialized again, and the standby holds its earlier commits; run `plimsoll promote --force` there, then `plimsoll rejoin` here"
 	}
 	if shards := state.Fence.GetSplitShards(); len(shards) > 0 {
-		return fmt.Sprintf("rolled-back disks have left the Raft groups %v with two majorities that hold different commits; "+
-			"run `plimsoll promote --force` on the standby and `plimsoll rejoin` here. Without a standby, "+DetachAdvice, shards)
+		return fmt.Sprintf("rolled-back disks have left the Raft groups %v with two majorities that hold different commits; %s", shards, describeSplitRemedy(state))
 	}
 	if state.Fence != nil && HasPrimaryLostHistory(state) {
 		return "the site has lost commits that the standby holds; run `plimsoll promote --force` there, then `plimsoll rejoin` here. " +
@@ -143,5 +142,19 @@ func DescribeFence(state *wire.SiteState) string {
 		return "both sites started a timeline; run `plimsoll rejoin` on the site whose recent commits should go to the reconciliation log"
 	default:
 		return ""
+	}
+}
+
+// describeSplitRemedy names the commands that end the fence of a site with two majorities. That site itself cannot be promoted.
+func describeSplitRemedy(state *wire.SiteState) string {
+	const detachment = DetachAdvice + " with the rolled-back nodes in --lost"
+	rejoin := fmt.Sprintf("`plimsoll rejoin --site %s`", state.Site)
+	switch {
+	case !state.HasOtherSite() || state.IsOtherSiteDetached:
+		return detachment
+	case (&transition{state: state}).requireLaterPrimary() == nil:
+		return "run " + rejoin
+	default:
+		return fmt.Sprintf("run `plimsoll promote --force --site %s`, then %s. If that standby cannot be promoted, %s", state.GetOtherSiteName(), rejoin, detachment)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -51,4 +53,24 @@ func TestLossByEndedRecoveryStartsNoTimeline(t *testing.T) {
 	east.runBoth(2 * time.Second)
 	east.requireRole(wire.Role_ROLE_FENCED_PRIMARY)
 	east.requireRefusal(pb.ProcedureKind_PROMOTE, DetachAdvice)
+}
+
+func TestSplitFenceNamesOnlyCommandsThatApply(t *testing.T) {
+	east, west := newSites(t)
+	east.historyCheck = wire.HistoryCheck_HISTORY_SPLIT
+	east.runBoth(time.Second)
+	describeFence := func(members ...*wire.Member) string {
+		state := east.state.CloneVT()
+		state.Members = members
+		return DescribeFence(state)
+	}
+	require.Contains(t, describeFence(), "; "+DetachAdvice)
+	require.NotRegexp(t, "promote|rejoin", describeFence())
+
+	standby := &wire.Member{Id: 4, Site: "west"}
+	require.Contains(t, describeFence(standby), "; run `plimsoll promote --force --site west`, then `plimsoll rejoin --site east`")
+	west.start(pb.ProcedureKind_PROMOTE)
+	east.runBoth(time.Second)
+	require.Contains(t, describeFence(standby), "; run `plimsoll rejoin --site east`")
+	east.start(pb.ProcedureKind_REJOIN)
 }
