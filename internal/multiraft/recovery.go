@@ -95,6 +95,9 @@ func (r *Replica) applyEffects(effects recovery.Effects) {
 		_ = r.raft.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(effects.Term)})
 		r.refreshStatus()
 	}
+	if effects.ResumesVoter && IsUnresumed(r.disk, r.group) {
+		r.disk.Append(wal.Batch{Metadata: []wal.Metadata{ClearUnresumed(r.group)}}, nil)
+	}
 	if effects.ClearsSuspicion {
 		r.disk.Append(wal.Batch{Metadata: []wal.Metadata{{Key: formatSuspectKey(r.group)}}}, nil)
 	}
@@ -194,6 +197,6 @@ func (h *Host) RecoverQuorum(closed *Replica, firstEntry []byte, done func()) {
 	appendEntry(raftpb.EntryNormal, firstEntry)
 	h.appendInOrder(wal.Batch{
 		Updates:  []wal.Update{{Group: closed.group, Entries: entries, HardState: &wal.HardState{Term: term, Commit: entries[len(entries)-1].Index}}},
-		Metadata: []wal.Metadata{{Key: formatSuspectKey(closed.group)}},
+		Metadata: []wal.Metadata{ClearUnresumed(closed.group), {Key: formatSuspectKey(closed.group)}},
 	}, done)
 }

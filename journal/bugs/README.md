@@ -59,7 +59,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [One damaged block on a leader blocked a replica's rebuild, and the leader kept running](damaged-source-blocks-rebuild.md)
 - [Beside a dead node, a node that received no large packets kept the leaderships of healthy shards](dead-and-lossy-node-block-resolution.md)
 - [A row diff whose target had died kept the source's replaced tables for 5 minutes](dead-diff-target-holds-tables.md)
-- [A single site stays unavailable after a given-up disk returns beside a wiped node (open)](given-up-disk-beside-wiped-node.md)
+- [A single site stayed unavailable after a given-up disk returned beside a wiped node](given-up-disk-beside-wiped-node.md)
 - [`node add` waited without naming a node that did not run](progress-drops-step.md)
 - [`node recover` left the site fenced if a survivor had died before its shard's first entry](recovery-from-empty-log.md)
 - [After an upgrade, standby shards fetched and cancelled refills forever](refill-repeats-checkpoint.md)
@@ -87,7 +87,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [After a stall, a reconciliation entry's `commit_time` was seconds before the request was sent](entry-time-precedes-request.md)
 - [A retransmitted batch gave a lost commit a later time](retransmitted-batch-redates-commit.md)
 - [An epoch that reached a leader after a later commit gave that commit a late `commit_time`](delayed-epoch-dates-commit-late.md)
-- [An added node and one restored node count as a restored majority, and the site refuses clients (open)](added-node-forms-restored-majority.md)
+- [An added node and one restored node counted as a restored majority, and the site refused clients](added-node-forms-restored-majority.md)
 - [While the control group moved, a majority of its voters did not suffice for epochs](epochs-from-moving-control-group.md)
 - [With one dead node, the exclusion of a flapping or stalled peer took a group's majority away](exclusion-removes-majority.md)
 - [An expired recovery order let one replica replace a majority's commits](expired-order-overwrites-majority.md)

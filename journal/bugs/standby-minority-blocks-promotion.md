@@ -17,3 +17,13 @@ A survivor that was current has no such limit.
 **Tests.** Scenario `standby-minority-blocks-promotion`, `TestStandbyMinorityBehindTheCutIsPromotedAfterRecovery` and `TestStandbyMinorityBehindCheckpointIsNotPromoted`. The remainder is the expected failure `TestStandbyMinorityBehindCheckpointCanBePromoted`.
 
 **Since then.** [No fork lies below a confirmed cut](../confirmed-cut.md), so such a standby is promoted only once its primary has checked it. Otherwise `site detach` continues it.
+
+**Why the remainder has no safe fix.** Let the survivor's log end at S, and another shard's tables be at C, above S. The commits of the survivor's shard between S and C were only on the wiped disks and the primary.
+
+| Option | Objection |
+|---|---|
+| Fork at C | Cross-shard transactions between S and C would be partial, and confirmed commits would be missing without an export. |
+| Fork at S | The other shard's tables no longer have its rows as of S. The fork would also lie below a confirmed cut, which feeds have delivered (H7). |
+| Keep every checkpoint below the slowest replica | One dead standby node would stop all checkpoints, until memory ends the standby's progress. The fork would still violate H7. |
+
+`site detach` continues such a site as a new deployment. `TestStandbyMinorityBehindCheckpointIsNotPromoted` requires the refusal on the same script, so the expected failure cannot pass beside it.

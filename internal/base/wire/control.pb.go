@@ -387,7 +387,9 @@ type Heartbeat struct {
 	// With has_unchecked_restore: most replicas of one of the sender's shards have been on unchecked disks. It needs deployment version 3.
 	HasRestoredMajority bool `protobuf:"varint,331,opt,name=has_restored_majority,json=hasRestoredMajority,proto3" json:"has_restored_majority,omitempty"`
 	// The sender started on an empty disk, and has not ruled out that it copies a shard from unchecked restored disks.
-	HasUncheckedReplacement bool                              `protobuf:"varint,332,opt,name=has_unchecked_replacement,json=hasUncheckedReplacement,proto3" json:"has_unchecked_replacement,omitempty"`
+	HasUncheckedReplacement bool `protobuf:"varint,332,opt,name=has_unchecked_replacement,json=hasUncheckedReplacement,proto3" json:"has_unchecked_replacement,omitempty"`
+	// With has_unchecked_restore: the shards whose restored replica has not resumed as a voter. It needs deployment version 4.
+	UnresumedShards         []uint32                          `protobuf:"varint,333,rep,packed,name=unresumed_shards,json=unresumedShards,proto3" json:"unresumed_shards,omitempty"`
 	ExpiringCertificates    []*plimsollv1.ExpiringCertificate `protobuf:"bytes,110,rep,name=expiring_certificates,json=expiringCertificates,proto3" json:"expiring_certificates,omitempty"`
 	InvalidCredentialsFiles []string                          `protobuf:"bytes,210,rep,name=invalid_credentials_files,json=invalidCredentialsFiles,proto3" json:"invalid_credentials_files,omitempty"`
 	// The sender's data for the receiver has recently stayed unacknowledged. Earlier releases do not send it.
@@ -663,6 +665,13 @@ func (x *Heartbeat) GetHasUncheckedReplacement() bool {
 		return x.HasUncheckedReplacement
 	}
 	return false
+}
+
+func (x *Heartbeat) GetUnresumedShards() []uint32 {
+	if x != nil {
+		return x.UnresumedShards
+	}
+	return nil
 }
 
 func (x *Heartbeat) GetExpiringCertificates() []*plimsollv1.ExpiringCertificate {
@@ -2140,7 +2149,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\x12)\n" +
 	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xab\x0e\n" +
+	"\x16ControlSnapshotRequest\"\xd7\x0e\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -2178,7 +2187,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x14is_process_unchecked\x18e \x01(\bR\x12isProcessUnchecked\x123\n" +
 	"\x15has_unchecked_restore\x18\x82\x01 \x01(\bR\x13hasUncheckedRestore\x123\n" +
 	"\x15has_restored_majority\x18\xcb\x02 \x01(\bR\x13hasRestoredMajority\x12;\n" +
-	"\x19has_unchecked_replacement\x18\xcc\x02 \x01(\bR\x17hasUncheckedReplacement\x12U\n" +
+	"\x19has_unchecked_replacement\x18\xcc\x02 \x01(\bR\x17hasUncheckedReplacement\x12*\n" +
+	"\x10unresumed_shards\x18\xcd\x02 \x03(\rR\x0funresumedShards\x12U\n" +
 	"\x15expiring_certificates\x18n \x03(\v2 .plimsoll.v1.ExpiringCertificateR\x14expiringCertificates\x12;\n" +
 	"\x19invalid_credentials_files\x18\xd2\x01 \x03(\tR\x17invalidCredentialsFiles\x12%\n" +
 	"\x0ehas_data_stall\x18\xb6\x02 \x01(\bR\fhasDataStall\x127\n" +

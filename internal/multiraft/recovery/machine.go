@@ -51,6 +51,8 @@ type Effects struct {
 	ForgottenIndex uint64
 	// Term, unless it is zero, must become the replica's term, without a leader or a vote.
 	Term uint64
+	// ResumesVoter means that a suspect replica has passed its startup check as a voter, so it may now be part of a quorum.
+	ResumesVoter bool
 	// ClearsSuspicion removes the disk's mark.
 	ClearsSuspicion bool
 	// YieldsToMajority means that HasDiverged has become true, because most voters have another log.

@@ -188,6 +188,7 @@ func (m *Machine) maybeAcceptReports(v *View, effects *Effects) {
 	if check.hasReports = check.hasEnoughReports(v); !check.hasReports {
 		return
 	}
+	effects.ResumesVoter = check.isSuspect && (slices.Contains(check.membership.Voters, v.ID) || check.ownLeaderTerm != 0)
 	// If a majority was rolled back, no report has the terms that it went on to. A second leader in one of
 	// them would write other entries than the first, and Raft could not tell a disk that has those from its own.
 	if !check.hasSeenLeader && slices.Contains(check.membership.Voters, v.ID) && v.Last.Term != InitialTerm {

@@ -47,7 +47,7 @@ func (a *Agent) sendHeartbeats(isUrgent bool) {
 
 func (a *Agent) sendHeartbeat(node kv.NodeID, counters Counters) {
 	heartbeat := a.detector.NewHeartbeat(node)
-	a.restore.AddMarks(heartbeat)
+	a.restore.AddMarks(heartbeat, a.state)
 	heartbeat.StateVersion, heartbeat.UptimeMs = a.getStateVersion(), uint64(a.env.Now().Milliseconds())
 	heartbeat.Settings, heartbeat.Build, heartbeat.ChangedMember = a.settings, a.config.Build, a.changedMember
 	heartbeat.CheckedProcessId, heartbeat.IsProcessUnchecked = a.getCheckedProcessID(node), !a.isProcessChecked

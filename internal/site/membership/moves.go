@@ -145,12 +145,30 @@ func (v View) planStep(move groupMove, copyCounts map[uint32]int) *wire.Placemen
 	}
 	step := placement.StepToward(move.current, move.target, isAbandoned)
 	for _, node := range placement.Subtract(step.Nodes, move.current.Nodes) {
-		if !v.Detector.HasAnswered(kv.NodeID(node)) || copyCounts[node] >= maxCopiesPerNode {
+		if !v.Detector.HasAnswered(kv.NodeID(node)) || copyCounts[node] >= maxCopiesPerNode || v.mayFormRestoredMajority(move, step, kv.NodeID(node)) {
 			return nil
 		}
 		copyCounts[node]++
 	}
 	return step
+}
+
+// mayFormRestoredMajority reports whether step, which adds node, has to wait for the check of a disk. Restore checks count
+// the nodes of a placement, so node and a restored minority would be a restored majority, which peers cannot check.
+func (v View) mayFormRestoredMajority(move groupMove, step *wire.Placement, node kv.NodeID) bool {
+	if move.group == kv.ControlGroup || !move.hasLeader || v.State.Mode.Role.IsStandby() {
+		return false
+	}
+	return v.isUncheckedNewNode(node) || v.Restore.IsRestoredShard(move.withPreviousVoters(step))
+}
+
+// isUncheckedNewNode reports whether node has no shard, and has or is about to get the mark of a replacement.
+// It drops that mark once it has confirmed its state, whichever nodes are dead.
+func (v View) isUncheckedNewNode(node kv.NodeID) bool {
+	// A newly initialized disk gets the mark with its first state. The ID of a procedure is the version that has started it.
+	lacksState := node != v.Self && v.Detector.GetHeartbeat(node).GetStateVersion() < v.State.MembershipProcedure.GetId()
+	hasReplica := func(shard *wire.Placement) bool { return slices.Contains(shard.ListPossibleHosts(), uint32(node)) }
+	return (lacksState || v.Restore.IsReplacement(node)) && !slices.ContainsFunc(v.State.Shards, hasReplica)
 }
 
 func finishMembershipChange(state *wire.SiteState) *wire.SiteState {

@@ -3,8 +3,10 @@ package membership
 import (
 	"slices"
 	"testing"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/detector"
 	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
@@ -61,5 +63,44 @@ func TestLeastRedundantShardsAreCopiedFirst(t *testing.T) {
 		if isCopied := slices.Contains(next.Shards[shard].Nodes, newNode); isCopied != (len(before.Nodes) == 1) {
 			t.Errorf("shard %d with %d replicas: isCopied is %t", shard, len(before.Nodes), isCopied)
 		}
+	}
+}
+
+// stoppedClock provides the only method of actor.Env that recording a heartbeat calls.
+type stoppedClock struct{ actor.Env }
+
+func (stoppedClock) Now() time.Duration { return 0 }
+
+// Shard 0 moves from node 1 to node 4, beside node 3. Nodes 1 and 2 have trusted disks.
+func TestMoveWaitsOnlyIfItMayFormRestoredMajority(t *testing.T) {
+	const procedureID = 7
+	type heartbeat = wire.Heartbeat
+	for name, test := range map[string]struct {
+		third, fourth             *heartbeat
+		hasOtherShard, isExpected bool
+	}{
+		"trusted new node":           {&heartbeat{HasUncheckedRestore: true}, &heartbeat{StateVersion: procedureID}, false, true},
+		"new node without the state": {&heartbeat{}, &heartbeat{StateVersion: 1}, false, false},
+		"unchecked new node":         {&heartbeat{}, &heartbeat{StateVersion: procedureID, HasUncheckedReplacement: true}, false, false},
+		"wiped node":                 {&heartbeat{}, &heartbeat{HasUncheckedReplacement: true}, true, true},
+		"wiped beside restored node": {&heartbeat{HasUncheckedRestore: true}, &heartbeat{HasUncheckedReplacement: true}, true, false},
+		"two restored nodes":         {&heartbeat{HasUncheckedRestore: true}, &heartbeat{HasUncheckedRestore: true}, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state, log := newSiteState(5), memlog.New()
+			state.Shards, state.MembershipProcedure = []*wire.Placement{{Nodes: []uint32{1, 2, 3}}}, &pb.Procedure{Id: procedureID}
+			state.MembershipTarget = &wire.MembershipTarget{Control: state.Control, Shards: []*wire.Placement{{Nodes: []uint32{4, 2, 3}}}}
+			if other := (&wire.Placement{Nodes: []uint32{4, 2, 5}}); test.hasOtherShard {
+				state.Shards, state.MembershipTarget.Shards = append(state.Shards, other), append(state.MembershipTarget.Shards, other)
+			}
+			nodes := detector.New(stoppedClock{}, log, 2)
+			nodes.SetPeers(state.ListLocalNodes(), state)
+			nodes.RecordHeartbeat(3, test.third)
+			nodes.RecordHeartbeat(4, test.fourth)
+			view := View{State: state, Self: 2, Detector: nodes, Restore: restorecheck.NewChecker(log, nodes, 2, 1, false), Reports: settledReports{state: state}}
+			if hasMoved := view.AdvanceChange() != nil; hasMoved != test.isExpected {
+				t.Errorf("hasMoved is %t, expected %t", hasMoved, test.isExpected)
+			}
+		})
 	}
 }

@@ -4,6 +4,7 @@
 //   - A node's mark is in its log, and ends only under a confirmed site state.
 //   - Peers check a restored disk only if every majority of its shards includes a trusted one.
 //   - An empty disk that is filled from a restored majority inherits the mark.
+//   - A restored replica that its group has removed counts as an empty one.
 package restorecheck
 
 import (
@@ -33,6 +34,9 @@ const (
 func MarkRestored(log wal.Log) wal.Batch {
 	batch := multiraft.MarkRestored(log)
 	batch.Metadata = append(batch.Metadata, wal.Metadata{Key: uncheckedRestoreKey, Value: []byte{1}})
+	for _, shard := range listStoredShards(log) {
+		batch.Metadata = append(batch.Metadata, multiraft.MarkUnresumed(kv.ShardID(shard)))
+	}
 	batch.Metadata = append(batch.Metadata, observer.MarkRestored()...)
 	return batch
 }
@@ -58,6 +62,8 @@ type Checker struct {
 	processID uint64
 
 	own marks
+	// unresumedShards is as in wire.Heartbeat. It only shrinks, and is replaced, never modified.
+	unresumedShards []uint32
 	// isCatchingUp is as in detector.RestoreStatus.
 	isCatchingUp bool
 	// isSiteHeld means that the site is a primary with a restored shard, which only the standby can check.
@@ -67,11 +73,13 @@ type Checker struct {
 // NewChecker loads the marks of node self from log. isDiskEmpty means that log has no site state.
 func NewChecker(log wal.Log, peers *detector.Detector, self kv.NodeID, processID uint64, isDiskEmpty bool) *Checker {
 	isMarked := log.GetMetadata(uncheckedRestoreKey) != nil
-	return &Checker{log: log, peers: peers, self: self, processID: processID, own: marks{
+	c := &Checker{log: log, peers: peers, self: self, processID: processID, own: marks{
 		isMarked:            isMarked,
 		hasRestoredMajority: isMarked && log.GetMetadata(restoredMajorityKey) != nil,
 		isReplacement:       isDiskEmpty || log.GetMetadata(uncheckedReplacementKey) != nil,
 	}}
+	c.unresumedShards = filterUnresumed(log, listStoredShards(log))
+	return c
 }
 
 // IsMarked reports whether this node's disk was restored, and has not been checked.
@@ -89,9 +97,12 @@ func (c *Checker) MarkReplacement() {
 }
 
 // AddMarks sets the fields of heartbeat that a peer's Checker reads.
-func (c *Checker) AddMarks(heartbeat *wire.Heartbeat) {
+func (c *Checker) AddMarks(heartbeat *wire.Heartbeat, state *wire.SiteState) {
 	heartbeat.HasUncheckedRestore, heartbeat.HasRestoredMajority = c.own.isMarked, c.own.hasRestoredMajority
 	heartbeat.HasUncheckedReplacement = c.own.isReplacement
+	if c.tracksUnresumedShards(state) {
+		heartbeat.UnresumedShards = c.unresumedShards
+	}
 }
 
 // findMarks returns the marks of node. isKnown is false before its first heartbeat.
@@ -101,6 +112,12 @@ func (c *Checker) findMarks(node kv.NodeID) (_ marks, isKnown bool) {
 	}
 	last := c.peers.GetHeartbeat(node)
 	return marks{last.GetHasUncheckedRestore(), last.GetHasRestoredMajority(), last.GetHasUncheckedReplacement()}, last != nil
+}
+
+// IsReplacement reports whether node has started on an empty disk, and is not trusted yet.
+func (c *Checker) IsReplacement(node kv.NodeID) bool {
+	disk, _ := c.findMarks(node)
+	return disk.isReplacement
 }
 
 // IsRestoredShard reports whether most replicas of shard are on unchecked restored disks.
@@ -128,29 +145,38 @@ func (c *Checker) hasUncheckedVoters(shard *wire.Placement, isMarked func(kv.Nod
 	})
 }
 
-// canPeersCheck reports whether every majority of each of this node's shards includes a live node whose disk is trusted.
-func (c *Checker) canPeersCheck(state *wire.SiteState) bool {
+// canPeersCheck reports whether every majority of each of this node's shards, other than exemptShards, includes a live node whose disk is trusted.
+func (c *Checker) canPeersCheck(state *wire.SiteState, exemptShards []uint32) bool {
 	isUnproven := func(node kv.NodeID) bool {
 		last := c.peers.GetHeartbeat(node)
 		return last == nil || c.peers.IsDead(node) || last.HasUncheckedRestore || last.HasUncheckedReplacement
 	}
-	return !c.hasLocalShard(state, func(shard *wire.Placement) bool { return placement.IsMajority(shard, isUnproven) })
+	return !c.hasLocalShard(state, func(index uint32, shard *wire.Placement) bool {
+		return !slices.Contains(exemptShards, index) && placement.IsMajority(shard, isUnproven)
+	})
 }
 
 // hasLocalShard reports whether matches holds for a shard that may have a replica on this node.
-func (c *Checker) hasLocalShard(state *wire.SiteState, matches func(*wire.Placement) bool) bool {
-	return slices.ContainsFunc(state.Shards, func(shard *wire.Placement) bool {
-		return slices.Contains(shard.ListPossibleHosts(), uint32(c.self)) && matches(shard)
-	})
+func (c *Checker) hasLocalShard(state *wire.SiteState, matches func(index uint32, shard *wire.Placement) bool) bool {
+	for index, shard := range state.Shards {
+		if slices.Contains(shard.ListPossibleHosts(), uint32(c.self)) && matches(uint32(index), shard) {
+			return true
+		}
+	}
+	return false
 }
 
 // maybeRecordRestoredMajority keeps a restored shard unchecked across restarts and disk replacements.
 // A replacement inherits the mark, because its replica is a copy of the restored ones.
+// Until one of those has resumed as a voter, the shard has lost nothing, and their own marks hold the site.
 func (c *Checker) maybeRecordRestoredMajority(state *wire.SiteState) {
 	if c.own.hasRestoredMajority || !c.own.isMarked && !c.own.isReplacement {
 		return
 	}
-	if c.hasLocalShard(state, c.IsRestoredShard) {
+	hasResumedOnRestoredDisks := func(index uint32, shard *wire.Placement) bool {
+		return c.IsRestoredShard(shard) && c.mayHaveResumedVoter(index, shard)
+	}
+	if c.hasLocalShard(state, hasResumedOnRestoredDisks) {
 		c.own = marks{isMarked: true, hasRestoredMajority: true}
 		c.log.Append(wal.Batch{Metadata: []wal.Metadata{
 			{Key: uncheckedRestoreKey, Value: []byte{1}}, {Key: restoredMajorityKey, Value: []byte{1}}, {Key: uncheckedReplacementKey},
@@ -167,7 +193,7 @@ func (c *Checker) maybeClearReplacementMark(state *wire.SiteState) {
 		disk, _ := c.findMarks(node)
 		return disk.isMarked || !c.peers.HasAnswered(node)
 	}
-	if !c.hasLocalShard(state, func(shard *wire.Placement) bool { return c.hasUncheckedVoters(shard, mayBeMarked) }) {
+	if !c.hasLocalShard(state, func(_ uint32, shard *wire.Placement) bool { return c.hasUncheckedVoters(shard, mayBeMarked) }) {
 		c.own.isReplacement = false
 		c.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: uncheckedReplacementKey}}}, nil)
 	}
@@ -219,22 +245,30 @@ type Evidence struct {
 // UpdateMarks lets a restored node serve clients once it has caught up with trusted peers, or the other site has checked it.
 // The cut that a running node remembers proves nothing about a restored shard. It reports whether peers must be told at once.
 func (c *Checker) UpdateMarks(state *wire.SiteState, evidence Evidence) bool {
+	previous := *c
+	// A replica that resumes and catches up between these two reads must not pass for a removed one.
+	hasSuspectReplica := c.own.isMarked && multiraft.HasSuspectReplica(c.log)
+	c.updateUnresumedShards(state)
 	if evidence.IsStateConfirmed {
 		c.maybeClearReplacementMark(state)
 	}
-	previous := *c
 	if evidence.HasState {
 		c.maybeRecordRestoredMajority(state)
 	}
 	// The state on a restored disk may have an earlier role, or a limit that is no longer lifted.
 	if c.own.isMarked && evidence.IsStateConfirmed {
-		canPeersCheck := c.canPeersCheck(state)
-		c.own.isMarked = !evidence.IsCheckedByOtherSite() && (!canPeersCheck || multiraft.HasSuspectReplica(c.log))
+		canPeersCheck := c.canPeersCheck(state, nil)
+		c.own.isMarked = !evidence.IsCheckedByOtherSite() && (!canPeersCheck || hasSuspectReplica)
+		if c.own.isMarked && !hasSuspectReplica && c.isEquivalentToEmptyDisk(state) {
+			c.own.isMarked = false
+			c.MarkReplacement()
+		}
 		if c.isCatchingUp = c.own.isMarked && canPeersCheck; !c.own.isMarked {
 			c.own.hasRestoredMajority = false
 			c.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: uncheckedRestoreKey}, {Key: restoredMajorityKey}}}, nil)
 		}
 	}
 	c.isSiteHeld = !state.Mode.Role.IsStandby() && c.CountRestoredShards(state) > 0 && !IsWaived(state, c.ListRestoredProcessIDs())
-	return *c != previous
+	return c.own != previous.own || c.GetStatus() != previous.GetStatus() || c.isSiteHeld != previous.isSiteHeld ||
+		len(c.unresumedShards) != len(previous.unresumedShards)
 }
