@@ -266,7 +266,16 @@ func TestReleaseDataOpensAndItsCommandsWork(t *testing.T) {
 	// A backup has no versions, on which these fields depend.
 	versionFields := regexp.MustCompile(`"changed_(key_count|since_fork)":\w+`)
 	exportEntries := func(c commandLine) string { return versionFields.ReplaceAllString(c.run("reconcile", "export"), "") }
-	rows, entries := previous.run("export"), exportEntries(previous)
+	rows, entries := previous.run("export"), ""
+	// A released node does not repeat a read of the log that it has refused during an election.
+	waitUntil(t, func() (bool, string) {
+		output, err := previous.tryRun("reconcile", "export")
+		if err != nil {
+			require.ErrorContains(t, err, "cannot reach a majority of the control group")
+		}
+		entries = versionFields.ReplaceAllString(output, "")
+		return err == nil, fmt.Sprint(err)
+	})
 	if count := strings.Count(entries, "\n"); count != 2 {
 		t.Fatalf("the reconciliation log has %d entries, expected 2", count)
 	}
