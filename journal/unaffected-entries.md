@@ -30,6 +30,9 @@ A tester (a model) discarded the archive. A lost deposit had left the log, and a
 so the deposit left no entry for that key, and `apply --all` applied the payment to a balance of 0. The proof from earlier entries had assumed that every lost write has one.
 `LostReader` now exports each commit after a gap as if it had read other keys, so it needs its ID (`TestCommitAfterGapMayHaveReadUnexportedWrite`).
 
+The same held for `site detach` with a damaged outage log, which also dropped the rest of the segment without a warning. It now warns, and marks the batches that do not continue
+the replica or the earlier records on that disk (`TestCommitsAfterGapInOutageLogNeedReview`).
+
 ## Remembering settled entries
 
 A dismissal could write a receipt per key, as an apply does. But earlier releases' dismissals have none, and neither has one that

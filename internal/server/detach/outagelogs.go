@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -28,6 +30,25 @@ func (p *Plan) addOutageLogs(state *wire.SiteState) {
 type outageSpooler struct {
 	engine       storage.Engine
 	lastSequence uint64
+	// exportedUpTo is, per shard, the timestamp up to which its replica and the records so far have every commit.
+	exportedUpTo []kv.Timestamp
+	scratch      wire.Scratch
+}
+
+// warnOfUnreadableOutageLogs reads all outage logs of store.
+func (report *Report) warnOfUnreadableOutageLogs(store storage.OutageLogStore) error {
+	segments, err := store.ListOutageSegments()
+	for _, segment := range segments {
+		unreadBytes := segment.ByteCount
+		err = errors.Join(err, store.ReadOutageRecords(segment.OutageSegmentID, 0, func(record []byte) bool {
+			unreadBytes -= int64(len(record) + storage.OutageRecordOverheadBytes)
+			return true
+		}))
+		if unreadBytes > 0 {
+			report.addWarning("%d bytes of its outage log of shard %d are torn or damaged, so their commits are not exported", unreadBytes, segment.Shard)
+		}
+	}
+	return err
 }
 
 // listUnusablePages returns the spooled pages that are damaged or from a second majority.
@@ -52,7 +73,10 @@ func (p *Plan) spoolOutageLogs(engine storage.Engine) error {
 	if err != nil {
 		return err
 	}
-	spooler := outageSpooler{engine: engine}
+	spooler := outageSpooler{engine: engine, scratch: wire.Scratch{Version: version.V4}}
+	for _, shard := range p.Shards {
+		spooler.exportedUpTo = append(spooler.exportedUpTo, shard.CompleteUpTo)
+	}
 	for _, page := range pages {
 		spooler.lastSequence = max(spooler.lastSequence, page.Sequence)
 	}
@@ -79,7 +103,15 @@ func (s *outageSpooler) spoolSegment(id storage.OutageSegmentID, liveUpTo uint64
 	}
 	readErr := s.engine.ReadOutageRecords(id, 0, func(record []byte) bool {
 		batch := &wire.ChangeBatch{}
-		if err = batch.UnmarshalVT(record); err == nil && len(batch.Commits) > 0 && batch.UpTo > liveUpTo {
+		if err = batch.UnmarshalVT(record); err != nil {
+			return false
+		}
+		if end := &s.exportedUpTo[id.Shard]; kv.Timestamp(batch.After) <= *end {
+			*end = max(*end, kv.Timestamp(batch.UpTo))
+		} else {
+			err = batch.MarkReadsUncheckable(&s.scratch)
+		}
+		if err == nil && len(batch.Commits) > 0 && batch.UpTo > liveUpTo {
 			batch.History = nil
 			page = append(page, &wire.LostBatch{ForkTimestamp: liveUpTo, Batch: batch})
 			if byteCount += len(record); byteCount >= outagePageBytes {

@@ -98,7 +98,7 @@ func Inspect(disk Disk, shardCount int) (*Report, error) {
 	if len(pages) > 0 {
 		report.addWarning("it has %d spooled pages that are damaged or have the commits of a second majority, which the new deployment lacks", len(pages))
 	}
-	return report, err
+	return report, errors.Join(err, report.warnOfUnreadableOutageLogs(disk.Engine))
 }
 
 func (report *Report) addWarning(format string, arguments ...any) {

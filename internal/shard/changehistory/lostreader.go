@@ -51,28 +51,10 @@ func (r *LostReader) ReadPage() (batches []*wire.ChangeBatch, more bool, err err
 			err = r.suffix.addBatch(batch)
 		}
 		if err == nil && r.gap != nil {
-			err = r.markReadsUncheckable(batch)
+			err = batch.MarkReadsUncheckable(r.scratch)
 		}
 	}
 	return batches, more, err
-}
-
-// markReadsUncheckable changes kv.ConditionalOnWrittenKeys to kv.Conditional in batch, which follows a gap.
-// Its commits may have read a write from the gap and replaced it, which leaves no entry that `reconcile apply` could check.
-func (r *LostReader) markReadsUncheckable(batch *wire.ChangeBatch) error {
-	commits, err := batch.DecodeCommits()
-	if err != nil || len(commits) == 0 {
-		return err
-	}
-	var encoded []byte
-	for _, commit := range commits {
-		if list := commit.Participants; list.Dependency() == kv.ConditionalOnWrittenKeys {
-			commit.Participants = list[:len(list)-1].WithDependency(nil, kv.Conditional)
-		}
-		encoded = kv.AppendCommit(encoded, commit)
-	}
-	batch.Commits = r.scratch.Compress(nil, encoded)
-	return nil
 }
 
 func (r *LostReader) readBatches() (batches []*wire.ChangeBatch, more bool, err error) {

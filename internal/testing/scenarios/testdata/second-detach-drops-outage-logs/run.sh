@@ -3,7 +3,6 @@
 # detached in the runbook's two steps: read-only first, and then with --allow-unreported-loss. CONTROL=1 starts the nodes in between.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$(dirname "$0")/../lib/detach.sh" || exit 2
-is_delivered() { run_cli put "$1" accepted && sleep 0.5 && grep "$1" "$directory/watch.log"; }
 
 run_step run_cli local up --shards 6 --memory 256MiB
 "$binary" --dir "$cluster" watch >"$directory/watch.log" 2>&1 &
