@@ -61,8 +61,10 @@ func (a *admissionControl) setProgress(progress *wire.SiteProgress) {
 	a.lag.advanceCut(kv.Timestamp(progress.GetVisibleCut()))
 }
 
+func (a *admissionControl) getRefusalLag() time.Duration { return a.lag.limit * refusalPercent / 100 }
+
 func (a *admissionControl) isLagAdmissible() bool {
-	return a.lag.isWithin(a.lag.limit*refusalPercent/100, a.env.Now())
+	return a.lag.isWithin(a.getRefusalLag(), a.env.Now())
 }
 
 func (a *admissionControl) isAwaitingFirstMeasurement() bool {
@@ -165,7 +167,12 @@ func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) 
 func (a *admissionControl) newLagError() *pb.Error {
 	cause := cmp.Or(a.progress.GetLagCause(), "`plimsoll status` shows the cause")
 	if !a.lag.isMeasured {
-		return newError(pb.Error_THROTTLED, "node %d has not measured the standby's lag yet: %s", a.config.NodeID, cause)
+		code := pb.Error_THROTTLED
+		if a.lag.getAge(0, a.env.Now()) < a.getRefusalLag() {
+			// A node that has run for longer may still admit writes, and clients try one only after UNAVAILABLE.
+			code = pb.Error_UNAVAILABLE
+		}
+		return newError(code, "node %d has not measured the standby's lag yet: %s", a.config.NodeID, cause)
 	}
 	return newError(pb.Error_THROTTLED, "the standby's lag is %v, and writes are refused from %d%% of the limit %v: %s",
 		a.lag.getAge(0, a.env.Now()).Round(time.Millisecond), refusalPercent, a.lag.limit, cause)

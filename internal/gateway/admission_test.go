@@ -28,13 +28,23 @@ func TestCommitThatIgnoresLagIsAdmittedAndAcknowledged(t *testing.T) {
 	requireEqual(t, "acknowledged", response.GetCommit() != nil, true)
 }
 
+func TestUnmeasuredLagThrottlesOnceNoNodeCanAdmitWrites(t *testing.T) {
+	h := newHarness(t, withStandbySite)
+	h.advance(7500 * time.Millisecond)
+	_, request := h.newCommit(0)
+	h.requireError(h.submit(request), pb.Error_UNAVAILABLE, "not measured")
+	h.advance(time.Second)
+	_, request = h.newCommit(0)
+	h.requireError(h.submit(request), pb.Error_THROTTLED, "not measured")
+}
+
 func TestLagLimitRefusesWritesAndWithholdsAcknowledgments(t *testing.T) {
 	h := newHarness(t, withStandbySite)
 	_, request := h.newCommit(0)
 	unmeasured := h.submit(request)
 	h.requirePending(unmeasured)
 	h.advance(timing.FirstLagMeasurementTimeout + 100*time.Millisecond)
-	h.requireError(unmeasured, pb.Error_THROTTLED, "not measured")
+	h.requireError(unmeasured, pb.Error_UNAVAILABLE, "not measured")
 
 	h.confirmNewestEpoch()
 	h.advance(7500 * time.Millisecond)
