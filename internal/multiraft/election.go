@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
@@ -19,6 +20,7 @@ func (r *Replica) maybeCampaign() {
 		r.receivePreVote(request)
 	}
 	if r.election.pollCampaign() {
+		r.election.tieBreaker.recordCampaign(r.status.RaftState == raft.StatePreCandidate)
 		// Campaign returns no error for a local request.
 		_ = r.raft.Campaign()
 		r.refreshStatus()
@@ -65,5 +67,9 @@ func (r *Replica) receivePreVote(request *wire.Raft) {
 	if isCandidateBehind && r.status.RaftState == raft.StateFollower {
 		// The preferred candidate cannot win, so do not wait for it.
 		r.election.timer.skipDelay(r.env.Now())
+	}
+	isGranted := !isCandidateBehind && request.Term == r.Term()+1
+	if isGranted && r.members.isPreferred(request.From, r.id) && r.site.canLead(kv.NodeOfReplica(request.From)) {
+		r.election.tieBreaker.yieldTo(request.From)
 	}
 }

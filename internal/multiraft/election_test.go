@@ -20,3 +20,23 @@ func TestPreVoteThatMeetsHigherTermIsRepeatedWithoutBackoff(t *testing.T) {
 		t.Fatal("node 2, which has the longest log, does not lead")
 	}
 }
+
+func TestVoterYieldsToPreferredRivalOnlyForEarlierRequests(t *testing.T) {
+	const rival, other = 1, 3
+	countIgnoredGrants := func(campaignCount int) (ignoredCount int) {
+		var breaker tieBreaker
+		for index := range campaignCount {
+			breaker.recordCampaign(index > 0)
+		}
+		// The rival cannot win, and repeats its request before each answer.
+		for breaker.yieldTo(rival); ignoredCount < 100 && !breaker.admitGrant(rival); breaker.yieldTo(rival) {
+			requireEqual(t, "admitGrant of another voter", breaker.admitGrant(other), true)
+			breaker.recordCampaign(true)
+			ignoredCount++
+		}
+		return ignoredCount
+	}
+	requireEqual(t, "ignored grants without a campaign", countIgnoredGrants(0), 0)
+	requireEqual(t, "ignored grants after 2 campaigns", countIgnoredGrants(2), 2)
+	requireEqual(t, "ignored grants after 50 campaigns", countIgnoredGrants(50), maxIgnoredGrantCount)
+}

@@ -49,10 +49,11 @@ func (t *electionTimer) skipDelay(now time.Duration) {
 }
 
 // finishVoteWrite restarts the election's timeout once this replica's term or vote is
-// durable. It adds writeDuration, because a peer's write may have to wait for an earlier one.
+// durable. It adds writeDuration twice: a peer's write may have to wait for an earlier one, and
+// a slow event loop delays the request and the response as much as it has delayed this write.
 func (t *electionTimer) finishVoteWrite(now, delay, writeDuration time.Duration, random func() uint64) {
 	t.pendingVoteCount--
 	if t.isScheduled {
-		t.deferCampaign(now, delay+min(writeDuration, timing.CampaignTimeout<<maxCampaignDoublings), random())
+		t.deferCampaign(now, delay+min(2*writeDuration, timing.CampaignTimeout<<maxCampaignDoublings), random())
 	}
 }

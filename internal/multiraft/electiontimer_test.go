@@ -24,5 +24,5 @@ func TestSlowVoteWritePostponesTheCampaign(t *testing.T) {
 	timer := electionTimer{pendingVoteCount: 1}
 	requireEqual(t, "pollCampaign during the write", timer.pollCampaign(time.Second, 0), false)
 	timer.finishVoteWrite(time.Second, 0, time.Second, func() uint64 { return 0 })
-	requireEqual(t, "next campaign", timer.nextCampaign, 2*time.Second+timing.CampaignTimeout)
+	requireEqual(t, "next campaign", timer.nextCampaign, 3*time.Second+timing.CampaignTimeout)
 }

@@ -14,6 +14,7 @@ type elector struct {
 	*replicaState
 	timer           electionTimer
 	deferredPreVote deferredPreVote
+	tieBreaker      tieBreaker
 }
 
 // pollCampaign reports whether the replica may campaign, and its delay has passed.

@@ -168,7 +168,11 @@ func (r *Replica) receiveRaft(message *wire.Raft) {
 			r.applyEffects(r.recovery.ReceiveHigherTerm(new(r.getView()), message))
 		}
 		r.step(message)
-	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
+	case raftpb.MsgPreVoteResp:
+		if message.Reject || r.election.tieBreaker.admitGrant(message.From) {
+			r.step(message)
+		}
+	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
 		r.step(message)
 	default:
 		r.env.Logger().Warn("dropped a Raft message of an unexpected type", "group", r.group, "type", message.Type)

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -26,6 +28,16 @@ func TestSlowVoterReplacesLeaderThatReceivesNothing(t *testing.T) {
 		heal()
 		slow.batchDelay = 0
 	}, 8)
+}
+
+// The coordinator leads a participant in about half of the seeds. A round trip then takes several campaign timeouts.
+func TestSlowVotersElectLeaderWithinResolutionTime(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(16) {
+		options := Options{Seed: seed, hasLargePrimary: true, standbyShapes: []siteShape{{}}}
+		err := checkScriptAlone(options, func(s *simulation, p *process) { s.crashCoordinatorOnStarvedNodes(p, 200*time.Millisecond) })
+		require.NoError(t, err, "seed %d", seed)
+	}
 }
 
 func (c *client) canReadAllShards() bool {
