@@ -12,5 +12,13 @@ before the diff was installed. It restarted under a new replica ID. The other su
 Keeping the vote across a restart with a discarded log would remove the cause entirely, but a replica cannot yet open with a gap between its base and its log.
 
 **What remains.** Once the log is discarded, a restart still counts as the loss of that replica's disk. If a second voter's disk is lost or reverted before the repair, the shard has lost its majority.
+`TestVoterWithDiscardedLogKeepsMajorityAfterRestart` shows that as an expected failure. These fixes were examined in the code, but not built:
+
+| Option | Why not |
+|---|---|
+| A voter never discards its log | It pins the log of all shards, so one lagging replica would fill the disk and stop its node. |
+| It copies its entries to the end of the shared log | That needs space for about four times the entries of all lagging shards, when under 1 GiB is free. The discard would remain for heavy loads. |
+| It restarts at its base under its old ID | It forgets entries that its leader counts as acknowledged. It is then suspect, and waits for the lost voter. |
+| It keeps its ID and log, and fetches a row diff before it opens its Raft replica | The most promising, because Raft sees only a longer outage. The importer needs an open replica for its source and its divergence check, and quorum recovery would wait for its answer. |
 
 **Test.** `TestVoterKeepsItsLogAtLowSpaceUntilLeaderCommitsWithoutIt` fails without the fix. The seed passes, but its schedule changes after the discard.
