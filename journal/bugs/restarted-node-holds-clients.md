@@ -1,7 +1,7 @@
 # A node that restarted during a link outage stopped the writes of its shards, although other nodes admitted them
 
 **Found by** CI: the setup of `job-blocked-by-rollback` once deleted no row after a rolling restart and a cut of the link.
-On a loaded machine, that setup stalled in 3 of 123 runs.
+On a loaded machine, that setup stalled in 3 of 122 runs.
 
 **Cause.** A node admits no write before it has measured the standby's lag (P6), which needs the link. In those runs, two nodes had not when the link was cut, up to a second after their start.
 They answered `THROTTLED`, which clients retry at the shard's leader. The third node still committed. The stall therefore began up to 80% of the lag limit too early.
