@@ -3,7 +3,10 @@ package multiraft
 import (
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 )
 
@@ -18,6 +21,17 @@ func TestPreVoteThatMeetsHigherTermIsRepeatedWithoutBackoff(t *testing.T) {
 	g.advance(4 * timing.CampaignTimeout)
 	if !g.nodes[2].replica.IsLeading() {
 		t.Fatal("node 2, which has the longest log, does not lead")
+	}
+}
+
+func TestCandidateThatMeetsSkippedTermCampaignsWithoutBackoff(t *testing.T) {
+	g := startGroup(t)
+	r, peerID := g.nodes[2].replica, g.nodes[3].replica.id
+	r.TakeLeadership()
+	r.election.timer.termChangeCount = maxCampaignDoublings + 1
+	r.receiveRaft(&wire.Raft{Type: uint32(raftpb.MsgPreVoteResp), From: peerID, To: r.id, Term: r.Term() + 1000, Reject: true})
+	if delay := r.election.timer.nextCampaign - r.env.Now(); delay > 2*timing.CampaignTimeout {
+		t.Fatalf("the next campaign is in %v, expected at most %v", delay, 2*timing.CampaignTimeout)
 	}
 }
 

@@ -28,9 +28,11 @@ func (e *elector) pollCampaign() bool {
 	return e.timer.pollCampaign(e.env.Now(), e.members.getCampaignDelay())
 }
 
-func (e *elector) recordTermChange(previous raft.StateType) {
+func (e *elector) recordTermChange(previous raft.BasicStatus) {
 	// A pre-candidate that was only behind in its term has waited already. A second backoff could exceed the 5 s of P3.
-	if previous == raft.StatePreCandidate && e.status.GetVote() == raft.None {
+	// So has a candidate whose pre-vote one voter granted before a restarted one, which has skipped terms, rejected it.
+	wasBehind := previous.RaftState == raft.StatePreCandidate || previous.RaftState == raft.StateCandidate && e.Term() > previous.GetTerm()+1
+	if wasBehind && e.status.GetVote() == raft.None {
 		e.timer.termChangeCount = 0
 	}
 	e.timer.termChangeCount++

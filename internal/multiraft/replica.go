@@ -190,7 +190,7 @@ func (r *Replica) refreshStatus() {
 	r.loadStatus()
 	if r.Term() != previous.GetTerm() {
 		r.shared.hasTermChange = true
-		r.election.recordTermChange(previous.RaftState)
+		r.election.recordTermChange(previous)
 	}
 	if !r.isRaftLeader() && previous.LeadTransferee != raft.None && r.Supervisor.leader.isShedding {
 		r.shared.shedCount++

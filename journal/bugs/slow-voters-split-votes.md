@@ -25,4 +25,7 @@ The longest time in doubt, in the simulator:
 **What remains.** An election and a resolution take about 16 batches in sequence, so they miss P3 from about 300 ms per batch, and the known issue stays open.
 At 500 ms, leaders also shed to followers whose last reported load is a second old, which adds a needless election.
 
-**Tests.** `TestSlowVotersElectLeaderWithinResolutionTime` and `TestVoterYieldsToPreferredRivalOnlyForEarlierRequests`.
+**A third cause** showed in the sweep of `TestRevertedDisks`, at seed 7310099. One voter granted a pre-vote just before a restarted one rejected it with a skipped term. The candidate counted that as a failed
+election each time, and finally waited 3.5 s. Such a term now resets its backoff, as it did for a pre-candidate.
+
+**Tests.** `TestSlowVotersElectLeaderWithinResolutionTime`, `TestVoterYieldsToPreferredRivalOnlyForEarlierRequests` and `TestCandidateThatMeetsSkippedTermCampaignsWithoutBackoff`.
