@@ -125,6 +125,9 @@ func (c *checkpointer) getInterval() time.Duration {
 	switch {
 	case budgets.isDiskSpaceLow || c.isRequested:
 		return timing.CheckpointInterval / 4
+	case c.state.MeasureDiscardedLostBytes() >= maxDivergedBytes/2:
+		// A divergedExport waits for that memory, and its shard lacks a replica meanwhile.
+		return timing.CheckpointInterval / 4
 	case c.store.DeltaBytes() < idleDeltaBytes && !isPinningLog:
 		return timing.IdleCheckpointInterval
 	case budgets.isUnderPressure():

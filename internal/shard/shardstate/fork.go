@@ -27,7 +27,7 @@ func (s *State) LostBytes() (byteCount int) {
 		}
 		for _, lost := range batches {
 			if lost.Sequence > counted {
-				counted, byteCount = lost.Sequence, byteCount+cap(lost.Batch.Commits)+batchOverheadBytes
+				counted, byteCount = lost.Sequence, byteCount+measureLostBatch(lost)
 			}
 		}
 	}
@@ -38,6 +38,17 @@ func (s *State) LostBytes() (byteCount int) {
 	add(s.lost)
 	return byteCount
 }
+
+// MeasureDiscardedLostBytes returns the part of LostBytes that only checkpoints can free.
+func (s *State) MeasureDiscardedLostBytes() int {
+	byteCount := s.LostBytes()
+	for _, lost := range s.lost {
+		byteCount -= measureLostBatch(lost)
+	}
+	return byteCount
+}
+
+func measureLostBatch(lost *wire.LostBatch) int { return cap(lost.Batch.Commits) + batchOverheadBytes }
 
 func (s *State) applyMode(mode *wire.Mode) error {
 	if mode.Version <= s.mode.Version {
