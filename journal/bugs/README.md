@@ -3,6 +3,9 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [A node that restarted during a link outage stopped the writes of its shards](restarted-node-holds-clients.md)
+- [Slow workers split their votes in term after term](slow-voters-split-votes.md)
+- [A diverged replica exported 16 MiB per minute to an idle shard](export-waits-for-idle-checkpoint.md)
 - [Low disk space and a restart cost a shard the voter that it needed for a majority](low-space-discards-needed-voter.md)
 - [A slow data connection between two nodes held the cut until all writes stopped](slow-data-link-holds-cut.md)
 - [A rejoin of 384 shards catches up for 40 s after its last refill](backlog-share-slows-rejoin.md)
