@@ -12,6 +12,7 @@ from google.rpc import status_pb2
 from grpc_status import rpc_status
 
 import plimsoll
+from plimsoll._locks import Locks
 from plimsoll._proto import kv_pb2 as pb
 
 LOST = pb.Error()
@@ -102,6 +103,25 @@ def test_range_delete_that_older_release_refuses_is_explained(node: ScriptedNode
         node.client.delete_range(plimsoll.Range.from_prefix(b"key"))
     with pytest.raises(plimsoll.InvalidArgumentError, match="a key is empty"):
         node.client.put(b"", b"")
+
+
+def test_asynchronous_function_is_refused(node: ScriptedNode) -> None:
+    async def write_row(transaction: plimsoll.Transaction) -> None:
+        transaction.put(b"key", b"")
+
+    with pytest.raises(plimsoll.InvalidArgumentError, match="asynchronous"):
+        node.client.update(write_row)
+
+
+def test_interrupt_while_unlocking_is_unknown_outcome(node: ScriptedNode, monkeypatch: pytest.MonkeyPatch) -> None:
+    def release(locks: Locks, pool: object, released_keys: object = None) -> None:
+        if released_keys is not None:
+            raise KeyboardInterrupt
+
+    monkeypatch.setattr(Locks, "release", release)
+    with pytest.raises(KeyboardInterrupt) as raised:
+        node.client.put(b"key", b"")
+    assert isinstance(raised.value, plimsoll.OutcomeUnknownError)
 
 
 def test_interrupt_is_unknown_outcome(node: ScriptedNode) -> None:

@@ -1,6 +1,7 @@
 """Takes one commit request to its outcome."""
 
 import os
+from collections.abc import Callable
 
 from ._errors import (
     CallError,
@@ -21,7 +22,7 @@ def generate_transaction_id(timestamp: int) -> bytes:
     return (timestamp >> EPOCH_SHIFT).to_bytes(6, "big") + os.urandom(10)
 
 
-def send_commit(pool: Pool, request: pb.CommitRequest, retrier: Retrier) -> int:
+def send_commit(pool: Pool, request: pb.CommitRequest, retrier: Retrier, on_committed: Callable[[], None]) -> int:
     """Return the commit timestamp. After any error except OutcomeUnknownError, request never commits."""
     route = pool.select_route(standby=False)
     if not retrier.get_remaining_time():
@@ -30,6 +31,8 @@ def send_commit(pool: Pool, request: pb.CommitRequest, retrier: Retrier) -> int:
         raise SnapshotExpiredError("the primary site changed before the commit was sent")
     try:
         outcome = _repeat_until_final(pool, route, request, retrier)
+        if not isinstance(outcome, PlimsollError):
+            on_committed()
     except (Exception, KeyboardInterrupt) as cause:  # A signal handler can raise any exception.
         error_type = CommitInterruptedError if isinstance(cause, KeyboardInterrupt) else OutcomeUnknownError
         unknown = error_type(f"the outcome of transaction {request.transaction_id.hex()} is unknown: {cause!r}")

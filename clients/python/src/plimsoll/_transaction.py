@@ -1,5 +1,6 @@
 """One attempt of a transaction."""
 
+import inspect
 import itertools
 from collections.abc import Callable, Iterable, Iterator
 
@@ -128,6 +129,9 @@ class Transaction(WriteBuffer):
                     self._has_application_error = error is not self._first_error.error
                     raise
             self._first_error.raise_if_set()
+            if inspect.iscoroutine(value):
+                value.close()
+                raise InvalidArgumentError("function is asynchronous, so its body would run after the transaction")
             if self._request.mutations and not self._locks:
                 raise InvalidArgumentError("a read-only transaction cannot write")
             if self._request.mutations:
@@ -154,8 +158,9 @@ class Transaction(WriteBuffer):
         locks.priority = locks.priority or timestamp
         request.priority, request.lock_owner = locks.priority, locks.owner
         request.transaction_id = generate_transaction_id(timestamp)
-        commit_timestamp = send_commit(reader.pool, request, reader.retrier)
-        locks.release(reader.pool, released_keys=self._read_versions)
+        commit_timestamp = send_commit(
+            reader.pool, request, reader.retrier, lambda: locks.release(reader.pool, released_keys=self._read_versions)
+        )
         return Result(value, commit_timestamp, request.read_point.timeline, request.transaction_id, attempt_count)
 
     def _find_recent_point(self, may_use_topology: bool) -> ReadPoint:
