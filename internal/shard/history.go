@@ -82,6 +82,7 @@ func (l *standbyLeader) receiveHistoryMismatch(mismatch *wire.HistoryMismatch) {
 	}
 	rollback := incarnation.PlanRollback(l.site.Site, own, mismatch.History)
 	rollback.Timeline = wire.FindTimelineAt(l.site.Timelines, kv.Timestamp(own.End))
+	rollback.MarksLostBatches = l.site.Allows(version.V4)
 	l.env.Logger().Warn("rolling back commits that are not in the primary's history", "shard", l.shard,
 		"common_timestamp", kv.Timestamp(rollback.CommonTimestamp), "received_timestamp", kv.Timestamp(own.End))
 	l.appendRecords().AddRollback(rollback)

@@ -43,7 +43,7 @@ func (d *CommitDecoder) Decode(batch *ChangeBatch) ([]kv.Commit, error) {
 // ComputeDigest identifies the content of lost, whichever sequence number a replica has given it.
 func (lost *LostBatch) ComputeDigest() uint64 {
 	return xxhash.Sum64(Marshal(&LostBatch{
-		ForkTimestamp: lost.ForkTimestamp, OutcomeUnknown: lost.OutcomeUnknown, Uncertain: lost.Uncertain,
+		ForkTimestamp: lost.ForkTimestamp, OutcomeUnknown: lost.OutcomeUnknown, Uncertain: lost.Uncertain, CommonTimestamp: lost.CommonTimestamp,
 		Batch: &ChangeBatch{Timeline: lost.Batch.Timeline, Commits: lost.Batch.Commits},
 	}))
 }

@@ -759,8 +759,10 @@ type Rollback struct {
 	InheritedCommits []uint64 `protobuf:"fixed64,6,rep,packed,name=inherited_commits,json=inheritedCommits,proto3" json:"inherited_commits,omitempty"`
 	// From deployment version 4: no commit among shared_commits is above this timestamp. Zero if no such bound is known.
 	MaxSharedTimestamp uint64 `protobuf:"varint,7,opt,name=max_shared_timestamp,json=maxSharedTimestamp,proto3" json:"max_shared_timestamp,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From deployment version 4: the shard's earlier lost batches get common_timestamp too.
+	MarksLostBatches bool `protobuf:"varint,8,opt,name=marks_lost_batches,json=marksLostBatches,proto3" json:"marks_lost_batches,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Rollback) Reset() {
@@ -840,6 +842,13 @@ func (x *Rollback) GetMaxSharedTimestamp() uint64 {
 		return x.MaxSharedTimestamp
 	}
 	return 0
+}
+
+func (x *Rollback) GetMarksLostBatches() bool {
+	if x != nil {
+		return x.MarksLostBatches
+	}
+	return false
 }
 
 // Recovery is the first record of a primary shard that `node recover` has continued from a minority. The shard may lack
@@ -1194,7 +1203,7 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\x0fHistoryMismatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x120\n" +
-	"\ahistory\x18\x03 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\x9d\x02\n" +
+	"\ahistory\x18\x03 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\xcb\x02\n" +
 	"\bRollback\x12)\n" +
 	"\x10common_timestamp\x18\x01 \x01(\x04R\x0fcommonTimestamp\x12\"\n" +
 	"\runknown_up_to\x18\x02 \x01(\x04R\vunknownUpTo\x12%\n" +
@@ -1203,7 +1212,8 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\fshared_up_to\x18\x05 \x01(\x04R\n" +
 	"sharedUpTo\x12+\n" +
 	"\x11inherited_commits\x18\x06 \x03(\x06R\x10inheritedCommits\x120\n" +
-	"\x14max_shared_timestamp\x18\a \x01(\x04R\x12maxSharedTimestamp\"\xc6\x01\n" +
+	"\x14max_shared_timestamp\x18\a \x01(\x04R\x12maxSharedTimestamp\x12,\n" +
+	"\x12marks_lost_batches\x18\b \x01(\bR\x10marksLostBatches\"\xc6\x01\n" +
 	"\bRecovery\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12&\n" +
 	"\x0fcommitted_up_to\x18\x02 \x01(\x04R\rcommittedUpTo\x12%\n" +

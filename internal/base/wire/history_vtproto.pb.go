@@ -234,6 +234,7 @@ func (m *Rollback) CloneVT() *Rollback {
 	r.Timeline = m.Timeline
 	r.SharedUpTo = m.SharedUpTo
 	r.MaxSharedTimestamp = m.MaxSharedTimestamp
+	r.MarksLostBatches = m.MarksLostBatches
 	if rhs := m.SharedCommits; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -938,6 +939,16 @@ func (m *Rollback) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarksLostBatches {
+		i--
+		if m.MarksLostBatches {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.MaxSharedTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSharedTimestamp))
 		i--
@@ -1453,6 +1464,9 @@ func (m *Rollback) SizeVT() (n int) {
 	}
 	if m.MaxSharedTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxSharedTimestamp))
+	}
+	if m.MarksLostBatches {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3114,6 +3128,26 @@ func (m *Rollback) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksLostBatches", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarksLostBatches = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5212,6 +5246,26 @@ func (m *Rollback) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksLostBatches", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarksLostBatches = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -480,9 +480,11 @@ type LostBatch struct {
 	// If set, the batch is from a diverged replica with this history. The leader that serves it omits the commits of its own history (H9).
 	Origin *History `protobuf:"bytes,101,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The votes are from the end of one replica's log, which its group may have dropped. It needs deployment version 3.
-	Uncertain     bool `protobuf:"varint,102,opt,name=uncertain,proto3" json:"uncertain,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Uncertain bool `protobuf:"varint,102,opt,name=uncertain,proto3" json:"uncertain,omitempty"`
+	// From deployment version 4: a later Rollback has found that the commits' history equals the kept one only up to this timestamp.
+	CommonTimestamp *uint64 `protobuf:"varint,103,opt,name=common_timestamp,json=commonTimestamp,proto3,oneof" json:"common_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LostBatch) Reset() {
@@ -562,6 +564,13 @@ func (x *LostBatch) GetUncertain() bool {
 		return x.Uncertain
 	}
 	return false
+}
+
+func (x *LostBatch) GetCommonTimestamp() uint64 {
+	if x != nil && x.CommonTimestamp != nil {
+		return *x.CommonTimestamp
+	}
+	return 0
 }
 
 // FetchLost asks a shard leader for its first lost batches above a sequence
@@ -924,7 +933,7 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"is_passive\x18\xd7\x03 \x01(\bR\tisPassiveJ\x04\bf\x10g\">\n" +
 	"\vLastCommits\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
-	"\bhash_sum\x18\x02 \x01(\x06R\ahashSum\"\x93\x02\n" +
+	"\bhash_sum\x18\x02 \x01(\x06R\ahashSum\"\xd8\x02\n" +
 	"\tLostBatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x120\n" +
@@ -932,7 +941,9 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\x0foutcome_unknown\x18\x04 \x01(\bR\x0eoutcomeUnknown\x12\x1a\n" +
 	"\bdiverged\x18d \x01(\bR\bdiverged\x12.\n" +
 	"\x06origin\x18e \x01(\v2\x16.plimsoll.wire.HistoryR\x06origin\x12\x1c\n" +
-	"\tuncertain\x18f \x01(\bR\tuncertain\"\x87\x02\n" +
+	"\tuncertain\x18f \x01(\bR\tuncertain\x12.\n" +
+	"\x10common_timestamp\x18g \x01(\x04H\x00R\x0fcommonTimestamp\x88\x01\x01B\x13\n" +
+	"\x11_common_timestamp\"\x87\x02\n" +
 	"\tFetchLost\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1008,6 +1019,7 @@ func file_internal_base_wire_standby_proto_init() {
 		return
 	}
 	file_internal_base_wire_history_proto_init()
+	file_internal_base_wire_standby_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

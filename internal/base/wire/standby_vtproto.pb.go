@@ -138,6 +138,10 @@ func (m *LostBatch) CloneVT() *LostBatch {
 	r.Diverged = m.Diverged
 	r.Origin = m.Origin.CloneVT()
 	r.Uncertain = m.Uncertain
+	if rhs := m.CommonTimestamp; rhs != nil {
+		tmpVal := *rhs
+		r.CommonTimestamp = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -696,6 +700,13 @@ func (m *LostBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommonTimestamp != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CommonTimestamp))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Uncertain {
 		i--
 		if m.Uncertain {
@@ -1221,6 +1232,9 @@ func (m *LostBatch) SizeVT() (n int) {
 	}
 	if m.Uncertain {
 		n += 3
+	}
+	if m.CommonTimestamp != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CommonTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2590,6 +2604,26 @@ func (m *LostBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Uncertain = bool(v != 0)
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommonTimestamp", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CommonTimestamp = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4490,6 +4524,26 @@ func (m *LostBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Uncertain = bool(v != 0)
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommonTimestamp", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CommonTimestamp = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,7 +15,7 @@ import (
 const checkpointFormatVersion = 1
 
 // The metadata that a checkpoint stores with the base. Outcomes and lost batches
-// are written once each, not with every checkpoint.
+// are written when they change, not with every checkpoint.
 const (
 	stateKey      = "state"
 	lostKeyPrefix = "lost/"
@@ -235,13 +235,15 @@ func (s *State) BeginCheckpoint(timestamp kv.Timestamp, retention Retention) (ch
 // updateLost appends the changes that turn the stored lost batches into lost.
 func (p *persistedMeta) updateLost(metadata []storage.Meta, lost []*wire.LostBatch) []storage.Meta {
 	formatKey := func(batch *wire.LostBatch) string { return fmt.Sprintf("%s%016x", lostKeyPrefix, batch.Sequence) }
+	isStored := make(map[*wire.LostBatch]bool, len(p.lost))
 	for _, stored := range p.lost {
+		isStored[stored] = true
 		if len(lost) == 0 || stored.Sequence < lost[0].Sequence {
 			metadata = append(metadata, storage.Meta{Key: formatKey(stored)})
 		}
 	}
 	for _, batch := range lost {
-		if len(p.lost) == 0 || batch.Sequence > p.lost[len(p.lost)-1].Sequence {
+		if !isStored[batch] {
 			metadata = append(metadata, storage.Meta{Key: formatKey(batch), Value: wire.Marshal(batch)})
 		}
 	}

@@ -75,6 +75,9 @@ func (s *State) applyRollback(rollback *wire.Rollback) error {
 	if err != nil {
 		return err
 	}
+	if rollback.MarksLostBatches {
+		s.lowerCommonTimestamps(common)
+	}
 	passed := s.NewPassedFork(common)
 	unknown, lost := selectRolledBackCommits(rollback, s.removeCommitsAbove(common))
 	s.saveCommits(unknown, loss{timeline: rollback.Timeline, forkTimestamp: common, isDiverged: true, isOutcomeUnknown: true})

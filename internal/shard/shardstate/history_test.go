@@ -191,3 +191,35 @@ func TestRollbackKeepsExportOfInheritedCommitAboveFork(t *testing.T) {
 	}
 	requireLostTimestamps(t, selected, 13)
 }
+
+func TestRollbackMarksCheckpointedBatchesOfEarlierFork(t *testing.T) {
+	engine := membase.NewEngine()
+	state := openState(t, engine)
+	runCheckpoint := func(index uint64) {
+		state.AddMark(&wire.LogPosition{Index: index})
+		checkpoint, _ := state.BeginCheckpoint(state.ResolvedTimestamp(), shardstate.Retention{After: kv.MaxTimestamp})
+		if err := checkpoint.Run(); err != nil {
+			t.Fatal(err)
+		}
+		state = openState(t, engine)
+	}
+	apply(t, state, func(b *shardstate.EntryBuilder) {
+		addPrimaryMode(b)
+		b.AddIncarnation(&wire.Incarnation{Id: 1}, nil)
+		b.AddClose(10, 0, 0)
+		b.AddIncarnation(&wire.Incarnation{Id: 2, Site: "east"}, nil)
+		b.AddCommit(newCommitAt(25))
+		b.AddClose(30, 0, 0)
+		b.AddMode(&wire.Mode{Version: 2, Role: wire.Role_ROLE_STANDBY, Timeline: 2, ForkTimestamp: 20})
+		b.AddMode(&wire.Mode{Version: 3, Role: wire.Role_ROLE_STANDBY, Timeline: 3, ForkTimestamp: 10})
+	})
+	runCheckpoint(1)
+	apply(t, state, func(b *shardstate.EntryBuilder) {
+		b.AddChangeBatch(&wire.ChangeBatch{Timeline: 3, After: 10, UpTo: 12})
+		b.AddRollback(&wire.Rollback{CommonTimestamp: 10, MarksLostBatches: true})
+	})
+	runCheckpoint(2)
+	if lost := state.LostBatches(); len(lost) != 1 || lost[0].ForkTimestamp != 20 || lost[0].GetCommonTimestamp() != 10 {
+		t.Fatalf("the lost batches are %v, expected one with the fork 20 and the common timestamp 10", lost)
+	}
+}

@@ -34,6 +34,17 @@ func (q *lostQueue) saveLost(batch *wire.ChangeBatch, cause loss) {
 	})
 }
 
+// lowerCommonTimestamps records that the lost commits have not seen the kept history above common, whatever their forks are.
+func (q *lostQueue) lowerCommonTimestamps(common kv.Timestamp) {
+	q.lost = slices.Clone(q.lost)
+	for index, lost := range q.lost {
+		if lost.CommonTimestamp == nil || uint64(common) < *lost.CommonTimestamp {
+			q.lost[index] = lost.CloneVT()
+			q.lost[index].CommonTimestamp = new(uint64(common))
+		}
+	}
+}
+
 func (q *lostQueue) discardLost(sequence uint64) {
 	q.lost = slices.DeleteFunc(slices.Clone(q.lost), func(lost *wire.LostBatch) bool { return lost.Sequence <= sequence })
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -20,6 +21,19 @@ func (m *shardMonitor) listLostSources() []*wire.LostSource {
 		}
 	}
 	return sources
+}
+
+// listMergeableSources omits the standby's shards whose history has not been proven. A rollback may still find
+// that their lost commits have left the kept history below the fork (H4), which their entries must record.
+func (m *shardMonitor) listMergeableSources() []*wire.LostSource {
+	return slices.DeleteFunc(m.listLostSources(), func(source *wire.LostSource) bool {
+		return source.Remote && !m.table.hasProvenStandby(source.Shard, m.state.Mode.Timeline)
+	})
+}
+
+// hasProvenStandby reports whether the standby of shard has acknowledged a prefix of timeline.
+func (table shardTable) hasProvenStandby(shard uint32, timeline uint64) bool {
+	return int(shard) < len(table) && table[shard].GetTimeline() == timeline && table[shard].GetHistoryCheck() == wire.HistoryCheck_HISTORY_PROVEN
 }
 
 func (m *shardMonitor) listLocalLostSources() []*wire.LostSource {
@@ -79,7 +93,7 @@ func (s *mergeSupervisor) sendLostSources() {
 		return
 	}
 	s.nextLostSources = s.env.Now() + timing.LostSourcesInterval
-	assignment := &wire.LostSources{Timeline: s.state.Mode.Timeline, Sources: s.monitor.listLostSources(), ControlTerm: s.term}
+	assignment := &wire.LostSources{Timeline: s.state.Mode.Timeline, Sources: s.monitor.listMergeableSources(), ControlTerm: s.term}
 	if s.monitor.isReconciliationLogComplete() {
 		assignment.Tombstones = s.state.GetTombstoneState()
 	}

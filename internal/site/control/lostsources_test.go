@@ -55,3 +55,23 @@ func TestLogIsIncompleteUntilEveryShardOfBothSitesHasReported(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbysLostBatchesAreMergedOnlyAfterItsHistoryIsProven(t *testing.T) {
+	s := newSite(t, config.Primary, 3)
+	leader, timeline := s.getLeader(), s.initial.Mode.Timeline
+	for _, verdict := range []wire.HistoryCheck{wire.HistoryCheck_HISTORY_PENDING, wire.HistoryCheck_HISTORY_DIVERGED, wire.HistoryCheck_HISTORY_PROVEN} {
+		s.report(100, 0, func(shards []*wire.ShardReport) { shards[1].HistoryCheck = verdict })
+		s.route(100, leader.id, &wire.CrossSiteHeartbeat{
+			Site: "remote", Summary: &wire.SiteSummary{Version: 5, Role: wire.Role_ROLE_STANDBY, Timelines: s.initial.Timelines},
+			Progress: &wire.SiteProgress{Timeline: timeline},
+			Details:  &wire.CrossSiteDetails{Timeline: timeline, LostSources: []*wire.LostSource{{Shard: 1, Leader: 100, BatchCount: 2}}},
+		})
+		s.advance(timing.LostSourcesInterval + timing.MaxUpdateInterval)
+		if sources := getLast[*wire.LostSources](leader).GetSources(); (len(sources) > 0) != (verdict == wire.HistoryCheck_HISTORY_PROVEN) {
+			t.Errorf("with the verdict %v, the collector has the sources %v", verdict, sources)
+		}
+		if count := leader.agent.GetStatus().UnmergedLostBatchCount; count != 2 {
+			t.Errorf("with the verdict %v, unmerged_lost_batch_count is %d, expected 2", verdict, count)
+		}
+	}
+}

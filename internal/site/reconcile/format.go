@@ -14,6 +14,7 @@
 //     transaction does not prove that, so its part is merged, and is an entry unless the votes or the rows refute the loss.
 //   - A shard discards a lost batch only after both sites hold its rows. It replaces
 //     a base with lost rows only by one that makes its site's next cut include them.
+//   - An entry's fork is below the first commit on its shards that the kept history has and its own lacks.
 //   - An entry's mutations and its mark are written in one transaction, on the
 //     condition that neither it nor its request has a mark.
 //   - The entries that write one key are applied in commit order, unless the writes are Adds.
@@ -178,11 +179,13 @@ func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, timelin
 		}
 		key := id.getPrefix()
 		key = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(key, uint16(shard)), uint16(index))
-		rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: wire.Marshal(&wire.LostChunk{
+		chunk := &wire.LostChunk{
 			FormatVersion: formatVersion, Timeline: timeline, ForkTimestamp: lost.ForkTimestamp, WallTime: lost.Batch.FindWallTime(commit.Timestamp),
 			Participants: commit.Participants, ChunkCount: uint32(len(chunks)), Data: data, VoteTimestamp: uint64(vote),
 			OutcomeUnknown: lost.OutcomeUnknown || lost.Uncertain, Uncertain: lost.Uncertain, TimelineAbandoned: isAbandoned(timelines, timeline),
-		})})
+		}
+		lowerForkToCommon(chunk, getCommonTimestamp(lost))
+		rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: wire.Marshal(chunk)})
 	}
 	return rows
 }

@@ -122,7 +122,8 @@ func appendMergedRows(rows []*pb.Mutation, lost *wire.LostBatch, timelines []*wi
 		if len(mutation.Key) != keyBytes || !bytes.HasPrefix(mutation.Key, []byte(keyPrefix)) {
 			continue
 		}
-		value, isMerged, isMarkKey := mutation.Payload, true, bytes.HasSuffix(mutation.Key, []byte(markSuffix))
+		var isMerged bool
+		value, isMarkKey := mutation.Payload, bytes.HasSuffix(mutation.Key, []byte(markSuffix))
 		if mutation.Kind != kv.Put {
 			if !isMarkKey {
 				rows = append(rows, &pb.Mutation{Kind: pb.Mutation_DELETE, Key: mutation.Key})
@@ -131,8 +132,8 @@ func appendMergedRows(rows []*pb.Mutation, lost *wire.LostBatch, timelines []*wi
 		}
 		if isMarkKey {
 			isMerged = bytes.Equal(value, []byte{byte(pb.LostTransaction_DISMISSED)})
-		} else if !lost.Diverged {
-			value, isMerged = moveChunk(&pb.Row{Key: mutation.Key, Value: value}, lost.ForkTimestamp, timelines)
+		} else {
+			value, isMerged = moveChunk(&pb.Row{Key: mutation.Key, Value: value}, lost, timelines)
 		}
 		if isMerged {
 			rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: mutation.Key, Value: value})
@@ -141,13 +142,21 @@ func appendMergedRows(rows []*pb.Mutation, lost *wire.LostBatch, timelines []*wi
 	return rows
 }
 
-// moveChunk returns the value that row, which a history that left timelines at fork has merged, takes in timelines.
+// moveChunk returns the value that row, which a commit of lost has merged, takes in timelines.
 // isLost is false if timelines contains the row's commit, or if the row is from a restore, which writes it again.
-func moveChunk(row *pb.Row, fork uint64, timelines []*wire.Timeline) (value []byte, isLost bool) {
+func moveChunk(row *pb.Row, lost *wire.LostBatch, timelines []*wire.Timeline) (value []byte, isLost bool) {
 	id, keyErr := decodeKey(row.Key)
 	chunk, chunkErr := decodeChunk(row)
 	if keyErr != nil || chunkErr != nil {
 		// Reading the log reports the row.
+		return row.Value, true
+	}
+	fork := lost.ForkTimestamp
+	if lost.Diverged {
+		// timelines says nothing about the commits of another history.
+		if lowerForkToCommon(chunk, getCommonTimestamp(lost)) {
+			return wire.Marshal(chunk), true
+		}
 		return row.Value, true
 	}
 	// The ID of an undecided prepare has its fork, and not its vote.
@@ -164,5 +173,7 @@ func moveChunk(row *pb.Row, fork uint64, timelines []*wire.Timeline) (value []by
 		chunk.Participants = markPossiblyLive(chunk.Participants)
 	}
 	chunk.ForkTimestamp, chunk.TimelineAbandoned = min(chunk.ForkTimestamp, fork), isAbandoned(timelines, chunk.Timeline)
+	chunk.OriginalForkTimestamp = min(chunk.OriginalForkTimestamp, fork)
+	lowerForkToCommon(chunk, getCommonTimestamp(lost))
 	return wire.Marshal(chunk), true
 }

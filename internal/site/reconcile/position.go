@@ -38,10 +38,29 @@ func isAbandoned(timelines []*wire.Timeline, timeline uint64) bool {
 // getChunkOrigin returns how often chunk has been restored, and its fork in the deployment that lost it.
 func getChunkOrigin(chunk *wire.LostChunk) (restoreCount uint32, fork uint64) {
 	if chunk.ForkTimestamp != 0 {
-		return 0, chunk.ForkTimestamp
+		return 0, cmp.Or(chunk.OriginalForkTimestamp, chunk.ForkTimestamp)
 	}
 	// A release before deployment version 3 has recorded neither field.
 	return max(chunk.RestoreCount, 1), chunk.OriginalForkTimestamp
+}
+
+// lowerForkToCommon makes chunk count every change above common, up to which its history equals the kept one.
+// Its order group still depends on the timeline's fork, and the fork stays above zero, which would mean a restore.
+func lowerForkToCommon(chunk *wire.LostChunk, common uint64) (isLowered bool) {
+	if common = max(common, 1); common >= chunk.ForkTimestamp {
+		return false
+	}
+	_, chunk.OriginalForkTimestamp = getChunkOrigin(chunk)
+	chunk.ForkTimestamp = common
+	return true
+}
+
+// getCommonTimestamp returns how far the history of lost is known to equal the kept one.
+func getCommonTimestamp(lost *wire.LostBatch) uint64 {
+	if lost.CommonTimestamp == nil {
+		return lost.ForkTimestamp
+	}
+	return min(lost.ForkTimestamp, *lost.CommonTimestamp)
 }
 
 // computeOrderGroup returns the order group of an entry with the given chunks. Each restore moves it before the groups of one more deployment.

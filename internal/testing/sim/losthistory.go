@@ -33,7 +33,9 @@ type historyLoss struct {
 	// With hasShippedSinceCopy, it may have a timestamp that the copies had not resolved yet.
 	isStandbyPrefix, hasShippedSinceCopy bool
 	// commonEnd is a timestamp up to which both histories have the same commits.
-	commonEnd     kv.Timestamp
+	commonEnd kv.Timestamp
+	// uncopied are the transactions that were submitted after the copy, if no node keeps its disk.
+	uncopied      []*transaction
 	repeatedCalls []repeatedCall
 	// earlierIDs are those of earlier, and clientTimelines is monitor.timelines at the loss.
 	earlierIDs      map[kv.TxnID]bool
@@ -181,6 +183,7 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	first := s.monitor.timelineOrder[0]
 	cutAtCopy, epochAtCopy, shippedAtCopy := first.cut, first.epochs[len(first.epochs)-1].epoch, maps.Clone(shipped.upTo)
 	backups := s.copyDisks(p, machines, isStoppedCopy)
+	countAtCopy := len(s.history.transactionOrder)
 	hasThirdNode := strings.HasPrefix(kind.name, majorityKindName)
 	var wiped *machine
 	if hasThirdNode && s.drawChance(0.4) {
@@ -198,6 +201,9 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	}
 	if kind.name != reinitializationKindName && kind.name != recoveryKindName {
 		loss.commonEnd = cutAtCopy
+	}
+	if !hasThirdNode {
+		loss.uncopied = slices.Clone(s.history.transactionOrder[countAtCopy:])
 	}
 	resumeStream()
 	s.logger.Info("losing history", "kind", kind.name)

@@ -116,8 +116,36 @@ func (s *simulation) checkHistoryLoss(final finalState) {
 	for _, c := range loss.repeatedCalls {
 		s.checkRepeatedCall(c, final.timeline, live, exported)
 	}
+	s.checkEntryForks(live, exported)
 	s.replayOriginalHistory()
 	s.replayKeptHistory(final.timeline)
+}
+
+// checkEntryForks requires each entry of the second history to fork below the live commits on its shards that this history lacks.
+func (s *simulation) checkEntryForks(live map[string]kv.Timestamp, exported map[string]exportedMarker) {
+	loss, shardCount := s.faults.historyLoss, s.scenario.deployment.ShardCount
+	if loss.isSecondHistoryKept() {
+		return
+	}
+	firstUnseen := map[kv.ShardID]kv.Timestamp{}
+	for _, t := range loss.uncopied {
+		for _, key := range listMarkers(t) {
+			if shard, version := kv.ShardOfKey([]byte(key), shardCount), live[key]; version != 0 {
+				firstUnseen[shard] = min(cmp.Or(firstUnseen[shard], version), version)
+			}
+		}
+	}
+	for _, t := range s.history.transactionOrder {
+		if loss.isEarlier(t) || !loss.isAmbiguous(t.timeline) {
+			continue
+		}
+		for _, key := range listMarkers(t) {
+			entry, unseen := exported[key].entry, firstUnseen[kv.ShardOfKey([]byte(key), shardCount)]
+			if entry != nil && unseen != 0 && kv.Timestamp(entry.ForkTimestamp) >= unseen {
+				s.fail("P8 fork", "the entry {%v} has not seen the live commit at %v on the shard of %q, which is not above its fork", entry, unseen, key)
+			}
+		}
+	}
 }
 
 // indexDivergedMarkers returns the markers in the reconciliation log by key.
