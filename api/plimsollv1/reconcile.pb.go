@@ -85,7 +85,7 @@ type LostTransaction struct {
 	Timeline      uint64 `protobuf:"fixed64,3,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// An upper bound if a release before deployment version 3 has merged the transaction from undecided prepares.
 	CommitTimestamp uint64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	// Zero for an entry that was restored from a backup.
+	// The transaction has seen the kept commits up to this timestamp on its shards. Zero for an entry that was restored from a backup.
 	ForkTimestamp uint64 `protobuf:"varint,5,opt,name=fork_timestamp,json=forkTimestamp,proto3" json:"fork_timestamp,omitempty"`
 	// The approximate commit time on the old primary's clock.
 	CommitUnixMs int64                 `protobuf:"varint,6,opt,name=commit_unix_ms,json=commitUnixMs,proto3" json:"commit_unix_ms,omitempty"`
@@ -114,9 +114,11 @@ type LostTransaction struct {
 	// The timestamp at which the entry was marked as applied or dismissed.
 	SettledTimestamp uint64 `protobuf:"varint,24,opt,name=settled_timestamp,json=settledTimestamp,proto3" json:"settled_timestamp,omitempty"`
 	// Only the ID and the state of the entry are left.
-	Purged        bool `protobuf:"varint,25,opt,name=purged,proto3" json:"purged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Purged bool `protobuf:"varint,25,opt,name=purged,proto3" json:"purged,omitempty"`
+	// The transaction ran on a primary that had lost earlier commits of its timeline, so it may not have seen that timeline's other entries.
+	FollowsLostHistory bool `protobuf:"varint,26,opt,name=follows_lost_history,json=followsLostHistory,proto3" json:"follows_lost_history,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LostTransaction) Reset() {
@@ -271,6 +273,13 @@ func (x *LostTransaction) GetSettledTimestamp() uint64 {
 func (x *LostTransaction) GetPurged() bool {
 	if x != nil {
 		return x.Purged
+	}
+	return false
+}
+
+func (x *LostTransaction) GetFollowsLostHistory() bool {
+	if x != nil {
+		return x.FollowsLostHistory
 	}
 	return false
 }
@@ -1025,7 +1034,7 @@ var File_api_plimsollv1_reconcile_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\n" +
-	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\x92\x06\n" +
+	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xc4\x06\n" +
 	"\x0fLostTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x12\x1a\n" +
@@ -1046,7 +1055,8 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"orderGroup\x125\n" +
 	"\x17reads_only_written_keys\x18\x17 \x01(\bR\x14readsOnlyWrittenKeys\x12+\n" +
 	"\x11settled_timestamp\x18\x18 \x01(\x04R\x10settledTimestamp\x12\x16\n" +
-	"\x06purged\x18\x19 \x01(\bR\x06purged\"G\n" +
+	"\x06purged\x18\x19 \x01(\bR\x06purged\x120\n" +
+	"\x14follows_lost_history\x18\x1a \x01(\bR\x12followsLostHistory\"G\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\v\n" +

@@ -39,6 +39,7 @@ func (m *LostTransaction) CloneVT() *LostTransaction {
 	r.ReadsOnlyWrittenKeys = m.ReadsOnlyWrittenKeys
 	r.SettledTimestamp = m.SettledTimestamp
 	r.Purged = m.Purged
+	r.FollowsLostHistory = m.FollowsLostHistory
 	if rhs := m.TransactionId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -370,6 +371,18 @@ func (m *LostTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowsLostHistory {
+		i--
+		if m.FollowsLostHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Purged {
 		i--
@@ -1286,6 +1299,9 @@ func (m *LostTransaction) SizeVT() (n int) {
 	if m.Purged {
 		n += 3
 	}
+	if m.FollowsLostHistory {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2027,6 +2043,26 @@ func (m *LostTransaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Purged = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsLostHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsLostHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4038,6 +4074,26 @@ func (m *LostTransaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Purged = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsLostHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsLostHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,6 +21,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A promoted site answered `aborted` to a request that the old primary committed](aborted-flag-for-lost-commit.md)
 - [Several mutations of one key were checked as their sum, not in order](adds-out-of-order.md)
 - [Callers without credentials exhausted a node's memory with unread HTTP/2 responses](anonymous-http2-memory.md)
+- [`reconcile apply --all` applied conflicting commits of two histories](apply-all-mixes-two-histories.md)
 - [After lost history, `reconcile apply --all` overwrote confirmed commits](apply-all-overwrites-after-lost-history.md)
 - [With entries of two failovers on one key, `reconcile apply` took its own write for a client's](apply-conflicts-with-own-write.md)
 - [`reconcile apply --all` stopped at an overloaded shard](apply-stops-at-overloaded-shard.md)

@@ -31,7 +31,7 @@ func TestCommonTimestampLowersOnlyForkOfEntry(t *testing.T) {
 		for common, expectedFork := range map[uint64]uint64{0: 1, 50: 50, highFork + 1: highFork} {
 			_, expected := convertCommit(t, &wire.LostBatch{ForkTimestamp: highFork, OutcomeUnknown: isOutcomeUnknown}, write)
 			_, actual := convertCommit(t, &wire.LostBatch{ForkTimestamp: highFork, OutcomeUnknown: isOutcomeUnknown, CommonTimestamp: &common}, write)
-			expected.ForkTimestamp = expectedFork
+			expected.ForkTimestamp, expected.FollowsLostHistory = expectedFork, common < highFork
 			require.Equal(t, expected.String(), actual.String(), "with the common timestamp %d", common)
 		}
 	}
@@ -48,5 +48,22 @@ func TestLostMergeTakesCommonTimestamp(t *testing.T) {
 		_, second := convertCommit(t, lost, merge)
 		require.EqualValues(t, 50, second.ForkTimestamp)
 		require.Equal(t, first.OrderGroup, second.OrderGroup)
+	}
+}
+
+func TestEntryOfSecondHistoryDoesNotFollowAppliedEntryOfFirst(t *testing.T) {
+	for _, isPurged := range []bool{false, true} {
+		s := newMemorySite(t)
+		s.setRow("bookings", "0", 10)
+		first := s.mergeScript(110, kv.Unconditional, "add bookings 1")
+		repeat := newWrite(120, "add bookings 1")
+		repeat.Participants = kv.ShardList(nil).WithDependency(nil, kv.Unconditional)
+		second := s.mergeBatch(0, &wire.LostBatch{ForkTimestamp: firstFork, CommonTimestamp: new(uint64(50))}, 1, repeat)
+		s.requireResults(newUnaffectedRequest(first), "")
+		if isPurged {
+			s.purgeAllPages()
+		}
+		s.requireResults(newUnaffectedRequest(second), "may repeat or contradict")
+		s.requireValue("bookings", "1")
 	}
 }

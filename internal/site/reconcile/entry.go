@@ -94,6 +94,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 			entry.Timeline, entry.ForkTimestamp = chunk.Timeline, chunk.ForkTimestamp
 		}
 		participants, votes, chunks = chunk.Participants, append(votes, getVoteBound(id, chunk)), append(chunks, chunk)
+		entry.FollowsLostHistory = entry.FollowsLostHistory || isForkLowered(chunk)
 		hasDecidedPart = hasDecidedPart || !chunk.OutcomeUnknown
 		entry.OutcomeUnknown = entry.OutcomeUnknown || chunk.OutcomeUnknown
 		// The shard with the highest vote dates the commit. Another one can have learned of that timestamp only after a stall.

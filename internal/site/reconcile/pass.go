@@ -78,7 +78,7 @@ type settlePass struct {
 	resultIndexes   map[string]int
 	blockers        *Blockers
 	previewedValues previewedValues
-	// needsAppliedEntries is false if all entries are of one timeline. Those that are applied then block nothing, and take no memory.
+	// needsAppliedEntries is false if all entries are of one history. Those that are applied then block nothing, and take no memory.
 	needsAppliedEntries bool
 	// decidedCopies maps the ID of an undecided entry that has not been joined to the entry of its commit.
 	decidedCopies map[string]entryID
@@ -132,12 +132,12 @@ func (p *settlePass) applyInOrder(ctx context.Context, keys kv.Range) error {
 	var index OrderIndex
 	finder := newSplitFinder()
 	var firstPending, lastApplied, lastSelected position
-	timelines := map[uint64]bool{}
+	origins := map[settledOrigin]bool{}
 	err := p.log.scanEntries(ctx, indexed, func(page []*pb.LostTransaction) error {
 		index.AddPage(page)
 		for _, entry := range page {
 			finder.addEntry(entry)
-			timelines[entry.Timeline] = true
+			origins[getOrigin(entry, pb.LostTransaction_APPLIED)] = true
 			current := getPosition(entry)
 			if p.isSelected(entry) && lastSelected.isBefore(current) {
 				lastSelected = current
@@ -151,7 +151,7 @@ func (p *settlePass) applyInOrder(ctx context.Context, keys kv.Range) error {
 		}
 		return nil
 	})
-	p.decidedCopies, p.needsAppliedEntries = map[string]entryID{}, len(timelines) > 1 || len(index.Groups) > 1
+	p.decidedCopies, p.needsAppliedEntries = map[string]entryID{}, len(origins) > 1 || len(index.Groups) > 1
 	for _, split := range finder.decided {
 		p.decidedCopies[split.source.String()] = split.target
 	}

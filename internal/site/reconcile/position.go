@@ -55,6 +55,11 @@ func lowerForkToCommon(chunk *wire.LostChunk, common uint64) (isLowered bool) {
 	return true
 }
 
+// isForkLowered reports whether lowerForkToCommon has changed chunk.
+func isForkLowered(chunk *wire.LostChunk) bool {
+	return chunk.ForkTimestamp != 0 && chunk.ForkTimestamp < chunk.OriginalForkTimestamp
+}
+
 // getCommonTimestamp returns how far the history of lost is known to equal the kept one.
 func getCommonTimestamp(lost *wire.LostBatch) uint64 {
 	if lost.CommonTimestamp == nil {

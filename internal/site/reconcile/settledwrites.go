@@ -16,6 +16,7 @@ import (
 //
 //   - A lost debit has read a lost credit, and the operator dismisses the credit.
 //   - A failover loses a debit, its client repeats it, and a second failover loses the repeat. The first is applied.
+//   - A restored primary books a berth again, because it lacks the booking that only the standby had received. That one is applied.
 //
 // An entry that was settled before a later one's fork does not matter, because that transaction saw the result.
 type settledWrites struct {
@@ -23,7 +24,7 @@ type settledWrites struct {
 	groups  []*settledGroup
 }
 
-// settledGroup has the entries that share a settledOrigin. There are a few per failover.
+// settledGroup has the entries that share a settledOrigin. There are a few per failover, or per shard after lost history.
 type settledGroup struct {
 	settledOrigin
 	// writers maps the hash of a key to the entry that was settled last.
@@ -34,7 +35,8 @@ type settledOrigin struct {
 	state pb.LostTransaction_State
 	// isPurged means that the timeline is unknown, and that the entries count as writing every key.
 	isPurged bool
-	timeline uint64
+	// A timeline can have several histories. Only entries with equal forks count as being from one.
+	timeline, fork uint64
 	// stripe is that of the commit timestamps. Timelines with different stripes are different.
 	stripe int64
 }
@@ -48,12 +50,16 @@ func getStripe(entry *pb.LostTransaction) int64 {
 	return failover.GetOrderGroup(0, kv.Timestamp(entry.CommitTimestamp), false)
 }
 
+func getOrigin(entry *pb.LostTransaction, state pb.LostTransaction_State) settledOrigin {
+	return settledOrigin{state, entry.Purged, entry.Timeline, entry.ForkTimestamp, getStripe(entry)}
+}
+
 func (s *settledWrites) addEntry(entry *pb.LostTransaction, state pb.LostTransaction_State) {
 	id, _ := parseEntryID(entry.Id) // The log has formatted it.
 	if id == id.getRequestID() {
 		return
 	}
-	origin := settledOrigin{state, entry.Purged, entry.Timeline, getStripe(entry)}
+	origin := getOrigin(entry, state)
 	index := slices.IndexFunc(s.groups, func(group *settledGroup) bool { return group.settledOrigin == origin })
 	if index < 0 {
 		index, s.groups = len(s.groups), append(s.groups, &settledGroup{origin, map[uint64]*settledEntry{}})
@@ -102,9 +108,17 @@ func (s *settledWrites) checkEntry(entry *pb.LostTransaction) error {
 	return nil
 }
 
+// hasHistoryOf reports whether entry, which has the group's stripe, has seen the group's earlier commits.
+func (g *settledGroup) hasHistoryOf(entry *pb.LostTransaction) bool {
+	if g.isPurged {
+		return !entry.FollowsLostHistory
+	}
+	return g.timeline == entry.Timeline && g.fork == entry.ForkTimestamp
+}
+
 func (g *settledGroup) checkEntry(entry *pb.LostTransaction) error {
 	isDismissed := g.state == pb.LostTransaction_DISMISSED
-	isSameTimeline := g.stripe == getStripe(entry) && (g.isPurged || g.timeline == entry.Timeline)
+	isSameTimeline := g.stripe == getStripe(entry) && g.hasHistoryOf(entry)
 	if isDismissed && !mayBeConditional(entry) || !isDismissed && isSameTimeline {
 		return nil
 	}

@@ -14,4 +14,9 @@ var entryForkMutants = []mutant{
 		original:    `Sources: s.monitor.listMergeableSources()`,
 		replacement: `Sources: s.monitor.listLostSources()`,
 	},
+	{
+		name: "P8 the entries of two histories count as one", test: "TestEntryOfSecondHistoryDoesNotFollowAppliedEntryOfFirst",
+		original:    ` && g.fork == entry.ForkTimestamp`,
+		replacement: ``,
+	},
 }
