@@ -860,6 +860,7 @@ type SiteState struct {
 	// A sibling timeline that an operator has decided against.
 	RejectedTimeline uint64 `protobuf:"fixed64,16,opt,name=rejected_timeline,json=rejectedTimeline,proto3" json:"rejected_timeline,omitempty"`
 	// The timelines that the site has left at its last rejoin from two or more of them, oldest first.
+	// From deployment version 4, they begin with the last common one if the site has left a continuation of it.
 	AbandonedTimelines  []*Timeline           `protobuf:"bytes,140,rep,name=abandoned_timelines,json=abandonedTimelines,proto3" json:"abandoned_timelines,omitempty"`
 	SiteProcedure       *plimsollv1.Procedure `protobuf:"bytes,17,opt,name=site_procedure,json=siteProcedure,proto3" json:"site_procedure,omitempty"`
 	MembershipProcedure *plimsollv1.Procedure `protobuf:"bytes,18,opt,name=membership_procedure,json=membershipProcedure,proto3" json:"membership_procedure,omitempty"`

@@ -2,6 +2,7 @@ package failover
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -42,4 +43,20 @@ func FindOriginTimeline(timelines, abandoned []*wire.Timeline, holder uint64, fo
 		return cmp.Or(wire.FindTimelineAt(abandoned[:len(abandoned)-len(descendants)], timestamp), holder)
 	}
 	return holder
+}
+
+// FindOriginContinuation returns the continuation of the timeline origin that has acknowledged a lost commit at timestamp,
+// if abandoned has one, and otherwise origin. The other parameters are as in FindOriginTimeline.
+func FindOriginContinuation(abandoned []*wire.Timeline, holder, origin uint64, timestamp kv.Timestamp) uint64 {
+	if !slices.ContainsFunc(abandoned, func(timeline *wire.Timeline) bool { return timeline.Id == holder }) {
+		return origin
+	}
+	return wire.FindClientTimeline(abandoned, origin, timestamp)
+}
+
+// lacksLastContinuation reports whether the last timeline of history has a continuation that kept does not.
+func lacksLastContinuation(kept, history []*wire.Timeline) bool {
+	last := wire.GetLastContinuation(history)
+	_, isKept := wire.ListDescendants(kept, last.GetId())
+	return last != nil && !isKept
 }

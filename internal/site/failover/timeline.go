@@ -102,7 +102,10 @@ func (t *transition) followRemote() {
 		divergence = 0
 	}
 	// A shard labels its lost commits with the last of these. See FindOriginTimeline.
-	if abandoned := t.state.Timelines[countCommonTimelines(t.state.Timelines, t.state.Remote.Timelines):]; len(abandoned) > 1 {
+	commonCount := countCommonTimelines(t.state.Timelines, t.state.Remote.Timelines)
+	if abandoned := t.state.Timelines[commonCount:]; lacksLastContinuation(t.state.Remote.Timelines, t.state.Timelines[:commonCount]) {
+		t.edit().AbandonedTimelines = t.state.Timelines[commonCount-1:]
+	} else if len(abandoned) > 1 {
 		t.edit().AbandonedTimelines = abandoned
 	}
 	t.enterTimeline(wire.Role_ROLE_STANDBY, t.state.Remote.Timelines, divergence)

@@ -320,6 +320,7 @@ func convertBatches(shard uint32, batches []*wire.LostBatch, timelines, abandone
 				rows = appendRows(rows, shard, lost, timelines, lost.Batch.Timeline, commit)
 			default:
 				origin := failover.FindOriginTimeline(timelines, abandoned, lost.Batch.Timeline, divergence, commit.Timestamp)
+				origin = failover.FindOriginContinuation(abandoned, lost.Batch.Timeline, origin, commit.Timestamp)
 				rows = appendRows(rows, shard, moved, timelines, origin, commit)
 			}
 		}

@@ -67,3 +67,11 @@ func TestEntryOfSecondHistoryDoesNotFollowAppliedEntryOfFirst(t *testing.T) {
 		s.requireValue("bookings", "1")
 	}
 }
+
+// The copy is newer than the standby's cut, so both histories have the kept one up to the fork.
+func TestEntryOfAbandonedContinuationDoesNotFollowAppliedEntry(t *testing.T) {
+	s := newMemorySite(t)
+	s.abandonedTimelines = []*wire.Timeline{{Id: 1, Continuations: []*wire.Continuation{{Id: 9, StartTimestamp: 115}}}}
+	first, second := s.mergeScript(110, kv.Unconditional, "add bookings 1"), s.mergeScript(120, kv.Unconditional, "add bookings 1")
+	s.requireResults(newUnaffectedRequest(first, second), "", "may repeat or contradict")
+}
