@@ -1,6 +1,6 @@
 # `reconcile apply --all` applied conflicting commits of two histories
 
-**Status.** Fixed, apart from the two cases below, from deployment version 4. **Found by** a test of the runbook "Repair lost history" on real processes.
+**Status.** Fixed, apart from the case below, from deployment version 4. **Found by** a test of the runbook "Repair lost history" on real processes.
 
 **Symptom.** The standby had received a conditional booking above its cut. The primary was restored from copies, and booked the same berth again.
 The repair exported both, and `apply --all` applied both.
@@ -11,7 +11,7 @@ The repair exported both, and `apply --all` applied both.
 A purged entry has no fork, so it blocks every entry with `follows_lost_history`. Shards differ in their common timestamps, so two entries of the restored primary can need a review that a proof would spare.
 
 If the copy is newer than the standby's cut, the forks are equal. So a rejoining site also keeps the continuations that the other one lacks, and their entries name them as their timeline.
-That leaves two cases with equal forks: a revert that starts no continuation, and a first entry that has been purged.
+By reading, that leaves one case with equal forks: a revert, such as to a memory snapshot, that starts no continuation.
 
 **Wrong guess.** The comparison alone changed nothing: a pass did not remember applied entries while all had one timeline. That test now uses the same origin.
 

@@ -31,7 +31,7 @@ func TestCommonTimestampLowersOnlyForkOfEntry(t *testing.T) {
 		for common, expectedFork := range map[uint64]uint64{0: 1, 50: 50, highFork + 1: highFork} {
 			_, expected := convertCommit(t, &wire.LostBatch{ForkTimestamp: highFork, OutcomeUnknown: isOutcomeUnknown}, write)
 			_, actual := convertCommit(t, &wire.LostBatch{ForkTimestamp: highFork, OutcomeUnknown: isOutcomeUnknown, CommonTimestamp: &common}, write)
-			expected.ForkTimestamp, expected.FollowsLostHistory = expectedFork, common < highFork
+			expected.ForkTimestamp, expected.FollowsLostHistory = expectedFork, expected.FollowsLostHistory || common < highFork
 			require.Equal(t, expected.String(), actual.String(), "with the common timestamp %d", common)
 		}
 	}
@@ -70,8 +70,14 @@ func TestEntryOfSecondHistoryDoesNotFollowAppliedEntryOfFirst(t *testing.T) {
 
 // The copy is newer than the standby's cut, so both histories have the kept one up to the fork.
 func TestEntryOfAbandonedContinuationDoesNotFollowAppliedEntry(t *testing.T) {
-	s := newMemorySite(t)
-	s.abandonedTimelines = []*wire.Timeline{{Id: 1, Continuations: []*wire.Continuation{{Id: 9, StartTimestamp: 115}}}}
-	first, second := s.mergeScript(110, kv.Unconditional, "add bookings 1"), s.mergeScript(120, kv.Unconditional, "add bookings 1")
-	s.requireResults(newUnaffectedRequest(first, second), "", "may repeat or contradict")
+	for _, isPurged := range []bool{false, true} {
+		s := newMemorySite(t)
+		s.abandonedTimelines = []*wire.Timeline{{Id: 1, Continuations: []*wire.Continuation{{Id: 9, StartTimestamp: 115}}}}
+		first, second := s.mergeScript(110, kv.Unconditional, "add bookings 1"), s.mergeScript(120, kv.Unconditional, "add bookings 1")
+		s.requireResults(newUnaffectedRequest(first), "")
+		if isPurged {
+			s.purgeAllPages()
+		}
+		s.requireResults(newUnaffectedRequest(second), "may repeat or contradict")
+	}
 }

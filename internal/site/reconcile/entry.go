@@ -94,7 +94,6 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 			entry.Timeline, entry.ForkTimestamp = chunk.Timeline, chunk.ForkTimestamp
 		}
 		participants, votes, chunks = chunk.Participants, append(votes, getVoteBound(id, chunk)), append(chunks, chunk)
-		entry.FollowsLostHistory = entry.FollowsLostHistory || isForkLowered(chunk)
 		hasDecidedPart = hasDecidedPart || !chunk.OutcomeUnknown
 		entry.OutcomeUnknown = entry.OutcomeUnknown || chunk.OutcomeUnknown
 		// The shard with the highest vote dates the commit. Another one can have learned of that timestamp only after a stall.
@@ -135,6 +134,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 		entry.CommitTimestamp = slices.Max(votes)
 	}
 	entry.OrderGroup = computeOrderGroup(chunks, entry.CommitTimestamp)
+	entry.FollowsLostHistory = slices.ContainsFunc(chunks, func(chunk *wire.LostChunk) bool { return mayFollowLostHistory(chunk, entry.CommitTimestamp) })
 	entry.OutcomeUnknown = entry.OutcomeUnknown && !entry.Complete
 	entry.Conditional = combineDependencies(dependencies, entry.Complete)
 	// The progress row of a job is written, but is not among the entry's keys.

@@ -55,9 +55,12 @@ func lowerForkToCommon(chunk *wire.LostChunk, common uint64) (isLowered bool) {
 	return true
 }
 
-// isForkLowered reports whether lowerForkToCommon has changed chunk.
-func isForkLowered(chunk *wire.LostChunk) bool {
-	return chunk.ForkTimestamp != 0 && chunk.ForkTimestamp < chunk.OriginalForkTimestamp
+// mayFollowLostHistory reports whether lowerForkToCommon has changed chunk, or its commit is from an abandoned continuation.
+func mayFollowLostHistory(chunk *wire.LostChunk, commitTimestamp uint64) bool {
+	_, fork := getChunkOrigin(chunk)
+	// An abandoned timeline has later epochs than its parent's continuations.
+	isFromParent := kv.Timestamp(commitTimestamp) <= failover.GetParentTimestampLimit(kv.Timestamp(fork))
+	return chunk.ForkTimestamp != 0 && chunk.ForkTimestamp < fork || chunk.TimelineAbandoned && isFromParent
 }
 
 // getCommonTimestamp returns how far the history of lost is known to equal the kept one.
