@@ -33,6 +33,29 @@ so the deposit left no entry for that key, and `apply --all` applied the payment
 The same held for `site detach` with a damaged outage log, which also dropped the rest of the segment without a warning. It now warns, and marks the batches that do not continue
 the replica or the earlier records on that disk (`TestCommitsAfterGapInOutageLogNeedReview`).
 
+### A deletion in the gap
+
+The third variant: the gap had a deletion, the replicas were rebuilt and so had no key lists, and a later `if-absent` was still in the delta, which does not pass through `LostReader`.
+The deletion left no entry at all, and `apply --all` wrote over the live row.
+
+The rule is now that each lost write has an entry, or else the later conditional commits that could have read it need review.
+
+| Option | Verdict |
+|---|---|
+| Mark the delta's commits at the fork | Replicas have different checkpoints and key lists, so their lost batches would differ |
+| Mark them if the archive was discarded | The promotion clears that state, and a gap has other causes |
+| Replicate the exporter's finding of a gap | Needs a new record, and the deletion would still be missing from the log. Not built |
+| Compare rows with the primary, as a base without a common timestamp does | Chosen. It follows the row export if there is a gap and the key lists do not reach the fork. No format changes (`TestExportWithGapComparesRowsForUnlistedDeletions`) |
+
+Each key that only the primary has gets a deletion with an unknown outcome, which blocks the later entry. Once the primary's checkpoint has passed the fork,
+that includes the keys that it has created since, [as in any comparison](bugs/comparison-omits-deletions.md). The differing rows cross the link twice, for the comparison and for the refill.
+
+**A second cause.** The shard test then passed, and the script still failed. The log took every row with an unknown outcome for a kept vote, because both name the control group
+as a participant, so it neither listed nor counted the row. That hid such rows of every other export too, except diverged ones (`TestRowWithUnknownOutcomeIsNoKeptVote`).
+
+A diverged replica (H9) has no comparison, and still omits such a deletion. It sends its delta itself, so it marks those commits if its key lists
+do not reach the common timestamp (`TestDivergedCommitMayHaveReadUnlistedDeletion`).
+
 ## Remembering settled entries
 
 A dismissal could write a receipt per key, as an apply does. But earlier releases' dismissals have none, and neither has one that

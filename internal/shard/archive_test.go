@@ -74,18 +74,20 @@ func (c *testCluster) restartAll(site *testSite) {
 	c.advance(10 * time.Second)
 }
 
+func (c *testCluster) rebuildPrimaryReplicas() {
+	for _, n := range c.primary.nodes {
+		c.wipe(n)
+		c.start(n)
+		c.advance(30 * time.Second)
+		c.waitForVoters(c.primary, 1, 2, 3)
+	}
+}
+
 func TestArchivedCommitsAreExportedWhole(t *testing.T) {
 	for name, disturb := range map[string]func(c *testCluster){
-		"undisturbed": func(*testCluster) {},
-		"restart":     func(c *testCluster) { c.restartAll(c.primary) },
-		"every replica rebuilt": func(c *testCluster) {
-			for _, n := range c.primary.nodes {
-				c.wipe(n)
-				c.start(n)
-				c.advance(30 * time.Second)
-				c.waitForVoters(c.primary, 1, 2, 3)
-			}
-		},
+		"undisturbed":           func(*testCluster) {},
+		"restart":               func(c *testCluster) { c.restartAll(c.primary) },
+		"every replica rebuilt": (*testCluster).rebuildPrimaryReplicas,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -132,6 +134,18 @@ func TestArchiveWithLateStartIsExportedWithRows(t *testing.T) {
 	require.Len(t, keys, 5+archivedRowCount)
 }
 
+// listDependencies returns the dependency of each commit in lost that has timestamp.
+func (c *testCluster) listDependencies(lost *wire.LostBatch, timestamp kv.Timestamp) (dependencies []kv.Dependency) {
+	commits, err := lost.Batch.DecodeCommits()
+	require.NoError(c.t, err)
+	for _, commit := range commits {
+		if commit.Timestamp == timestamp {
+			dependencies = append(dependencies, commit.Participants.Dependency())
+		}
+	}
+	return dependencies
+}
+
 func TestCommitAfterGapMayHaveReadUnexportedWrite(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
@@ -147,13 +161,7 @@ func TestCommitAfterGapMayHaveReadUnexportedWrite(t *testing.T) {
 		c.promoteStandby()
 		var dependencies []kv.Dependency
 		c.visitLostBatches(func(lost *wire.LostBatch) {
-			commits, err := lost.Batch.DecodeCommits()
-			require.NoError(t, err)
-			for _, commit := range commits {
-				if commit.Timestamp == timestamp {
-					dependencies = append(dependencies, commit.Participants.Dependency())
-				}
-			}
+			dependencies = append(dependencies, c.listDependencies(lost, timestamp)...)
 		})
 		require.Equal(t, []kv.Dependency{expected}, dependencies, "hasArchive is %v", hasArchive)
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 // rowComparison finds the rows and deletions of a base that a refill would undo, by range digests. It serves
-// a base without a proven common timestamp, all of whose rows would otherwise count as lost.
+// a base without a proven common timestamp, all of whose rows would otherwise count as lost, and
+// one whose key lists lack deletions.
 type rowComparison struct {
 	*localShard
 	pacers *rowdiff.Pacers
@@ -21,6 +22,10 @@ type rowComparison struct {
 	snapshot   *storage.Snapshot
 	// lostTimeline has written snapshot.
 	lostTimeline uint64
+	// maxTimestamp is at or above every commit of snapshot that the primary may have.
+	maxTimestamp kv.Timestamp
+	// onlyUnlistedDeletions omits the changes that a storage.ChangeReader finds.
+	onlyUnlistedDeletions bool
 	// target and fetcher are nil before the transfer starts, and after it has failed.
 	target  *storage.Import
 	fetcher *rowdiff.Fetcher
@@ -54,7 +59,9 @@ func (c *rowComparison) compareNextRange(done func()) {
 func (c *rowComparison) startTransfer() {
 	c.deletions = c.snapshot.NewDeletionReader()
 	c.target = c.store.NewComparison(func(key []byte, isAdded bool) {
-		c.keys = append(c.keys, differentKey{bytes.Clone(key), isAdded})
+		if isAdded || !c.onlyUnlistedDeletions {
+			c.keys = append(c.keys, differentKey{bytes.Clone(key), isAdded})
+		}
 	})
 	c.fetcher = rowdiff.StartFetcher(c.env, c.jobs.runInfallible, rowdiff.Transfer{
 		Source: c.findSource(), Import: c.target, Pacer: c.pacers.GetCrossSite(),
@@ -78,10 +85,10 @@ func (c *rowComparison) startTransfer() {
 func (c *rowComparison) chooseTimestamp() kv.Timestamp {
 	for _, timeline := range c.site.Timelines {
 		if timeline.Id == c.state.Mode().Timeline && timeline.Id != c.lostTimeline {
-			return min(c.snapshot.Timestamp(), kv.Timestamp(timeline.ForkTimestamp))
+			return min(c.maxTimestamp, kv.Timestamp(timeline.ForkTimestamp))
 		}
 	}
-	return c.snapshot.Timestamp()
+	return c.maxTimestamp
 }
 
 // ReadPage is like storage.ChangeReader.ReadPage. It blocks.
@@ -99,13 +106,16 @@ func (c *rowComparison) ReadPage(byteLimit int) (changes []storage.Change, more 
 	return changes, len(c.keys) > 0 || c.target == nil || !c.target.IsComplete(), nil
 }
 
-// readChange returns the base's last change of a key, which has version zero if the base has never had the key.
+// readChange returns the base's last change of a key, which has version zero if it is omitted, or if the base has never had the key.
 func (c *rowComparison) readChange(different differentKey) (storage.Change, error) {
 	if !different.isAdded {
 		row, _, err := c.snapshot.Get(different.key)
 		return storage.Change{Kind: kv.Put, Key: row.Key, Value: row.Value, Version: row.Version}, err
 	}
 	deletion, err := c.deletions.FindDeletion(different.key)
+	if err == nil && c.onlyUnlistedDeletions {
+		return storage.Change{}, nil
+	}
 	if !errors.Is(err, storage.ErrNoKeyHistory) {
 		return deletion, err
 	}

@@ -28,9 +28,7 @@ func TestComparisonExportsLostDeletion(t *testing.T) {
 func TestComparisonWithoutKeyListsExportsDeletionWithUnknownOutcome(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
-	for _, node := range c.primary.nodes {
-		node.engine.KeyListLimit = 0
-	}
+	c.disableKeyLists()
 	lostKeys, unknownKeys := c.compareAfterLoss(newDelete("first"))
 	require.Empty(t, lostKeys)
 	require.Equal(t, []string{"first"}, unknownKeys)
@@ -121,9 +119,7 @@ func TestOverwrittenRowOfUnprovenHistoryHasUnknownOutcome(t *testing.T) {
 func TestComparisonExportsUnlistedDeletionOfRewrittenKey(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
-	for _, node := range c.primary.nodes {
-		node.engine.KeyListLimit = 0
-	}
+	c.disableKeyLists()
 	c.loseCheckpointedCommit(newDelete("first"))
 	c.commitIntoTables("first")
 	lostKeys, unknownKeys := c.rejoinByComparison()
@@ -150,4 +146,52 @@ func (c *testCluster) compareUnprovenHistory(standby *testNode, end uint64) (los
 	c.advance(time.Second)
 	c.setIsolated(standby, false)
 	return c.collectComparedRows()
+}
+
+// `reconcile apply --all` needs the deletion's entry to skip a later commit that has found the key absent.
+func TestExportWithGapComparesRowsForUnlistedDeletions(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasArchive, hasKeyLists, isRebuilt bool
+		lostKeys, unknownKeys              []string
+	}{
+		"archive":          {hasArchive: true, lostKeys: []string{"first", "last", "last"}},
+		"key lists":        {hasKeyLists: true, lostKeys: []string{"last", "first"}},
+		"no key lists":     {lostKeys: []string{"last"}, unknownKeys: []string{"first"}},
+		"rebuilt replicas": {hasKeyLists: true, isRebuilt: true, lostKeys: []string{"last"}, unknownKeys: []string{"first"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newClusterAtVersion4(t)
+			if !test.hasKeyLists {
+				c.disableKeyLists()
+			}
+			c.setArchiveDiscarded(!test.hasArchive)
+			c.commit(newPut("first", "1"), newPut("kept", "1"), newPut("last", "1"))
+			c.advance(time.Second)
+			c.crash(c.getNode(4))
+			c.liftLimit()
+			c.commit(newDelete("first"), newPut("last", "2"))
+			c.advance(12 * time.Minute)
+			c.setArchiveDiscarded(false)
+			c.commit(newDelete("last"))
+			c.advance(12 * time.Minute)
+			c.truncateLogs()
+			if test.isRebuilt {
+				c.rebuildPrimaryReplicas()
+			}
+			c.promoteStandby()
+			lostKeys, unknownKeys := c.collectComparedRows()
+			require.Equal(t, test.lostKeys, lostKeys)
+			require.Equal(t, test.unknownKeys, unknownKeys)
+			c.collectLostRows()
+			c.advance(30 * time.Second)
+			c.requireEqualReplicas(3, 4, 1, 2, 3)
+		})
+	}
+}
+
+func (c *testCluster) disableKeyLists() {
+	for _, node := range c.primary.nodes {
+		node.engine.KeyListLimit = 0
+	}
 }

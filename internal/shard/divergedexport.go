@@ -127,7 +127,10 @@ func (e *divergedExport) receiveResult(from kv.NodeID, result *wire.DivergedExpo
 			e.jobs.fail(fmt.Errorf("decode the unapplied entries: %w", err))
 			return
 		}
-		e.openSources(logTail, result.History)
+		if err := e.openSources(logTail, result.History); err != nil {
+			e.jobs.fail(fmt.Errorf("decode the commits of the delta: %w", err))
+			return
+		}
 	}
 	e.request = nil
 	e.readPage()
@@ -143,19 +146,25 @@ func (e *divergedExport) mayBeFromOwnMajority(from kv.NodeID, result *wire.Diver
 	return incarnation.HasLastIncarnation(result.History, own) || result.IsFromFollower && isBehind
 }
 
-func (e *divergedExport) openSources(logTail *shardstate.LogTail, kept *wire.History) {
+func (e *divergedExport) openSources(logTail *shardstate.LogTail, kept *wire.History) error {
 	own := logTail.GetHistory()
 	e.timeline, e.common = e.site.Mode.Timeline, incarnation.FindCommonTimestamp(own, kept)
 	e.origin, e.lastVote = incarnation.DescribeBranch(own, e.common), e.state.GetLastVote()
 	// Two running majorities would hand each other's batches back.
 	if e.tail = logTail.ListLostBatches(e.isClosed); !e.hasPrimaryCommits() {
-		return
+		return nil
 	}
 	isUnknown := incarnation.MayShareUnknownCommits(own, kept)
 	if e.unknownUpTo = 0; isUnknown {
 		e.unknownUpTo = kv.MaxTimestamp
 	}
+	mayLackDeletions := e.mayLackDeletions()
 	for _, lost := range slices.Concat(wrapBatches(e.state.PackDelta(e.common)), logTail.PackVotes(e.common)) {
+		if mayLackDeletions {
+			if err := lost.Batch.MarkReadsUncheckable(e.scratch.Clone()); err != nil {
+				return err
+			}
+		}
 		// In a diverged batch, OutcomeUnknown means that the commits may be live. An undecided prepare only lacks the proof of its commit.
 		lost.OutcomeUnknown, lost.Uncertain = isUnknown, lost.Uncertain || lost.OutcomeUnknown
 		e.queueBatch(lost)
@@ -171,6 +180,15 @@ func (e *divergedExport) openSources(logTail *shardstate.LogTail, kept *wire.His
 	default:
 		e.commits = changehistory.NewLostReader(e.state.NewPassedFork(e.common), e.store, e.raft.GetAppliedLog(), e.scratch.Clone())
 	}
+	return nil
+}
+
+// mayLackDeletions reports whether a gap below the checkpoint could hide a deletion. The delta is sent
+// before any gap is known, and this export has no comparison with the leader's rows.
+func (e *divergedExport) mayLackDeletions() bool {
+	snapshot := e.store.Freeze()
+	defer snapshot.Close()
+	return snapshot.NewChangeReader(e.common).MayLackDeletions()
 }
 
 func wrapBatches(batches []*wire.ChangeBatch) (lost []*wire.LostBatch) {

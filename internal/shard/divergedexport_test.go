@@ -31,14 +31,19 @@ func (c *testCluster) rollBackMajority(loseHistory func()) {
 	c.advance(5 * time.Second)
 }
 
-// describeLostCommits starts node 1, and returns the keys that its site then exports, with the marks of their batches.
-func (c *testCluster) describeLostCommits() (descriptions []string) {
+// fetchDivergedBatches starts node 1, and returns the batches that its site then exports.
+func (c *testCluster) fetchDivergedBatches() []*wire.LostBatch {
 	intact := c.getNode(1)
 	c.start(intact)
 	c.advance(10 * time.Second)
 	c.inbox = nil
 	c.send(c.waitForLeader(intact.site), &wire.FetchLost{Timeline: uint64(c.issueTimestamp())})
-	for _, lost := range take[*wire.FetchLostResult](c).GetLost() {
+	return take[*wire.FetchLostResult](c).GetLost()
+}
+
+// describeLostCommits returns the keys of fetchDivergedBatches, with the marks of their batches.
+func (c *testCluster) describeLostCommits() (descriptions []string) {
+	for _, lost := range c.fetchDivergedBatches() {
 		for _, key := range c.decodeLostKeys(lost) {
 			descriptions = append(descriptions, fmt.Sprintf("%s uncertain=%t", key, lost.Uncertain))
 		}
@@ -150,4 +155,29 @@ func TestDivergedReplicaWithoutCommonIncarnationExportsItsRows(t *testing.T) {
 		c.advance(timing.LiftedRetention + 2*timing.IdleCheckpointInterval)
 	})
 	require.Contains(t, c.describeLostCommits(), "order uncertain=false")
+}
+
+func TestDivergedCommitMayHaveReadUnlistedDeletion(t *testing.T) {
+	t.Parallel()
+	for hasKeyLists, expected := range map[bool]kv.Dependency{true: kv.ConditionalOnWrittenKeys, false: kv.Conditional} {
+		c := newClusterAtVersion4(t)
+		if !hasKeyLists {
+			c.disableKeyLists()
+		}
+		var timestamp kv.Timestamp
+		c.rollBackMajority(func() {
+			c.liftLimit()
+			c.commit(newDelete("common"))
+			c.advance(12 * time.Minute)
+			prepare := c.newPrepare(newPut("common", "2"))
+			prepare.CheckedKeys = [][]byte{[]byte("common")}
+			timestamp = c.requireVote(c.requestVote(prepare), committed, noFailure)
+			c.advance(time.Second)
+		})
+		var dependencies []kv.Dependency
+		for _, lost := range c.fetchDivergedBatches() {
+			dependencies = append(dependencies, c.listDependencies(lost, timestamp)...)
+		}
+		require.Equal(t, []kv.Dependency{expected}, dependencies, "hasKeyLists is %v", hasKeyLists)
+	}
 }

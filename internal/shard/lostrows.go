@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -27,6 +28,8 @@ const (
 // lostRows exports what an abandoned history has changed in a base, before a
 // refill undoes it. The transactions are gone from the delta, so they come from the archive or the log.
 // If those lack any, the last change of each key, unless they have it, becomes an incomplete transaction of its own.
+// Deletions that the key lists lack too come from a comparison with the primary. Without their entries,
+// `reconcile apply` could not tell that a later commit from the delta depends on one.
 //
 // There can be any amount of these, so the collector pulls them from the base a
 // page at a time. Nothing is logged: a new leader starts over, which is harmless.
@@ -41,9 +44,11 @@ type lostRows struct {
 	snapshot  *storage.Snapshot
 	// commits is nil once only rows are left to export.
 	commits *changehistory.LostReader
-	reader  changeReader
-	// comparison is nil unless it is reader.
-	comparison *rowComparison
+	// reader is nil once only comparison is left.
+	reader changeReader
+	// isExportedWhole reports whether a change repeats one of commits.
+	isExportedWhole func(storage.Change) bool
+	comparison      *rowComparison
 	// page is served until the collector has merged it. It is nil while a job reads the next.
 	// It has at least one batch, and all have the same sequence.
 	page    []*wire.LostBatch
@@ -58,6 +63,7 @@ type lostRows struct {
 
 type changeReader interface {
 	ReadPage(byteLimit int) (changes []storage.Change, more bool, err error)
+	MayLackDeletions() bool
 }
 
 // countLostBatches counts rows that are still to be exported as one batch.
@@ -77,15 +83,18 @@ func (l *standbyLeader) openLostRows(pacers *rowdiff.Pacers, stats *Stats) *lost
 	staleness, snapshot := l.state.GetStaleness(), l.store.Freeze()
 	rows := &lostRows{
 		localShard: l.localShard, isLeading: l.isCurrent, onMerged: func(barrier kv.Timestamp) { l.lostRowsBarrier = barrier },
-		staleness: staleness, snapshot: snapshot, reader: snapshot.NewChangeReader(staleness.ValidUpTo),
-	}
-	if staleness.ValidUpTo == 0 {
-		rows.comparison = &rowComparison{
+		staleness: staleness, snapshot: snapshot, isExportedWhole: func(storage.Change) bool { return false },
+		comparison: &rowComparison{
 			localShard: l.localShard, pacers: pacers, stats: stats, findSource: l.findSource, snapshot: snapshot, lostTimeline: staleness.LostTimeline,
+			maxTimestamp: snapshot.Timestamp(),
+		},
+	}
+	if staleness.ValidUpTo != 0 {
+		rows.reader, rows.comparison.onlyUnlistedDeletions = snapshot.NewChangeReader(staleness.ValidUpTo), true
+		rows.comparison.maxTimestamp = min(snapshot.Timestamp(), max(staleness.GetKeptTimestamp(), staleness.GetUnknownTimestamp()))
+		if staleness.Fork != nil {
+			rows.commits = changehistory.NewLostReader(staleness.Fork, l.store, l.raft.GetAppliedLog(), l.scratch.Clone())
 		}
-		rows.reader = rows.comparison
-	} else if staleness.Fork != nil {
-		rows.commits = changehistory.NewLostReader(staleness.Fork, l.store, l.raft.GetAppliedLog(), l.scratch.Clone())
 	}
 	// The collector may still hold a sequence number of an earlier leader on this node.
 	rows.readPage(l.env.Random()>>1 + 1)
@@ -95,9 +104,7 @@ func (l *standbyLeader) openLostRows(pacers *rowdiff.Pacers, stats *Stats) *lost
 
 // close must not run while a page is being read. It blocks.
 func (rows *lostRows) close() {
-	if rows.comparison != nil {
-		rows.comparison.close()
-	}
+	rows.comparison.close()
 	rows.snapshot.Close()
 }
 
@@ -106,7 +113,7 @@ func (rows *lostRows) readPage(sequence uint64) {
 	switch {
 	case rows.commits != nil:
 		rows.startCommitPageJob(sequence)
-	case rows.comparison != nil:
+	case rows.reader == nil:
 		rows.comparison.compareNextRange(func() { rows.startPageJob(sequence) })
 	default:
 		rows.startPageJob(sequence)
@@ -142,7 +149,8 @@ func (rows *lostRows) startCommitPageJob(sequence uint64) {
 			if gap := rows.commits.DescribeGap(); gap != nil {
 				rows.env.Logger().Warn("exporting rows, because some lost transactions are not retained", "shard", rows.shard, "cause", gap)
 			}
-			rows.reader = rows.commits.NewRowReader(rows.snapshot, rows.staleness.GetKeptTimestamp())
+			reader := rows.commits.NewRowReader(rows.snapshot, rows.staleness.GetKeptTimestamp())
+			rows.reader, rows.isExportedWhole = reader, reader.IsExportedWhole
 			rows.commits, hasMore = nil, true
 		}
 		rows.setPage(page, hasMore)
@@ -176,7 +184,7 @@ func (rows *lostRows) startPageJob(sequence uint64) {
 	var hasMore bool
 	scratch := rows.scratch.Clone()
 	rows.jobs.run(func() error {
-		changes, more, err := rows.reader.ReadPage(lostRowPageBytes)
+		changes, more, err := rows.readChanges()
 		lost, unknown := splitUnknownChanges(changes, rows.staleness.GetUnknownTimestamp())
 		commits, hasMore = scratch.Compress(nil, encodeLostChanges(lost)), more
 		if len(unknown) > 0 {
@@ -191,6 +199,18 @@ func (rows *lostRows) startPageJob(sequence uint64) {
 		}
 		rows.setPage(page, hasMore)
 	})
+}
+
+// readChanges returns the next page of reader or, after its last one, of comparison. It blocks.
+func (rows *lostRows) readChanges() (changes []storage.Change, more bool, err error) {
+	if rows.reader == nil {
+		changes, more, err = rows.comparison.ReadPage(lostRowPageBytes)
+		return slices.DeleteFunc(changes, rows.isExportedWhole), more, err
+	}
+	if changes, more, err = rows.reader.ReadPage(lostRowPageBytes); !more && rows.reader.MayLackDeletions() {
+		rows.reader, more = nil, true
+	}
+	return changes, more, err
 }
 
 // splitUnknownChanges separates the application's changes whose version is unknown, or at most unknownUpTo.

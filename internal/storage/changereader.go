@@ -36,6 +36,11 @@ func (snapshot *Snapshot) NewDeletionReader() *ChangeReader {
 	return snapshot.NewChangeReader(snapshot.view.GetKeyHistoryStart())
 }
 
+// MayLackDeletions reports whether the key lists do not reach back to since, or have been unreadable. It is final after the last page.
+func (reader *ChangeReader) MayLackDeletions() bool {
+	return reader.usesScan || reader.since < reader.snapshot.view.GetKeyHistoryStart()
+}
+
 // SetRange limits the reader to keys. It must precede ReadPage.
 func (reader *ChangeReader) SetRange(keys kv.Range) { reader.start, reader.end = keys.Start, keys.End }
 

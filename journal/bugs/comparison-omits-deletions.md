@@ -23,7 +23,7 @@ Three attempts at a whole-system test missed it. The primary serves its rows as 
 The cost is an entry for each key that the primary has created between the fork and the rows that it serves. After a reinitialization, that can be all of its keys.
 It arises only if the base has neither a common timestamp nor complete key lists, and `apply` refuses these entries.
 
-An export of rows from a known fork makes no comparison. It still includes deletions only [as far as the key lists reach](../../docs/operate/failover.md#the-commit-archive).
+An export of rows from a known fork [makes the same comparison](../unaffected-entries.md#a-deletion-in-the-gap), at the same cost, if its commits have a gap and its key lists start after the fork.
 
 **Wrong guess.** The failed test looked like this loss, and was none. Its deletion was in the surviving history. The entry that it expected was the old put, which both histories have,
 and which [a comparison at the base's checkpoint](migrated-standby-exports-live-row.md) rightly omits. It now waits until the survivor has checkpointed the deletion, so that the rows do differ.

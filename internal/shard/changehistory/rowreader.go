@@ -58,6 +58,7 @@ func (suffix *exportedSuffix) containsChange(change storage.Change) bool {
 // RowReader reads the changes of a base that the commits of a LostReader lack.
 type RowReader struct {
 	changes *storage.ChangeReader
+	hasGap  bool
 	// suffix is nil if no change is omitted.
 	suffix *exportedSuffix
 }
@@ -69,13 +70,19 @@ func (r *LostReader) NewRowReader(snapshot *storage.Snapshot, since kv.Timestamp
 	if r.gap == nil {
 		changes.SetRange(kv.PrefixRange([]byte(kv.ReconciliationKeyPrefix)))
 	}
-	return &RowReader{changes: changes, suffix: r.suffix}
+	return &RowReader{changes: changes, hasGap: r.gap != nil, suffix: r.suffix}
 }
 
 // ReadPage is that of storage.ChangeReader.
 func (r *RowReader) ReadPage(byteLimit int) (changes []storage.Change, more bool, err error) {
-	if changes, more, err = r.changes.ReadPage(byteLimit); r.suffix != nil {
-		changes = slices.DeleteFunc(changes, r.suffix.containsChange)
-	}
-	return changes, more, err
+	changes, more, err = r.changes.ReadPage(byteLimit)
+	return slices.DeleteFunc(changes, r.IsExportedWhole), more, err
 }
+
+// IsExportedWhole reports whether change, the last of its key, only repeats a mutation of the LostReader's commits.
+func (r *RowReader) IsExportedWhole(change storage.Change) bool {
+	return r.suffix != nil && r.suffix.containsChange(change)
+}
+
+// MayLackDeletions reports whether a deletion can be in neither the commits nor r's pages. It is final after the last page.
+func (r *RowReader) MayLackDeletions() bool { return r.hasGap && r.changes.MayLackDeletions() }

@@ -147,7 +147,10 @@ func isCrossShard(participants kv.ShardList) bool {
 }
 
 // hasKeptVote reports whether chunk is possibly live because the history contains its vote. Chunks that are marked for other reasons store no vote.
-func hasKeptVote(chunk *wire.LostChunk) bool { return mayBeLive(chunk) && chunk.VoteTimestamp != 0 }
+// An exported row with an unknown outcome stores its version there, but has the control group as its only participant.
+func hasKeptVote(chunk *wire.LostChunk) bool {
+	return mayBeLive(chunk) && chunk.VoteTimestamp != 0 && isCrossShard(chunk.Participants)
+}
 
 // unmarkKeptVote undoes markPossiblyLive if its reason was that the history contains chunk's vote.
 // The caller must have another part of the transaction that is lost.

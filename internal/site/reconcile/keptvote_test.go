@@ -69,6 +69,17 @@ func TestKeptCommitOfLonePrepareHasNoEntry(t *testing.T) {
 	s.requirePendingCount(0, 0)
 }
 
+// The participants of an exported row equal the mark of a kept vote.
+func TestRowWithUnknownOutcomeIsNoKeptVote(t *testing.T) {
+	s := newMemorySite(t)
+	row := newWrite(150, "delete a")
+	row.Participants = kv.ShardList(nil).Append(kv.ControlGroup)
+	id := s.mergeBatch(0, &wire.LostBatch{ForkTimestamp: firstFork, OutcomeUnknown: true}, 1, row)
+	s.requirePendingCount(1, 1)
+	require.True(t, s.getFirstEntry().OutcomeUnknown)
+	s.requireApply("incomplete", true, id)
+}
+
 // newSiteWithKeptVotes returns a site with loneCount kept votes of live transactions that write the key "a", and then the entry id, which has a kept and a lost vote.
 func newSiteWithKeptVotes(t *testing.T, loneCount int) (s *memorySite, id string) {
 	const keptFork = 155

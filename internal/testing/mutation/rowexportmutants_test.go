@@ -54,4 +54,19 @@ var rowExportMutants = []mutant{
 		original:    `storage.Change{Kind: kv.Delete, Key: different.key, Version: c.snapshot.Timestamp(), IsVersionUnknown: true}`,
 		replacement: `storage.Change{}`,
 	},
+	{
+		name: "P8 an export with a gap omits a deletion that precedes the key lists", test: "TestExportWithGapComparesRowsForUnlistedDeletions",
+		original:    `rows.reader, more = nil, true`,
+		replacement: ``,
+	},
+	{
+		name: "P8 a diverged commit that may have read an unlisted deletion needs no review", test: "TestDivergedCommitMayHaveReadUnlistedDeletion",
+		original:    `mayLackDeletions := e.mayLackDeletions()`,
+		replacement: `mayLackDeletions := false`,
+	},
+	{
+		name: "P8 a row with an unknown outcome is hidden as a kept vote", test: "TestRowWithUnknownOutcomeIsNoKeptVote",
+		original:    `mayBeLive(chunk) && chunk.VoteTimestamp != 0 && isCrossShard(chunk.Participants)`,
+		replacement: `mayBeLive(chunk) && chunk.VoteTimestamp != 0`,
+	},
 }
