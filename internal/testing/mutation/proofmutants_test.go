@@ -5,7 +5,12 @@ func init() { mutants = append(mutants, proofMutants...) }
 // proofMutants each let a missing proof count as equality, or give up a replica before its replacement has the cut.
 var proofMutants = []mutant{
 	{
-		name: "H12 the cut needs no digest vector", test: "TestSeeds",
+		name: "H12 the cut needs no digest vector", test: "TestCutAndForkStopWithoutDigestVectors",
+		original:    `m.logged.ResolvedTimestamp = min(m.logged.ResolvedTimestamp, proven)`,
+		replacement: ``,
+	},
+	{
+		name: "H12 a fork needs no digest vector", test: "TestCutAndForkStopWithoutDigestVectors",
 		original:    `if m.shards.ResolvedTimestamp <= proven {`,
 		replacement: `if true {`,
 	},

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -271,7 +272,7 @@ func TestDetachedSites(t *testing.T) {
 			counts := map[bool]int{}
 			t.Cleanup(func() {
 				t.Logf("%d writable and %d read-only deployments", counts[true], counts[false])
-				require.Equal(t, []bool{kind.mayBeWritable, kind.mayBeReadOnly}, []bool{counts[true] > 0, counts[false] > 0})
+				assert.Equal(t, []bool{kind.mayBeWritable, kind.mayBeReadOnly}, []bool{counts[true] > 0, counts[false] > 0})
 			})
 			for seed := range uint64(*detachSeedCount) {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {

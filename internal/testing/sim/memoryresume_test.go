@@ -241,13 +241,32 @@ func TestRefillWithoutDigestComparesAllRows(t *testing.T) {
 	})
 }
 
+func isDigestVector(_, _ *machine, message wire.Message) bool {
+	_, isVector := message.(*wire.DigestVector)
+	return isVector
+}
+
+func TestCutAndForkStopWithoutDigestVectors(t *testing.T) {
+	runTwoSiteScript(t, siteShape{2, 1}, func(s *simulation, p *process) {
+		defer s.dropMessages(isDigestVector)()
+		p.sleep(time.Second)
+		timeline := s.monitor.timelineOrder[0]
+		cut := timeline.cut
+		p.sleep(2 * time.Second)
+		if timeline.cut != cut {
+			s.fail(missingProofCheck, "the cut has moved from %v to %v without a digest vector", cut, timeline.cut)
+		}
+		s.promoteWithoutLink(p)
+		if fork := kv.Timestamp(s.monitor.siteStates[west].Mode.ForkTimestamp); fork != cut {
+			s.fail(missingProofCheck, "the fork is at %v, expected the cut %v of the last digest vector", fork, cut)
+		}
+	})
+}
+
 func TestRefillsWithoutDigestVectorLeaveTheOldCut(t *testing.T) {
 	runOnDeployments(t, 2, siteShape{2, 1}, func(s *simulation, p *process) {
 		s.forceRefill(p)
-		defer s.dropMessages(func(_, _ *machine, message wire.Message) bool {
-			_, isVector := message.(*wire.DigestVector)
-			return isVector
-		})()
+		defer s.dropMessages(isDigestVector)()
 		s.waitForMessage(p, "a refill", func(message wire.Message) bool {
 			response, _ := message.(*wire.DiffResponse)
 			return response.GetWallTimes() != nil
