@@ -5,14 +5,27 @@ import (
 	"math/bits"
 	"unsafe"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/jinhai-freight/plimsoll/internal/sys/prefetch"
 )
 
-// hashSeed is random so that clients cannot choose colliding keys. No result
-// depends on it.
-var hashSeed = maphash.MakeSeed()
+var (
+	// hashSeed is random so that clients cannot choose colliding keys. The size of an
+	// index depends on it, and so does the time at which memory makes a checkpoint due.
+	hashSeed    = maphash.MakeSeed()
+	isHashFixed bool
+)
 
-func hashKey(key []byte) uint64 { return maphash.Bytes(hashSeed, key) }
+// UseFixedHash gives indexes the same size in every process, as the simulator requires. It must precede the first Store.
+func UseFixedHash() { isHashFixed = true }
+
+func hashKey(key []byte) uint64 {
+	if isHashFixed {
+		return xxhash.Sum64(key)
+	}
+	return maphash.Bytes(hashSeed, key)
+}
 
 const (
 	emptyReference   = 0

@@ -355,6 +355,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [`status` of a site with two majorities advised commands that were refused](split-site-advice.md)
 - [`promote --force` on a site with two majorities timed out instead of being refused](split-site-promotion-hangs.md)
 - [`reconcile` failed while the control group had no leader for a second](reconcile-fails-during-election.md)
+- [A seed of the simulator gave different runs in different processes](simulator-depends-on-hash-seed.md)
 - [An old primary that had not heard of a promotion served stale reads without a time limit](stale-reads-on-old-primary.md)
 - [One stalled S3 listing stopped a continuous backup's bases and retention](stalled-listing-stops-bases.md)
 - [A paused `restore` overwrote acknowledged commits after a repeated `restore` had finished](stalled-restore-overwrites-live-data.md)

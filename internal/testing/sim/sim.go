@@ -9,13 +9,17 @@ package sim
 
 import (
 	"fmt"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
+
+func init() { storage.UseFixedHash() }
 
 // Options selects a run.
 type Options struct {
