@@ -248,9 +248,32 @@ func TestReleaseUpgradesUnderLoad(t *testing.T) {
 	previous.expectFailure(fmt.Sprint("format version is ", version.Latest), "start", "--node", "1")
 }
 
+// advanceCommitTimes returns the export released with the commit times of the export current, which must be from earliest to their released values.
+// A release has dated an entry by its last shard, which can be late. The current code takes the earliest of the same stored times.
+func advanceCommitTimes(t *testing.T, released, current string, earliest time.Time) string {
+	t.Helper()
+	field := regexp.MustCompile(`"commit_time":"[^"]*"`)
+	parseTime := func(match string) time.Time {
+		parsed, err := time.Parse(`"commit_time":"`+time.RFC3339+`"`, match)
+		require.NoError(t, err)
+		return parsed
+	}
+	matches := field.FindAllString(current, -1)
+	require.Len(t, matches, len(field.FindAllString(released, -1)))
+	return field.ReplaceAllStringFunc(released, func(match string) string {
+		replacement := matches[0]
+		matches = matches[1:]
+		if replacement != match {
+			require.WithinRange(t, parseTime(replacement), earliest, parseTime(match))
+		}
+		return replacement
+	})
+}
+
 func TestReleaseDataOpensAndItsCommandsWork(t *testing.T) {
 	previous, current := startRelease(t, "--standby-replicas", "3")
 	expectVerifiedReport(t, previous.run(listBenchArguments()...))
+	timeBeforeLoss := time.Now().Add(-time.Second)
 	previous.run("put", "account", "100")
 	previous.run("verify")
 	previous.run("local", "link", "--cut")
@@ -293,6 +316,7 @@ func TestReleaseDataOpensAndItsCommandsWork(t *testing.T) {
 
 	previous.run("local", "kill", "east", "west")
 	current.run("local", "up")
+	entries = advanceCommitTimes(t, entries, exportEntries(current), timeBeforeLoss)
 	expectContents(current)
 	current.run("upgrade", "finalize")
 	current.waitForOutput("", "status", "--check")
