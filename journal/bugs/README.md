@@ -108,6 +108,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [Promoting a fenced former primary reported a loss window that started after lost commits](fenced-promotion-window.md)
 - [`upgrade finalize` succeeded before the standby had the version](finalize-misses-standby.md)
 - [A primary that was finalized while fenced stayed fenced after a failed promotion](finalized-while-fenced-not-reinstated.md)
+- [After a failed promotion, a sibling reported that the other site was being promoted](failed-promotion-hides-sibling.md)
 - [A failover revived a finished import, and the next import of that file wrote nothing but succeeded](finished-job-returns-after-failover.md)
 - [A standby with a complete first copy could not be promoted if the primary failed before announcing the end of that copy](first-copy-refuses-promotion.md)
 - [`rejoin` failed if it ran just after the link returned, and `promote` if it ran during an election](first-promote-or-rejoin-refused.md)

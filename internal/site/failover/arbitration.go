@@ -257,6 +257,10 @@ func (t *transition) getReplacedRecord() *wire.ArbiterRecord {
 
 // hasReplacedRemoteClaim reports whether this site's promotion has ended the other site's leases. No operator then has to choose between their timelines.
 func (t *transition) hasReplacedRemoteClaim() bool {
+	if t.state.Fence != nil && t.hasUnusedClaim() && !t.isRunning(pb.ProcedureKind_PROMOTE) {
+		// The promotion has failed after its claim, so neither site serves.
+		return false
+	}
 	replaced := t.state.Arbitration.GetReplacedRecord()
 	return arbiter.IsHolder(t.state) && replaced.HasEnrolledWitness() && replaced.ClaimId == t.state.Remote.GetVote().GetClaimId()
 }

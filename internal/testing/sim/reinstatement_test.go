@@ -94,3 +94,31 @@ func TestFailedPromotionOfReplacedPrimaryResumesNoOldTimeline(t *testing.T) {
 		})
 	}
 }
+
+// Both sites have a timeline of their own, and west's second promotion fails after the witness has accepted its claim.
+func TestFailedPromotionOfSiblingNamesBothTimelines(t *testing.T) {
+	for _, keptSite := range []string{east, west} {
+		runArbiterScript(t, true, func(s *simulation, p *process) {
+			states := s.monitor.siteStates
+			healLink := s.cutLocations(east, west)
+			for _, site := range []string{west, east} {
+				s.requireDecision(p, site, newPromotion())
+				s.requireService(p, site)
+				s.waitForCondition(p, "the other site's fence", func() bool { return states[getOtherSite(site)].Fence != nil })
+			}
+			// A fenced east that reached the witness would be reinstated.
+			healEastWitness := s.cutLocations(east, witnessLocation)
+			healReplies := s.network.addRule(newRouteCut([][2]string{{witnessLocation, west}}))
+			s.requireOverrideRefusal(p, west, newPromotion())
+			healReplies()
+			s.waitForCondition(p, "the unused claim", func() bool { return states[west].GetArbiterRecord().ParentTimeline == states[west].Mode.Timeline })
+			healLink()
+			s.waitForCondition(p, "the cause SIBLING in both sites", func() bool {
+				return states[east].Fence.GetCause() == wire.Fence_SIBLING && states[west].Fence.GetCause() == wire.Fence_SIBLING
+			})
+			healEastWitness()
+			s.requireProcedure(p, s.listMembers(getOtherSite(keptSite))[0], pb.ProcedureKind_REJOIN)
+			s.requireService(p, keptSite)
+		})
+	}
+}
