@@ -37,4 +37,4 @@ which the new records also have.
 **What remains.** An incomplete entry can lack the part of the shard with the highest vote, and can then be late. The leader measures the 100 ms on its monotonic clock, so it misses a suspension that stops that clock.
 
 **Tests.** `shard`: `TestCommitBeforeDelayedEpochHasItsOwnTime` (1.04 s late without the fix), `TestCommitsHaveTheirOwnTimesWhileEveryEpochIsDelayed` (520 ms late) and `TestCommitsWithoutNewEpochHaveTheirOwnTimes` (910 ms early).
-`reconcile`: `TestEntryHasTheEarliestKnownTimeOfItsParts`. `sim`: `checkEntryTime`, in every run.
+`reconcile`: `TestEntryHasTheEarliestKnownTimeOfItsParts`. `sim`: `checkEntryTime`, in every run, which now also refuses a time before the request. With the fix, 1,500 seeds of `TestOverloadedSites` from 230000 pass it.

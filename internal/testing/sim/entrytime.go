@@ -10,7 +10,7 @@ import (
 // entryTimeTolerance is the documented accuracy of an entry's commit time.
 const entryTimeTolerance = 200 * time.Millisecond
 
-// checkEntryTime requires that entry does not date t after its acknowledgment. It can be early by a stall of the sequencer.
+// checkEntryTime requires that entry dates t between its submission and its acknowledgment.
 func (s *simulation) checkEntryTime(t *transaction, entry *pb.LostTransaction) {
 	hasClockJumped := slices.ContainsFunc(s.machines, func(m *machine) bool { return m.wallClockOffset != 0 })
 	mayHaveCommittedAgain := s.faults.historyLoss != nil && t.submitCount > 1
@@ -18,7 +18,7 @@ func (s *simulation) checkEntryTime(t *transaction, entry *pb.LostTransaction) {
 		return
 	}
 	s.counts["entry with a checked time"]++
-	if clock := time.UnixMilli(entry.CommitUnixMs).Sub(wallClockStart); clock > t.acknowledgeClock+entryTimeTolerance {
+	if clock := time.UnixMilli(entry.CommitUnixMs).Sub(wallClockStart); clock < t.submitClock-entryTimeTolerance || clock > t.acknowledgeClock+entryTimeTolerance {
 		s.fail("P8 export", "entry %s has the time %v, but was sent at %v and acknowledged at %v", entry.Id, clock, t.submitClock, t.acknowledgeClock)
 	}
 }
