@@ -55,6 +55,8 @@ as a participant, so it neither listed nor counted the row. That hid such rows o
 
 A diverged replica (H9) has no comparison, and still omits such a deletion. It sends its delta itself, so it marks those commits if its key lists
 do not reach the common timestamp (`TestDivergedCommitMayHaveReadUnlistedDeletion`).
+The omission breaks P8, and is a known issue (`TestDivergedReplicaExportsUnlistedDeletion`). The replica has no trace of the key, and the leader's answers to an export carry no rows.
+A fix needs a comparison between the two, which is a change of the peer protocol.
 
 ## Remembering settled entries
 

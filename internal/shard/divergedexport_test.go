@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // rollBackMajority runs loseHistory while the standby is cut off. It then crashes node 1, and restarts nodes 2 and 3 with their earlier disks.
@@ -180,4 +182,30 @@ func TestDivergedCommitMayHaveReadUnlistedDeletion(t *testing.T) {
 		}
 		require.Equal(t, []kv.Dependency{expected}, dependencies, "hasKeyLists is %v", hasKeyLists)
 	}
+}
+
+// checkDivergedDeletion requires a diverged replica to export a deletion that is below its checkpoint and no longer in its log.
+func checkDivergedDeletion(t *testing.T, hasArchive, hasKeyLists bool) error {
+	c := newClusterAtVersion4(t)
+	c.setArchiveDiscarded(!hasArchive)
+	if !hasKeyLists {
+		c.disableKeyLists()
+	}
+	c.rollBackMajority(func() {
+		c.liftLimit()
+		c.commit(newDelete("common"))
+		c.advance(12 * time.Minute)
+		c.truncateLogs()
+	})
+	if exported := c.describeLostCommits(); !slices.Contains(exported, "common uncertain=false") {
+		return fmt.Errorf("the export lacks the deletion of the key common, and has %q", exported)
+	}
+	return nil
+}
+
+func TestDivergedReplicaExportsUnlistedDeletion(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkDivergedDeletion(t, true, false))
+	require.NoError(t, checkDivergedDeletion(t, false, true))
+	knownissue.RequireFailure(t, "^the export lacks the deletion", checkDivergedDeletion(t, false, false))
 }
