@@ -34,3 +34,5 @@ Earlier releases resume a replica without a record, so a node drops the records 
 **Tests.** `TestSiteServesAfterGivenUpDiskReturnsBesideWipedNode`, `TestRestoredMajorityOfFormerlyGivenUpNodesRefusesClients` with a mutant, and `TestQuorumRecoveryResumesRestoredReplica`.
 A temporary variant of `TestRecoveryKeepsTransactionsWhole` that returns the given-up disks under load stayed unavailable in 59 of 300 seeds before the fix, and in none after it.
 It is not in the suite: returned disks export undecided prepares, which P8 allows, and the checker expects only from destroyed shards and survivors.
+A second variant, in a single site, confirmed that. 15 of 600 seeds had 17 entries that `checkUnknownOutcome` refuses, and none did with empty disks in place of the returned ones.
+Each entry had an uncertain part of shard 0, whose prepare a given-up node had received. None was complete or live, and every other check passed.
