@@ -12,6 +12,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A primary on a copy from its time as the standby never fenced itself](copy-of-former-standby-never-fences.md)
 - [A second detachment accepted writes with one replica](second-detach-drops-replica-count.md)
 - [`promote` reported an empty loss window beside a restored primary node](restored-copy-from-before-switchover.md)
+- [`site detach` of a rejoining sibling listed a live commit as lost](detach-exports-live-commit.md)
 - [`site detach` continued from a replica on an abandoned timeline](detach-prefers-abandoned-timeline.md)
 - [An `Update` that read under a read prefix failed after two conflicts](read-prefix-refuses-escalated-lock.md)
 - [With a lag limit of 1 s, a standby's feed never got history from the primary](low-lag-limit-starves-standby-feed.md)

@@ -15,6 +15,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
@@ -97,13 +98,22 @@ func (p *Plan) convertReplica(disk Disk, shard kv.ShardID, mode *wire.Mode) (err
 	}
 	defer func() { err = errors.Join(err, r.store.Close()) }()
 	metadata, err := r.state.Detach(shardstate.Detachment{
-		Cut: p.Cut, Start: p.Start, PreviousTimelines: p.PreviousTimelines,
+		Cut: p.Cut, Start: p.Start, PreviousTimelines: p.PreviousTimelines, FilterLost: p.dropLiveEntries,
 		Mode: mode, Position: multiraft.NewInitialPosition([]kv.NodeID{disk.Node}),
 	})
 	if err != nil {
 		return err
 	}
 	return errors.Join(replaceMetadata(r.base, p.Start, metadata), deletePinsAndArchive(r.base))
+}
+
+// dropLiveEntries removes the entries that an abandoned timeline has merged for commits that the site has received again, up to the cut.
+func (p *Plan) dropLiveEntries(lost *wire.LostBatch) *wire.LostBatch {
+	if p.CutObstacle != "" {
+		// Any shard may lack its part of such a commit.
+		return lost
+	}
+	return reconcile.DropKeptEntries(lost, p.PreviousTimelines, p.Cut)
 }
 
 // replaceMetadata also discards the lists of changed keys, so a new replica copies all rows.

@@ -19,6 +19,8 @@ type Detachment struct {
 	PreviousTimelines []*wire.Timeline
 	Mode              *wire.Mode
 	Position          *wire.LogPosition
+	// FilterLost replaces each lost batch that the replica already has, and must not modify it. It may be nil.
+	FilterLost func(*wire.LostBatch) *wire.LostBatch
 }
 
 // ApplyReceivedCommits moves the commits that have come from the other site into the store: a standby's backlog, or what `node recover` has fetched.
@@ -36,6 +38,12 @@ func (s *State) ApplyReceivedCommits() error {
 // the start timestamp. That has the later commits and the undecided prepares as lost batches, and no outcome.
 // It blocks, must follow ApplyReceivedCommits, and leaves the state unusable.
 func (s *State) Detach(d Detachment) ([]storage.Meta, error) {
+	s.lost = slices.Clone(s.lost)
+	if d.FilterLost != nil {
+		for index, lost := range s.lost {
+			s.lost[index] = d.FilterLost(lost)
+		}
+	}
 	s.raiseLostForks(d)
 	cause := loss{timeline: s.mode.Timeline, forkTimestamp: d.Cut}
 	s.savePrepares(s.CheckpointTimestamp(), d.Cut)
@@ -61,7 +69,6 @@ func (s *State) Detach(d Detachment) ([]storage.Meta, error) {
 // raiseLostForks keeps live commits out of the reconciliation log. A site that has rejoined below the other one's fork has
 // lost batches whose commits it has received again. The collector recognizes those by the timelines, which the new deployment lacks.
 func (s *State) raiseLostForks(d Detachment) {
-	s.lost = slices.Clone(s.lost)
 	for index, lost := range s.lost {
 		descendants, isAncestor := wire.ListDescendants(d.PreviousTimelines, lost.Batch.Timeline)
 		liveUpTo := uint64(min(wire.FindLowestFork(descendants), d.Cut, s.resolved))

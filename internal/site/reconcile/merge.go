@@ -115,11 +115,54 @@ func MayLackDismissals(state *wire.SiteState, status *pb.SiteStatus) bool {
 	return status.GetUnmergedLostBatchCount() > 0 || isAwaited && !hasRejoined || mayHoldLostBatches && status.GetUnreportedShardCount() > 0
 }
 
+func isLogKey(key []byte) bool {
+	return len(key) == keyBytes && bytes.HasPrefix(key, []byte(keyPrefix))
+}
+
+// DropKeptEntries returns lost without the rows that it has merged for commits up to cut that timelines contains.
+// `site detach` needs it, because the new deployment's collector lacks timelines.
+func DropKeptEntries(lost *wire.LostBatch, timelines []*wire.Timeline, cut kv.Timestamp) *wire.LostBatch {
+	commits, err := lost.Batch.DecodeCommits()
+	if err != nil || lost.Diverged || !slices.ContainsFunc(commits, writesLog) {
+		// The collector reports a batch that does not decode.
+		return lost
+	}
+	timelines = append(slices.Clone(timelines), &wire.Timeline{ForkTimestamp: uint64(cut)})
+	var encoded []byte
+	for _, commit := range commits {
+		if writesLog(commit) {
+			if commit.Mutations = moveChunks(commit.Mutations, lost, timelines); len(commit.Mutations) == 0 {
+				continue
+			}
+		}
+		encoded = kv.AppendCommit(encoded, commit)
+	}
+	lost = lost.CloneVT()
+	if lost.Batch.Commits = nil; len(encoded) > 0 {
+		lost.Batch.Commits = new(wire.Scratch).Compress(nil, encoded)
+	}
+	return lost
+}
+
+// moveChunks applies moveChunk to each of mutations that puts a chunk, and retains the others.
+func moveChunks(mutations kv.Mutations, lost *wire.LostBatch, timelines []*wire.Timeline) (moved kv.Mutations) {
+	for mutation := range mutations.All() {
+		isRetained := true
+		if row := (&pb.Row{Key: mutation.Key, Value: mutation.Payload}); mutation.Kind == kv.Put && isLogKey(row.Key) && !isMark(row) {
+			mutation.Payload, isRetained = moveChunk(row, lost, timelines)
+		}
+		if isRetained {
+			moved = moved.Append(mutation)
+		}
+	}
+	return moved
+}
+
 // appendMergedRows appends the writes to the log by which commit, which is in lost, has added,
 // dismissed and purged entries. It leaves out the marks of applies, whose writes are lost with them.
 func appendMergedRows(rows []*pb.Mutation, lost *wire.LostBatch, timelines []*wire.Timeline, commit kv.Commit) []*pb.Mutation {
 	for mutation := range commit.Mutations.All() {
-		if len(mutation.Key) != keyBytes || !bytes.HasPrefix(mutation.Key, []byte(keyPrefix)) {
+		if !isLogKey(mutation.Key) {
 			continue
 		}
 		var isMerged bool

@@ -59,6 +59,23 @@ func TestEntryOfAbandonedTimelineIsDroppedIfItsCommitIsKept(t *testing.T) {
 	}
 }
 
+func TestDetachmentDropsOnlyEntriesOfCommitsUpToForkAndCut(t *testing.T) {
+	const timestamp = firstFork + 10
+	s := newMemorySite(t)
+	merge, write := s.removeEntry(s.mergeWrite(timestamp, "put k 1"), secondFork), newWrite(secondFork+1, "put k 2")
+	encoded := kv.AppendCommit(kv.AppendCommit(nil, merge), write)
+	lost := &wire.LostBatch{ForkTimestamp: firstFork, Batch: &wire.ChangeBatch{Timeline: 2, Commits: new(wire.Scratch).Compress(nil, encoded)}}
+	for _, test := range []struct {
+		fork, cut     kv.Timestamp
+		expectedCount int
+	}{{timestamp, timestamp, 1}, {timestamp - 1, timestamp, 2}, {timestamp, timestamp - 1, 2}} {
+		filtered := DropKeptEntries(lost, []*wire.Timeline{{Id: 1}, {Id: 4, ForkTimestamp: uint64(test.fork)}}, test.cut)
+		rows, err := convertBatches(0, []*wire.LostBatch{filtered}, []*wire.Timeline{{Id: 5}, {Id: 6, ForkTimestamp: uint64(test.cut)}}, nil)
+		require.NoError(t, err)
+		require.Len(t, rows, test.expectedCount, "%+v", test)
+	}
+}
+
 // The ID of an undecided entry has the timestamp firstFork+1, which every later fork keeps.
 func TestUndecidedEntryIsMergedAgainUnlessItsVoteIsKept(t *testing.T) {
 	const vote = firstFork + 10
