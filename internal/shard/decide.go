@@ -48,23 +48,32 @@ func (l *primaryLeader) receiveDecide(request *wire.Decide) {
 
 // receiveQuery answers with the transaction's applied state, once it has one.
 func (l *primaryLeader) receiveQuery(from kv.NodeID, request *wire.Query) {
+	id, fingerprint := request.TxnID(), kv.Fingerprint(request.Fingerprint)
+	if l.site.isRejoining() && l.hasLostTimeline(request.Timeline) && l.site.Allows(version.V4) {
+		l.reportLostVote(from, id, fingerprint)
+		return
+	}
 	if !l.isPrimaryOf(request.Timeline) {
 		l.responder.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
 		return
 	}
-	id, fingerprint := request.TxnID(), kv.Fingerprint(request.Fingerprint)
 	status := l.state.GetStatus(id)
 	isUnknown := status.State == wire.TxnState_TXN_STATE_UNKNOWN
 	switch {
 	case l.mayHaveLostVotes() && (isUnknown || l.state.IsUncertain(status)):
 		if l.site.Allows(version.V4) {
-			l.env.Send(from, l.transactions.newVote(id, fingerprint, shardstate.Status{State: wire.TxnState_TXN_STATE_LOST, Fingerprint: fingerprint}))
+			l.reportLostVote(from, id, fingerprint)
 		}
 	case !isUnknown:
 		l.repeatVote(from, id, fingerprint, status)
 	case !l.transactions.isLogSaturated():
 		l.forceVote(id, fingerprint).addInquirer(from, fingerprint)
 	}
+}
+
+// reportLostVote tells node that the shard cannot know whether it has voted on id.
+func (l *primaryLeader) reportLostVote(node kv.NodeID, id kv.TxnID, fingerprint kv.Fingerprint) {
+	l.env.Send(node, l.transactions.newVote(id, fingerprint, shardstate.Status{State: wire.TxnState_TXN_STATE_LOST, Fingerprint: fingerprint}))
 }
 
 // repeatVote sends the applied status of id to node. The timestamp of a refusal is not stored, so it sends an upper bound (C9).

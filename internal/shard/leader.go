@@ -107,7 +107,7 @@ func (l *leader) maybeProposeMode() {
 
 // dropStalePrepares precedes the fork to l.mode, in the same entry, so that no query sees its abort records.
 //
-// A site leaves a timeline only without transactions in doubt, so this replica has an old disk, and no participant can answer.
+// A site leaves a timeline only without resolvable transactions, so this replica or another participant has an old disk, and no answer can come.
 // A vote up to the fork is above the start of this leader's incarnation, so the shard rolls back below it and gets
 // the true outcome from the primary (H4). A later vote is exported with an unknown outcome.
 func (l *leader) dropStalePrepares() {

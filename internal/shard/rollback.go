@@ -31,6 +31,13 @@ func (s *localShard) mayHaveLostVotes() bool {
 	return s.state.IsRecovered()
 }
 
+// hasLostTimeline reports whether the shard is on timeline with a log that ends below its fork, and thus has none of
+// its votes. A copy from the site's time as the standby has such a log. Its base is stale until the site has rejoined.
+func (s *localShard) hasLostTimeline(timeline uint64) bool {
+	mode := s.state.Mode()
+	return mode.Timeline == timeline && s.state.IsStale() && uint64(s.state.ResolvedTimestamp()) < mode.ForkTimestamp
+}
+
 // adjustForkToLoss completes the record of the fork to mode for a shard that has lost commits.
 func (s *localShard) adjustForkToLoss(mode *wire.Mode) {
 	if recovered, isRecovered := s.state.GetRecoveredTimestamp(); isRecovered {

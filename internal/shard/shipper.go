@@ -76,7 +76,7 @@ func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 // timeline (H2). A copy from the site's time as the standby has such a log. Its base is stale, so no other check applies.
 func (s *shipper) checkAckBelowFork(ack *wire.StreamAck) {
 	mode, end := s.state.Mode(), uint64(s.state.ResolvedTimestamp())
-	if ack.Timeline == mode.Timeline && end < mode.ForkTimestamp && mode.ForkTimestamp < ack.Received && !s.state.IsRecovered() {
+	if s.hasLostTimeline(ack.Timeline) && mode.ForkTimestamp < ack.Received && !s.state.IsRecovered() {
 		s.historyChecker.CheckAck(ack, changestream.Primary{History: &wire.History{End: end}, ForkTimestamp: kv.Timestamp(mode.ForkTimestamp)})
 	}
 }

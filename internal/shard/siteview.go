@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -34,6 +35,11 @@ func (s *siteView) isMember() bool { return s.FindMember(uint32(s.self)) != nil 
 
 // isSplit reports whether the site is fenced because some groups have two majorities.
 func (s *siteView) isSplit() bool { return len(s.GetFence().GetSplitShards()) > 0 }
+
+// isRejoining reports whether a rejoin is running.
+func (s *siteView) isRejoining() bool {
+	return wire.IsRunning(s.GetSiteProcedure()) && s.SiteProcedure.Kind == pb.ProcedureKind_REJOIN
+}
 
 func (s *siteView) isPlacedHere(shard kv.ShardID) bool {
 	return int(shard) < len(s.Shards) && slices.Contains(s.Shards[shard].Nodes, uint32(s.self))

@@ -104,7 +104,7 @@ func (table *transactionTable) finish(t *transaction) {
 // countResolvable returns the number of undecided prepares that a drain has to wait for.
 func (table *transactionTable) countResolvable() int {
 	count := table.state.InDoubtCount()
-	if len(table.site.DestroyedShards) > 0 || table.site.Fence.GetHasRecoveredShards() {
+	if len(table.site.DestroyedShards) > 0 || table.site.Fence.GetHasRecoveredShards() || table.site.isRejoining() {
 		for prepare := range table.state.ListPrepares() {
 			if t, _ := table.byID.Get(prepare.ID); t.isUnresolvable && t.phase == phasePrepared {
 				count--

@@ -10,6 +10,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A slow data connection between two nodes held the cut until all writes stopped](slow-data-link-holds-cut.md)
 - [A rejoin of 384 shards catches up for 40 s after its last refill](backlog-share-slows-rejoin.md)
 - [A primary on a copy from its time as the standby never fenced itself](copy-of-former-standby-never-fences.md)
+- [A rejoin waited forever for the vote of a shard on a copy from its time as the standby](rejoin-waits-for-stale-shard.md)
 - [A second detachment accepted writes with one replica](second-detach-drops-replica-count.md)
 - [`promote` reported an empty loss window beside a restored primary node](restored-copy-from-before-switchover.md)
 - [`site detach` of a rejoining sibling listed a live commit as lost](detach-exports-live-commit.md)
