@@ -29,10 +29,17 @@ const (
 type stallingConn struct {
 	net.Conn
 	isStalled *atomic.Bool
+	isClosed  atomic.Bool
 }
 
-func (c stallingConn) Read(buffer []byte) (int, error) {
-	for c.isStalled.Load() {
+// Close ends a stalled Read, for which gRPC waits without a deadline when it closes a connection.
+func (c *stallingConn) Close() error {
+	c.isClosed.Store(true)
+	return c.Conn.Close()
+}
+
+func (c *stallingConn) Read(buffer []byte) (int, error) {
+	for c.isStalled.Load() && !c.isClosed.Load() {
 		time.Sleep(time.Second)
 	}
 	return c.Conn.Read(buffer)
@@ -52,7 +59,7 @@ func sendCalls(ctx context.Context, target node, request *pb.GetRequest) {
 	var isStalled atomic.Bool
 	connection := dialNode(target, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		return stallingConn{conn, &isStalled}, err
+		return &stallingConn{Conn: conn, isStalled: &isStalled}, err
 	}))
 	_, err := pb.NewKeyValueClient(connection).Get(ctx, request)
 	requireNoError(err)
