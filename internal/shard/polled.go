@@ -19,7 +19,8 @@ func (p *polledReplicas) removeFinished() {
 	})
 }
 
-// hasPolledWork reports whether r has held relays, unproposed records or reads that await a confirmation.
+// hasPolledWork reports whether r has held relays, unproposed records or requests that await a confirmation.
 func (r *replica) hasPolledWork() bool {
-	return len(r.relays) > 0 || r.leader != nil && r.leader.entry.Len() > 0 || r.primary != nil && len(r.primary.confirmations.reads) > 0
+	return len(r.relays) > 0 || r.leader != nil && r.leader.entry.Len() > 0 || r.primary != nil && len(r.primary.confirmations.reads) > 0 ||
+		r.standby != nil && len(r.standby.unconfirmedFetches) > 0
 }

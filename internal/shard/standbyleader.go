@@ -18,6 +18,8 @@ type standbyLeader struct {
 	outage   outageReader
 	// startTime is when the leadership began.
 	startTime time.Duration
+	// unconfirmedFetches ascends by round.
+	unconfirmedFetches []unconfirmedFetch
 }
 
 func newStandbyLeader(local *localShard, shared *resources) *standbyLeader {
@@ -48,7 +50,7 @@ func (l *standbyLeader) receive(from kv.NodeID, message wire.Message, c *catchUp
 	case *wire.HistoryMismatch:
 		l.receiveHistoryMismatch(request)
 	case *wire.FetchLost:
-		l.fetchLost(from, request)
+		l.queueFetch(from, request)
 	case *wire.Lock:
 		if !request.Unlock {
 			l.responder.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)

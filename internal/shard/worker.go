@@ -313,6 +313,8 @@ func (w *Worker) flushReplicas(flushHost func()) {
 	for _, r := range w.polled.replicas {
 		if r.primary != nil {
 			r.primary.confirmations.sendConfirmedResults()
+		} else if r.standby != nil {
+			r.standby.serveConfirmedFetches()
 		}
 	}
 	w.reporter.sendReports(w.replicas.listLeaders())

@@ -21,8 +21,8 @@ Tombstones begin at the promotion's fork, so an absent key of such an entry need
 
 **Other paths, by reading.** A second majority's export already takes the common timestamp of the two histories. `node recover` and `site detach` fork the history that they keep.
 
-**Not closed by a proof.** The collector takes a standby shard's leader from that site's heartbeat. A deposed leader that had missed the rollback would serve unmarked batches if the
-heartbeat still named it after its successor's rollback and proof. The successor's batches have other digests, so their merge then corrects the pending entries.
+**A deposed leader.** The collector takes a standby shard's leader from that site's heartbeat, which can still name a paused one after its successor's rollback and proof.
+That leader served its unmarked batches when it resumed. A standby leader now confirms its leadership before it answers each fetch.
 
 **Tests.** The scenario `apply-all-overwrites-after-lost-history`, the simulator's check "P8 fork" in `TestLostHistory`, `TestRollbackMarksCheckpointedBatchesOfEarlierFork`,
-`TestStandbysLostBatchesAreMergedOnlyAfterItsHistoryIsProven`, `TestCommonTimestampLowersOnlyForkOfEntry` and `TestLostMergeTakesCommonTimestamp`.
+`TestStandbysLostBatchesAreMergedOnlyAfterItsHistoryIsProven`, `TestDeposedStandbyLeaderServesNoLostBatch`, `TestCommonTimestampLowersOnlyForkOfEntry` and `TestLostMergeTakesCommonTimestamp`.
