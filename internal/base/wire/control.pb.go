@@ -1771,9 +1771,11 @@ type LostChunk struct {
 	OutcomeUnknown bool   `protobuf:"varint,8,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
 	// The shard's vote, if the part was an undecided prepare. Zero from a release before deployment version 3.
 	VoteTimestamp uint64 `protobuf:"varint,9,opt,name=vote_timestamp,json=voteTimestamp,proto3" json:"vote_timestamp,omitempty"`
-	// A restore zeroes fork_timestamp. These are its earlier value, and the number of restores. Zero from a release before deployment version 3.
+	// The real fork, which orders the entry, if a restore has zeroed fork_timestamp or lost history has lowered it.
+	// Zero otherwise, and from a release before deployment version 3.
 	OriginalForkTimestamp uint64 `protobuf:"varint,10,opt,name=original_fork_timestamp,json=originalForkTimestamp,proto3" json:"original_fork_timestamp,omitempty"`
-	RestoreCount          uint32 `protobuf:"varint,11,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	// The number of restores. Zero from a release before deployment version 3.
+	RestoreCount uint32 `protobuf:"varint,11,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	// timeline is not an ancestor of the one that has merged the row. False from a release before deployment version 3.
 	TimelineAbandoned bool `protobuf:"varint,12,opt,name=timeline_abandoned,json=timelineAbandoned,proto3" json:"timeline_abandoned,omitempty"`
 	// See LostBatch.uncertain. It implies outcome_unknown, until another part proves the commit.
