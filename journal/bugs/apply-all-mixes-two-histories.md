@@ -11,8 +11,15 @@ The repair exported both, and `apply --all` applied both.
 A purged entry has no fork, so it blocks every entry with `follows_lost_history`. Shards differ in their common timestamps, so two entries of the restored primary can need a review that a proof would spare.
 
 If the copy is newer than the standby's cut, the forks are equal. So a rejoining site also keeps the continuations that the other one lacks, and their entries name them as their timeline.
-By reading, that leaves one case with equal forks: a revert, such as to a memory snapshot, that starts no continuation.
+
+A memory snapshot from above the cut starts no continuation, and no rollback follows. If the promotion knew of the lost history, the collector gives the other site's batches
+a common timestamp just below the fork. Their entries on absent keys then need a review too.
+
+**Open.** If the standby is promoted before the sites meet, nothing compares the histories above the fork, and `apply --all` applies both bookings, against P8.
+By reading, so it does if a switchover precedes the merge of the former primary's batches. `TestUnnoticedRevertKeepsEntriesOfTwoHistoriesApart` is the expected failure.
+Lowering the fork after every promotion would send each lost insert to a review. A fix needs each row to record which sites have exported it.
 
 **Wrong guess.** The comparison alone changed nothing: a pass did not remember applied entries while all had one timeline. That test now uses the same origin.
 
-**Tests.** The scenario `apply-all-mixes-two-histories`, `TestEntryOfSecondHistoryDoesNotFollowAppliedEntryOfFirst`, `TestEntryOfAbandonedContinuationDoesNotFollowAppliedEntry` and `TestRejoinKeepsContinuationThatOtherSiteLacks`.
+**Tests.** The scenario `apply-all-mixes-two-histories`, `TestEntryOfSecondHistoryDoesNotFollowAppliedEntryOfFirst`, `TestEntryOfAbandonedContinuationDoesNotFollowAppliedEntry`,
+`TestEntryOfRevertedPrimaryDoesNotFollowEntryOfStandby` and `TestRejoinKeepsContinuationThatOtherSiteLacks`.

@@ -254,14 +254,18 @@ func (c *Collector) decodeBatches(s *source, batches []*wire.LostBatch) {
 	var divergedRows []divergedRow
 	var checks []*keptVoteCheck
 	var err error
-	checksKeptVotes := c.state.Allows(version.V4)
-	shard, timelines, abandoned := s.Shard, c.state.Timelines, s.AbandonedTimelines
+	allowsVersion4 := c.state.Allows(version.V4)
+	shard, isRemote, timelines, abandoned := s.Shard, s.Remote, c.state.Timelines, s.AbandonedTimelines
 	s.sequence, s.batchCount, s.isBusy = batches[len(batches)-1].Sequence, uint32(len(batches)), true
 	c.env.Go(func() {
-		if rows, err = convertBatches(shard, batches, timelines, abandoned); err == nil {
+		converted := batches
+		if isRemote && allowsVersion4 {
+			converted = markSecondHistory(batches, timelines)
+		}
+		if rows, err = convertBatches(shard, converted, timelines, abandoned); err == nil {
 			divergedRows = listDivergedRows(batches)
 		}
-		if checksKeptVotes {
+		if allowsVersion4 {
 			checks = listKeptVoteChecks(rows)
 		}
 		digests = listDigests(batches)

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"cmp"
+	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -53,6 +54,20 @@ func lowerForkToCommon(chunk *wire.LostChunk, common uint64) (isLowered bool) {
 	_, chunk.OriginalForkTimestamp = getChunkOrigin(chunk)
 	chunk.ForkTimestamp = common
 	return true
+}
+
+// markSecondHistory returns a former primary's batches, with a common timestamp below the fork if that primary was known to have lost history.
+// After a revert to above the fork, no rollback marks them, although their commits have not seen those that only the standby had received.
+func markSecondHistory(batches []*wire.LostBatch, timelines []*wire.Timeline) []*wire.LostBatch {
+	marked := slices.Clone(batches)
+	for index, lost := range batches {
+		descendants, isAncestor := wire.ListDescendants(timelines, lost.Batch.GetTimeline())
+		if isAncestor && len(descendants) > 0 && descendants[0].FollowsLostHistory && descendants[0].ForkTimestamp > 0 {
+			marked[index] = lost.CloneVT()
+			marked[index].CommonTimestamp = new(min(getCommonTimestamp(lost), descendants[0].ForkTimestamp-1))
+		}
+	}
+	return marked
 }
 
 // mayFollowLostHistory reports whether lowerForkToCommon has changed chunk, or its commit is from an abandoned continuation.

@@ -15,6 +15,16 @@ var entryForkMutants = []mutant{
 		replacement: `Sources: s.monitor.listLostSources()`,
 	},
 	{
+		name: "H4 a deposed standby leader serves lost batches", test: "TestDeposedStandbyLeaderServesNoLostBatch",
+		original:    `l.queueFetch(from, request)`,
+		replacement: `l.fetchLost(from, request)`,
+	},
+	{
+		name: "P8 a reverted primary's entries share the standby's fork", test: "TestEntryOfRevertedPrimaryDoesNotFollowEntryOfStandby",
+		original:    `converted = markSecondHistory(batches, timelines)`,
+		replacement: ``,
+	},
+	{
 		name: "P8 the entries of two histories count as one", test: "TestEntryOfSecondHistoryDoesNotFollowAppliedEntryOfFirst",
 		original:    ` && g.fork == entry.ForkTimestamp`,
 		replacement: ``,
