@@ -61,5 +61,5 @@ Its p99 is no better, and was about twice as high in two of three runs. These ru
 The bytes are below the target of 3,200 only because compactions were behind. With their debt, they are 3,490 to 3,570 for f592b5b3.
 
 The p99 comes from single seconds. In f592b5b3's runs, the median second had a p99 of 24 to 45 ms in each of the first five half minutes, and 75 to 83 ms in the last, while compactions ran.
-Every half minute had a second of 88 to 1,302 ms. Their cause was not traced. The runs wrote about 460 MB/s, which is where [such disks have stalled before](disk-priority.md#where-the-disks-limit-is).
+Every half minute had a second of 88 to 1,302 ms. [Shorter runs](slow-seconds.md) later pointed to the disk, and not to the manifest. The runs wrote about 460 MB/s, which is where [such disks have stalled before](disk-priority.md#where-the-disks-limit-is).
 `dd` wrote 1,500 MiB with `oflag=direct conv=fsync` before each run. That took at most a second, so it shows a burst and not what the disk sustains.
