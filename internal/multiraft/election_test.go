@@ -3,8 +3,10 @@ package multiraft
 import (
 	"testing"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
@@ -53,4 +55,22 @@ func TestVoterYieldsToPreferredRivalOnlyForEarlierRequests(t *testing.T) {
 	requireEqual(t, "ignored grants without a campaign", countIgnoredGrants(0), 0)
 	requireEqual(t, "ignored grants after 2 campaigns", countIgnoredGrants(2), 2)
 	requireEqual(t, "ignored grants after 50 campaigns", countIgnoredGrants(50), maxIgnoredGrantCount)
+}
+
+func TestPreVotesDoNotWaitForPendingEntries(t *testing.T) {
+	for _, slowID := range []kv.NodeID{2, 3} {
+		g := startGroup(t)
+		g.nodes[slowID].isLogStalled = true
+		g.propose(1, "entry that is not durable on one follower")
+		term := g.nodes[2].replica.Term()
+		g.isolate(1)
+		g.advance(timing.CampaignStagger)
+		requireEqual(t, "node 2's term during the write", g.nodes[2].replica.Term(), term+1)
+		// The votes do wait for the log.
+		requireEqual(t, "node 2's state during the write", g.nodes[2].replica.status.RaftState, raft.StateCandidate)
+		g.nodes[slowID].isLogStalled = false
+		g.advance(settleTime)
+		requireEqual(t, "IsLeading of node 2", g.nodes[2].replica.IsLeading(), true)
+		requireEqual(t, "node 2's term", g.nodes[2].replica.Term(), term+1)
+	}
 }

@@ -29,7 +29,9 @@ func (r *Replica) processReady() {
 
 func (r *Replica) handleReady(handleWrite func(request *raftpb.Message)) {
 	for r.raft.HasReady() {
-		for _, message := range r.raft.Ready().Messages {
+		messages := r.raft.Ready().Messages
+		ownGrants := r.sendPreVoteGrants(messages)
+		for _, message := range messages {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
 				handleWrite(message)
@@ -39,7 +41,29 @@ func (r *Replica) handleReady(handleWrite func(request *raftpb.Message)) {
 				r.outbox.sendRaft(message)
 			}
 		}
+		if len(ownGrants) > 0 {
+			r.deliverResponses(ownGrants)
+		}
 	}
+}
+
+// sendPreVoteGrants removes the granted pre-votes from the storage requests among messages, and sends them. It returns those for this replica.
+// They promise nothing, so they need not wait for the log, and the tieBreaker needs them to precede this replica's later requests.
+func (r *Replica) sendPreVoteGrants(messages []*raftpb.Message) (ownGrants []*raftpb.Message) {
+	for _, message := range messages {
+		message.Responses = slices.DeleteFunc(message.Responses, func(response *raftpb.Message) bool {
+			switch {
+			case response.GetType() != raftpb.MsgPreVoteResp || response.GetReject():
+				return false
+			case response.GetTo() == r.id:
+				ownGrants = append(ownGrants, response)
+			default:
+				r.outbox.sendRaft(response)
+			}
+			return true
+		})
+	}
+	return ownGrants
 }
 
 // completeAfterPendingWrites finishes a MsgStorageAppend that needs no write of its own.
