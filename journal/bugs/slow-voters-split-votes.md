@@ -29,3 +29,14 @@ At 500 ms, leaders also shed to followers whose last reported load is a second o
 election each time, and finally waited 3.5 s. Such a term now resets its backoff, as it did for a pre-candidate.
 
 **Tests.** `TestSlowVotersElectLeaderWithinResolutionTime`, `TestVoterYieldsToPreferredRivalOnlyForEarlierRequests` and `TestCandidateThatMeetsSkippedTermCampaignsWithoutBackoff`.
+
+## A regression on slow disks
+
+Granted pre-votes waited for pending log writes, which defeated the tie-break, and the longer campaign timeout made each split cost more. They promise nothing, so they are now sent at once.
+The table has the simulated time to an election after a kill, as the median and maximum of 24 seeds.
+
+| Time per write | Before the tie-break | With it | With immediate grants |
+|---|---|---|---|
+| 200 ms | 0.98, 1.07 s | 0.98, 1.07 s | 0.97, 1.07 s |
+| 400 ms | 3.0, 3.8 s | 3.5, 4.2 s | 1.5, 1.7 s |
+| 1 s, for 2 s | 3.1, 4.1 s | 3.7, 5.3 s | 2.6, 2.9 s |
