@@ -30,13 +30,43 @@ election each time, and finally waited 3.5 s. Such a term now resets its backoff
 
 **Tests.** `TestSlowVotersElectLeaderWithinResolutionTime`, `TestVoterYieldsToPreferredRivalOnlyForEarlierRequests` and `TestCandidateThatMeetsSkippedTermCampaignsWithoutBackoff`.
 
-## A regression on slow disks
+## On real processes, the first fix was a regression
 
-Granted pre-votes waited for pending log writes, which defeated the tie-break, and the longer campaign timeout made each split cost more. They promise nothing, so they are now sent at once.
-The table has the simulated time to an election after a kill, as the median and maximum of 24 seeds.
+A `wipe-disk` drill on a starved machine then left transactions in doubt for 6.1 s. Its logs were gone, so the drills were repeated with debug logs.
 
-| Time per write | Before the tie-break | With it | With immediate grants |
+**Cause.** The library attaches a pre-vote's answer, the own one too, to its next log write. A pre-candidate with a pending write therefore still granted its rival's later request,
+which the tie-break assumes that it rejects. The votes split as before, and the longer timeout made each split cost more. Delaying batches in the simulator had not shown that, because its disks were fast.
+
+**Fix.** A granted pre-vote promises nothing, so it skips the queue of writes. Votes and rejections still wait. In exchange, a voter whose log hangs can pass a pre-vote and waste one term.
+The test is `TestPreVotesDoNotWaitForPendingEntries`.
+
+The time from a crash until every group has a leader, in the simulator under load. Each cell has the median and the maximum of 24 seeds:
+
+| Added to every node's log writes | Original | Tie-break and longer timeout | With immediate grants |
 |---|---|---|---|
+| Nothing | 0.37, 0.43 s | 0.37, 0.43 s | 0.37, 0.43 s |
 | 200 ms | 0.98, 1.07 s | 0.98, 1.07 s | 0.97, 1.07 s |
 | 400 ms | 3.0, 3.8 s | 3.5, 4.2 s | 1.5, 1.7 s |
 | 1 s, for 2 s | 3.1, 4.1 s | 3.7, 5.3 s | 2.6, 2.9 s |
+
+The drills ran at the same time on the same cores of a shared machine, with `--rate 200 --scale 0.004 --shards 6 --node-cores 1`. Each cell has the median and the maximum, in seconds:
+
+| Drill | Figure | Original | Tie-break and longer timeout | With immediate grants |
+|---|---|---|---|---|
+| `kill-node`, 4 cores, 4 runs | In doubt | 0.18, 0.25 | 0.18, 0.22 | 0.14, 0.17 |
+| | Longest stall | 0.12, 0.13 | 0.12, 0.18 | 0.11, 0.18 |
+| `pause-node`, 4 cores, 4 runs | In doubt | 0.46, 0.61 | 0.47, 0.52 | 0.49, 0.52 |
+| | Longest stall | 0.40, 0.48 | 0.40, 0.45 | 0.43, 0.44 |
+| `kill-node`, 2 cores with 20 busy loops, 8 runs | In doubt | 2.0, 8.7 | 3.0, 13.4 | 1.5, 5.7 |
+| | Longest stall | 1.1, 44 | 2.1, 36 | 0.6, 15 |
+| `wipe-disk`, the same, 5 runs | In doubt | 4.2, 6.8 | 4.7, 25.6 | 2.6, 16.1 |
+| Both starved drills | Split votes after the first kill | 10 | 9 | 0 |
+| | Runs of 13 that missed P3 | 4 | 4 | 2 |
+| `pause-node`, 1 core with 10 or 20 busy loops, 6 runs | In doubt | 4.5, 5.4 | 2.7, 6.0 | Not run |
+
+The starved runs are noisy: six other starved pairs of `kill-node` had medians of 3.9 s for both earlier versions. A sixth `wipe-disk` run finished within 120 s for no version.
+In most runs that missed P3, the median commit of the whole drill took over 2 s, which is the known issue.
+
+**What remains.** In the three longest runs of `kill-node` that were traced, the first election was over within 0.9 s. Then one write of over 500 ms gave a survivor the verdict of a slow disk, and it handed all its leaderships to the other,
+which in two runs handed them back. With one node of three dead, that gains nothing, because commits and votes need both disks. A prototype that does not drain for a slow disk with one live peer had too few runs for a conclusion.
+It must keep `Detector.HasFailed` true for such a node.
