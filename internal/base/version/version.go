@@ -23,6 +23,8 @@ const (
 	V3 Deployment = 3
 	// V4 has the formats that docs/internals/formats.md lists for it.
 	V4 Deployment = 4
+	// V5 has the formats that docs/internals/formats.md lists for it.
+	V5 Deployment = 5
 	// Oldest is the lowest version at which a node runs. Stored data of a lower one is migrated to it.
 	Oldest = V3
 	// Latest is the highest version that this binary supports.
