@@ -28,7 +28,7 @@ const (
 	// Oldest is the lowest version at which a node runs. Stored data of a lower one is migrated to it.
 	Oldest = V3
 	// Latest is the highest version that this binary supports.
-	Latest = V4
+	Latest = V5
 )
 
 // Gate holds the deployment version for code outside the actors, which get it
