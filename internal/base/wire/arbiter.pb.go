@@ -442,6 +442,8 @@ type ArbiterReply struct {
 	FencedClaimId uint64 `protobuf:"fixed64,9,opt,name=fenced_claim_id,json=fencedClaimId,proto3" json:"fenced_claim_id,omitempty"`
 	// WitnessState.sealed_session.
 	SealedSession uint64 `protobuf:"fixed64,10,opt,name=sealed_session,json=sealedSession,proto3" json:"sealed_session,omitempty"`
+	// The highest deployment version that the binary of the witness supports. Release 4ec7aff2 sends none.
+	BinaryVersion uint32 `protobuf:"varint,15,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +548,13 @@ func (x *ArbiterReply) GetSealedSession() uint64 {
 	return 0
 }
 
+func (x *ArbiterReply) GetBinaryVersion() uint32 {
+	if x != nil {
+		return x.BinaryVersion
+	}
+	return 0
+}
+
 var File_internal_base_wire_arbiter_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_arbiter_proto_rawDesc = "" +
@@ -589,7 +598,7 @@ const file_internal_base_wire_arbiter_proto_rawDesc = "" +
 	"\x04site\x18\x05 \x01(\tR\x04site\x12,\n" +
 	"\x12known_witness_time\x18\x06 \x01(\x03R\x10knownWitnessTime\x121\n" +
 	"\x14awaits_reinstatement\x18\a \x01(\bR\x13awaitsReinstatementB\x0e\n" +
-	"\f_lease_epoch\"\xaa\x03\n" +
+	"\f_lease_epoch\"\xd1\x03\n" +
 	"\fArbiterReply\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\x12\x1f\n" +
 	"\vleader_term\x18\x02 \x01(\x04R\n" +
@@ -603,7 +612,8 @@ const file_internal_base_wire_arbiter_proto_rawDesc = "" +
 	"\x15other_site_silence_ms\x18\b \x01(\x04R\x12otherSiteSilenceMs\x12&\n" +
 	"\x0ffenced_claim_id\x18\t \x01(\x06R\rfencedClaimId\x12%\n" +
 	"\x0esealed_session\x18\n" +
-	" \x01(\x06R\rsealedSessionB\x0e\n" +
+	" \x01(\x06R\rsealedSession\x12%\n" +
+	"\x0ebinary_version\x18\x0f \x01(\rR\rbinaryVersionB\x0e\n" +
 	"\f_lease_epochB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (

@@ -148,6 +148,7 @@ func (m *ArbiterReply) CloneVT() *ArbiterReply {
 	r.OtherSiteSilenceMs = m.OtherSiteSilenceMs
 	r.FencedClaimId = m.FencedClaimId
 	r.SealedSession = m.SealedSession
+	r.BinaryVersion = m.BinaryVersion
 	if rhs := m.LeaseEpoch; rhs != nil {
 		tmpVal := *rhs
 		r.LeaseEpoch = &tmpVal
@@ -547,6 +548,11 @@ func (m *ArbiterReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BinaryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BinaryVersion))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.SealedSession != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SealedSession))
@@ -786,6 +792,9 @@ func (m *ArbiterReply) SizeVT() (n int) {
 	}
 	if m.SealedSession != 0 {
 		n += 9
+	}
+	if m.BinaryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BinaryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1906,6 +1915,25 @@ func (m *ArbiterReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SealedSession = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BinaryVersion", wireType)
+			}
+			m.BinaryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BinaryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3051,6 +3079,25 @@ func (m *ArbiterReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SealedSession = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BinaryVersion", wireType)
+			}
+			m.BinaryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BinaryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
