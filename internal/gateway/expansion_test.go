@@ -97,3 +97,31 @@ func TestExpandedCommitCountsAsLargeWrite(t *testing.T) {
 	require.NotNil(t, result.GetCommit())
 	require.Zero(t, [...]int{calls.overload.byteCount, calls.largeWrites.usedBytes, calls.reads.speculativeBytes, calls.reads.largeBytes})
 }
+
+func TestRangeDeleteIsValidatedFromItsReadPoint(t *testing.T) {
+	h := newHarness(t)
+	request := h.newRangeDeleteCommit("{a}0", "{a}9")
+	id, _ := kv.DecodeTxnID(request.Commit.TransactionId)
+	readTimestamp := uint64(id.Epoch().Timestamp()) + 1
+	request.Commit.ReadPoint = &pb.ReadPoint{Timestamp: readTimestamp, Timeline: testTimeline}
+	h.submit(request)
+	h.answerKeyPage(&wire.ReadResult{})
+	require.Equal(t, readTimestamp, takeMessages[*wire.Prepare](h, 1)[0].Message.StartTimestamp)
+}
+
+func TestRangeDeleteIsListedAtTheFinalTimestampOfADirectRead(t *testing.T) {
+	h := newHarness(t)
+	request := h.newRangeDeleteCommit("{a}0", "{a}9")
+	id, _ := kv.DecodeTxnID(request.Commit.TransactionId)
+	lowerBound, finalTimestamp := uint64(id.Epoch().Timestamp()), uint64((id.Epoch() + 5).Timestamp())
+	binding := &pb.LeaderBinding{Shard: uint32(kv.ShardOfKey([]byte("{a}"), testShardCount)), LeaderToken: testLeaderToken, PendingFetch: 3}
+	request.Commit.ReadKeys = [][]byte{[]byte("{a}")}
+	request.Commit.ReadPoint = &pb.ReadPoint{Timestamp: lowerBound, Timeline: testTimeline, Binding: binding}
+	h.submit(request)
+	query := takeMessages[*wire.Read](h, 1)[0]
+	require.Equal(t, binding.PendingFetch, query.Message.PendingFetch)
+	h.deliver(query.To, &wire.ReadResult{Shard: binding.Shard, RequestId: query.Message.RequestId, Timestamp: finalTimestamp})
+	h.answerKeyPage(&wire.ReadResult{})
+	prepare := takeMessages[*wire.Prepare](h, 1)[0].Message
+	require.Equal(t, [3]uint64{finalTimestamp, testLeaderToken, 0}, [3]uint64{prepare.StartTimestamp, prepare.LeaderToken, prepare.PendingFetch})
+}

@@ -60,9 +60,10 @@ func (t *timestampSource) useFreshEpoch(call *Call, epoch kv.Epoch) {
 	t.resumeAtReadPoint(call)
 }
 
-// resumeAtReadPoint follows the check of call.timestamp (T4). A commit can do without the final timestamp of a direct read.
+// resumeAtReadPoint follows the check of call.timestamp (T4). Only a commit that lists no range can do without the final timestamp of a direct read.
 func (t *timestampSource) resumeAtReadPoint(call *Call) {
-	if _, isCommit := call.operation.(*commitOperation); !isCommit && getBinding(call.readPoint).GetPendingFetch() != 0 {
+	commit, isCommit := call.operation.(*commitOperation)
+	if readsRows := !isCommit || commit.isExpanding(); readsRows && getBinding(call.readPoint).GetPendingFetch() != 0 {
 		t.calls.requests.queryBoundLeader(call)
 		return
 	}

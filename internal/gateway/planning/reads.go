@@ -15,9 +15,13 @@ const (
 	rangeCopyOverheadBytes = 96
 )
 
-// HasReads reports whether request is validated at its own read point.
-func HasReads(request *pb.CommitRequest) bool {
+func hasReadSet(request *pb.CommitRequest) bool {
 	return len(request.ReadKeys)+len(request.ReadRanges) > 0
+}
+
+// HasReads reports whether request is validated at its own read point. A range delete reads its range there, if there is one.
+func HasReads(request *pb.CommitRequest) bool {
+	return hasReadSet(request) || request.ReadPoint.GetTimestamp() != 0 && slices.ContainsFunc(request.Mutations, isRangeDelete)
 }
 
 // addReadShards adds the shards of request's read keys, read ranges and conditions to shards.
@@ -72,7 +76,7 @@ func checkRangeCopies(copyBytes int) *pb.Error {
 }
 
 func checkBinding(request *pb.CommitRequest, shards ShardSet) *pb.Error {
-	if binding := request.ReadPoint.GetBinding(); binding.GetPendingFetch() != 0 && HasReads(request) && !slices.Contains(shards, kv.ShardID(binding.Shard)) {
+	if binding := request.ReadPoint.GetBinding(); binding.GetPendingFetch() != 0 && hasReadSet(request) && !slices.Contains(shards, kv.ShardID(binding.Shard)) {
 		return newError(pb.Error_INVALID_ARGUMENT, "read_keys lacks the keys of shard %d, whose direct read returned read_point", binding.Shard)
 	}
 	return nil
