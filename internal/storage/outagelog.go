@@ -31,7 +31,11 @@ func (segment OutageSegment) Compare(other OutageSegment) int {
 // OutageLogStore holds append-only sequences of records, independently of the bases. Its methods block.
 type OutageLogStore interface {
 	// AppendOutageRecords durably writes records at the offset segment.ByteCount. An offset of zero creates or replaces the segment.
+	// A failed sync stops the node.
 	AppendOutageRecords(segment OutageSegment, records [][]byte) error
+	// RewriteOutageSegment makes durable whatever a segment of an earlier process reads as. A sync alone
+	// does not: after a failed one, the data may be clean in the page cache and yet missing from the disk.
+	RewriteOutageSegment(id OutageSegmentID) error
 	// ReadOutageRecords visits the records from offset on, until visit returns false or a record is torn or damaged.
 	ReadOutageRecords(id OutageSegmentID, offset int64, visit func(record []byte) bool) error
 	// ListOutageSegments returns all segments in ascending order.

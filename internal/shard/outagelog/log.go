@@ -80,7 +80,7 @@ func (l *segmentedLog) isLoaded() bool { return l.synced.timestamp != 0 }
 
 func (l *segmentedLog) isDeleted() bool { return len(l.segments) == 0 && !l.isJobRunning }
 
-// runJob does not stop the node after an error, because the replica can refill instead.
+// runJob only logs an error, because another node can continue the log. The store stops the node after a failed sync.
 func (l *segmentedLog) runJob(action string, job func() error, done func(err error)) {
 	var err error
 	l.isJobRunning = true
@@ -115,16 +115,17 @@ func (l *segmentedLog) startLoad(start kv.Timestamp) {
 	end, segments := batchEnd{timestamp: start}, slices.Clone(l.segments)
 	l.runJob("open", func() error {
 		for _, segment := range slices.Backward(segments) {
+			// The last sync of the previous process may have failed, or never begun. It had synced all earlier segments.
+			if err := l.store.RewriteOutageSegment(segment.OutageSegmentID); err != nil {
+				end.timestamp = segment.After
+				return err
+			}
 			err := l.readBatches(readCursor{segment: segment.OutageSegmentID}, func(_ readCursor, batch *wire.ChangeBatch) bool {
 				end = newBatchEnd(batch)
 				return true
 			})
-			if err != nil {
+			if err != nil || end.timestamp != start {
 				return err
-			}
-			if end.timestamp != start {
-				// The previous process may have ended between its write and its sync.
-				return l.store.AppendOutageRecords(segment, nil)
 			}
 		}
 		return nil

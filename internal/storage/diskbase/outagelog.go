@@ -32,18 +32,47 @@ func (engine *Engine) AppendOutageRecords(segment storage.OutageSegment, records
 	fs, path := engine.options.FS, engine.getOutageSegmentPath(segment.OutageSegmentID)
 	if segment.ByteCount == 0 {
 		// The name is durable before any record can be read, so that a later sync of the file suffices.
-		if err := errors.Join(writeFile(fs, path, nil), fsutil.SyncDirectory(fs, engine.directory)); err != nil {
+		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		syncErr := engine.reportSyncFailure(path, errors.Join(file.Sync(), fsutil.SyncDirectory(fs, engine.directory)))
+		if err := errors.Join(syncErr, file.Close()); err != nil {
 			return err
 		}
 	}
-	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	return engine.writeOutageData(path, data, segment.ByteCount)
+}
+
+// RewriteOutageSegment implements storage.OutageLogStore.
+func (engine *Engine) RewriteOutageSegment(id storage.OutageSegmentID) error {
+	path := engine.getOutageSegmentPath(id)
+	data, err := readFile(engine.options.FS, path)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(data, segment.ByteCount); err == nil {
-		err = file.SyncData()
+	return engine.writeOutageData(path, data, 0)
+}
+
+func (engine *Engine) writeOutageData(path string, data []byte, offset int64) error {
+	file, err := engine.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Unlike SyncData, Sync repeats a call that a signal has interrupted.
+	if _, err = file.WriteAt(data, offset); err == nil {
+		err = engine.reportSyncFailure(path, file.Sync())
 	}
 	return errors.Join(err, file.Close())
+}
+
+// reportSyncFailure returns err, and stops the node unless it is nil.
+func (engine *Engine) reportSyncFailure(path string, err error) error {
+	if err != nil {
+		err = fmt.Errorf("sync the outage log segment %s: %w", path, err)
+		engine.reportFailure(err)
+	}
+	return err
 }
 
 // ReadOutageRecords implements storage.OutageLogStore.

@@ -1,6 +1,9 @@
 package diskbase
 
 import (
+	"bytes"
+	"log/slog"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,4 +48,57 @@ func TestOutageSegmentSurvivesPowerLossAndEndsAtDamage(t *testing.T) {
 		}
 		contents[offset] ^= 0x41
 	}
+}
+
+// droppingFS fails the syncs of files that are opened for writing, as Linux does: their data stays readable, but no later sync writes it.
+type droppingFS struct {
+	// FS is the page cache.
+	vfs.FS
+	disk      vfs.FS
+	isFailing bool
+}
+
+type droppingFile struct {
+	vfs.File
+	fs          *droppingFS
+	path        string
+	dirtyData   []byte
+	dirtyOffset int64
+}
+
+func (fs *droppingFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(path, category, options...)
+	return &droppingFile{File: file, fs: fs, path: path}, err
+}
+
+func (file *droppingFile) WriteAt(data []byte, offset int64) (int, error) {
+	file.dirtyData, file.dirtyOffset = bytes.Clone(data), offset
+	return file.File.WriteAt(data, offset)
+}
+
+func (file *droppingFile) SyncData() error { return file.Sync() }
+
+func (file *droppingFile) Sync() error {
+	if file.fs.isFailing {
+		return syscall.EIO
+	}
+	stored, err := file.fs.disk.OpenReadWrite(file.path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = stored.WriteAt(file.dirtyData, file.dirtyOffset)
+	}
+	return err
+}
+
+func TestFailedOutageSyncStopsTheNodeAndIsRepairedByARewrite(t *testing.T) {
+	fs := &droppingFS{FS: vfs.NewMem(), disk: vfs.NewMem(), isFailing: true}
+	var failure error
+	engine := &Engine{options: Options{FS: fs, Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { failure = err }}, directory: "/"}
+	var segment storage.OutageSegment
+	require.ErrorIs(t, engine.AppendOutageRecords(segment, [][]byte{[]byte("first")}), syscall.EIO)
+	require.ErrorIs(t, failure, syscall.EIO)
+
+	fs.isFailing = false
+	require.NoError(t, engine.RewriteOutageSegment(segment.OutageSegmentID))
+	engine.options.FS = fs.disk
+	require.Equal(t, []string{"first"}, readAllOutageRecords(t, engine, segment.OutageSegmentID, 0))
 }

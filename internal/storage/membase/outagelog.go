@@ -17,6 +17,9 @@ func (engine *Engine) AppendOutageRecords(segment storage.OutageSegment, records
 	return nil
 }
 
+// RewriteOutageSegment implements storage.OutageLogStore.
+func (*Engine) RewriteOutageSegment(storage.OutageSegmentID) error { return nil }
+
 // ReadOutageRecords implements storage.OutageLogStore.
 func (engine *Engine) ReadOutageRecords(id storage.OutageSegmentID, offset int64, visit func(record []byte) bool) error {
 	engine.mutex.Lock()
