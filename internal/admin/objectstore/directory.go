@@ -93,7 +93,11 @@ func (d directory) List(_ context.Context, after string) iter.Seq2[Entry, error]
 }
 
 func (d directory) Delete(_ context.Context, name string) error {
-	if err := os.Remove(d.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(d.getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// Callers rely on the order of deletions in different directories, which Btrfs does not keep by itself.
+	if err := fsutil.SyncDirectory(vfs.Default, string(d)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
