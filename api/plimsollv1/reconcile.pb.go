@@ -284,6 +284,7 @@ func (x *LostTransaction) GetFollowsLostHistory() bool {
 	return false
 }
 
+// Call SummarizeLostTransactions before the first page. It joins the entries that are parts of one transaction.
 type ListLostTransactionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of the entry after which the page starts. Empty for the first page.
@@ -689,7 +690,7 @@ type SettleLostTransactionsRequest struct {
 	// earlier one that writes one of its keys stays pending, unless both writes are Adds,
 	// and likewise once a later one has been applied.
 	Ids []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
-	// APPLIED or DISMISSED. A request to dismiss waits for the standby, unless the lag limit is lifted.
+	// APPLIED or DISMISSED. A request to dismiss writes nothing unless a configured standby follows, and then waits for it.
 	State LostTransaction_State `protobuf:"varint,2,opt,name=state,proto3,enum=plimsoll.v1.LostTransaction_State" json:"state,omitempty"`
 	// Apply an entry although it puts or deletes a key that has changed since the fork, or a site that has not rejoined may have dismissed it.
 	Overwrite bool `protobuf:"varint,3,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
@@ -698,12 +699,19 @@ type SettleLostTransactionsRequest struct {
 	// The caller has itself checked ids against the pending entries up to the one with this ID.
 	// It spares a caller that pages through the log a scan from its start in each request.
 	CheckedUpTo string `protobuf:"bytes,5,opt,name=checked_up_to,json=checkedUpTo,proto3" json:"checked_up_to,omitempty"`
-	// For IDs that nobody has reviewed: refuse an entry whose client may have repeated it, or whose conditions and
-	// reads may no longer hold. Any pending entry then blocks the later ones on its keys. Excludes overwrite.
+	// For IDs that nobody has reviewed: refuse an entry that creates a row, whose client may have repeated it, or whose
+	// conditions and reads may no longer hold. Any pending entry then blocks the later ones on its keys. Excludes overwrite.
 	OnlyUnaffected bool `protobuf:"varint,6,opt,name=only_unaffected,json=onlyUnaffected,proto3" json:"only_unaffected,omitempty"`
-	// Only return the errors. With checked_up_to, the pending entries that are not in ids count as
-	// applied, and Adds are not evaluated. A node below binary version 4 ignores this field and only_unaffected.
-	DryRun        bool `protobuf:"varint,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Only return the errors. With checked_up_to, the pending entries that are not in ids count as applied.
+	DryRun bool `protobuf:"varint,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// With only_unaffected or overwrite_unconditional: do not refuse an entry just because it creates a row.
+	// Below deployment version 5, a node may never refuse that, and may ignore the following fields.
+	IncludeInserts bool `protobuf:"varint,8,opt,name=include_inserts,json=includeInserts,proto3" json:"include_inserts,omitempty"`
+	// The request fails unless the primary is on this timeline. Zero means the one on which the request starts.
+	// Set it with checked_up_to, because a failover can undo the earlier requests.
+	Timeline uint64 `protobuf:"fixed64,9,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// With dry_run: the latest previewed_rows of earlier responses, for the keys of ids.
+	PreviewedRows []*PreviewedRow `protobuf:"bytes,10,rep,name=previewed_rows,json=previewedRows,proto3" json:"previewed_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,18 +795,104 @@ func (x *SettleLostTransactionsRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *SettleLostTransactionsRequest) GetIncludeInserts() bool {
+	if x != nil {
+		return x.IncludeInserts
+	}
+	return false
+}
+
+func (x *SettleLostTransactionsRequest) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *SettleLostTransactionsRequest) GetPreviewedRows() []*PreviewedRow {
+	if x != nil {
+		return x.PreviewedRows
+	}
+	return nil
+}
+
+// PreviewedRow is a key's state after the entries that a dry run has counted as applied.
+type PreviewedRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The XXH64 of the key.
+	KeyHash uint64 `protobuf:"fixed64,1,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
+	Exists  bool   `protobuf:"varint,2,opt,name=exists,proto3" json:"exists,omitempty"`
+	// The value as an Add sees it. Absent if that is no integer.
+	Integer       *int64 `protobuf:"zigzag64,3,opt,name=integer,proto3,oneof" json:"integer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreviewedRow) Reset() {
+	*x = PreviewedRow{}
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreviewedRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreviewedRow) ProtoMessage() {}
+
+func (x *PreviewedRow) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreviewedRow.ProtoReflect.Descriptor instead.
+func (*PreviewedRow) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PreviewedRow) GetKeyHash() uint64 {
+	if x != nil {
+		return x.KeyHash
+	}
+	return 0
+}
+
+func (x *PreviewedRow) GetExists() bool {
+	if x != nil {
+		return x.Exists
+	}
+	return false
+}
+
+func (x *PreviewedRow) GetInteger() int64 {
+	if x != nil && x.Integer != nil {
+		return *x.Integer
+	}
+	return 0
+}
+
 type SettleLostTransactionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per requested ID: empty on success, and otherwise why nothing was done.
 	// If an outcome is unknown, the whole request fails instead, and may be repeated.
-	Errors        []string `protobuf:"bytes,1,rep,name=errors,proto3" json:"errors,omitempty"`
+	Errors []string `protobuf:"bytes,1,rep,name=errors,proto3" json:"errors,omitempty"`
+	// With dry_run: the request's previewed_rows, updated by the entries that it would apply.
+	PreviewedRows []*PreviewedRow `protobuf:"bytes,2,rep,name=previewed_rows,json=previewedRows,proto3" json:"previewed_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SettleLostTransactionsResponse) Reset() {
 	*x = SettleLostTransactionsResponse{}
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +904,7 @@ func (x *SettleLostTransactionsResponse) String() string {
 func (*SettleLostTransactionsResponse) ProtoMessage() {}
 
 func (x *SettleLostTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,12 +917,19 @@ func (x *SettleLostTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleLostTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*SettleLostTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{8}
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SettleLostTransactionsResponse) GetErrors() []string {
 	if x != nil {
 		return x.Errors
+	}
+	return nil
+}
+
+func (x *SettleLostTransactionsResponse) GetPreviewedRows() []*PreviewedRow {
+	if x != nil {
+		return x.PreviewedRows
 	}
 	return nil
 }
@@ -845,7 +946,7 @@ type RestoreLostTransactionsRequest struct {
 
 func (x *RestoreLostTransactionsRequest) Reset() {
 	*x = RestoreLostTransactionsRequest{}
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +958,7 @@ func (x *RestoreLostTransactionsRequest) String() string {
 func (*RestoreLostTransactionsRequest) ProtoMessage() {}
 
 func (x *RestoreLostTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +971,7 @@ func (x *RestoreLostTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreLostTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*RestoreLostTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{9}
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreLostTransactionsRequest) GetRows() []*Row {
@@ -895,7 +996,7 @@ type RestoreLostTransactionsResponse struct {
 
 func (x *RestoreLostTransactionsResponse) Reset() {
 	*x = RestoreLostTransactionsResponse{}
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1008,7 @@ func (x *RestoreLostTransactionsResponse) String() string {
 func (*RestoreLostTransactionsResponse) ProtoMessage() {}
 
 func (x *RestoreLostTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1021,7 @@ func (x *RestoreLostTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreLostTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*RestoreLostTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{10}
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{11}
 }
 
 type PurgeLostTransactionsRequest struct {
@@ -928,14 +1029,16 @@ type PurgeLostTransactionsRequest struct {
 	// The ID of the entry after which the page starts. Empty for the first page.
 	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	// Only count the entries.
-	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// As in SettleLostTransactionsRequest.
+	Timeline      uint64 `protobuf:"fixed64,3,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PurgeLostTransactionsRequest) Reset() {
 	*x = PurgeLostTransactionsRequest{}
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1050,7 @@ func (x *PurgeLostTransactionsRequest) String() string {
 func (*PurgeLostTransactionsRequest) ProtoMessage() {}
 
 func (x *PurgeLostTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1063,7 @@ func (x *PurgeLostTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeLostTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*PurgeLostTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{11}
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PurgeLostTransactionsRequest) GetAfter() string {
@@ -977,6 +1080,13 @@ func (x *PurgeLostTransactionsRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *PurgeLostTransactionsRequest) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
 type PurgeLostTransactionsResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PurgedCount uint64                 `protobuf:"varint,1,opt,name=purged_count,json=purgedCount,proto3" json:"purged_count,omitempty"`
@@ -988,7 +1098,7 @@ type PurgeLostTransactionsResponse struct {
 
 func (x *PurgeLostTransactionsResponse) Reset() {
 	*x = PurgeLostTransactionsResponse{}
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1110,7 @@ func (x *PurgeLostTransactionsResponse) String() string {
 func (*PurgeLostTransactionsResponse) ProtoMessage() {}
 
 func (x *PurgeLostTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1123,7 @@ func (x *PurgeLostTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeLostTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*PurgeLostTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{12}
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PurgeLostTransactionsResponse) GetPurgedCount() uint64 {
@@ -1090,7 +1200,7 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\x14first_commit_unix_ms\x18\x05 \x01(\x03R\x11firstCommitUnixMs\x12-\n" +
 	"\x13last_commit_unix_ms\x18\x06 \x01(\x03R\x10lastCommitUnixMs\x12#\n" +
 	"\rneeds_sorting\x18\a \x01(\bR\fneedsSorting\x12+\n" +
-	"\x11incomplete_reason\x18\b \x01(\tR\x10incompleteReason\"\xa8\x02\n" +
+	"\x11incomplete_reason\x18\b \x01(\tR\x10incompleteReason\"\xaf\x03\n" +
 	"\x1dSettleLostTransactionsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x128\n" +
 	"\x05state\x18\x02 \x01(\x0e2\".plimsoll.v1.LostTransaction.StateR\x05state\x12\x1c\n" +
@@ -1098,16 +1208,28 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\x17overwrite_unconditional\x18\x04 \x01(\bR\x16overwriteUnconditional\x12\"\n" +
 	"\rchecked_up_to\x18\x05 \x01(\tR\vcheckedUpTo\x12'\n" +
 	"\x0fonly_unaffected\x18\x06 \x01(\bR\x0eonlyUnaffected\x12\x17\n" +
-	"\adry_run\x18\a \x01(\bR\x06dryRun\"8\n" +
+	"\adry_run\x18\a \x01(\bR\x06dryRun\x12'\n" +
+	"\x0finclude_inserts\x18\b \x01(\bR\x0eincludeInserts\x12\x1a\n" +
+	"\btimeline\x18\t \x01(\x06R\btimeline\x12@\n" +
+	"\x0epreviewed_rows\x18\n" +
+	" \x03(\v2\x19.plimsoll.v1.PreviewedRowR\rpreviewedRows\"l\n" +
+	"\fPreviewedRow\x12\x19\n" +
+	"\bkey_hash\x18\x01 \x01(\x06R\akeyHash\x12\x16\n" +
+	"\x06exists\x18\x02 \x01(\bR\x06exists\x12\x1d\n" +
+	"\ainteger\x18\x03 \x01(\x12H\x00R\ainteger\x88\x01\x01B\n" +
+	"\n" +
+	"\b_integer\"z\n" +
 	"\x1eSettleLostTransactionsResponse\x12\x16\n" +
-	"\x06errors\x18\x01 \x03(\tR\x06errors\"|\n" +
+	"\x06errors\x18\x01 \x03(\tR\x06errors\x12@\n" +
+	"\x0epreviewed_rows\x18\x02 \x03(\v2\x19.plimsoll.v1.PreviewedRowR\rpreviewedRows\"|\n" +
 	"\x1eRestoreLostTransactionsRequest\x12$\n" +
 	"\x04rows\x18\x01 \x03(\v2\x10.plimsoll.v1.RowR\x04rows\x124\n" +
 	"\tcondition\x18\x02 \x01(\v2\x16.plimsoll.v1.ConditionR\tcondition\"!\n" +
-	"\x1fRestoreLostTransactionsResponse\"M\n" +
+	"\x1fRestoreLostTransactionsResponse\"i\n" +
 	"\x1cPurgeLostTransactionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"V\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x1a\n" +
+	"\btimeline\x18\x03 \x01(\x06R\btimeline\"V\n" +
 	"\x1dPurgeLostTransactionsResponse\x12!\n" +
 	"\fpurged_count\x18\x01 \x01(\x04R\vpurgedCount\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04nextB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
@@ -1125,7 +1247,7 @@ func file_api_plimsollv1_reconcile_proto_rawDescGZIP() []byte {
 }
 
 var file_api_plimsollv1_reconcile_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_plimsollv1_reconcile_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_plimsollv1_reconcile_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_plimsollv1_reconcile_proto_goTypes = []any{
 	(LostTransaction_State)(0),               // 0: plimsoll.v1.LostTransaction.State
 	(*LostTransaction)(nil),                  // 1: plimsoll.v1.LostTransaction
@@ -1136,28 +1258,31 @@ var file_api_plimsollv1_reconcile_proto_goTypes = []any{
 	(*SummarizeLostTransactionsRequest)(nil), // 6: plimsoll.v1.SummarizeLostTransactionsRequest
 	(*LostTransactionSummary)(nil),           // 7: plimsoll.v1.LostTransactionSummary
 	(*SettleLostTransactionsRequest)(nil),    // 8: plimsoll.v1.SettleLostTransactionsRequest
-	(*SettleLostTransactionsResponse)(nil),   // 9: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsRequest)(nil),   // 10: plimsoll.v1.RestoreLostTransactionsRequest
-	(*RestoreLostTransactionsResponse)(nil),  // 11: plimsoll.v1.RestoreLostTransactionsResponse
-	(*PurgeLostTransactionsRequest)(nil),     // 12: plimsoll.v1.PurgeLostTransactionsRequest
-	(*PurgeLostTransactionsResponse)(nil),    // 13: plimsoll.v1.PurgeLostTransactionsResponse
-	(*Mutation)(nil),                         // 14: plimsoll.v1.Mutation
-	(*Row)(nil),                              // 15: plimsoll.v1.Row
-	(*Condition)(nil),                        // 16: plimsoll.v1.Condition
+	(*PreviewedRow)(nil),                     // 9: plimsoll.v1.PreviewedRow
+	(*SettleLostTransactionsResponse)(nil),   // 10: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsRequest)(nil),   // 11: plimsoll.v1.RestoreLostTransactionsRequest
+	(*RestoreLostTransactionsResponse)(nil),  // 12: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsRequest)(nil),     // 13: plimsoll.v1.PurgeLostTransactionsRequest
+	(*PurgeLostTransactionsResponse)(nil),    // 14: plimsoll.v1.PurgeLostTransactionsResponse
+	(*Mutation)(nil),                         // 15: plimsoll.v1.Mutation
+	(*Row)(nil),                              // 16: plimsoll.v1.Row
+	(*Condition)(nil),                        // 17: plimsoll.v1.Condition
 }
 var file_api_plimsollv1_reconcile_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.v1.LostTransaction.state:type_name -> plimsoll.v1.LostTransaction.State
-	14, // 1: plimsoll.v1.LostTransaction.mutations:type_name -> plimsoll.v1.Mutation
+	15, // 1: plimsoll.v1.LostTransaction.mutations:type_name -> plimsoll.v1.Mutation
 	1,  // 2: plimsoll.v1.ListLostTransactionsResponse.transactions:type_name -> plimsoll.v1.LostTransaction
 	1,  // 3: plimsoll.v1.FindLostTransactionsResponse.transactions:type_name -> plimsoll.v1.LostTransaction
 	0,  // 4: plimsoll.v1.SettleLostTransactionsRequest.state:type_name -> plimsoll.v1.LostTransaction.State
-	15, // 5: plimsoll.v1.RestoreLostTransactionsRequest.rows:type_name -> plimsoll.v1.Row
-	16, // 6: plimsoll.v1.RestoreLostTransactionsRequest.condition:type_name -> plimsoll.v1.Condition
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	9,  // 5: plimsoll.v1.SettleLostTransactionsRequest.previewed_rows:type_name -> plimsoll.v1.PreviewedRow
+	9,  // 6: plimsoll.v1.SettleLostTransactionsResponse.previewed_rows:type_name -> plimsoll.v1.PreviewedRow
+	16, // 7: plimsoll.v1.RestoreLostTransactionsRequest.rows:type_name -> plimsoll.v1.Row
+	17, // 8: plimsoll.v1.RestoreLostTransactionsRequest.condition:type_name -> plimsoll.v1.Condition
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_reconcile_proto_init() }
@@ -1167,13 +1292,14 @@ func file_api_plimsollv1_reconcile_proto_init() {
 	}
 	file_api_plimsollv1_kv_proto_init()
 	file_api_plimsollv1_reconcile_proto_msgTypes[0].OneofWrappers = []any{}
+	file_api_plimsollv1_reconcile_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_reconcile_proto_rawDesc), len(file_api_plimsollv1_reconcile_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

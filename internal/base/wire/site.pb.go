@@ -489,9 +489,11 @@ type Timeline struct {
 	// The parent's drained primary began it above its last commit. The standby's cut may have passed the fork by empty batches.
 	KeepsAllCommits bool `protobuf:"varint,301,opt,name=keeps_all_commits,json=keepsAllCommits,proto3" json:"keeps_all_commits,omitempty"`
 	// Set if an automatic failover began it. The parent's primary then rejoins by itself. From deployment version 4.
-	AutoFailover  *plimsollv1.AutoFailover `protobuf:"bytes,320,opt,name=auto_failover,json=autoFailover,proto3" json:"auto_failover,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AutoFailover *plimsollv1.AutoFailover `protobuf:"bytes,320,opt,name=auto_failover,json=autoFailover,proto3" json:"auto_failover,omitempty"`
+	// It began at deployment version 5 or later. Deleted ranges then leave tombstones too, and a row marks the end of the recording.
+	HasRangeTombstones bool `protobuf:"varint,540,opt,name=has_range_tombstones,json=hasRangeTombstones,proto3" json:"has_range_tombstones,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Timeline) Reset() {
@@ -599,6 +601,13 @@ func (x *Timeline) GetAutoFailover() *plimsollv1.AutoFailover {
 		return x.AutoFailover
 	}
 	return nil
+}
+
+func (x *Timeline) GetHasRangeTombstones() bool {
+	if x != nil {
+		return x.HasRangeTombstones
+	}
+	return false
 }
 
 // Continuation is a timeline that a primary starts without a fork, where it may have lost commits unnoticed. Clients see
@@ -3685,7 +3694,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x10exports_prepares\x18\x05 \x01(\bR\x0fexportsPrepares\x12\x1f\n" +
 	"\vis_diverged\x18d \x01(\bR\n" +
 	"isDiverged\x12<\n" +
-	"\x1akeeps_partial_transactions\x18e \x01(\bR\x18keepsPartialTransactions\"\xb4\x04\n" +
+	"\x1akeeps_partial_transactions\x18e \x01(\bR\x18keepsPartialTransactions\"\xe7\x04\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x12\x1a\n" +
@@ -3700,7 +3709,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\rcontinuations\x18\x90\x03 \x03(\v2\x1b.plimsoll.wire.ContinuationR\rcontinuations\x12'\n" +
 	"\x0finherited_up_to\x18\x91\x03 \x01(\x04R\rinheritedUpTo\x12+\n" +
 	"\x11keeps_all_commits\x18\xad\x02 \x01(\bR\x0fkeepsAllCommits\x12?\n" +
-	"\rauto_failover\x18\xc0\x02 \x01(\v2\x19.plimsoll.v1.AutoFailoverR\fautoFailover\"7\n" +
+	"\rauto_failover\x18\xc0\x02 \x01(\v2\x19.plimsoll.v1.AutoFailoverR\fautoFailover\x121\n" +
+	"\x14has_range_tombstones\x18\x9c\x04 \x01(\bR\x12hasRangeTombstones\"7\n" +
 	"\x0eTombstoneState\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bOBSOLETE\x10\x01\x12\r\n" +

@@ -59,6 +59,7 @@ func (m *Timeline) CloneVT() *Timeline {
 	r.IsRollback = m.IsRollback
 	r.InheritedUpTo = m.InheritedUpTo
 	r.KeepsAllCommits = m.KeepsAllCommits
+	r.HasRangeTombstones = m.HasRangeTombstones
 	if rhs := m.Continuations; rhs != nil {
 		tmpContainer := make([]*Continuation, len(rhs))
 		for k, v := range rhs {
@@ -1095,6 +1096,18 @@ func (m *Timeline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasRangeTombstones {
+		i--
+		if m.HasRangeTombstones {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.InheritedUpTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedUpTo))
@@ -4439,6 +4452,9 @@ func (m *Timeline) SizeVT() (n int) {
 	if m.InheritedUpTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InheritedUpTo))
 	}
+	if m.HasRangeTombstones {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6056,6 +6072,26 @@ func (m *Timeline) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRangeTombstones", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRangeTombstones = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14393,6 +14429,26 @@ func (m *Timeline) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRangeTombstones", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRangeTombstones = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

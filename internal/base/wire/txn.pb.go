@@ -1198,9 +1198,11 @@ type Prepare struct {
 	// With lock_owner: the client has sent no priority, so each of its attempts has a higher one.
 	HasDefaultPriority bool `protobuf:"varint,52,opt,name=has_default_priority,json=hasDefaultPriority,proto3" json:"has_default_priority,omitempty"`
 	// From deployment version 4: the ID of the last Continuation of timeline that the sender knows, or zero (C10).
-	Continuation  uint64 `protobuf:"fixed64,53,opt,name=continuation,proto3" json:"continuation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Continuation uint64 `protobuf:"fixed64,53,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	// How many of the last read_ranges the transaction deletes. They leave range tombstones from deployment version 5.
+	DeletedRangeCount uint32 `protobuf:"varint,540,opt,name=deleted_range_count,json=deletedRangeCount,proto3" json:"deleted_range_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
@@ -1369,6 +1371,13 @@ func (x *Prepare) GetHasDefaultPriority() bool {
 func (x *Prepare) GetContinuation() uint64 {
 	if x != nil {
 		return x.Continuation
+	}
+	return 0
+}
+
+func (x *Prepare) GetDeletedRangeCount() uint32 {
+	if x != nil {
+		return x.DeletedRangeCount
 	}
 	return 0
 }
@@ -2165,7 +2174,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1b\n" +
 	"\trow_count\x18\x05 \x01(\x04R\browCount\x12\x19\n" +
-	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\xab\x05\n" +
+	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\xdc\x05\n" +
 	"\aPrepare\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -2191,7 +2200,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x05steps\x182 \x01(\fR\x05steps\x12!\n" +
 	"\fchecked_keys\x183 \x03(\fR\vcheckedKeys\x120\n" +
 	"\x14has_default_priority\x184 \x01(\bR\x12hasDefaultPriority\x12\"\n" +
-	"\fcontinuation\x185 \x01(\x06R\fcontinuation\"\x8b\x01\n" +
+	"\fcontinuation\x185 \x01(\x06R\fcontinuation\x12/\n" +
+	"\x13deleted_range_count\x18\x9c\x04 \x01(\rR\x11deletedRangeCount\"\x8b\x01\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +

@@ -342,6 +342,7 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.PendingFetch = m.PendingFetch
 	r.HasDefaultPriority = m.HasDefaultPriority
 	r.Continuation = m.Continuation
+	r.DeletedRangeCount = m.DeletedRangeCount
 	if rhs := m.Participants; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1522,6 +1523,13 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeletedRangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedRangeCount))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Continuation != 0 {
 		i -= 8
@@ -2739,6 +2747,9 @@ func (m *Prepare) SizeVT() (n int) {
 	}
 	if m.Continuation != 0 {
 		n += 10
+	}
+	if m.DeletedRangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletedRangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5645,6 +5656,25 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Continuation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedRangeCount", wireType)
+			}
+			m.DeletedRangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedRangeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9580,6 +9610,25 @@ func (m *Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Continuation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedRangeCount", wireType)
+			}
+			m.DeletedRangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedRangeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
