@@ -262,6 +262,7 @@ func TestLagLimitWithholdsVotesFromClient(t *testing.T) {
 	h.deliverVote(key, 0, prepared, vote)
 	h.requirePending(admitted)
 	h.deliverVote(key, 1, prepared, vote)
+	h.answerEpochFetch()
 	h.confirmNewestEpoch()
 	requireEqual(t, "CommitTimestamp", admitted.GetCommit().GetCommitTimestamp(), vote)
 }

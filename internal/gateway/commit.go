@@ -146,6 +146,11 @@ func (commit *commitOperation) handleOutcome(s *services, call *Call, result out
 	switch {
 	case result.commitTimestamp != 0:
 		commit.result.CommitTimestamp = uint64(result.commitTimestamp)
+		if result.isFromQuery && call.fetch == 0 {
+			// A fenced shard answers queries, so the commit may be an earlier call's. See refuseCallsAfterFence.
+			s.timestamps.awaitFreshEpoch(call)
+			return
+		}
 		commit.acknowledge(s, call)
 	case result.uncheckedFailure != nil && !call.isAnswered:
 		commit.startFailureCheck(s, call, result.uncheckedFailure)

@@ -252,7 +252,7 @@ func (c *coordinator) handleMissingVote(from kv.NodeID, t *transaction, p *parti
 
 // decide sends the decision to the participants that may be undecided, and finishes t.
 func (c *coordinator) decide(t *transaction, result outcome) {
-	if t.phase == phaseQuerying {
+	if result.isFromQuery = t.phase == phaseQuerying; result.isFromQuery {
 		c.stats.ResolutionCount.Add(1)
 	} else {
 		c.router.schedule.recordLatency(c.env.Now() - t.prepareTime)

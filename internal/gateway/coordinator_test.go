@@ -41,7 +41,7 @@ func TestCoordinatorPhases(t *testing.T) {
 	requireStep(phaseQuerying, 1)
 	c.receiveVote(2, newVote(started.transactionKey, 1, prepared, 9))
 	requireStep(phaseFinished, 2)
-	requireEqual(t, "outcome", c.finished.popFront().outcome, outcome{commitTimestamp: 12})
+	requireEqual(t, "outcome", c.finished.popFront().outcome, outcome{commitTimestamp: 12, isFromQuery: true})
 }
 
 func TestAbandonedTransactionSendsNothingAndLeavesWindows(t *testing.T) {

@@ -66,6 +66,7 @@ func TestResentRangeDeleteReportsItsCommitAfterTheRangeHasGrown(t *testing.T) {
 	h.requirePending(result)
 	query := takeMessages[*wire.Query](h, 1)[0].Message
 	h.deliverVote(transactionKey{query.TxnID(), kv.Fingerprint(query.Fingerprint)}, query.Shard, committed, 9)
+	h.answerEpochFetch()
 	requireEqual(t, "commit timestamp", result.GetCommit().GetCommitTimestamp(), 9)
 }
 

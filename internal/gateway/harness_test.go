@@ -31,7 +31,8 @@ type harness struct {
 	epoch   kv.Epoch
 	site    *wire.SiteState
 	// isStandbySilent stops the read lease that otherwise follows each fetch.
-	isStandbySilent bool
+	isStandbySilent   bool
+	isSequencerFenced bool
 }
 
 func newHarness(t testing.TB, configure ...func(*Config, *wire.SiteState)) *harness {
@@ -89,7 +90,7 @@ func (h *harness) answerEpochFetch() {
 	h.deliver(2, &wire.EpochResponse{Sequence: sequence, ReplicaId: 2, Term: 1})
 	h.deliver(1, &wire.EpochResponse{
 		Sequence: sequence, ReplicaId: 1, Term: 1, Epoch: uint64(h.epoch), Voters: []uint64{1, 2, 3}, Timeline: h.site.Mode.Timeline,
-		RequiresReadLease: h.site.RequiresReadLease(), HasShortLease: h.site.HasShortLease(),
+		RequiresReadLease: h.site.RequiresReadLease(), HasShortLease: h.site.HasShortLease(), IsFenced: h.isSequencerFenced,
 	})
 	if !h.isStandbySilent {
 		h.gateway.lease.setProgress(&wire.SiteProgress{LeaseEpoch: uint64(h.epoch)})

@@ -42,12 +42,34 @@ func (r *repeatableCommit) resolve(t *transaction, failure *pb.Error) {
 		timeline = r.site.getTimeline()
 	}
 	call := &Call{sink: SinkFunc(func(resolution *pb.Response) {
-		response := convertResolution(resolution, failure)
-		response.Id = r.commit.response.Id
-		r.sink.Reply(response)
+		if response := convertResolution(resolution, failure); response.Commit != nil {
+			r.acknowledgeUnderLease(response)
+		} else {
+			r.sendResponse(response)
+		}
 	})}
 	call.rejection = planResolution(call, t.transactionKey, t.listShards(), timeline)
 	r.followUps.pushBack(&call.waitLink, call)
+}
+
+// acknowledgeUnderLease sends success only if the site still serves a Begin, on a timeline
+// that has the commit. A resolution needs no lease, so a replaced primary also reports the commits that its successor lacks (P4).
+func (r *repeatableCommit) acknowledgeUnderLease(success *pb.Response) {
+	call := &Call{operation: beginOperation{}, priority: recoveryWork}
+	call.readPoint = &pb.ReadPoint{Timeline: r.site.clientTimeline, MinTimestamp: success.Commit.CommitTimestamp}
+	call.sink = SinkFunc(func(begin *pb.Response) {
+		if begin.Error != nil {
+			r.sendResponse(&pb.Response{Error: convertToResend(begin.Error)})
+		} else {
+			r.sendResponse(success)
+		}
+	})
+	r.followUps.pushBack(&call.waitLink, call)
+}
+
+func (r *repeatableCommit) sendResponse(response *pb.Response) {
+	response.Id = r.commit.response.Id
+	r.sink.Reply(response)
 }
 
 func convertResolution(resolution *pb.Response, failure *pb.Error) *pb.Response {

@@ -2,13 +2,16 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 func (h *harness) newRepeatableCommit() (transactionKey, *pb.Request) {
@@ -49,6 +52,7 @@ func TestRepeatableCommitOfEarlierTimelineGetsFinalAnswer(t *testing.T) {
 		for len(actortest.Take[*wire.Query](h.env)) > 0 {
 			h.deliverVote(key, 0, test.state, 9)
 		}
+		h.answerEpochFetch()
 		actual := result.CloneVT()
 		if actual.GetError() != nil {
 			actual.Error.Message = ""
@@ -102,4 +106,43 @@ func TestRepeatableCommitWithoutKeysGetsFinalAnswerAfterSwitchover(t *testing.T)
 	result := h.submit(request)
 	h.requireError(result, pb.Error_SNAPSHOT_EXPIRED, "has been succeeded")
 	requireEqual(t, "aborted", result.Error.Aborted, true)
+}
+
+func TestRepeatIsAcknowledgedOnlyUnderLease(t *testing.T) {
+	h := newHarness(t, withStandbySite)
+	key, request := h.newRepeatableCommit()
+	h.isStandbySilent = true
+	h.advance(timing.DefaultLagLimit + timing.LeaseWaitTimeout)
+	// The lag is low, so only the lease can prevent the acknowledgment.
+	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, VisibleCut: uint64(h.epoch.Timestamp())})
+	result := h.submit(request)
+	h.deliverVote(key, 0, committed, 9)
+	h.answerEpochFetch()
+	h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "has no read lease")
+	requireEqual(t, "aborted and permanent", [2]bool{result.Error.Aborted, result.Error.Permanent}, [2]bool{})
+
+	result = h.submit(newResolve(request))
+	h.deliverVote(key, 0, committed, 9)
+	requireEqual(t, "Resolve reports the commit", result.GetResolve().GetCommitted(), true)
+}
+
+// The other site does not wait for the lease of a drained fence, of which this gateway has not learned yet.
+func TestRepeatIsNotAcknowledgedAfterFence(t *testing.T) {
+	for _, idAge := range []time.Duration{0, 2 * timing.TransactionIDLifetime} {
+		h := newHarness(t)
+		key, request := h.newRepeatableCommit()
+		request.Commit.ReadPoint.Timestamp, request.Commit.ReadKeys = uint64(h.epoch.Timestamp()), [][]byte{findKey(0)}
+		key.fingerprint = planning.ComputeFingerprint(request.Commit)
+		h.advance(idAge)
+		h.isSequencerFenced = true
+		result := h.submit(request)
+		if len(actortest.Take[*wire.Prepare](h.env)) > 0 {
+			refusal := newVote(key, 0, wire.TxnState_TXN_STATE_UNKNOWN, 0)
+			refusal.Failure = wire.Failure_FAILURE_WRONG_MODE
+			h.deliver(2, refusal)
+		}
+		h.deliverVote(key, 0, committed, 9)
+		h.answerEpochFetch()
+		h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "has been fenced")
+	}
 }

@@ -77,6 +77,8 @@ type outcome struct {
 	err             *pb.Error
 	// isIDInUse means that a participant has given its vote for the ID to a different request.
 	isIDInUse bool
+	// isFromQuery means that the transaction was decided in phaseQuerying.
+	isFromQuery bool
 	// uncheckedFailure has caused the abort. Whether it is the commit's result depends on the other shards (C9).
 	uncheckedFailure *valueFailure
 }

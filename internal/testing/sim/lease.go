@@ -40,8 +40,11 @@ func (c *call) findObservedTimeline() uint64 {
 	switch {
 	case used != nil && !used.Standby && requested.GetTimestamp() == 0:
 		return used.Timeline
-	case c.request.Commit != nil && c.transaction.submitCount == 1 && (response.Commit != nil || response.Error.GetCode() == pb.Error_CONDITION_FAILED):
+	case c.request.Commit != nil && c.transaction.submitCount == 1 && response.Error.GetCode() == pb.Error_CONDITION_FAILED:
 		return c.request.Commit.ReadPoint.Timeline
+	case response.Commit != nil:
+		// A successor of the request's timeline may acknowledge a repeat.
+		return c.machine.instance.gatewayState.GetMode().GetTimeline()
 	default:
 		return 0
 	}
