@@ -1391,14 +1391,18 @@ func (x *StandbyStatus) GetOutageLogs() *OutageLogStatus {
 type OutageLogStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ShardCount uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	// The dead nodes with the rows of those shards. The other shards are catching up.
+	// The dead nodes with the rows or the logs of those shards. The other shards are catching up.
 	DeadNodes []uint32 `protobuf:"varint,2,rep,packed,name=dead_nodes,json=deadNodes,proto3" json:"dead_nodes,omitempty"`
 	// The holder that has used the largest share of its budget.
 	FullestNode uint32 `protobuf:"varint,3,opt,name=fullest_node,json=fullestNode,proto3" json:"fullest_node,omitempty"`
 	UsedBytes   uint64 `protobuf:"varint,4,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	BudgetBytes uint64 `protobuf:"varint,5,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
 	// Some holder has no room, so the cut stands still.
-	Full          bool `protobuf:"varint,6,opt,name=full,proto3" json:"full,omitempty"`
+	Full bool `protobuf:"varint,6,opt,name=full,proto3" json:"full,omitempty"`
+	// The shards whose logs have lost batches. Only a refill from the primary repairs them.
+	DamagedShards []uint32 `protobuf:"varint,20,rep,packed,name=damaged_shards,json=damagedShards,proto3" json:"damaged_shards,omitempty"`
+	// The primary no longer has the commits that follow the cut, and no refill gives that cut up while the dead nodes may return.
+	Stalled       bool `protobuf:"varint,21,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1471,6 +1475,20 @@ func (x *OutageLogStatus) GetBudgetBytes() uint64 {
 func (x *OutageLogStatus) GetFull() bool {
 	if x != nil {
 		return x.Full
+	}
+	return false
+}
+
+func (x *OutageLogStatus) GetDamagedShards() []uint32 {
+	if x != nil {
+		return x.DamagedShards
+	}
+	return nil
+}
+
+func (x *OutageLogStatus) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
 	}
 	return false
 }
@@ -2109,7 +2127,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x1dnodes_without_auto_suspension\x18> \x03(\rR\x1anodesWithoutAutoSuspension\x129\n" +
 	"\x18commit_archive_discarded\x18\xdc\x01 \x01(\bR\x16commitArchiveDiscarded\x12>\n" +
 	"\voutage_logs\x18\xd6\x03 \x01(\v2\x1c.plimsoll.v1.OutageLogStatusR\n" +
-	"outageLogs\"\xca\x01\n" +
+	"outageLogs\"\x8b\x02\n" +
 	"\x0fOutageLogStatus\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\x1d\n" +
@@ -2119,7 +2137,9 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\x04 \x01(\x04R\tusedBytes\x12!\n" +
 	"\fbudget_bytes\x18\x05 \x01(\x04R\vbudgetBytes\x12\x12\n" +
-	"\x04full\x18\x06 \x01(\bR\x04full\"\xe2\x01\n" +
+	"\x04full\x18\x06 \x01(\bR\x04full\x12%\n" +
+	"\x0edamaged_shards\x18\x14 \x03(\rR\rdamagedShards\x12\x18\n" +
+	"\astalled\x18\x15 \x01(\bR\astalled\"\xe2\x01\n" +
 	"\fRefillStatus\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\x14\n" +

@@ -11,6 +11,7 @@ func init() {
 	register[OutageLogReport](ToAgent, ControlLane)
 	register[OutageLogRequest](ToReplica, DataLane)
 	register[OutageLogPage](ToReplica, BulkLane)
+	register[FormationRequest](ToAgent, ControlLane)
 }
 
 // Kind implements Message.
@@ -21,6 +22,9 @@ func (*OutageLogRequest) Kind() Kind { return 116 }
 
 // Kind implements Message.
 func (*OutageLogPage) Kind() Kind { return 117 }
+
+// Kind implements Message.
+func (*FormationRequest) Kind() Kind { return 118 }
 
 // ListOutageLogs returns the logs of shard, oldest first. Callers must not modify the result.
 func (state *SiteState) ListOutageLogs(shard kv.ShardID) []*OutageLog {

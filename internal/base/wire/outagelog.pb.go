@@ -35,6 +35,8 @@ type OutageLogReport struct {
 	IsFull bool `protobuf:"varint,5,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	// The size of all outage logs on the holder's node.
 	NodeUsedBytes uint64 `protobuf:"varint,6,opt,name=node_used_bytes,json=nodeUsedBytes,proto3" json:"node_used_bytes,omitempty"`
+	// The primary no longer has the commits that follow the log.
+	IsTruncated   bool `protobuf:"varint,7,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *OutageLogReport) GetNodeUsedBytes() uint64 {
 		return x.NodeUsedBytes
 	}
 	return 0
+}
+
+func (x *OutageLogReport) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
 }
 
 // OutageLogRequest asks a holder for the batches that end above the timestamp after.
@@ -187,7 +196,7 @@ type OutageLogPage struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	LogId uint64                 `protobuf:"fixed64,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	After uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
-	// Consecutive, and never empty. A holder that lacks the first one does not answer.
+	// Consecutive. Empty if the first one is missing or damaged, in which case 4ec7aff2 does not answer.
 	Batches       []*ChangeBatch `protobuf:"bytes,4,rep,name=batches,proto3" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -251,18 +260,81 @@ func (x *OutageLogPage) GetBatches() []*ChangeBatch {
 	return nil
 }
 
+// FormationRequest goes from a worker to its agent, and from there to the control leader. It needs deployment version 5.
+type FormationRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Formation *Formation             `protobuf:"bytes,1,opt,name=formation,proto3" json:"formation,omitempty"`
+	// The request is void unless the control group is still at this state version and, for a shard without outage logs, at this cut.
+	StateVersion  uint64 `protobuf:"varint,2,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	Cut           uint64 `protobuf:"varint,3,opt,name=cut,proto3" json:"cut,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormationRequest) Reset() {
+	*x = FormationRequest{}
+	mi := &file_internal_base_wire_outagelog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormationRequest) ProtoMessage() {}
+
+func (x *FormationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_outagelog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormationRequest.ProtoReflect.Descriptor instead.
+func (*FormationRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_outagelog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FormationRequest) GetFormation() *Formation {
+	if x != nil {
+		return x.Formation
+	}
+	return nil
+}
+
+func (x *FormationRequest) GetStateVersion() uint64 {
+	if x != nil {
+		return x.StateVersion
+	}
+	return 0
+}
+
+func (x *FormationRequest) GetCut() uint64 {
+	if x != nil {
+		return x.Cut
+	}
+	return 0
+}
+
 var File_internal_base_wire_outagelog_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_outagelog_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/base/wire/outagelog.proto\x12\rplimsoll.wire\x1a internal/base/wire/digests.proto\x1a\x1dinternal/base/wire/site.proto\x1a internal/base/wire/standby.proto\"\xf8\x01\n" +
+	"\"internal/base/wire/outagelog.proto\x12\rplimsoll.wire\x1a internal/base/wire/digests.proto\x1a\x1dinternal/base/wire/site.proto\x1a internal/base/wire/standby.proto\"\x9b\x02\n" +
 	"\x0fOutageLogReport\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x122\n" +
 	"\x06report\x18\x02 \x01(\v2\x1a.plimsoll.wire.ShardReportR\x06report\x12<\n" +
 	"\tpositions\x18\x03 \x01(\v2\x1e.plimsoll.wire.StreamPositionsR\tpositions\x12\x1b\n" +
 	"\tis_broken\x18\x04 \x01(\bR\bisBroken\x12\x17\n" +
 	"\ais_full\x18\x05 \x01(\bR\x06isFull\x12&\n" +
-	"\x0fnode_used_bytes\x18\x06 \x01(\x04R\rnodeUsedBytes\"{\n" +
+	"\x0fnode_used_bytes\x18\x06 \x01(\x04R\rnodeUsedBytes\x12!\n" +
+	"\fis_truncated\x18\a \x01(\bR\visTruncated\"{\n" +
 	"\x10OutageLogRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x14\n" +
@@ -272,7 +344,11 @@ const file_internal_base_wire_outagelog_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x124\n" +
-	"\abatches\x18\x04 \x03(\v2\x1a.plimsoll.wire.ChangeBatchR\abatchesB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
+	"\abatches\x18\x04 \x03(\v2\x1a.plimsoll.wire.ChangeBatchR\abatches\"\x81\x01\n" +
+	"\x10FormationRequest\x126\n" +
+	"\tformation\x18\x01 \x01(\v2\x18.plimsoll.wire.FormationR\tformation\x12#\n" +
+	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12\x10\n" +
+	"\x03cut\x18\x03 \x01(\x04R\x03cutB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_outagelog_proto_rawDescOnce sync.Once
@@ -286,24 +362,27 @@ func file_internal_base_wire_outagelog_proto_rawDescGZIP() []byte {
 	return file_internal_base_wire_outagelog_proto_rawDescData
 }
 
-var file_internal_base_wire_outagelog_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_base_wire_outagelog_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_base_wire_outagelog_proto_goTypes = []any{
 	(*OutageLogReport)(nil),  // 0: plimsoll.wire.OutageLogReport
 	(*OutageLogRequest)(nil), // 1: plimsoll.wire.OutageLogRequest
 	(*OutageLogPage)(nil),    // 2: plimsoll.wire.OutageLogPage
-	(*ShardReport)(nil),      // 3: plimsoll.wire.ShardReport
-	(*StreamPositions)(nil),  // 4: plimsoll.wire.StreamPositions
-	(*ChangeBatch)(nil),      // 5: plimsoll.wire.ChangeBatch
+	(*FormationRequest)(nil), // 3: plimsoll.wire.FormationRequest
+	(*ShardReport)(nil),      // 4: plimsoll.wire.ShardReport
+	(*StreamPositions)(nil),  // 5: plimsoll.wire.StreamPositions
+	(*ChangeBatch)(nil),      // 6: plimsoll.wire.ChangeBatch
+	(*Formation)(nil),        // 7: plimsoll.wire.Formation
 }
 var file_internal_base_wire_outagelog_proto_depIdxs = []int32{
-	3, // 0: plimsoll.wire.OutageLogReport.report:type_name -> plimsoll.wire.ShardReport
-	4, // 1: plimsoll.wire.OutageLogReport.positions:type_name -> plimsoll.wire.StreamPositions
-	5, // 2: plimsoll.wire.OutageLogPage.batches:type_name -> plimsoll.wire.ChangeBatch
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: plimsoll.wire.OutageLogReport.report:type_name -> plimsoll.wire.ShardReport
+	5, // 1: plimsoll.wire.OutageLogReport.positions:type_name -> plimsoll.wire.StreamPositions
+	6, // 2: plimsoll.wire.OutageLogPage.batches:type_name -> plimsoll.wire.ChangeBatch
+	7, // 3: plimsoll.wire.FormationRequest.formation:type_name -> plimsoll.wire.Formation
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_outagelog_proto_init() }
@@ -320,7 +399,7 @@ func file_internal_base_wire_outagelog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_outagelog_proto_rawDesc), len(file_internal_base_wire_outagelog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -362,7 +362,7 @@ func (x Fence_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fence_Cause.Descriptor instead.
 func (Fence_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Mode is a site's role and timeline. A shard leader that sees a Mode with a
@@ -908,7 +908,9 @@ type SiteState struct {
 	// The nodes that may have the last copy of another majority's commits, in ascending order (H9).
 	ExportHolders []uint32 `protobuf:"varint,430,rep,packed,name=export_holders,json=exportHolders,proto3" json:"export_holders,omitempty"`
 	// On a standby, ascending by shard and start. They end with the timeline, and need deployment version 4.
-	OutageLogs    []*OutageLog `protobuf:"bytes,470,rep,name=outage_logs,json=outageLogs,proto3" json:"outage_logs,omitempty"`
+	OutageLogs []*OutageLog `protobuf:"bytes,470,rep,name=outage_logs,json=outageLogs,proto3" json:"outage_logs,omitempty"`
+	// Ascending by shard, for the shards that a standby has re-formed. They outlast its role, and need deployment version 5.
+	Formations    []*Formation `protobuf:"bytes,475,rep,name=formations,proto3" json:"formations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1286,6 +1288,84 @@ func (x *SiteState) GetOutageLogs() []*OutageLog {
 	return nil
 }
 
+func (x *SiteState) GetFormations() []*Formation {
+	if x != nil {
+		return x.Formations
+	}
+	return nil
+}
+
+// Formation names the one Raft lineage of a shard that is valid: the logs with an entry of term.
+type Formation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The replica that must write that entry by a quorum recovery. Zero once the formation has reported.
+	Founder uint64 `protobuf:"fixed64,3,opt,name=founder,proto3" json:"founder,omitempty"`
+	// With founder: its rows stay valid.
+	KeepsRows     bool `protobuf:"varint,4,opt,name=keeps_rows,json=keepsRows,proto3" json:"keeps_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Formation) Reset() {
+	*x = Formation{}
+	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Formation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Formation) ProtoMessage() {}
+
+func (x *Formation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Formation.ProtoReflect.Descriptor instead.
+func (*Formation) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Formation) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Formation) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Formation) GetFounder() uint64 {
+	if x != nil {
+		return x.Founder
+	}
+	return 0
+}
+
+func (x *Formation) GetKeepsRows() bool {
+	if x != nil {
+		return x.KeepsRows
+	}
+	return false
+}
+
 // AutoFailoverPolicy combines the settings of one site's nodes.
 type AutoFailoverPolicy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1299,7 +1379,7 @@ type AutoFailoverPolicy struct {
 
 func (x *AutoFailoverPolicy) Reset() {
 	*x = AutoFailoverPolicy{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	mi := &file_internal_base_wire_site_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1391,7 @@ func (x *AutoFailoverPolicy) String() string {
 func (*AutoFailoverPolicy) ProtoMessage() {}
 
 func (x *AutoFailoverPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	mi := &file_internal_base_wire_site_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1404,7 @@ func (x *AutoFailoverPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AutoFailoverPolicy.ProtoReflect.Descriptor instead.
 func (*AutoFailoverPolicy) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AutoFailoverPolicy) GetDelayMs() uint64 {
@@ -1357,7 +1437,7 @@ type OutageLog struct {
 
 func (x *OutageLog) Reset() {
 	*x = OutageLog{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[7]
+	mi := &file_internal_base_wire_site_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1449,7 @@ func (x *OutageLog) String() string {
 func (*OutageLog) ProtoMessage() {}
 
 func (x *OutageLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[7]
+	mi := &file_internal_base_wire_site_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1462,7 @@ func (x *OutageLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutageLog.ProtoReflect.Descriptor instead.
 func (*OutageLog) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OutageLog) GetId() uint64 {
@@ -1425,7 +1505,7 @@ type RecoveryHold struct {
 
 func (x *RecoveryHold) Reset() {
 	*x = RecoveryHold{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	mi := &file_internal_base_wire_site_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1517,7 @@ func (x *RecoveryHold) String() string {
 func (*RecoveryHold) ProtoMessage() {}
 
 func (x *RecoveryHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	mi := &file_internal_base_wire_site_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1530,7 @@ func (x *RecoveryHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryHold.ProtoReflect.Descriptor instead.
 func (*RecoveryHold) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoveryHold) GetCut() uint64 {
@@ -1492,7 +1572,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[9]
+	mi := &file_internal_base_wire_site_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1584,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[9]
+	mi := &file_internal_base_wire_site_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1597,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Attachment) GetInstanceId() uint64 {
@@ -1587,7 +1667,7 @@ type Detachment struct {
 
 func (x *Detachment) Reset() {
 	*x = Detachment{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[10]
+	mi := &file_internal_base_wire_site_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1679,7 @@ func (x *Detachment) String() string {
 func (*Detachment) ProtoMessage() {}
 
 func (x *Detachment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[10]
+	mi := &file_internal_base_wire_site_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1692,7 @@ func (x *Detachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detachment.ProtoReflect.Descriptor instead.
 func (*Detachment) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Detachment) GetInstanceId() uint64 {
@@ -1634,7 +1714,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[11]
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1726,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[11]
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1739,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Maintenance) GetProcesses() []*Maintenance_Process {
@@ -1694,7 +1774,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1786,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1799,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Suspension) GetAnnouncementId() uint64 {
@@ -1777,7 +1857,7 @@ type LagLimit struct {
 
 func (x *LagLimit) Reset() {
 	*x = LagLimit{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1869,7 @@ func (x *LagLimit) String() string {
 func (*LagLimit) ProtoMessage() {}
 
 func (x *LagLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1882,7 @@ func (x *LagLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagLimit.ProtoReflect.Descriptor instead.
 func (*LagLimit) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LagLimit) GetEnforcedMs() uint64 {
@@ -1877,7 +1957,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1969,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1982,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fence) GetCause() Fence_Cause {
@@ -2030,7 +2110,7 @@ type SiteSummary struct {
 
 func (x *SiteSummary) Reset() {
 	*x = SiteSummary{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2122,7 @@ func (x *SiteSummary) String() string {
 func (*SiteSummary) ProtoMessage() {}
 
 func (x *SiteSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2135,7 @@ func (x *SiteSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSummary.ProtoReflect.Descriptor instead.
 func (*SiteSummary) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SiteSummary) GetVersion() uint64 {
@@ -2280,7 +2360,7 @@ type MembershipTarget struct {
 
 func (x *MembershipTarget) Reset() {
 	*x = MembershipTarget{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2372,7 @@ func (x *MembershipTarget) String() string {
 func (*MembershipTarget) ProtoMessage() {}
 
 func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2385,7 @@ func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipTarget.ProtoReflect.Descriptor instead.
 func (*MembershipTarget) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MembershipTarget) GetShards() []*Placement {
@@ -2397,7 +2477,7 @@ type SiteProgress struct {
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2489,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2502,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SiteProgress) GetTimeline() uint64 {
@@ -2565,7 +2645,7 @@ type RefillPacing struct {
 
 func (x *RefillPacing) Reset() {
 	*x = RefillPacing{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2657,7 @@ func (x *RefillPacing) String() string {
 func (*RefillPacing) ProtoMessage() {}
 
 func (x *RefillPacing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2670,7 @@ func (x *RefillPacing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillPacing.ProtoReflect.Descriptor instead.
 func (*RefillPacing) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RefillPacing) GetBytesPerSecond() uint64 {
@@ -2627,7 +2707,7 @@ type ShardBacklog struct {
 
 func (x *ShardBacklog) Reset() {
 	*x = ShardBacklog{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2719,7 @@ func (x *ShardBacklog) String() string {
 func (*ShardBacklog) ProtoMessage() {}
 
 func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2732,7 @@ func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBacklog.ProtoReflect.Descriptor instead.
 func (*ShardBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardBacklog) GetShard() uint32 {
@@ -2699,7 +2779,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2791,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2804,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Liveness) GetDead() []uint32 {
@@ -2794,7 +2874,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2886,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2899,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Load) GetPercent() uint32 {
@@ -2867,7 +2947,7 @@ type StateConfirmed struct {
 
 func (x *StateConfirmed) Reset() {
 	*x = StateConfirmed{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[22]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2959,7 @@ func (x *StateConfirmed) String() string {
 func (*StateConfirmed) ProtoMessage() {}
 
 func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[22]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2972,7 @@ func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateConfirmed.ProtoReflect.Descriptor instead.
 func (*StateConfirmed) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{23}
 }
 
 // StateOutdated tells the node's gateway that a peer has a SiteState of a higher version.
@@ -2905,7 +2985,7 @@ type StateOutdated struct {
 
 func (x *StateOutdated) Reset() {
 	*x = StateOutdated{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +2997,7 @@ func (x *StateOutdated) String() string {
 func (*StateOutdated) ProtoMessage() {}
 
 func (x *StateOutdated) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +3010,7 @@ func (x *StateOutdated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateOutdated.ProtoReflect.Descriptor instead.
 func (*StateOutdated) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StateOutdated) GetPeerVersion() uint64 {
@@ -2953,7 +3033,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[24]
+	mi := &file_internal_base_wire_site_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3045,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[24]
+	mi := &file_internal_base_wire_site_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3058,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -3012,7 +3092,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[25]
+	mi := &file_internal_base_wire_site_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3104,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[25]
+	mi := &file_internal_base_wire_site_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3117,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{25}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -3106,7 +3186,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[26]
+	mi := &file_internal_base_wire_site_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3198,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[26]
+	mi := &file_internal_base_wire_site_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3211,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{26}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -3296,13 +3376,17 @@ type ShardReport struct {
 	CheckedTimestamp uint64 `protobuf:"varint,470,opt,name=checked_timestamp,json=checkedTimestamp,proto3" json:"checked_timestamp,omitempty"`
 	// With an OutageLog: the replica is catching up from it, and needs no refill.
 	IsReadingOutageLog bool `protobuf:"varint,471,opt,name=is_reading_outage_log,json=isReadingOutageLog,proto3" json:"is_reading_outage_log,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With an OutageLog: its holder has lost batches that the replica needs.
+	HasDamagedOutageLog bool `protobuf:"varint,472,opt,name=has_damaged_outage_log,json=hasDamagedOutageLog,proto3" json:"has_damaged_outage_log,omitempty"`
+	// The Formation.term in the leader's state, if its log has that term. Otherwise zero.
+	FormationTerm uint64 `protobuf:"varint,475,opt,name=formation_term,json=formationTerm,proto3" json:"formation_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[27]
+	mi := &file_internal_base_wire_site_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3398,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[27]
+	mi := &file_internal_base_wire_site_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3411,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{27}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -3582,6 +3666,20 @@ func (x *ShardReport) GetIsReadingOutageLog() bool {
 	return false
 }
 
+func (x *ShardReport) GetHasDamagedOutageLog() bool {
+	if x != nil {
+		return x.HasDamagedOutageLog
+	}
+	return false
+}
+
+func (x *ShardReport) GetFormationTerm() uint64 {
+	if x != nil {
+		return x.FormationTerm
+	}
+	return 0
+}
+
 // ShardReports goes from a worker to the local agent, with the shards that it
 // leads and whose report changed or is due again.
 type ShardReports struct {
@@ -3593,7 +3691,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[28]
+	mi := &file_internal_base_wire_site_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +3703,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[28]
+	mi := &file_internal_base_wire_site_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3618,7 +3716,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{28}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -3639,7 +3737,7 @@ type Maintenance_Process struct {
 
 func (x *Maintenance_Process) Reset() {
 	*x = Maintenance_Process{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[29]
+	mi := &file_internal_base_wire_site_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3749,7 @@ func (x *Maintenance_Process) String() string {
 func (*Maintenance_Process) ProtoMessage() {}
 
 func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[29]
+	mi := &file_internal_base_wire_site_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3762,7 @@ func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance_Process.ProtoReflect.Descriptor instead.
 func (*Maintenance_Process) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Maintenance_Process) GetNode() uint32 {
@@ -3728,7 +3826,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xc3\x13\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xfe\x13\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -3788,7 +3886,16 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\rauto_failover\x18\xc0\x02 \x01(\v2!.plimsoll.wire.AutoFailoverPolicyR\fautoFailover\x12&\n" +
 	"\x0eexport_holders\x18\xae\x03 \x03(\rR\rexportHolders\x12:\n" +
 	"\voutage_logs\x18\xd6\x03 \x03(\v2\x18.plimsoll.wire.OutageLogR\n" +
-	"outageLogs\"c\n" +
+	"outageLogs\x129\n" +
+	"\n" +
+	"formations\x18\xdb\x03 \x03(\v2\x18.plimsoll.wire.FormationR\n" +
+	"formations\"n\n" +
+	"\tFormation\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
+	"\afounder\x18\x03 \x01(\x06R\afounder\x12\x1d\n" +
+	"\n" +
+	"keeps_rows\x18\x04 \x01(\bR\tkeepsRows\"c\n" +
 	"\x12AutoFailoverPolicy\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\x04R\adelayMs\x122\n" +
 	"\x15allows_fewer_replicas\x18\x02 \x01(\bR\x13allowsFewerReplicas\"_\n" +
@@ -3979,7 +4086,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fcontinuation\x18\x90\x03 \x01(\x06R\fcontinuation\x12'\n" +
 	"\x0fhas_short_lease\x18\xad\x02 \x01(\bR\rhasShortLease\x12,\n" +
 	"\x0fhandover_age_ms\x18\xc0\x02 \x01(\x04H\x00R\rhandoverAgeMs\x88\x01\x01B\x12\n" +
-	"\x10_handover_age_ms\"\x9d\f\n" +
+	"\x10_handover_age_ms\"\xfb\f\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -4018,7 +4125,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x13awaits_lost_batches\x18\x8d\x01 \x01(\bR\x11awaitsLostBatches\x12)\n" +
 	"\x10has_fetch_failed\x18\x84\x02 \x01(\bR\x0ehasFetchFailed\x12,\n" +
 	"\x11checked_timestamp\x18\xd6\x03 \x01(\x04R\x10checkedTimestamp\x122\n" +
-	"\x15is_reading_outage_log\x18\xd7\x03 \x01(\bR\x12isReadingOutageLogB\x12\n" +
+	"\x15is_reading_outage_log\x18\xd7\x03 \x01(\bR\x12isReadingOutageLog\x124\n" +
+	"\x16has_damaged_outage_log\x18\xd8\x03 \x01(\bR\x13hasDamagedOutageLog\x12&\n" +
+	"\x0eformation_term\x18\xdb\x03 \x01(\x04R\rformationTermB\x12\n" +
 	"\x10_recovered_up_toJ\x04\bh\x10i\"D\n" +
 	"\fShardReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports*r\n" +
@@ -4058,7 +4167,7 @@ func file_internal_base_wire_site_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_base_wire_site_proto_goTypes = []any{
 	(Role)(0),                         // 0: plimsoll.wire.Role
 	(ReadOnlyCause)(0),                // 1: plimsoll.wire.ReadOnlyCause
@@ -4072,92 +4181,94 @@ var file_internal_base_wire_site_proto_goTypes = []any{
 	(*Member)(nil),                    // 9: plimsoll.wire.Member
 	(*Placement)(nil),                 // 10: plimsoll.wire.Placement
 	(*SiteState)(nil),                 // 11: plimsoll.wire.SiteState
-	(*AutoFailoverPolicy)(nil),        // 12: plimsoll.wire.AutoFailoverPolicy
-	(*OutageLog)(nil),                 // 13: plimsoll.wire.OutageLog
-	(*RecoveryHold)(nil),              // 14: plimsoll.wire.RecoveryHold
-	(*Attachment)(nil),                // 15: plimsoll.wire.Attachment
-	(*Detachment)(nil),                // 16: plimsoll.wire.Detachment
-	(*Maintenance)(nil),               // 17: plimsoll.wire.Maintenance
-	(*Suspension)(nil),                // 18: plimsoll.wire.Suspension
-	(*LagLimit)(nil),                  // 19: plimsoll.wire.LagLimit
-	(*Fence)(nil),                     // 20: plimsoll.wire.Fence
-	(*SiteSummary)(nil),               // 21: plimsoll.wire.SiteSummary
-	(*MembershipTarget)(nil),          // 22: plimsoll.wire.MembershipTarget
-	(*SiteProgress)(nil),              // 23: plimsoll.wire.SiteProgress
-	(*RefillPacing)(nil),              // 24: plimsoll.wire.RefillPacing
-	(*ShardBacklog)(nil),              // 25: plimsoll.wire.ShardBacklog
-	(*Liveness)(nil),                  // 26: plimsoll.wire.Liveness
-	(*Load)(nil),                      // 27: plimsoll.wire.Load
-	(*StateConfirmed)(nil),            // 28: plimsoll.wire.StateConfirmed
-	(*StateOutdated)(nil),             // 29: plimsoll.wire.StateOutdated
-	(*ConnectionLost)(nil),            // 30: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),              // 31: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),             // 32: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),               // 33: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),              // 34: plimsoll.wire.ShardReports
-	(*Maintenance_Process)(nil),       // 35: plimsoll.wire.Maintenance.Process
-	(*plimsollv1.AutoFailover)(nil),   // 36: plimsoll.v1.AutoFailover
-	(*plimsollv1.WitnessAddress)(nil), // 37: plimsoll.v1.WitnessAddress
-	(*plimsollv1.Procedure)(nil),      // 38: plimsoll.v1.Procedure
-	(*Arbitration)(nil),               // 39: plimsoll.wire.Arbitration
-	(*ArbiterVote)(nil),               // 40: plimsoll.wire.ArbiterVote
-	(HistoryCheck)(0),                 // 41: plimsoll.wire.HistoryCheck
-	(*RestoreReport)(nil),             // 42: plimsoll.wire.RestoreReport
+	(*Formation)(nil),                 // 12: plimsoll.wire.Formation
+	(*AutoFailoverPolicy)(nil),        // 13: plimsoll.wire.AutoFailoverPolicy
+	(*OutageLog)(nil),                 // 14: plimsoll.wire.OutageLog
+	(*RecoveryHold)(nil),              // 15: plimsoll.wire.RecoveryHold
+	(*Attachment)(nil),                // 16: plimsoll.wire.Attachment
+	(*Detachment)(nil),                // 17: plimsoll.wire.Detachment
+	(*Maintenance)(nil),               // 18: plimsoll.wire.Maintenance
+	(*Suspension)(nil),                // 19: plimsoll.wire.Suspension
+	(*LagLimit)(nil),                  // 20: plimsoll.wire.LagLimit
+	(*Fence)(nil),                     // 21: plimsoll.wire.Fence
+	(*SiteSummary)(nil),               // 22: plimsoll.wire.SiteSummary
+	(*MembershipTarget)(nil),          // 23: plimsoll.wire.MembershipTarget
+	(*SiteProgress)(nil),              // 24: plimsoll.wire.SiteProgress
+	(*RefillPacing)(nil),              // 25: plimsoll.wire.RefillPacing
+	(*ShardBacklog)(nil),              // 26: plimsoll.wire.ShardBacklog
+	(*Liveness)(nil),                  // 27: plimsoll.wire.Liveness
+	(*Load)(nil),                      // 28: plimsoll.wire.Load
+	(*StateConfirmed)(nil),            // 29: plimsoll.wire.StateConfirmed
+	(*StateOutdated)(nil),             // 30: plimsoll.wire.StateOutdated
+	(*ConnectionLost)(nil),            // 31: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),              // 32: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),             // 33: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),               // 34: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),              // 35: plimsoll.wire.ShardReports
+	(*Maintenance_Process)(nil),       // 36: plimsoll.wire.Maintenance.Process
+	(*plimsollv1.AutoFailover)(nil),   // 37: plimsoll.v1.AutoFailover
+	(*plimsollv1.WitnessAddress)(nil), // 38: plimsoll.v1.WitnessAddress
+	(*plimsollv1.Procedure)(nil),      // 39: plimsoll.v1.Procedure
+	(*Arbitration)(nil),               // 40: plimsoll.wire.Arbitration
+	(*ArbiterVote)(nil),               // 41: plimsoll.wire.ArbiterVote
+	(HistoryCheck)(0),                 // 42: plimsoll.wire.HistoryCheck
+	(*RestoreReport)(nil),             // 43: plimsoll.wire.RestoreReport
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
 	4,  // 1: plimsoll.wire.Timeline.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
 	8,  // 2: plimsoll.wire.Timeline.continuations:type_name -> plimsoll.wire.Continuation
-	36, // 3: plimsoll.wire.Timeline.auto_failover:type_name -> plimsoll.v1.AutoFailover
+	37, // 3: plimsoll.wire.Timeline.auto_failover:type_name -> plimsoll.v1.AutoFailover
 	6,  // 4: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
 	7,  // 5: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
 	9,  // 6: plimsoll.wire.SiteState.members:type_name -> plimsoll.wire.Member
 	10, // 7: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
 	10, // 8: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
 	2,  // 9: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
-	19, // 10: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
+	20, // 10: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
 	1,  // 11: plimsoll.wire.SiteState.read_only_cause:type_name -> plimsoll.wire.ReadOnlyCause
-	37, // 12: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
-	20, // 13: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
-	21, // 14: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
+	38, // 12: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
+	21, // 13: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
+	22, // 14: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
 	7,  // 15: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
-	38, // 16: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	38, // 17: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	38, // 18: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
-	22, // 19: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
-	17, // 20: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
-	15, // 21: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
-	18, // 22: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
-	14, // 23: plimsoll.wire.SiteState.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	39, // 24: plimsoll.wire.SiteState.arbitration:type_name -> plimsoll.wire.Arbitration
-	12, // 25: plimsoll.wire.SiteState.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
-	13, // 26: plimsoll.wire.SiteState.outage_logs:type_name -> plimsoll.wire.OutageLog
-	35, // 27: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
-	5,  // 28: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 29: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	7,  // 30: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	10, // 31: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	2,  // 32: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	20, // 33: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	19, // 34: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
-	16, // 35: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
-	18, // 36: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
-	14, // 37: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	40, // 38: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
-	12, // 39: plimsoll.wire.SiteSummary.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
-	10, // 40: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	10, // 41: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	25, // 42: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	24, // 43: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
-	3,  // 44: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	41, // 45: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	42, // 46: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
-	33, // 47: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	39, // 16: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	39, // 17: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	39, // 18: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
+	23, // 19: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	18, // 20: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
+	16, // 21: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
+	19, // 22: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
+	15, // 23: plimsoll.wire.SiteState.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
+	40, // 24: plimsoll.wire.SiteState.arbitration:type_name -> plimsoll.wire.Arbitration
+	13, // 25: plimsoll.wire.SiteState.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
+	14, // 26: plimsoll.wire.SiteState.outage_logs:type_name -> plimsoll.wire.OutageLog
+	12, // 27: plimsoll.wire.SiteState.formations:type_name -> plimsoll.wire.Formation
+	36, // 28: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	5,  // 29: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 30: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	7,  // 31: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	10, // 32: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	2,  // 33: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	21, // 34: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	20, // 35: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
+	17, // 36: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
+	19, // 37: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
+	15, // 38: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
+	41, // 39: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
+	13, // 40: plimsoll.wire.SiteSummary.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
+	10, // 41: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	10, // 42: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	26, // 43: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	25, // 44: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
+	3,  // 45: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	42, // 46: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	43, // 47: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
+	34, // 48: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }
@@ -4167,16 +4278,16 @@ func file_internal_base_wire_site_proto_init() {
 	}
 	file_internal_base_wire_arbiter_proto_init()
 	file_internal_base_wire_history_proto_init()
-	file_internal_base_wire_site_proto_msgTypes[17].OneofWrappers = []any{}
-	file_internal_base_wire_site_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_base_wire_site_proto_msgTypes[18].OneofWrappers = []any{}
 	file_internal_base_wire_site_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_base_wire_site_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_site_proto_rawDesc), len(file_internal_base_wire_site_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
