@@ -25,7 +25,7 @@ type Config struct {
 	// CAFile and CertificateFile also enable TLS. They name ca.crt and a file with a client certificate and
 	// its key. Both are read for each connection, so the Client follows a renewal or a new authority.
 	CAFile, CertificateFile string
-	// Token is sent as "authorization: Bearer TOKEN".
+	// Token is sent as "authorization: Bearer TOKEN". It requires TLS.
 	Token string
 	// MaxAttempts bounds the attempts of one transaction or read. Zero means no
 	// bound. The resolution of a lost reply is not an attempt.

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -37,16 +40,25 @@ func TestOpenReportsUnreachableEndpoint(t *testing.T) {
 }
 
 func TestTokenIsSentAsBearer(t *testing.T) {
-	cluster := startFakeCluster(t, grpc.StreamInterceptor(
+	// This server only supplies a certificate for the loopback address, and a configuration that trusts it.
+	issuer := httptest.NewTLSServer(nil)
+	issuer.Close()
+	tlsConfig := issuer.Client().Transport.(*http.Transport).TLSClientConfig
+	cluster := startFakeCluster(t, grpc.Creds(credentials.NewServerTLSFromCert(&issuer.TLS.Certificates[0])), grpc.StreamInterceptor(
 		func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 			if strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), "") != "Bearer secret" {
 				return status.Error(codes.Unauthenticated, "bad token")
 			}
 			return handler(server, stream)
 		}))
-	cluster.openClient(t, Config{Token: "secret"})
-	_, err := Open(newTestContext(t), Config{Endpoints: []string{cluster.nodes[0].address}, Token: "wrong"})
+	cluster.openClient(t, Config{TLS: tlsConfig, Token: "secret"})
+	_, err := Open(newTestContext(t), Config{Endpoints: []string{cluster.nodes[0].address}, TLS: tlsConfig, Token: "wrong"})
 	_ = requireErrorKind(t, err, ErrPermissionDenied)
+}
+
+func TestTokenRequiresTLS(t *testing.T) {
+	_, err := Open(newTestContext(t), Config{Endpoints: []string{startFakeCluster(t).nodes[0].address}, Token: "secret"})
+	_ = requireErrorKind(t, err, ErrInvalidArgument)
 }
 
 func TestNodeOfAnotherDeploymentIsNotUsed(t *testing.T) {

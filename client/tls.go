@@ -3,13 +3,18 @@ package client
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 )
 
 // LoadTLS returns TLS with the current contents of CAFile and CertificateFile, or nil if all three are unset.
+// It fails if that would leave Token unencrypted.
 func (config Config) LoadTLS() (*tls.Config, error) {
 	if config.CAFile == "" && config.CertificateFile == "" {
+		if config.TLS == nil && config.Token != "" {
+			return nil, errors.New("a token requires TLS: set Config.CAFile or Config.TLS")
+		}
 		return config.TLS, nil
 	}
 	loaded := config.TLS.Clone()

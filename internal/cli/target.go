@@ -90,7 +90,9 @@ func (a *app) loadClientConfig() (client.Config, error) {
 		if err != nil {
 			return client.Config{}, fmt.Errorf("--token-file: %w", err)
 		}
-		result.Token = strings.TrimSpace(string(token))
+		if result.Token = strings.TrimSpace(string(token)); result.Token == "" {
+			return client.Config{}, fmt.Errorf("--token-file: %s is empty", flags.tokenPath)
+		}
 	}
 	var err error
 	result.CAFile = flags.caPath

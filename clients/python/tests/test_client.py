@@ -62,6 +62,9 @@ def test_invalid_configuration(endpoint: str, tmp_path: Path) -> None:
         Client("")
     with pytest.raises(plimsoll.InvalidArgumentError, match="ca_file"):
         Client(endpoint, ca_file=tmp_path / "absent")
+    (tmp_path / "empty").touch()
+    with pytest.raises(plimsoll.InvalidArgumentError, match="no PEM certificate with its key"):
+        Client(endpoint, certificate_file=tmp_path / "empty")
     with pytest.raises(plimsoll.PlimsollError, match="deployment"):
         Client(endpoint, deployment_id="other")
 

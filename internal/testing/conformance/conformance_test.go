@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -56,6 +57,7 @@ func TestConformance(t *testing.T) {
 			f := fixture{startDriver(t, command), startDeployment(t), command}
 			f.requireSuccess(t, f.cluster.openRequest)
 			t.Run("InvalidToken", f.testInvalidToken)
+			t.Run("InvalidAuthority", f.testInvalidAuthority)
 			t.Run("ByteOrder", f.testByteOrder)
 			t.Run("Integers", f.testIntegers)
 			t.Run("ReadYourWrites", f.testReadYourWrites)
@@ -77,6 +79,21 @@ func (f fixture) testInvalidToken(t *testing.T) {
 	open.Token += "x"
 	reply := startDriver(t, f.driverCommand).sendRequest(open)
 	require.Equal(t, "permission_denied", reply.Error, reply.Message)
+}
+
+// testInvalidAuthority requires that a client neither falls back to plaintext nor to the system's authorities.
+func (f fixture) testInvalidAuthority(t *testing.T) {
+	paths := []string{""}
+	for _, content := range []string{"", "\x00\x00", "-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n"} {
+		path := filepath.Join(t.TempDir(), "ca.crt")
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		paths = append(paths, path)
+	}
+	open, unconnected := f.cluster.openRequest, startDriver(t, f.driverCommand)
+	for _, open.CAFile = range paths {
+		reply := unconnected.sendRequest(open)
+		require.Equal(t, "invalid_argument", reply.Error, "ca_file %q: %s", open.CAFile, reply.Message)
+	}
 }
 
 func (f fixture) testByteOrder(t *testing.T) {

@@ -26,8 +26,9 @@ class Client:
     """Connections to both sites of one deployment. It is thread-safe: open one per process, after any fork.
 
     endpoints has HOST:PORT of nodes of both sites, as a list or separated by commas. The other nodes are discovered.
-    ca_file, or certificate_file with a client certificate and its key, enables TLS. deployment_id excludes the nodes
-    of other deployments. timeout is the default number of seconds for a call, including its retries.
+    ca_file, or certificate_file with a client certificate and its key, enables TLS, which token requires.
+    deployment_id excludes the nodes of other deployments. timeout is the default number of seconds for a call,
+    including its retries.
     """
 
     def __init__(

@@ -1,6 +1,8 @@
 """A gRPC channel to one node."""
 
 import os
+import re
+import ssl
 from collections.abc import Generator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -8,7 +10,7 @@ from pathlib import Path
 import grpc
 from google.protobuf.message import Message
 
-from ._errors import CallError
+from ._errors import CallError, InvalidArgumentError
 from ._proto import feed_pb2
 
 type FilePath = str | os.PathLike[str]
@@ -18,6 +20,28 @@ _CHANNEL_OPTIONS = (
     # A new channel must not inherit the socket or the reconnect backoff of a failed one.
     ("grpc.use_local_subchannel_pool", 1),
 )
+_CERTIFICATE_PATTERN = re.compile(rb"-----BEGIN CERTIFICATE-----[A-Za-z0-9+/=\s]+-----END CERTIFICATE-----")
+
+
+def _read_certificates(path: FilePath) -> bytes:
+    """Return the PEM certificates in path, or raise OSError. Without any, gRPC would trust the system's authorities."""
+    certificates = b"\n".join(_CERTIFICATE_PATTERN.findall(Path(path).read_bytes()))
+    if not certificates:
+        raise OSError(f"{path} holds no PEM certificate")
+    try:
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(cadata=certificates.decode())
+    except ssl.SSLError as cause:
+        raise OSError(f"{path} holds an invalid certificate: {cause}") from None
+    return certificates + b"\n"
+
+
+def _read_identity(path: FilePath) -> bytes:
+    """Return the certificate and private key in path, or raise OSError."""
+    try:
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_cert_chain(path, password="")
+    except OSError as cause:
+        raise OSError(f"{path} holds no PEM certificate with its key: {cause}") from None
+    return Path(path).read_bytes()
 
 
 @dataclass(frozen=True)
@@ -26,12 +50,16 @@ class Credentials:
     certificate_file: FilePath | None
     token: str = field(repr=False)
 
+    def __post_init__(self) -> None:
+        if self.token and not self.ca_file and not self.certificate_file:
+            raise InvalidArgumentError("a token requires TLS: set ca_file")
+
     def open_channel(self, address: str) -> grpc.Channel:
         """Read the files for each channel, so that a renewed certificate takes effect."""
         if not self.ca_file and not self.certificate_file:
             return grpc.insecure_channel(address, _CHANNEL_OPTIONS)
-        authority = Path(self.ca_file).read_bytes() if self.ca_file else None
-        identity = Path(self.certificate_file).read_bytes() if self.certificate_file else None
+        authority = _read_certificates(self.ca_file) if self.ca_file else None
+        identity = _read_identity(self.certificate_file) if self.certificate_file else None
         return grpc.secure_channel(
             address, grpc.ssl_channel_credentials(authority, identity, identity), _CHANNEL_OPTIONS
         )
