@@ -22,13 +22,16 @@ const (
 )
 
 // WatchRequest has at most one start: resume_token, timeline or start_wall_time.
-// Without one, the feed starts at the newest position that it could deliver.
+// Without one, the feed starts at the newest position that it could deliver, so a repeated call starts later.
+// To start now without a gap, send the timeline and epoch of GetTopology with allows_earlier_start.
 type WatchRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ResumeToken []byte                 `protobuf:"bytes,1,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	// Start above after_timestamp of this timeline, as a snapshot or a backup names them.
 	Timeline       uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	AfterTimestamp uint64 `protobuf:"varint,3,opt,name=after_timestamp,json=afterTimestamp,proto3" json:"after_timestamp,omitempty"`
+	// With timeline: if after_timestamp is above a fork, or cannot be delivered yet, start at the newest position below it.
+	AllowsEarlierStart bool `protobuf:"varint,14,opt,name=allows_earlier_start,json=allowsEarlierStart,proto3" json:"allows_earlier_start,omitempty"`
 	// Start with the first transaction whose wall_time is at least this.
 	StartWallTime int64 `protobuf:"varint,4,opt,name=start_wall_time,json=startWallTime,proto3" json:"start_wall_time,omitempty"`
 	// If not zero, end once every transaction up to this timestamp has been delivered.
@@ -102,6 +105,13 @@ func (x *WatchRequest) GetAfterTimestamp() uint64 {
 		return x.AfterTimestamp
 	}
 	return 0
+}
+
+func (x *WatchRequest) GetAllowsEarlierStart() bool {
+	if x != nil {
+		return x.AllowsEarlierStart
+	}
+	return false
 }
 
 func (x *WatchRequest) GetStartWallTime() int64 {
@@ -370,11 +380,12 @@ var File_api_plimsollv1_feed_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/plimsollv1/feed.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xfc\x03\n" +
+	"\x19api/plimsollv1/feed.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xae\x04\n" +
 	"\fWatchRequest\x12!\n" +
 	"\fresume_token\x18\x01 \x01(\fR\vresumeToken\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12'\n" +
-	"\x0fafter_timestamp\x18\x03 \x01(\x04R\x0eafterTimestamp\x12&\n" +
+	"\x0fafter_timestamp\x18\x03 \x01(\x04R\x0eafterTimestamp\x120\n" +
+	"\x14allows_earlier_start\x18\x0e \x01(\bR\x12allowsEarlierStart\x12&\n" +
 	"\x0fstart_wall_time\x18\x04 \x01(\x03R\rstartWallTime\x12#\n" +
 	"\rend_timestamp\x18\x05 \x01(\x04R\fendTimestamp\x12\"\n" +
 	"\rend_wall_time\x18\x06 \x01(\x03R\vendWallTime\x12\x16\n" +

@@ -27,6 +27,7 @@ func (m *WatchRequest) CloneVT() *WatchRequest {
 	r := new(WatchRequest)
 	r.Timeline = m.Timeline
 	r.AfterTimestamp = m.AfterTimestamp
+	r.AllowsEarlierStart = m.AllowsEarlierStart
 	r.StartWallTime = m.StartWallTime
 	r.EndTimestamp = m.EndTimestamp
 	r.EndWallTime = m.EndWallTime
@@ -155,6 +156,16 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AllowsEarlierStart {
+		i--
+		if m.AllowsEarlierStart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.AcceptsFingerprints {
 		i--
@@ -452,6 +463,9 @@ func (m *WatchRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.AcceptsFingerprints {
+		n += 2
+	}
+	if m.AllowsEarlierStart {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -827,6 +841,26 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsFingerprints = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsEarlierStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsEarlierStart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1551,6 +1585,26 @@ func (m *WatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsFingerprints = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsEarlierStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsEarlierStart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

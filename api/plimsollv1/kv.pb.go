@@ -2129,8 +2129,10 @@ type Error struct {
 	// With HISTORY_DIVERGED, if the position is above a fork: the last timestamp of its history that the site has kept.
 	// It is zero if a resume token does not prove that the earlier commits were kept too.
 	ForkTimestamp uint64 `protobuf:"varint,7,opt,name=fork_timestamp,json=forkTimestamp,proto3" json:"fork_timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With HISTORY_EXPIRED: a node that has not answered may still have the position.
+	HasUnreachableSource bool `protobuf:"varint,120,opt,name=has_unreachable_source,json=hasUnreachableSource,proto3" json:"has_unreachable_source,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -2224,6 +2226,13 @@ func (x *Error) GetForkTimestamp() uint64 {
 		return x.ForkTimestamp
 	}
 	return 0
+}
+
+func (x *Error) GetHasUnreachableSource() bool {
+	if x != nil {
+		return x.HasUnreachableSource
+	}
+	return false
 }
 
 // Request sets exactly one of the operation fields.
@@ -2874,7 +2883,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\rshard_leaders\x18\a \x03(\rR\fshardLeaders\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12%\n" +
 	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\x12%\n" +
-	"\x0eawaits_standby\x18\x1f \x01(\bR\rawaitsStandby\"\xcf\x04\n" +
+	"\x0eawaits_standby\x18\x1f \x01(\bR\rawaitsStandby\"\x85\x05\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.plimsoll.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -2884,7 +2893,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\aaborted\x18\x1e \x01(\bR\aaborted\x12'\n" +
 	"\x0fnode_overloaded\x182 \x01(\bR\x0enodeOverloaded\x12!\n" +
 	"\fnot_prepared\x18\x06 \x01(\bR\vnotPrepared\x12%\n" +
-	"\x0efork_timestamp\x18\a \x01(\x04R\rforkTimestamp\"\x9c\x02\n" +
+	"\x0efork_timestamp\x18\a \x01(\x04R\rforkTimestamp\x124\n" +
+	"\x16has_unreachable_source\x18x \x01(\bR\x14hasUnreachableSource\"\x9c\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\x14\n" +

@@ -354,8 +354,10 @@ type Changes struct {
 	IsBehind bool `protobuf:"varint,12,opt,name=is_behind,json=isBehind,proto3" json:"is_behind,omitempty"`
 	// The next commit is larger than max_bytes.
 	PrecedesLargeCommit bool `protobuf:"varint,13,opt,name=precedes_large_commit,json=precedesLargeCommit,proto3" json:"precedes_large_commit,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The wall time of the shard's last sample at or below after. Zero if it is unknown.
+	PreviousWallTime int64 `protobuf:"fixed64,14,opt,name=previous_wall_time,json=previousWallTime,proto3" json:"previous_wall_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Changes) Reset() {
@@ -477,6 +479,13 @@ func (x *Changes) GetPrecedesLargeCommit() bool {
 		return x.PrecedesLargeCommit
 	}
 	return false
+}
+
+func (x *Changes) GetPreviousWallTime() int64 {
+	if x != nil {
+		return x.PreviousWallTime
+	}
+	return 0
 }
 
 // LogIndex lets a replica derive old commits from its log.
@@ -701,7 +710,7 @@ const file_internal_base_wire_feed_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x120\n" +
 	"\x14includes_system_keys\x18\x04 \x01(\bR\x12includesSystemKeys\x12&\n" +
-	"\x0fis_for_recovery\x18\x05 \x01(\bR\risForRecovery\"\xa0\x04\n" +
+	"\x0fis_for_recovery\x18\x05 \x01(\bR\risForRecovery\"\xce\x04\n" +
 	"\aChanges\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afeed_id\x18\x02 \x01(\x06R\x06feedId\x125\n" +
@@ -716,7 +725,8 @@ const file_internal_base_wire_feed_proto_rawDesc = "" +
 	" \x03(\x04R\x10sampleTimestamps\x12*\n" +
 	"\x11sample_wall_times\x18\v \x03(\x10R\x0fsampleWallTimes\x12\x1b\n" +
 	"\tis_behind\x18\f \x01(\bR\bisBehind\x122\n" +
-	"\x15precedes_large_commit\x18\r \x01(\bR\x13precedesLargeCommit\"N\n" +
+	"\x15precedes_large_commit\x18\r \x01(\bR\x13precedesLargeCommit\x12,\n" +
+	"\x12previous_wall_time\x18\x0e \x01(\x10R\x10previousWallTime\"N\n" +
 	"\x06Status\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\v\n" +

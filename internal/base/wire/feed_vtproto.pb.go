@@ -104,6 +104,7 @@ func (m *Changes) CloneVT() *Changes {
 	r.Incarnation = m.Incarnation
 	r.IsBehind = m.IsBehind
 	r.PrecedesLargeCommit = m.PrecedesLargeCommit
+	r.PreviousWallTime = m.PreviousWallTime
 	if rhs := m.Commits; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -449,6 +450,12 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PreviousWallTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PreviousWallTime))
+		i--
+		dAtA[i] = 0x71
 	}
 	if m.PrecedesLargeCommit {
 		i--
@@ -860,6 +867,9 @@ func (m *Changes) SizeVT() (n int) {
 	}
 	if m.PrecedesLargeCommit {
 		n += 2
+	}
+	if m.PreviousWallTime != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1776,6 +1786,16 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PrecedesLargeCommit = bool(v != 0)
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousWallTime", wireType)
+			}
+			m.PreviousWallTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousWallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3029,6 +3049,16 @@ func (m *Changes) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PrecedesLargeCommit = bool(v != 0)
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousWallTime", wireType)
+			}
+			m.PreviousWallTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousWallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
