@@ -14,12 +14,13 @@ func newUpgradeCommand(a *app) *cobra.Command {
 		Short: "Let the nodes use the formats and features of their new binary",
 		Long: `Let the nodes use the formats and features of their new binary.
 
-Run this once every node of both sites has been restarted with it. Until then a
-node can return to the previous binary; afterwards it cannot.`,
+Run this once every node of both sites and the witness have been restarted with it.
+Until then a node can return to the previous binary; afterwards it cannot.`,
 		Args: cobra.NoArgs,
 	}
 	procedure := newProcedureCommand(a, pb.ProcedureKind_FINALIZE_UPGRADE, finalize, findSiteToFinalize)
-	finalize.Flags().BoolVar(&procedure.request.Force, "force", false, "do not wait for silent nodes, which can then return only with the new binary")
+	finalize.Flags().BoolVar(&procedure.request.Force, "force", false, "do not wait for a lagging standby, a silent witness, or silent nodes, which then need the new binary")
+	finalize.Flags().StringVar(&procedure.site, "site", "", "`name` of the site that raises the version, which the other one follows (default: the primary)")
 	return newParentCommand("upgrade", "Finish a rolling upgrade", finalize)
 }
 

@@ -21,7 +21,7 @@ const tlsMismatchReason = "security.tls_directory must be set on all nodes or on
 type compatibility struct {
 	mutex    sync.Mutex
 	refusals map[kv.NodeID]refusal
-	// olderSockets has the latest socket of each connection with a node of an earlier release.
+	// olderSockets has the latest socket of each connection with a node of an earlier release, unless it carries arbitration.
 	olderSockets map[socketKey]olderSocket
 }
 
@@ -61,17 +61,24 @@ func isPlaintextError(err error) bool {
 	return isPlaintext
 }
 
-// recordHandshake takes a socket whose handshake has succeeded.
-func (c *compatibility) recordHandshake(key socketKey, socket net.Conn, binaryVersion uint32) {
+// recordHandshake takes a socket on which request has been accepted, and the binary version of the peer.
+func (c *compatibility) recordHandshake(key socketKey, socket net.Conn, request hello, binaryVersion version.Deployment) {
 	c.recordDial(key.from, nil)
-	if supported := version.Deployment(binaryVersion); supported < version.Latest {
+	if binaryVersion < version.Latest && !request.carriesArbitration() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.olderSockets[key] = olderSocket{socket, supported}
+		c.olderSockets[key] = olderSocket{socket, binaryVersion}
 	}
 }
 
-// ListRefusals returns the reasons of the peers that refuse this node's connections, and of any failed dial of the witness.
+// recordOutdatedPeer takes a node that has sent a frame with a binary below the deployment version.
+func (c *compatibility) recordOutdatedPeer(node kv.NodeID, binaryVersion, deploymentVersion version.Deployment) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.refusals[node] = refusal{newOutdatedBinaryError(node, binaryVersion, deploymentVersion).Error(), time.Now()}
+}
+
+// ListRefusals returns the reasons of the peers that refuse this node's connections or only arbitrate, and of any failed dial of the witness.
 func (t *Transport) ListRefusals() map[kv.NodeID]string {
 	t.compatibility.mutex.Lock()
 	defer t.compatibility.mutex.Unlock()
@@ -84,7 +91,8 @@ func (t *Transport) ListRefusals() map[kv.NodeID]string {
 	return reasons
 }
 
-// DisconnectOlderPeers closes the connections with nodes whose binary is below Config.Gate. Call it after raising that.
+// DisconnectOlderPeers closes the connections with nodes whose binary is below Config.Gate, except those that
+// carry arbitration. Call it after raising the gate.
 func (t *Transport) DisconnectOlderPeers() {
 	t.compatibility.mutex.Lock()
 	defer t.compatibility.mutex.Unlock()

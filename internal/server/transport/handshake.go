@@ -24,7 +24,7 @@ type FixedSetting struct {
 // hello is the first frame from the dialing node. The handshake is JSON so that
 // nodes of any two versions can tell each other why they are incompatible.
 type hello struct {
-	// Version is the dialer's deployment version.
+	// Version is the dialer's deployment version, or oldestFencedVersion if the connection carries arbitration.
 	Version      version.Deployment `json:"version"`
 	DeploymentID string             `json:"deployment_id"`
 	From         kv.NodeID          `json:"from"`
@@ -56,6 +56,9 @@ func (c *outbound) newHello() hello {
 	}
 	if h.IsCrossSite = c.peer.profile == &crossSiteProfile; h.IsCrossSite {
 		h.Address = config.CrossSiteAddress
+	}
+	if h.carriesArbitration() {
+		h.Version = oldestFencedVersion
 	}
 	for _, setting := range config.Settings {
 		if !setting.IsPerSite || !h.IsCrossSite {
@@ -90,8 +93,10 @@ func readHandshake[Frame hello | helloReply](source io.Reader) (Frame, error) {
 
 // validate returns the reason why the node with config must refuse the connection.
 func (h hello) validate(config Config) error {
-	switch binaryVersion := version.Deployment(h.BinaryVersion); {
-	case h.Version < version.Oldest:
+	binaryVersion := version.Deployment(h.BinaryVersion)
+	allowsOlderPeer := h.carriesArbitration() && binaryVersion >= oldestFencedVersion
+	switch {
+	case h.Version < version.Oldest && !allowsOlderPeer:
 		return fmt.Errorf("node %d runs deployment version %d, and node %d needs at least %d: if its data directory is empty, start it with the new binary; otherwise %s",
 			h.From, h.Version, config.Node, version.Oldest, MigrationSteps)
 	case h.Version > version.Latest:
@@ -105,8 +110,8 @@ func (h hello) validate(config Config) error {
 		return fmt.Errorf("node ID %d is not valid for a peer of node %d", h.From, config.Node)
 	case h.Lane == wire.LocalLane || h.Lane >= laneCount:
 		return fmt.Errorf("lane %d is not a peer lane", h.Lane)
-	case binaryVersion < config.Gate.Get():
-		return fmt.Errorf("the deployment version is %d, and the binary of node %d supports only %d: upgrade it", config.Gate.Get(), h.From, binaryVersion)
+	case binaryVersion < config.Gate.Get() && !allowsOlderPeer:
+		return newOutdatedBinaryError(h.From, binaryVersion, config.Gate.Get())
 	case h.Site != "" && h.IsCrossSite != (h.Site != config.Site):
 		return fmt.Errorf("node %d is in site %q, which contradicts nodes.site in the configuration of node %d", config.Node, config.Site, h.From)
 	}

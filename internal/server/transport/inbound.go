@@ -30,6 +30,8 @@ type inboundKey struct {
 	index uint8
 }
 
+func (h hello) getInboundKey() inboundKey { return inboundKey{h.From, h.Lane, h.Index} }
+
 // Serve accepts connections in the background. The Transport takes ownership of listener.
 // Before StartDelivery, it only completes the other site's handshakes, which take three long round trips.
 func (t *Transport) Serve(listener net.Listener) {
@@ -71,7 +73,7 @@ func (t *Transport) waitForDelivery() error {
 func (t *Transport) serveSocket(socket net.Conn, slot *connlimit.Slot, warnings *rate.Sometimes) {
 	defer socket.Close()
 	defer context.AfterFunc(t.lifetime, func() { socket.Close() })()
-	key, stream, err := t.acceptHandshake(socket)
+	request, stream, err := t.acceptHandshake(socket)
 	slot.Release()
 	if err != nil {
 		if !errors.Is(err, io.EOF) && t.lifetime.Err() == nil {
@@ -81,6 +83,7 @@ func (t *Transport) serveSocket(socket net.Conn, slot *connlimit.Slot, warnings 
 		}
 		return
 	}
+	key, binaryVersion := request.getInboundKey(), version.Deployment(request.BinaryVersion)
 	ended, end := context.WithCancelCause(t.lifetime)
 	defer end(nil)
 	t.watchCertificate(ended, stream)
@@ -94,10 +97,10 @@ func (t *Transport) serveSocket(socket net.Conn, slot *connlimit.Slot, warnings 
 	if t.checkCertificate(stream, key.from) != nil {
 		return
 	}
-	accepted := &session{socket: socket, stream: stream, ended: ended}
+	accepted := &session{socket: socket, stream: stream, ended: ended, binaryVersion: binaryVersion}
 	t.registerInbound(key, socket)
 	t.notifyOutbound(key, accepted)
-	end(t.receiveFrames(key, reader))
+	end(t.receiveFrames(key, reader, binaryVersion))
 	if t.unregisterInbound(key, socket) && !t.mayHaveMoved(key) {
 		t.reportConnectionLost(key.from, key.lane)
 	}
@@ -137,9 +140,9 @@ func (t *Transport) mayHaveMoved(key inboundKey) bool {
 	return c != nil && c.peer.profile.movesSockets && key.from > t.config.Node && c.isDialed.Load()
 }
 
-func (t *Transport) acceptHandshake(socket net.Conn) (inboundKey, io.ReadWriter, error) {
+func (t *Transport) acceptHandshake(socket net.Conn) (hello, io.ReadWriter, error) {
 	if err := socket.SetDeadline(time.Now().Add(timing.PeerHandshakeTimeout)); err != nil {
-		return inboundKey{}, nil, err
+		return hello{}, nil, err
 	}
 	stream := socket
 	if authenticator := t.config.Authenticator; authenticator != nil {
@@ -151,23 +154,22 @@ func (t *Transport) acceptHandshake(socket net.Conn) (inboundKey, io.ReadWriter,
 		_ = writeHandshake(socket, helloReply{Refusal: tlsMismatchReason})
 	}
 	if err != nil {
-		return inboundKey{}, nil, err
+		return hello{}, nil, err
 	}
 	if refusal := errors.Join(request.validate(t.config), t.checkCertificate(stream, request.From)); refusal != nil {
 		// The connection is closed whether or not the peer receives the reason.
 		_ = writeHandshake(stream, helloReply{Refusal: refusal.Error()})
-		return inboundKey{}, nil, refusal
+		return hello{}, nil, refusal
 	}
 	if !request.IsCrossSite {
 		if err := t.waitForDelivery(); err != nil {
-			return inboundKey{}, nil, err
+			return hello{}, nil, err
 		}
 	}
 	if err := writeHandshake(stream, helloReply{BinaryVersion: uint32(version.Latest)}); err != nil {
-		return inboundKey{}, nil, err
+		return hello{}, nil, err
 	}
-	key := inboundKey{request.From, request.Lane, request.Index}
-	t.compatibility.recordHandshake(socketKey{inboundKey: key}, socket, request.BinaryVersion)
+	t.compatibility.recordHandshake(socketKey{inboundKey: request.getInboundKey()}, socket, request, version.Deployment(request.BinaryVersion))
 	if request.Address != "" {
 		if t.findPeer(request.From) == nil {
 			// A node that has been removed or replaced must be told so, and one that has joined may have a newer state.
@@ -175,7 +177,7 @@ func (t *Transport) acceptHandshake(socket net.Conn) (inboundKey, io.ReadWriter,
 		}
 		t.findPeer(request.From).announcedAddress.Store(&request.Address)
 	}
-	return key, stream, socket.SetDeadline(time.Time{})
+	return request, stream, socket.SetDeadline(time.Time{})
 }
 
 func (t *Transport) checkCertificate(stream io.ReadWriter, claimed kv.NodeID) error {
@@ -213,7 +215,7 @@ func (t *Transport) unregisterInbound(key inboundKey, socket net.Conn) bool {
 }
 
 // receiveFrames makes one delivery of all frames that are complete in the read buffer.
-func (t *Transport) receiveFrames(key inboundKey, reader *bufio.Reader) error {
+func (t *Transport) receiveFrames(key inboundKey, reader *bufio.Reader, binaryVersion version.Deployment) error {
 	receive := t.handler.NewReceiver()
 	frames := frameReader{source: reader}
 	delivery := Delivery{From: key.from, Lane: key.lane}
@@ -232,6 +234,10 @@ func (t *Transport) receiveFrames(key inboundKey, reader *bufio.Reader) error {
 				return err
 			}
 			byteCount += length
+		}
+		if deploymentVersion := t.config.Gate.Get(); binaryVersion < deploymentVersion {
+			t.compatibility.recordOutdatedPeer(key.from, binaryVersion, deploymentVersion)
+			delivery.keepArbitrationMessages(binaryVersion)
 		}
 		if !t.isDroppingFrom(key.from) {
 			time.Sleep(t.filter.Load().ReceiveDelay)

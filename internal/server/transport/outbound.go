@@ -17,6 +17,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/flush"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/sys/wakeup"
 )
@@ -64,6 +65,8 @@ type session struct {
 	stream io.ReadWriter
 	// ended is done when the socket's reader has returned. Its cause is the reader's error.
 	ended context.Context
+	// binaryVersion is the peer's.
+	binaryVersion version.Deployment
 	// These belong to the sending goroutine.
 	dictionary   dictionary
 	nextBBRReset time.Time
@@ -237,7 +240,7 @@ func (c *outbound) dialAndSend() (established bool, err error) {
 	if err := setAcknowledgeTimeout(socket, c.peer.profile.acknowledgeTimeout); err != nil {
 		return false, err
 	}
-	stream, err := c.performHandshake(socket)
+	stream, binaryVersion, err := c.performHandshake(socket)
 	if err != nil {
 		c.transport.maybeReportDataStall(c.peer.node, c.lane, err)
 		return false, err
@@ -249,23 +252,25 @@ func (c *outbound) dialAndSend() (established bool, err error) {
 	defer end(nil)
 	c.transport.watchCertificate(ended, stream)
 	c.transport.startGoroutine(func() {
-		end(c.transport.receiveFrames(inboundKey{c.peer.node, c.lane, c.index}, bufio.NewReaderSize(stream, readBufferBytes)))
+		end(c.transport.receiveFrames(inboundKey{c.peer.node, c.lane, c.index}, bufio.NewReaderSize(stream, readBufferBytes), binaryVersion))
 		socket.Close()
 	})
 	if c.peer.profile == &crossSiteProfile {
 		// The peer uses a socket from its first frame on, and this node may have nothing to send.
 		c.enqueue(startFrame(nil))
 	}
-	return true, c.sendFrames(&session{socket: socket, stream: stream, ended: ended})
+	return true, c.sendFrames(&session{socket: socket, stream: stream, ended: ended, binaryVersion: binaryVersion})
 }
 
-func (c *outbound) performHandshake(socket net.Conn) (io.ReadWriter, error) {
-	stream, reply, err := c.transport.exchangeHandshake(socket, c.newHello())
+func (c *outbound) performHandshake(socket net.Conn) (stream io.ReadWriter, binaryVersion version.Deployment, err error) {
+	request := c.newHello()
+	stream, reply, err := c.transport.exchangeHandshake(socket, request)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	c.transport.compatibility.recordHandshake(socketKey{inboundKey{c.peer.node, c.lane, c.index}, true}, socket, reply.BinaryVersion)
-	return stream, socket.SetDeadline(time.Time{})
+	binaryVersion = version.Deployment(reply.BinaryVersion)
+	c.transport.compatibility.recordHandshake(socketKey{inboundKey{c.peer.node, c.lane, c.index}, true}, socket, request, binaryVersion)
+	return stream, binaryVersion, socket.SetDeadline(time.Time{})
 }
 
 // exchangeHandshake returns an error unless the peer on socket accepts request. It leaves a deadline on socket.
@@ -340,8 +345,14 @@ func (c *outbound) writeFrames(current *session, frames frameQueue) error {
 			chunk = frames.full[index]
 		}
 		encoded := chunk
+		if current.binaryVersion < c.transport.config.Gate.Get() {
+			var err error
+			if encoded, err = filterArbitrationFrames(chunk, current.binaryVersion); err != nil {
+				return err
+			}
+		}
 		if c.peer.profile == &crossSiteProfile && len(chunk) <= maxCompressibleBytes && !c.transport.crossSiteLoad.isHeavy() {
-			encoded = current.dictionary.compressFrames(chunk)
+			encoded = current.dictionary.compressFrames(encoded)
 		}
 		if _, err := current.stream.Write(encoded); err != nil {
 			c.stats.DroppedBytes.Add(uint64(frames.byteCount))

@@ -83,7 +83,7 @@ type Config struct {
 	// Address and CrossSiteAddress are where the nodes of this site and of the other one dial this node.
 	Address, CrossSiteAddress string
 	Settings                  []FixedSetting
-	// Gate has the deployment version. Peers whose binaries are older are refused.
+	// Gate has the deployment version. Peers whose binaries are older are refused, except for arbitrationKinds.
 	Gate *version.Gate
 	// Authenticator is nil if connections are not encrypted.
 	Authenticator Authenticator

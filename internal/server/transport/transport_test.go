@@ -167,7 +167,7 @@ func TestSenderAbandonsAConnectionThatMakesNoProgress(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer socket.Close()
-	if err := writeHandshake(socket, helloReply{}); err != nil {
+	if err := writeHandshake(socket, helloReply{BinaryVersion: uint32(version.Latest)}); err != nil {
 		t.Fatal(err)
 	}
 	waitUntil(t, "the connection is abandoned", func() bool { return sender.GetStats(wire.DataLane).DroppedBytes.Load() > 0 })

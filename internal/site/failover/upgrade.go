@@ -34,19 +34,26 @@ func (t *transition) advanceVersion() {
 	t.raiseVersion(min(target, t.Nodes.LowestVersion))
 }
 
-// finalizeUpgrade works in every role, because a site that has lost the other one may need the new version to continue.
+// finalizeUpgrade works in every role with request.Force, so that a site which has lost the other one can have the new version.
 func (t *transition) finalizeUpgrade(request *pb.ProcedureRequest) (*pb.Procedure, error) {
-	switch nodes := t.Nodes; {
+	witness := t.Arbiters.Witness
+	switch nodes, witnessVersion := t.Nodes, wire.ToDeploymentVersion(witness.GetBinaryVersion()); {
 	case t.state.Allows(nodes.HighestVersion):
 		return newSuccess("the deployment version is already %d", wire.ToDeploymentVersion(t.state.DeploymentVersion)), nil
 	case nodes.LowestVersion < nodes.HighestVersion:
 		return nil, TransientError{fmt.Errorf("node %d supports only deployment version %d: restart it with the new binary", nodes.Oldest, nodes.LowestVersion)}
+	case witness != nil && witnessVersion < nodes.HighestVersion:
+		return nil, TransientError{fmt.Errorf("the witness supports only deployment version %d: restart it with the new binary", max(witnessVersion, version.V4))}
+	case witness == nil && t.state.Witness != nil && !request.Force:
+		return nil, TransientError{errors.New("the witness is silent, so its version is unknown: start it, or pass --force")}
 	case len(nodes.Silent) > 0 && !request.Force:
 		return nil, TransientError{fmt.Errorf("nodes %v are silent, so their versions are unknown: start or remove them, "+
 			"or pass --force, after which they can return only with the new binary", nodes.Silent)}
-	case t.getRole() == wire.Role_ROLE_PRIMARY && t.state.IsLimitEnforced() && !t.hasStandbyCaughtUp() && !request.Force:
-		// A migrated standby gets its commit digests with its first batches, and version.V4 continues no stream without one.
-		return nil, TransientError{errors.New("the standby has not caught up: wait for it, or pass --force, after which it may compare all rows")}
+	case t.getRole() != wire.Role_ROLE_PRIMARY && !request.Force:
+		return nil, TransientError{fmt.Errorf("site %q is %s, so it cannot measure the standby's lag: run the command on the primary, or pass --force",
+			t.state.Site, describeRole(t.getRole()))}
+	case t.state.HasOtherSite() && !t.hasStandbyCaughtUp() && !request.Force:
+		return nil, TransientError{errors.New("the standby has not caught up: wait for it, or pass --force")}
 	case len(t.state.ListExportHolders()) > 0 && !request.Force:
 		return nil, TransientError{fmt.Errorf("nodes %v may hold commits that are not in the reconciliation log yet: "+
 			"wait for their export, or pass --force", t.state.ListExportHolders())}

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
@@ -25,7 +26,7 @@ func (v *voter) answerRequest(from kv.NodeID, request *wire.ArbiterRequest) {
 	w := v.witness
 	reply := v.acceptor.AnswerRequest(request, w.env.Now())
 	reply.OtherSiteSilenceMs = uint64(w.contacts.recordContact(request.Site, w.env.Now()).Milliseconds())
-	reply.SealedSession = w.state.SealedSession
+	reply.SealedSession, reply.BinaryVersion = w.state.SealedSession, uint32(version.Latest)
 	if record := reply.Record; record != w.state.Record {
 		w.state.Record = record
 		v.section.markChanged()

@@ -30,6 +30,7 @@ func downloadDependencies(t *testing.T) {
 		{"scripts/build-previous-release.sh", "4d6bfe6"},
 		{"scripts/build-previous-release.sh", "148423d"},
 		{"scripts/build-previous-release.sh", "cf0baf1d"},
+		{"scripts/build-previous-release.sh", "4ec7aff2"},
 	} {
 		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 		command.Dir = repositoryRoot
