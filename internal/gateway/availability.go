@@ -21,6 +21,9 @@ func (g *Gateway) publishRefusals() {
 	if current := g.findRefusals(); current != g.stats.GetRefusals() {
 		g.stats.refusals.Store(new(current))
 	}
+	if g.isRefusingPrimary(g.stats.GetRefusals()) != g.topology.Load().AwaitsStandby {
+		g.publishTopology()
+	}
 }
 
 func (g *Gateway) findRefusals() Refusals {

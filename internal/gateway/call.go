@@ -54,6 +54,8 @@ type Call struct {
 	operation operation
 	// rejection is set in place of operation if the request is invalid.
 	rejection *pb.Error
+	// finalError is the response, if the site proves that it is the current primary.
+	finalError *pb.Error
 	// readPoint is as requested, and may be nil.
 	readPoint   *pb.ReadPoint
 	priority    callPriority

@@ -170,7 +170,7 @@ func (commit *commitOperation) reportError(s *services, call *Call, err *pb.Erro
 		err = err.CloneVT()
 		err.NotPrepared = true
 	}
-	s.calls.finishCall(call, err)
+	s.finishWithOutcomeError(call, err)
 }
 
 func (commit *commitOperation) acknowledge(s *services, call *Call) {
@@ -213,7 +213,7 @@ func (resolve *resolveOperation) resume(s *services, call *Call) {
 	case resolve.commitTimestamp != 0:
 		resolve.acknowledge(s, call)
 	case t.id.Epoch() > s.epochs.newest && s.mayHaveLostCommits(call.readPoint.Timeline):
-		s.calls.finishCall(call, newLostInFailoverError(call))
+		s.finishWithFinalError(call, newLostInFailoverError(call))
 	case t.id.Epoch() > s.epochs.newest:
 		s.calls.finishCall(call, newError(pb.Error_INVALID_ARGUMENT, "the sequencer has not issued the epoch %d of transaction_id", t.id.Epoch()))
 	case running == nil:
@@ -230,11 +230,11 @@ func (resolve *resolveOperation) handleOutcome(s *services, call *Call, result o
 		resolve.commitTimestamp = result.commitTimestamp
 		resolve.acknowledge(s, call)
 	case result.err.Code == pb.Error_OUTCOME_UNKNOWN:
-		s.calls.finishCall(call, result.err)
+		s.finishWithOutcomeError(call, result.err)
 	case s.mayHaveLostCommits(call.readPoint.Timeline):
-		s.calls.finishCall(call, newLostInFailoverError(call))
+		s.finishWithFinalError(call, newLostInFailoverError(call))
 	case s.precedesRestore(resolve.transaction.id):
-		s.calls.finishCall(call, newPermanentlyUnknownError("the transaction is not on the restored disks, but may have committed before their restore; see the reconciliation log"))
+		s.finishWithFinalError(call, newPermanentlyUnknownError("the transaction is not on the restored disks, but may have committed before their restore; see the reconciliation log"))
 	case s.lease.getExpiry() == 0:
 		// The site's disks are reverted and it starts alone. It lacks the commit, and starts a continuation only before it serves.
 		s.calls.finishCall(call, newError(pb.Error_UNAVAILABLE, "node %d has no record of a commit, but has had no lease "+

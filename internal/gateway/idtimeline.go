@@ -6,6 +6,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // A transaction ID belongs to one timeline, which its request names or its tag identifies. Only that timeline
@@ -52,22 +53,30 @@ func (v *siteView) assignTimeline(call *Call) *pb.Error {
 	return nil
 }
 
-// unknownTimelineOperation serves a Resolve whose timeline the node does not know. It takes a fresh epoch under the
-// read lease, which shows that no site has a later timeline. So that one was lost, or is of another deployment.
-// A node that was only behind abandons the call when it enters the new timeline.
-type unknownTimelineOperation struct{}
-
-func (unknownTimelineOperation) start(s *services, call *Call) { s.timestamps.awaitFreshEpoch(call) }
-
-func (unknownTimelineOperation) resume(s *services, call *Call) {
-	s.calls.finishCall(call, newPermanentlyUnknownError(
-		"the timeline of transaction_id is not in the site's history: it was abandoned or lost in a restore, or belongs to another deployment"))
+// checkUnknownTimeline handles a call whose timeline is not in the site's history. On the current primary, that one
+// was abandoned or is of another deployment, and the call gets a finalError. Any other site may only be behind.
+func (v *siteView) checkUnknownTimeline(call *Call) *pb.Error {
+	point := call.readPoint
+	_, isResolve := call.operation.(*resolveOperation)
+	switch isPrimary := v.getRole() == wire.Role_ROLE_PRIMARY; {
+	case isPrimary && isResolve && v.site.Allows(version.V4):
+		call.finalError = newPermanentlyUnknownError(
+			"the timeline of transaction_id is not in the site's history: it was abandoned or lost in a restore, or belongs to another deployment")
+	case isPrimary && (point.Timestamp != 0 || point.MinTimestamp != 0):
+		call.finalError = newError(pb.Error_SNAPSHOT_EXPIRED,
+			"timeline %016x is not in the primary's history: it was abandoned or lost in a restore, or belongs to another deployment", point.Timeline)
+	default:
+		return newError(pb.Error_WRONG_SITE, "timeline %016x is not in the history of site %q", point.Timeline, v.site.Site)
+	}
+	return nil
 }
 
 // enterContinuation ends the calls of the previous timeline, and withdraws its epoch, with which a new ID would be expired.
 func (g *Gateway) enterContinuation() {
 	err := newError(pb.Error_UNAVAILABLE, "site %q has started a timeline", g.site.Site)
-	g.abandonMatchingCalls(err, func(call *Call) bool { return call.readPoint.GetTimeline() != 0 && !call.readPoint.Pinned })
+	g.abandonMatchingCalls(err, func(call *Call) bool {
+		return call.readPoint.GetTimeline() != 0 && !call.readPoint.Pinned || call.finalError != nil
+	})
 	// Shards do not know continuations. A late prepare would complete a second commit of a request whose first one the site has lost.
 	g.coordinator.replacePreparesWithQueries()
 	g.Bypass.view.Store(nil)

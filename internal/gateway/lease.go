@@ -57,6 +57,11 @@ func (l *readLease) permits(call *Call) bool {
 	return call.arrivalTime < l.getExpiry() || !call.needsLease()
 }
 
+// isRequestedAfter reports whether the lease, if one is required, is from a request that was sent after instant.
+func (l *readLease) isRequestedAfter(instant time.Duration) bool {
+	return !l.isRequired || l.grants.isMeasured && l.grants.samples[0].time > instant
+}
+
 // isLost reports whether a grant is no longer expected soon.
 func (l *readLease) isLost() bool { return l.missingTickCount >= leaseWaitTickCount }
 
@@ -84,6 +89,8 @@ func (call *Call) needsLease() bool {
 func (g *Gateway) startUnderLease(call *Call) {
 	_, isCommit := call.operation.(*commitOperation)
 	switch {
+	case call.finalError != nil:
+		g.finishWithFinalError(call, call.finalError)
 	case g.lease.permits(call):
 		g.startOperation(call)
 	case isCommit && !g.admission.isLagAdmissible() && (g.admission.lag.isMeasured || g.lease.isLost()):
@@ -105,6 +112,7 @@ func (g *Gateway) resumeLeaseWaiters() {
 			g.startUnderLease(call)
 		}
 	})
+	g.resumeProofWaiters()
 }
 
 // updateLeaseRequirement follows a new wire.SiteState.
@@ -145,7 +153,9 @@ func (g *Gateway) getBypassExpiry() time.Duration {
 // fence late, such a call may have arrived after that site's first commit, and may need no shard that would refuse it.
 func (g *Gateway) refuseCallsAfterFence(previouslyServed fetchNumber) {
 	err := newError(pb.Error_WRONG_SITE, "site %q has been fenced", g.site.Site)
-	g.abandonMatchingCalls(err, func(call *Call) bool { return call.fetch > previouslyServed && call.needsLease() })
+	g.abandonMatchingCalls(err, func(call *Call) bool {
+		return call.fetch > previouslyServed && (call.needsLease() || call.finalError != nil)
+	})
 }
 
 func (g *Gateway) abandonMatchingCalls(err *pb.Error, matches func(*Call) bool) {
@@ -169,6 +179,7 @@ func (g *Gateway) tickLease() {
 		g.env.Logger().Warn("refusing reads until an arbiter grants a read lease")
 		g.resumeLeaseWaiters()
 	}
+	g.expireProofWaiters()
 	g.stats.ReadsRefused.Store(g.lease.isLost())
 }
 

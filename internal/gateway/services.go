@@ -6,6 +6,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
@@ -28,6 +29,8 @@ type services struct {
 	boundReadShards planning.ShardSet
 	// lagWaiters has the commits that wait for the lag to fall, and the snapshots that wait for the standby.
 	lagWaiters list[Call]
+	// proofWaiters has the calls with a finalError.
+	proofWaiters timeoutQueue[Call]
 	// beginCount makes the IDs from Begin unique.
 	beginCount uint32
 }
@@ -43,6 +46,7 @@ func newServices(env actor.Env, config Config, bypass *ReadBypass) *services {
 	// A random starting value keeps answers to an earlier process from matching.
 	s.requests = requestTable{router: s.router, view: &s.siteView, byID: make(map[uint64]*shardRequest), lastID: env.Random()}
 	s.beginCount = uint32(s.requests.lastID)
+	s.proofWaiters.timeout = timing.LeaseWaitTimeout
 	s.calls = newCallTable(env, config, &s.stats, &s.requests)
 	s.timestamps = timestampSource{view: &s.siteView, epochs: s.epochs, bypass: bypass, calls: s.calls, resume: s.resumeCall}
 	return s

@@ -5,7 +5,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -68,12 +67,16 @@ func (v *siteView) checkSite(call *Call) *pb.Error {
 		return v.newNonMemberError()
 	}
 	expectedRole := wire.Role_ROLE_PRIMARY
-	if call.readPoint.GetStandby() {
+	// Only the primary can report that the timeline of a standby's read point is abandoned.
+	if call.readPoint.GetStandby() && (v.getRole() != wire.Role_ROLE_PRIMARY || !v.isOfUnknownTimeline(call.readPoint)) {
 		expectedRole = wire.Role_ROLE_STANDBY
 	}
 	if role := v.getRole(); role != expectedRole {
 		return newError(pb.Error_WRONG_SITE, "site %q has the role %v, and the request needs %v",
 			v.site.Site, role.ToSiteRole(), expectedRole.ToSiteRole())
+	}
+	if v.site.IsReplacedStandby() {
+		return newError(pb.Error_WRONG_SITE, "site %q %s", v.site.Site, wire.ReplacedStandbyReason)
 	}
 	if v.site.IsAwaitingStandby() {
 		return newError(pb.Error_UNAVAILABLE, "site %q is unavailable: %s", v.site.Site, wire.AwaitingStandbyReason)
@@ -101,13 +104,12 @@ func (v *siteView) checkTimeline(call *Call) *pb.Error {
 		return nil
 	}
 	descendants, isAncestor := wire.ListDescendants(v.site.Timelines, point.Timeline)
+	if !isAncestor {
+		return v.checkUnknownTimeline(call)
+	}
 	isExpired := true
 	switch call.operation.(type) {
-	case *resolveOperation, unknownTimelineOperation:
-		if !isAncestor && v.site.Allows(version.V4) {
-			call.operation = unknownTimelineOperation{}
-			return nil
-		}
+	case *resolveOperation:
 		isExpired = false
 	case *commitOperation:
 	default:
@@ -115,13 +117,15 @@ func (v *siteView) checkTimeline(call *Call) *pb.Error {
 		outlastsContinuation := len(descendants) == 0 && (point.Pinned || point.Standby)
 		isExpired = point.Timestamp != 0 && !outlastsContinuation || uint64(wire.FindLowestFork(descendants)) < point.MinTimestamp
 	}
-	if !isAncestor {
-		return newError(pb.Error_WRONG_SITE, "timeline %016x is not in the history of site %q", point.Timeline, v.site.Site)
-	}
 	if isExpired {
 		return newError(pb.Error_SNAPSHOT_EXPIRED, "timeline %016x has been succeeded by %016x", point.Timeline, v.clientTimeline)
 	}
 	return nil
+}
+
+// isOfUnknownTimeline reports whether point names a timeline that is not in the site's history.
+func (v *siteView) isOfUnknownTimeline(point *pb.ReadPoint) bool {
+	return point.Timeline != 0 && !slices.Contains(v.clientTimelines, point.Timeline)
 }
 
 // isIDOfCurrentTimeline is false if an abort on this timeline leaves open whether id committed on an earlier one, or before a restore.

@@ -49,13 +49,13 @@ func (g *Gateway) publishTopology() {
 		Role:          g.getRole().ToSiteRole(),
 		Timelines:     g.clientTimelines,
 		ShardLeaders:  make([]uint32, g.config.ShardCount),
-		AwaitsStandby: g.site.IsAwaitingStandby(),
+		AwaitsStandby: g.isRefusingPrimary(g.findRefusals()),
 	}
 	if g.site.IsFirstTimelineUnused() {
 		// A client would take a reinitialized site for a superseded one, and not ask it why it serves nothing.
 		topology.Timelines = topology.Timelines[1:]
 	}
-	if !g.isMember {
+	if !g.isMember || g.site.IsReplacedStandby() {
 		// Clients send requests only to a node that has a role.
 		topology.Role = pb.SiteRole_SITE_ROLE_UNSPECIFIED
 	}
@@ -73,4 +73,10 @@ func (g *Gateway) publishTopology() {
 	g.topology.Store(topology)
 	g.topologyVersion.Add(1)
 	g.router.hasChanged = false
+}
+
+// isRefusingPrimary reports whether clients should prefer any other primary. Neither of two sibling timelines
+// supersedes the other, but a replaced primary loses its lease. It keeps its role, because it serves Resolve and open snapshots.
+func (g *Gateway) isRefusingPrimary(refusals Refusals) bool {
+	return g.getRole().IsPrimary() && refusals.Read != ""
 }

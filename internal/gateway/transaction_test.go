@@ -173,6 +173,7 @@ func TestResolveAcrossTimelines(t *testing.T) {
 		request.Commit.ReadPoint.Timeline = test.timeline
 		result := h.submit(newResolve(request))
 		h.deliverVote(key, 0, test.state, 9)
+		h.answerEpochFetch()
 		h.requireError(result, test.code, "")
 		requireEqual(t, "permanent", result.GetError().GetPermanent(), test.code == pb.Error_OUTCOME_UNKNOWN)
 		requireEqual(t, "committed", result.GetResolve().GetCommitted(), test.state == committed)
@@ -201,6 +202,7 @@ func TestOnlyACallWithoutPreparesSaysSoOfAForgottenTransaction(t *testing.T) {
 	h.advance(timing.TransactionIDLifetime + 2*time.Second)
 	expiredResult := h.submit(expired)
 	h.deliverVote(expiredKey, 0, forgotten, 0)
+	h.answerEpochFetch()
 	h.requireError(preparedResult, pb.Error_OUTCOME_UNKNOWN, "older than")
 	h.requireError(expiredResult, pb.Error_OUTCOME_UNKNOWN, "older than")
 	requireEqual(t, "not_prepared after a prepare", preparedResult.Error.NotPrepared, false)

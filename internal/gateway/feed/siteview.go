@@ -25,6 +25,8 @@ func (v *siteView) checkServing() *pb.Error {
 		return newError(pb.Error_UNAVAILABLE, "node %d does not serve clients at present", v.config.Node)
 	case role != wire.Role_ROLE_PRIMARY && role != wire.Role_ROLE_STANDBY:
 		return newError(pb.Error_WRONG_SITE, "site %q is fenced", v.site.Site)
+	case v.site.IsReplacedStandby():
+		return newError(pb.Error_WRONG_SITE, "site %q %s", v.site.Site, wire.ReplacedStandbyReason)
 	}
 	return nil
 }
