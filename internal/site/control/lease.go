@@ -34,6 +34,7 @@ type leaseExchange struct {
 	// These times end failover.Arbiters.HasRecentGrant and IsRequestPending.
 	grantRecentUntil, requestPendingUntil time.Duration
 	witness                               witnessExchange
+	probe                                 leaseProbe
 	// pendingGrants are in the order of their rounds.
 	pendingGrants []pendingGrant
 	// lastReportedGrant is the latest leaseTimes.lastGrant of the nodes that have reported shards, on this node's clock.
@@ -48,6 +49,7 @@ type pendingGrant struct {
 
 func (l *leader) maybeRequestLease() {
 	now, state := l.env.Now(), l.state
+	l.updateLeaseProbe()
 	if now < l.leases.nextRequest || state.Mode.Role != wire.Role_ROLE_PRIMARY || !state.UsesReadLease() {
 		return
 	}
@@ -67,6 +69,14 @@ func (l *leader) maybeRequestLease() {
 	for _, node := range state.ListRemoteNodes() {
 		l.env.Send(node, request)
 	}
+}
+
+func (l *leader) updateLeaseProbe() {
+	var nextEpoch kv.Epoch
+	if l.state.Mode.Role == wire.Role_ROLE_PRIMARY {
+		nextEpoch = l.sequencer.GetNextEpoch()
+	}
+	l.leases.probe.update(l.leases.grantedEpoch, uint64(nextEpoch), l.env.Now())
 }
 
 func (l *leader) receiveLeaseGrant(from kv.NodeID, grant *wire.LeaseGrant) {

@@ -199,6 +199,9 @@ func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wi
 	if request.Kind == pb.ProcedureKind_SUSPEND_STANDBY || request.Kind == pb.ProcedureKind_ATTACH_STANDBY {
 		l.leases.requestPendingUntil = l.env.Now() + timing.PendingRequestTimeout
 	}
+	if request.Kind == pb.ProcedureKind_PROMOTE {
+		l.leases.probe.recordRequest(request.RequestId, l.env.Now())
+	}
 	l.monitor.aggregateShards()
 	l.updateProgress()
 	observation := l.observe()

@@ -3,6 +3,7 @@ package failover
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -18,6 +19,10 @@ type Arbiters struct {
 	Witness *wire.ArbiterReply
 	// HasRecentGrant means that one of them has granted a lease to this leader within timing.LinkTimeout.
 	HasRecentGrant bool
+	// HasCurrentGrant means that this primary has a lease that it has requested recently, and after the latest promotion request.
+	HasCurrentGrant bool
+	// GrantWaitTime is how long this primary has been waiting for the next such lease.
+	GrantWaitTime time.Duration
 	// HasRunSinceGrant means that the site has had a lease on its timeline, and has not stopped since.
 	HasRunSinceGrant bool
 	// IsRequestPending means that an operator's request waits for a decision, and is about to be repeated.

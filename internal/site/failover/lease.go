@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -35,6 +36,17 @@ func (t *transition) clearStaleReads() {
 	if t.state.LagLimit.GetAllowsStaleReads() {
 		t.edit().LagLimit.AllowsStaleReads = false
 	}
+}
+
+// requireCurrentPrimary returns an error unless this site, whose role is that of the primary, has proof that it has not been replaced.
+func (t *transition) requireCurrentPrimary() error {
+	if t.state.IsAwaitingStandby() {
+		return errors.New(wire.AwaitingStandbyReason)
+	}
+	if needsLease := t.state.RequiresReadLease() || t.getRecord() != nil; needsLease && !t.Arbiters.HasCurrentGrant {
+		return errors.New("no arbiter grants it a read lease, so the other site may have been promoted since: see `plimsoll status` on both sites")
+	}
+	return nil
 }
 
 // computeLeaseWait returns how long the other site may still hold a read lease from this one, which is drained and about to be promoted.

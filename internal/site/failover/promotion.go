@@ -18,13 +18,7 @@ const wallTimeMargin = 250 * time.Millisecond
 
 func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure, error) {
 	if t.getRole() == wire.Role_ROLE_PRIMARY {
-		if t.state.AwaitsRedundancy {
-			return t.repeatPromotionDuringWait(request)
-		}
-		if last := t.state.SiteProcedure; last.GetKind() == pb.ProcedureKind_PROMOTE && last.State == pb.Procedure_SUCCEEDED {
-			return last.CloneVT(), nil
-		}
-		return newSuccess("site %q is already the primary", t.state.Site), nil
+		return t.confirmPrimary(request)
 	}
 	if !request.Force && !request.DryRun {
 		return nil, errors.New("a promotion can lose acknowledged commits: pass --force, or use `plimsoll switchover` while both sites work")
@@ -64,6 +58,33 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 	return procedure, nil
 }
 
+// confirmPrimary answers a promotion request on a site whose stored role is already that of the primary.
+func (t *transition) confirmPrimary(request *pb.ProcedureRequest) (*pb.Procedure, error) {
+	if err := t.requireCurrentPrimary(); err != nil {
+		return nil, TransientError{fmt.Errorf("site %q was the primary, but %w", t.state.Site, err)}
+	}
+	switch {
+	case t.state.AwaitsRedundancy:
+		return t.repeatPromotionDuringWait(request)
+	case t.state.LeaseWaitMs != 0:
+		return nil, TransientError{fmt.Errorf("site %q is already the primary, and is %s", t.state.Site, t.describeLeaseWait())}
+	default:
+		return newSuccess("site %q is already the primary", t.state.Site), nil
+	}
+}
+
+// finishPromotion reports the result of a promotion whose site has started its timeline, and waits for nothing else.
+func (t *transition) finishPromotion() {
+	fork := kv.Timestamp(t.state.Mode.ForkTimestamp)
+	switch err := t.requireCurrentPrimary(); {
+	case err == nil || t.isOnRecoveryTimeline():
+		// `node recover` repairs the shards also for a site that has yet to suspend its standby.
+		t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q is the primary from timestamp %v; %s%s", t.state.Site, fork, t.describePromotionLoss(), t.describeRedundancy())
+	case t.Arbiters.GrantWaitTime >= timing.ProcedureReadinessTimeout:
+		t.finishProcedure(pb.Procedure_FAILED, "site %q became the primary at timestamp %v; %s; but %v", t.state.Site, fork, t.describePromotionLoss(), err)
+	}
+}
+
 func (t *transition) advancePromotion() {
 	switch t.getRole() {
 	case wire.Role_ROLE_STANDBY:
@@ -73,8 +94,7 @@ func (t *transition) advancePromotion() {
 		}
 	case wire.Role_ROLE_PRIMARY:
 		if t.Shards.PendingCount == 0 && !t.state.AwaitsRedundancy && t.state.LeaseWaitMs == 0 {
-			t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q is the primary from timestamp %v; %s%s",
-				t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp), t.describePromotionLoss(), t.describeRedundancy())
+			t.finishPromotion()
 		}
 	default:
 		if t.advanceRollback() {

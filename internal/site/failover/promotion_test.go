@@ -1,11 +1,15 @@
 package failover
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -56,5 +60,43 @@ func TestFencedPrimaryWithRestoredShardsIsNotPromoted(t *testing.T) {
 	}
 	if _, err := startPromotionWithRestoredShards(east, 2); err == nil || !strings.Contains(err.Error(), DetachAdvice) {
 		t.Fatalf("the error for a wholly restored site is %v, expected a refusal", err)
+	}
+}
+
+func TestPromotionOfPrimaryNeedsCurrentGrantAndRepeatsNoResult(t *testing.T) {
+	east, west := newSites(t)
+	west.start(promote)
+	west.runBoth(time.Second)
+	west.requireResult(pb.Procedure_SUCCEEDED)
+	east.start(pb.ProcedureKind_REJOIN)
+	west.runBoth(5 * time.Second)
+	west.state.Members = []*wire.Member{{Id: 1, Site: "east"}, {Id: 2, Site: "west"}}
+	west.requireLimit(wire.LimitState_LIMIT_ENFORCED)
+
+	request, observation := &pb.ProcedureRequest{Kind: promote, Force: true}, west.observe()
+	_, _, err := Start(west.state, request, observation)
+	require.ErrorAs(t, err, new(TransientError))
+	require.ErrorContains(t, err, "no arbiter grants it a read lease")
+
+	observation.Arbiters.HasCurrentGrant = true
+	_, procedure, err := Start(west.state, request, observation)
+	require.NoError(t, err)
+	require.Equal(t, `site "west" is already the primary`, procedure.Message)
+	require.Nil(t, procedure.LossWindow)
+}
+
+// The site has stopped after the start of its timeline, and the other one may have been promoted meanwhile.
+func TestRunningPromotionSucceedsOnlyWithCurrentGrant(t *testing.T) {
+	east, _ := newSites(t)
+	east.state.Members = []*wire.Member{{Id: 1, Site: "east"}, {Id: 2, Site: "west"}}
+	east.state.SiteProcedure = &pb.Procedure{Id: 1, Kind: promote, State: pb.Procedure_RUNNING, LossWindow: &pb.LossWindow{}}
+	for arbiters, expected := range map[Arbiters]pb.Procedure_State{
+		{}:                      pb.Procedure_RUNNING,
+		{HasCurrentGrant: true}: pb.Procedure_SUCCEEDED,
+		{GrantWaitTime: timing.ProcedureReadinessTimeout}: pb.Procedure_FAILED,
+	} {
+		observation := east.observe()
+		observation.Arbiters = arbiters
+		require.Equal(t, expected, cmp.Or(Advance(east.state, observation), east.state).SiteProcedure.State, "%+v", arbiters)
 	}
 }
