@@ -23,7 +23,7 @@ const (
 func DeleteRange(ctx context.Context, owner *job.Job, keyRange client.Range, progress *Progress) error {
 	return forEachShard(ctx, owner.DB(), func(ctx context.Context, shard int) error {
 		cursor := owner.OpenCursor(shard, 0)
-		return visitPages(ctx, owner.DB(), keyRange.InShard(shard), progress, func(keys [][]byte) error {
+		return visitPages(ctx, owner.DB(), keyRange.InShard(shard), progress, owner.RecordRead, func(keys [][]byte) error {
 			var deletion client.OneShot
 			for _, key := range keys {
 				deletion.Delete(key)
@@ -36,7 +36,7 @@ func DeleteRange(ctx context.Context, owner *job.Job, keyRange client.Range, pro
 // CountRange adds the rows that DeleteRange would delete to progress.
 func CountRange(ctx context.Context, db *client.Client, keyRange client.Range, progress *Progress) error {
 	return forEachShard(ctx, db, func(ctx context.Context, shard int) error {
-		return visitPages(ctx, db, keyRange.InShard(shard), progress, func([][]byte) error { return nil })
+		return visitPages(ctx, db, keyRange.InShard(shard), progress, func(client.ReadPoint) {}, func([][]byte) error { return nil })
 	})
 }
 
@@ -49,13 +49,14 @@ func forEachShard(ctx context.Context, db *client.Client, run func(ctx context.C
 	return group.Wait()
 }
 
-// visitPages calls visit with the keys of each page of remaining that is not empty.
-func visitPages(ctx context.Context, db *client.Client, remaining client.Range, progress *Progress, visit func(keys [][]byte) error) error {
+// visitPages calls visit with the keys of each page of remaining that is not empty, and recordRead with the read point of every page.
+func visitPages(ctx context.Context, db *client.Client, remaining client.Range, progress *Progress, recordRead func(client.ReadPoint), visit func(keys [][]byte) error) error {
 	for remaining.Limit = maxPageRowCount; ; {
 		var keys [][]byte
 		var counts Counts
 		err := db.View(ctx, func(txn *client.Txn) (err error) {
 			keys, counts, err = readPage(txn, remaining)
+			recordRead(txn.ReadPoint())
 			return err
 		})
 		if err != nil || len(keys) == 0 {

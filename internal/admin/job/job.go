@@ -10,6 +10,7 @@
 //     that version. So a run writes nothing once its job has finished, or was discarded or lost.
 //   - A job finishes only after the standby has all of its commits, and in a transaction
 //     that checks every cursor. It succeeds only once the standby has that transaction too.
+//   - A read that a job acts on without a commit is recorded. The job fails if a failover has lost the state that it read.
 //   - A job's rows are system keys, and none remains after it has finished.
 package job
 
@@ -34,7 +35,7 @@ const RestoreName = "restore-in-progress"
 var errRemovalUnconfirmed = errors.New("the removal of its job is not confirmed")
 
 // ErrProgressLost reports that the stored progress is not what this run has committed.
-var ErrProgressLost = errors.New("a failover has lost some of its commits, or another command has changed its progress")
+var ErrProgressLost = errors.New("a failover has lost some of its commits or what it has read, or another command has changed its progress")
 
 // Definition describes a job.
 type Definition struct {
@@ -55,6 +56,8 @@ type Job struct {
 
 	mutex   sync.Mutex
 	cursors map[string]*Cursor
+	// lastReads has the highest timestamp of RecordRead on each timeline.
+	lastReads map[client.TimelineID]client.Timestamp
 }
 
 // Start creates a job, or resumes the unfinished one of the same name. precondition may be nil.
@@ -71,7 +74,7 @@ func Start(ctx context.Context, target Target, definition Definition, preconditi
 		if err != nil {
 			return err
 		}
-		job = &Job{target: target, header: header, cursors: map[string]*Cursor{}}
+		job = &Job{target: target, header: header, cursors: map[string]*Cursor{}, lastReads: map[client.TimelineID]client.Timestamp{}}
 		if unfinished != nil {
 			return job.loadCursors(txn)
 		}
@@ -116,7 +119,27 @@ func (j *Job) GetCondition() *pb.Condition {
 	return &pb.Condition{Kind: pb.Condition_VERSION_EQUALS, Key: j.header.key, Version: uint64(j.header.version)}
 }
 
-// Finish returns nil if every commit of the job is present, and then removes the job. No commit may be in progress.
+// RecordRead makes Finish require that the deployment has kept the state at point.
+func (j *Job) RecordRead(point client.ReadPoint) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.lastReads[point.Timeline] = max(j.lastReads[point.Timeline], point.Timestamp)
+}
+
+// checkReadsKept follows the confirmation of a commit on the timeline current, which covers the earlier reads there.
+func (j *Job) checkReadsKept(ctx context.Context, current client.TimelineID) error {
+	for timeline, timestamp := range j.lastReads {
+		if timeline == current {
+			continue
+		}
+		if err := j.target.waitForStandby(ctx, client.Result{Timeline: timeline, CommitTimestamp: timestamp}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Finish returns nil if every commit and recorded read of the job is in the history, and then removes the job. No commit may be in progress.
 // verify, which may be nil, checks what the job has written without a cursor. It runs once no failover can lose that.
 func (j *Job) Finish(ctx context.Context, verify func() error) error {
 	var check, removal client.OneShot
@@ -131,6 +154,9 @@ func (j *Job) Finish(ctx context.Context, verify func() error) error {
 		return convertConditionFailure(err)
 	}
 	if err := j.target.waitForStandby(ctx, result); err != nil {
+		return err
+	}
+	if err := j.checkReadsKept(ctx, result.Timeline); err != nil {
 		return err
 	}
 	if verify != nil {

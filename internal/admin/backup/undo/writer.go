@@ -98,7 +98,11 @@ func (w *writer) chooseActions(txn *client.Txn, rows []*row) error {
 	if err != nil {
 		return err
 	}
-	return w.follower.chooseActions(rows, values, txn.ReadPoint().Timestamp)
+	point := txn.ReadPoint()
+	if w.job != nil {
+		w.job.RecordRead(point)
+	}
+	return w.follower.chooseActions(rows, values, point.Timestamp)
 }
 
 // writeRows returns errRowChanged unless all rows still need a write.
