@@ -28,12 +28,13 @@ const (
 type batchEnd struct {
 	timestamp kv.Timestamp
 	digest    uint64
-	wallTime  int64
-	history   *wire.History
+	// These are from before and after the issue of timestamp.
+	earliestWallTime, wallTime int64
+	history                    *wire.History
 }
 
 func newBatchEnd(batch *wire.ChangeBatch) batchEnd {
-	return batchEnd{kv.Timestamp(batch.UpTo), batch.UpToDigest, batch.WallTime, batch.History}
+	return batchEnd{kv.Timestamp(batch.UpTo), batch.UpToDigest, batch.EarliestWallTime, batch.WallTime, batch.History}
 }
 
 // readCursor is an offset in a segment, before which no batch ends above timestamp.

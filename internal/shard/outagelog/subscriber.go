@@ -104,6 +104,7 @@ func (s *subscriber) buildReport(site Site, newEnds []batchEnd) *wire.OutageLogR
 	}
 	return &wire.OutageLogReport{LogId: log.id, Positions: positions, IsBroken: log.isBroken, Report: &wire.ShardReport{
 		Shard: uint32(log.shard), ModeVersion: mode.Version, Timeline: mode.Timeline,
-		ResolvedTimestamp: uint64(log.synced.timestamp), AppliedTimestamp: uint64(min(log.synced.timestamp, site.Cut)), AppliedWallTime: s.passedEnd.wallTime,
+		ResolvedTimestamp: uint64(log.synced.timestamp), AppliedTimestamp: uint64(min(log.synced.timestamp, site.Cut)),
+		AppliedWallTime: s.passedEnd.wallTime, AppliedEarliestWallTime: s.passedEnd.earliestWallTime,
 	}}
 }

@@ -109,7 +109,7 @@ func (n *nodeView) adoptProgress(update *wire.SiteProgress, isChecked bool) bool
 		LeaseEpoch: leaseEpoch, AnsweredRequests: update.AnsweredRequests, RestoredUpTo: update.RestoredUpTo,
 	}
 	if update.VisibleCut > current.VisibleCut {
-		n.progress.VisibleCut, n.progress.VisibleWallTime = update.VisibleCut, update.VisibleWallTime
+		n.progress.VisibleCut, n.progress.VisibleWallTime = update.VisibleCut, cmp.Or(update.VisibleWallTime, current.VisibleWallTime)
 	}
 	n.env.Send(n.config.Self, n.progress)
 	return true

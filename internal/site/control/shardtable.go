@@ -125,7 +125,9 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector.Detector, r
 			shards.EarliestWallTime, shards.ResolvedWallTime = entry.EarliestWallTime, entry.ResolvedWallTime
 		}
 		if applied := kv.Timestamp(entry.AppliedTimestamp); applied < shards.Applied {
-			shards.Applied, shards.AppliedWallTime = applied, entry.AppliedWallTime
+			shards.Applied, shards.AppliedWallTime = applied, entry.AppliedEarliestWallTime
+		} else if applied == shards.Applied {
+			shards.AppliedWallTime = max(shards.AppliedWallTime, entry.AppliedEarliestWallTime)
 		}
 	}
 	if shards.PendingCount > 0 || len(state.DestroyedShards) == len(table) {

@@ -77,7 +77,7 @@ type Shards struct {
 	HasData bool
 	// Applied is a standby's lowest applied timestamp.
 	Applied kv.Timestamp
-	// AppliedWallTime is the primary's wall time at Applied, in Unix nanoseconds.
+	// AppliedWallTime precedes every commit above Applied on a standby, in Unix nanoseconds. It is zero if it is unknown.
 	AppliedWallTime int64
 	// EarliestWallTime precedes every commit above ResolvedTimestamp. ResolvedWallTime follows the issue of
 	// ResolvedTimestamp, and of every visible cut that the standby has lost with its disks.
