@@ -4,14 +4,14 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // A commit is dated by the close records around its timestamp. While epochs arrive on time, their records suffice.
 // Otherwise a leader closes timestamps of its own, which needs no epoch because it never votes at or below maxTimestamp.
 //
 // Invariants:
-//   - A close record precedes each yes vote by less than shardstate.MaxCloseGap.
+//   - A close record precedes each yes vote by less than timing.MaxCloseGap.
 //   - The records of the same leader, up to the first that closes the vote, are dated less than that after the vote.
 
 // unclosedVotes describes a leader's yes votes above its closed timestamp. There are none unless last is above that.
@@ -27,7 +27,7 @@ type unclosedVotes struct {
 func (l *primaryLeader) dateVote(vote kv.Timestamp) kv.Timestamp {
 	c, now := &l.closing, l.env.Now()
 	l.closeOverdueVotes()
-	if now-c.closeTime >= shardstate.MaxCloseGap {
+	if now-c.closeTime >= timing.MaxCloseGap {
 		// A second record of the closed timestamp would have no effect.
 		if next, ok := vote.Next(); ok && vote-1 <= max(c.closed, l.state.Closed()) {
 			vote = next
@@ -43,7 +43,7 @@ func (l *primaryLeader) dateVote(vote kv.Timestamp) kv.Timestamp {
 
 // closeOverdueVotes closes the last vote at its own time, if a record with the current time would date the first one too late.
 func (l *primaryLeader) closeOverdueVotes() {
-	if c := &l.closing; c.votes.last > c.closed && l.env.Now()-c.votes.firstTime >= shardstate.MaxCloseGap {
+	if c := &l.closing; c.votes.last > c.closed && l.env.Now()-c.votes.firstTime >= timing.MaxCloseGap {
 		l.appendClose(c.votes.last, c.votes.fetchWallTime, max(c.votes.lastTime, c.closeTime))
 	}
 }

@@ -4,6 +4,8 @@ import "time"
 
 // The change feed.
 const (
+	// MaxCloseGap is how long after the preceding close record a commit is dated at most.
+	MaxCloseGap = 100 * time.Millisecond
 	// FeedPollInterval is the time between the requests to one shard of a feed that has caught up.
 	FeedPollInterval = 20 * time.Millisecond
 	// FeedRetryDelay precedes a request to another replica of the shard.

@@ -38,6 +38,7 @@ func selectCommits(state *shardstate.State, request *wire.FetchChanges, reply *w
 			commits = append(commits, commit)
 		}
 	}
+	reply.PreviousWallTime = state.GetPreviousWallTime(after)
 	for timestamp, wallTime := range state.ListWallTimes(after) {
 		reply.SampleTimestamps, reply.SampleWallTimes = append(reply.SampleTimestamps, uint64(timestamp)), append(reply.SampleWallTimes, wallTime)
 		if timestamp >= upTo || len(reply.SampleTimestamps) == maxSampleCount {

@@ -83,7 +83,7 @@ func (r *Replay) Discard(end kv.Timestamp) {
 	// A fork below the discarded commits would take them for a checkpoint.
 	end = min(end, r.getNextFork())
 	s.store.DiscardCommits(end)
-	s.wallTimes = slices.Delete(s.wallTimes, 0, max(s.findWallTimeIndex(end), 0))
+	s.wallTimes = slices.Delete(s.wallTimes, 0, max(s.findWallTimeIndex(end)-1, 0))
 	// The outcomes serve only to override votes, and skippedVotes has those.
 	s.outcomes, s.lost, s.incarnations = outcomeTable{}, nil, nil
 }

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -66,14 +66,24 @@ func (w *wallTimeIndex) findWallTimeIndex(timestamp kv.Timestamp) int {
 	return min(index, len(w.wallTimes)-1)
 }
 
-// GetEarliestWallTime returns a wall time before which no commit above timestamp was made, or zero.
-func (w *wallTimeIndex) GetEarliestWallTime(timestamp kv.Timestamp) int64 {
+// findPreviousSample returns the last sample at or below timestamp, or the zero sample.
+func (w *wallTimeIndex) findPreviousSample(timestamp kv.Timestamp) wallTimeSample {
 	for index := w.findWallTimeIndex(timestamp); index >= 0; index-- {
 		if w.wallTimes[index].timestamp <= timestamp {
-			return w.wallTimes[index].earliestWallTime
+			return w.wallTimes[index]
 		}
 	}
-	return 0
+	return wallTimeSample{}
+}
+
+// GetEarliestWallTime returns a wall time before which no commit above timestamp was made, or zero.
+func (w *wallTimeIndex) GetEarliestWallTime(timestamp kv.Timestamp) int64 {
+	return w.findPreviousSample(timestamp).earliestWallTime
+}
+
+// GetPreviousWallTime returns the wall time of the last sample at or below timestamp, or zero.
+func (w *wallTimeIndex) GetPreviousWallTime(timestamp kv.Timestamp) int64 {
+	return w.findPreviousSample(timestamp).wallTime
 }
 
 // GetWallTime returns the primary's approximate wall time at timestamp, in Unix nanoseconds.
@@ -88,14 +98,11 @@ func (w *wallTimeIndex) GetWallTime(timestamp kv.Timestamp) int64 {
 // or zero. One that it had before a lost disk can be above ResolvedTimestamp, but precedes the refill.
 func (s *State) GetLatestWallTime() int64 { return max(s.GetWallTime(s.resolved), s.refillWallTime) }
 
-// MaxCloseGap is how long after the preceding close record a commit is dated at most.
-const MaxCloseGap = 100 * time.Millisecond
-
 // estimateCommitTime returns the wall time of a commit. The next close record can be
 // from after a crash, but a leader that resumes appends one before it votes again.
 func (w *wallTimeIndex) estimateCommitTime(timestamp kv.Timestamp) int64 {
 	if index := w.findWallTimeIndex(timestamp); index > 0 && w.wallTimes[index].timestamp >= timestamp {
-		return min(w.wallTimes[index].wallTime, w.wallTimes[index-1].wallTime+int64(MaxCloseGap))
+		return min(w.wallTimes[index].wallTime, w.wallTimes[index-1].wallTime+int64(timing.MaxCloseGap))
 	}
 	return w.GetWallTime(timestamp)
 }

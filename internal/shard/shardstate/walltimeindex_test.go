@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -24,7 +25,7 @@ func TestLostBatchOfStandbyDatesCommitBeforeOutage(t *testing.T) {
 	index.addBatchSamples(batch)
 	batch.SampleTimestampOffsets, batch.SampleWallTimeOffsets = nil, nil
 	index.addCommitTimes(receivedBatch{batch, 20})
-	times, expected := []int64{batch.FindWallTime(21), batch.FindWallTime(31)}, []int64{second + int64(MaxCloseGap), 4*second + 1}
+	times, expected := []int64{batch.FindWallTime(21), batch.FindWallTime(31)}, []int64{second + int64(timing.MaxCloseGap), 4*second + 1}
 	if !slices.Equal(times, expected) {
 		t.Fatalf("the commits before and after the outage have the times %v, expected %v", times, expected)
 	}
