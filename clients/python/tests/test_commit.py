@@ -2,8 +2,9 @@
 
 import os
 import signal
+import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -128,6 +129,42 @@ def test_interrupt_is_unknown_outcome(node: ScriptedNode) -> None:
     # A shell starts background jobs with SIGINT ignored.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     node.interrupts_caller = True
+    with pytest.raises(KeyboardInterrupt) as raised:
+        node.client.put(b"key", b"")
+    assert isinstance(raised.value, plimsoll.OutcomeUnknownError)
+
+
+def test_generator_function_is_refused(node: ScriptedNode) -> None:
+    def write_row(transaction: plimsoll.Transaction) -> Iterator[None]:
+        transaction.put(b"key", b"")
+        yield
+
+    async def write_row_asynchronously(transaction: plimsoll.Transaction) -> AsyncIterator[None]:
+        transaction.put(b"key", b"")
+        yield
+
+    for function in (write_row, write_row_asynchronously):
+        with pytest.raises(plimsoll.InvalidArgumentError, match="generator"):
+            node.client.update(function)
+    assert list(node.client.update(lambda _: (number for number in range(2))).value) == [0, 1]
+
+
+def test_exit_during_commit_is_unknown_outcome(node: ScriptedNode) -> None:
+    previous_handler = signal.signal(signal.SIGINT, lambda *_: sys.exit(3))
+    node.interrupts_caller = True
+    with pytest.raises(SystemExit) as raised:
+        node.client.put(b"key", b"")
+    signal.signal(signal.SIGINT, previous_handler)
+    assert raised.value.code == 3
+    assert isinstance(raised.value, plimsoll.OutcomeUnknownError)
+    assert node.transaction_ids == {raised.value.transaction_id}
+
+
+def test_interrupt_after_commit_is_unknown_outcome(node: ScriptedNode, monkeypatch: pytest.MonkeyPatch) -> None:
+    def interrupt_caller(*_: object) -> None:
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr("plimsoll._transaction.Result", interrupt_caller)
     with pytest.raises(KeyboardInterrupt) as raised:
         node.client.put(b"key", b"")
     assert isinstance(raised.value, plimsoll.OutcomeUnknownError)

@@ -3,6 +3,7 @@
 from ._client import Client
 from ._errors import (
     ClosedError,
+    CommitExitError,
     CommitInterruptedError,
     ConditionFailedError,
     ConflictError,
@@ -31,6 +32,7 @@ __all__ = [
     "ChangeBatch",
     "Client",
     "ClosedError",
+    "CommitExitError",
     "CommitInterruptedError",
     "CommittedTransaction",
     "ConditionFailedError",

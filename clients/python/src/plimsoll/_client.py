@@ -5,6 +5,7 @@ from collections.abc import Callable, Generator, Iterable
 from datetime import datetime
 from typing import Self
 
+from ._commit import SentCommit
 from ._connection import Credentials, FilePath
 from ._errors import ConflictError, InvalidArgumentError, PlimsollError
 from ._feed import ChangeBatch, watch_changes
@@ -63,7 +64,14 @@ class Client:
         function may run several times, and should finish within 5 s of its first read.
         If it raises an exception, nothing is written and the exception propagates.
         """
-        return self._run_attempts(function, Locks(), None, timeout)
+        sent = SentCommit()
+        # This handler is in the outermost frame that calls anything, so no interrupt can arrive between it and the caller.
+        try:
+            return self._run_attempts(function, Locks(), None, timeout, sent)
+        except BaseException as cause:
+            if sent.transaction_id:
+                raise sent.describe_failure(cause) from cause
+            raise
 
     def view[T](
         self, function: Callable[[Transaction], T], *, standby: bool = False, timeout: float | None = None
@@ -72,7 +80,7 @@ class Client:
 
         A snapshot of the standby is a prefix of the commit order, and no older than this Client's earlier ones.
         """
-        return self._run_attempts(function, None, self._floor if standby else None, timeout).value
+        return self._run_attempts(function, None, self._floor if standby else None, timeout, SentCommit()).value
 
     def commit(self, transaction: OneShot, *, timeout: float | None = None) -> Result[None]:
         """Commit a one-shot transaction, normally in one round trip. transaction is not modified."""
@@ -177,6 +185,7 @@ class Client:
         locks: Locks | None,
         floor: StandbyFloor | None,
         timeout: float | None,
+        sent: SentCommit,
     ) -> Result[T]:
         retrier = self._create_retrier(timeout)
         attempt_count = 0
@@ -186,9 +195,9 @@ class Client:
             transaction = Transaction(Reader(self._pool, retrier, floor), locks)
             try:
                 value = transaction._run_function(function)
-                return transaction._commit_writes(value, locks, attempt_count) if locks else Result(value)
+                return transaction._commit_writes(value, locks, attempt_count, sent) if locks else Result(value)
             except PlimsollError as error:
-                if transaction._has_application_error:
+                if transaction._has_application_error or sent.transaction_id:
                     raise
                 failure = error
             finally:

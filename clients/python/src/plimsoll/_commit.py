@@ -1,10 +1,11 @@
 """Takes one commit request to its outcome."""
 
 import os
-from collections.abc import Callable
+from dataclasses import dataclass
 
 from ._errors import (
     CallError,
+    CommitExitError,
     CommitInterruptedError,
     InvalidArgumentError,
     OutcomeUnknownError,
@@ -22,23 +23,36 @@ def generate_transaction_id(timestamp: int) -> bytes:
     return (timestamp >> EPOCH_SHIFT).to_bytes(6, "big") + os.urandom(10)
 
 
-def send_commit(pool: Pool, request: pb.CommitRequest, retrier: Retrier, on_committed: Callable[[], None]) -> int:
-    """Return the commit timestamp. After any error except OutcomeUnknownError, request never commits."""
+@dataclass(slots=True)
+class SentCommit:
+    """transaction_id is set from the sending of a commit until its definite refusal."""
+
+    transaction_id: bytes = b""
+
+    def describe_failure(self, cause: BaseException) -> OutcomeUnknownError:
+        """Return the error in place of cause. A signal handler can raise any exception, and some must keep their effect."""
+        message = f"the outcome of transaction {self.transaction_id.hex()} is unknown: {cause!r}"
+        unknown = OutcomeUnknownError(message)
+        if isinstance(cause, KeyboardInterrupt):
+            unknown = CommitInterruptedError(message)
+        elif isinstance(cause, SystemExit):
+            unknown = CommitExitError(message)
+            unknown.code = cause.code
+        unknown.transaction_id = self.transaction_id
+        return unknown
+
+
+def send_commit(pool: Pool, request: pb.CommitRequest, retrier: Retrier, sent: SentCommit) -> int:
+    """Return the commit timestamp. After an error, request never commits unless sent has its ID."""
     route = pool.select_route(standby=False)
     if not retrier.get_remaining_time():
         raise UnavailableError("the timeout ended before the commit was sent")
     if pool.is_superseded(request.read_point.timeline):
         raise SnapshotExpiredError("the primary site changed before the commit was sent")
-    try:
-        outcome = _repeat_until_final(pool, route, request, retrier)
-        if not isinstance(outcome, PlimsollError):
-            on_committed()
-    except (Exception, KeyboardInterrupt) as cause:  # A signal handler can raise any exception.
-        error_type = CommitInterruptedError if isinstance(cause, KeyboardInterrupt) else OutcomeUnknownError
-        unknown = error_type(f"the outcome of transaction {request.transaction_id.hex()} is unknown: {cause!r}")
-        unknown.transaction_id = request.transaction_id
-        raise unknown from cause
+    sent.transaction_id = request.transaction_id
+    outcome = _repeat_until_final(pool, route, request, retrier)
     if isinstance(outcome, PlimsollError):
+        sent.transaction_id = b""
         raise outcome
     return outcome
 

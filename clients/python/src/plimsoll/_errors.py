@@ -70,6 +70,10 @@ class CommitInterruptedError(OutcomeUnknownError, KeyboardInterrupt):
     """A KeyboardInterrupt arrived while a commit was in flight."""
 
 
+class CommitExitError(OutcomeUnknownError, SystemExit):
+    """A signal handler called sys.exit while a commit was in flight. code is that call's."""
+
+
 _ERROR_TYPES: dict[int, type[PlimsollError]] = {
     pb.Error.CONFLICT: ConflictError,
     pb.Error.CONDITION_FAILED: ConditionFailedError,

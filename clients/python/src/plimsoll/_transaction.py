@@ -2,9 +2,9 @@
 
 import inspect
 import itertools
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
-from ._commit import generate_transaction_id, send_commit
+from ._commit import SentCommit, generate_transaction_id, send_commit
 from ._errors import ClosedError, ConflictError, InvalidArgumentError, SnapshotExpiredError
 from ._locks import Locks
 from ._overlay import Overlay
@@ -132,6 +132,8 @@ class Transaction(WriteBuffer):
             if inspect.iscoroutine(value):
                 value.close()
                 raise InvalidArgumentError("function is asynchronous, so its body would run after the transaction")
+            if any(variable is self for variable in _get_generator_variables(value).values()):
+                raise InvalidArgumentError("function returns a generator that would use the transaction after its end")
             if self._request.mutations and not self._locks:
                 raise InvalidArgumentError("a read-only transaction cannot write")
             if self._request.mutations:
@@ -141,7 +143,7 @@ class Transaction(WriteBuffer):
         finally:
             self._first_error.error = ClosedError("the Transaction was used after its function returned")
 
-    def _commit_writes[T](self, value: T, locks: Locks, attempt_count: int) -> Result[T]:
+    def _commit_writes[T](self, value: T, locks: Locks, attempt_count: int, sent: SentCommit) -> Result[T]:
         request, reader = self._request, self._reader
         if not request.mutations and not request.conditions:
             return Result(value, timeline=reader.point.timeline, attempt_count=attempt_count)
@@ -158,9 +160,8 @@ class Transaction(WriteBuffer):
         locks.priority = locks.priority or timestamp
         request.priority, request.lock_owner = locks.priority, locks.owner
         request.transaction_id = generate_transaction_id(timestamp)
-        commit_timestamp = send_commit(
-            reader.pool, request, reader.retrier, lambda: locks.release(reader.pool, released_keys=self._read_versions)
-        )
+        commit_timestamp = send_commit(reader.pool, request, reader.retrier, sent)
+        locks.release(reader.pool, released_keys=self._read_versions)
         return Result(value, commit_timestamp, request.read_point.timeline, request.transaction_id, attempt_count)
 
     def _find_recent_point(self, may_use_topology: bool) -> ReadPoint:
@@ -174,6 +175,12 @@ class Transaction(WriteBuffer):
         self._overlay.index_mutations(self._request.mutations)
         ranges = [*self._observed_ranges.values(), *self._overlay.deleted_ranges]
         locks.record_conflict(key, self._overlay.has_put_or_delete(key), self._read_versions, ranges, duration)
+
+
+def _get_generator_variables(value: object) -> Mapping[str, object]:
+    if inspect.isgenerator(value):
+        return inspect.getgeneratorlocals(value)
+    return inspect.getasyncgenlocals(value) if inspect.isasyncgen(value) else {}
 
 
 def _get_version(row: Row | None) -> int:

@@ -192,6 +192,9 @@ public final class CommitOutcomeTest {
     Exchange commit = takeExchange();
     assertFalse(future.cancel(true));
     assertFalse(future.completeExceptionally(new TimeoutException()));
+    assertFalse(future.complete(null));
+    assertFalse(future.completeAsync(() -> null, Runnable::run).isDone());
+    assertThrows(UnsupportedOperationException.class, () -> future.obtrudeValue(null));
     commit.sendCommit();
     assertEquals(COMMIT_TIMESTAMP, future.get().commitTimestamp());
   }

@@ -1,0 +1,13 @@
+# The Python and Java clients hid a commit, or reported one that never ran
+
+**Found by** an independent tester (a model), on earlier leads.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Python raised a plain `SystemExit` or `KeyboardInterrupt` for a committed transaction. | The handler caught only some types, and ended before the `Result` was built. | One handler in `update` covers everything from the sending of a commit on. CPython checks for no signal between it and the caller. `CommitExitError` keeps the exit code. |
+| Python's `update` succeeded for a generator function, whose body never ran. | Only coroutines were refused. | A returned generator that refers to the transaction is refused. One over finished reads still works. |
+| Java's `complete` and `completeOnTimeout` ended the future, and the commit followed. | Only `cancel` and `completeExceptionally` stopped the call. | Every method that ends the future stops the call, or is refused. |
+
+A second signal inside Python's handler can still replace its error. The original is then in `__context__`.
+
+**Tests.** `test_commit.py`: `test_exit_during_commit_is_unknown_outcome`, `test_interrupt_after_commit_is_unknown_outcome` and `test_generator_function_is_refused`. `CommitOutcomeTest.refusesCancellationDuringCommit`.
