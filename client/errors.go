@@ -57,6 +57,8 @@ type Error struct {
 	// Fork is set with ErrHistoryDiverged if the position of a Watch is above a fork. It is the last timestamp that was kept.
 	// It is zero if a resume token does not prove that the earlier commits were kept too.
 	Fork Timestamp
+	// HasUnreachableSource is set with ErrHistoryExpired if a node that has not answered may still have the position.
+	HasUnreachableSource bool
 	// Cause is the context's error if the context ended the operation.
 	Cause error
 
@@ -154,7 +156,7 @@ func convertServerError(failure *pb.Error) *Error {
 		return &Error{Kind: ErrSnapshotExpired, Message: failure.Message}
 	}
 	return &Error{
-		Kind: kind, Message: failure.Message, Key: bytes.Clone(failure.Key), Fork: Timestamp(failure.ForkTimestamp),
+		Kind: kind, Message: failure.Message, Key: bytes.Clone(failure.Key), Fork: Timestamp(failure.ForkTimestamp), HasUnreachableSource: failure.HasUnreachableSource,
 		permanent: failure.Permanent, isAborted: failure.Aborted, lockPriority: failure.LockPriority,
 	}
 }

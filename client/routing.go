@@ -16,7 +16,9 @@ const anyShard = -1
 // routingTable is an immutable view of the usable nodes.
 type routingTable struct {
 	primary, standby siteRoutes
-	shardCount       int
+	// lastContact is primary, or else standby, of the newest table that has had a route.
+	lastContact siteRoutes
+	shardCount  int
 	// allFailed means that every known node has failed and none has recovered.
 	allFailed bool
 	// isDiscovered is false, and both sites have no routes, until the pool's discovery has finished.
@@ -58,6 +60,14 @@ func buildRoutingTable(nodes []*node, superseded map[uint64]bool, previous *rout
 	}
 	table.primary = buildSiteRoutes(primaries, table.shardCount, previous.primary.timeline)
 	table.standby = buildSiteRoutes(standbys, table.shardCount, table.primary.timeline)
+	switch {
+	case len(table.primary.connections) > 0:
+		table.lastContact = table.primary
+	case len(table.standby.connections) > 0:
+		table.lastContact = table.standby
+	default:
+		table.lastContact = previous.lastContact
+	}
 	return table
 }
 

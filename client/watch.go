@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
@@ -26,6 +27,9 @@ type WatchOptions struct {
 	Resume    ResumeToken
 	After     ReadPoint
 	StartTime time.Time
+	// Without any of them, the feed starts up to about a second before the iteration does, or where the Client last had contact.
+	// AllowLaterStart takes the present of the first node that answers instead. Commits until that answer may be missing.
+	AllowLaterStart bool
 	// EndTimestamp and EndTime, unless they are zero, end the feed after the last transaction that is not above them.
 	EndTimestamp Timestamp
 	EndTime      time.Time
@@ -84,6 +88,7 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[*Cha
 				client: c, request: request, prefersStandby: options.Standby, mayFallBack: !options.DisableFallback, streamCount: max(options.StreamCount, 1),
 				consume: func(batch *ChangeBatch) bool { return yield(batch, nil) },
 			}
+			w.needsStart = len(request.ResumeToken) == 0 && request.Timeline == 0 && request.AfterTimestamp == 0 && request.StartWallTime == 0 && !options.AllowLaterStart
 			failure = w.run(ctx)
 		}
 		if failure != nil {
@@ -105,6 +110,8 @@ type watcher struct {
 	streamCount    int
 	consume        func(*ChangeBatch) bool
 
+	// needsStart means that request has none, so each attempt would start later than the one before.
+	needsStart   bool
 	hasStarted   bool
 	lastWallTime int64
 	// wasRefused means that one site has refused the current position.
@@ -124,6 +131,7 @@ func (w *watcher) run(ctx context.Context) *Error {
 	defer context.AfterFunc(w.client.pool.ctx, cancel)()
 	target := destination{standby: w.prefersStandby, shard: anyShard}
 	for ; ; w.failureCount++ {
+		w.fixStart()
 		selected, failure := w.selectRoute(ctx, &target)
 		if failure == nil {
 			failure = w.receiveStreams(ctx, selected, target.standby)
@@ -148,6 +156,20 @@ func (w *watcher) run(ctx context.Context) *Error {
 		}
 		target.standby, target.excluded = w.selectSite(target.standby), selected.conn
 		sleep(ctx, computeBackoff(timing.MinClientRedialDelay, timing.MaxClientRedialDelay, w.failureCount))
+	}
+}
+
+// fixStart gives a request without a start the newest epoch that the client has seen. Every later commit is above it.
+func (w *watcher) fixStart() {
+	if !w.needsStart || w.hasStarted {
+		return
+	}
+	site, epoch := w.client.pool.routes.Load().lastContact, uint64(0)
+	for _, conn := range site.connections {
+		epoch = max(epoch, conn.epoch.Load().value)
+	}
+	if w.needsStart = epoch == 0; !w.needsStart {
+		w.request.Timeline, w.request.AfterTimestamp, w.request.AllowsEarlierStart = site.timeline, uint64(kv.Epoch(epoch).Timestamp()), true
 	}
 }
 
@@ -240,5 +262,5 @@ func (w *watcher) deliver(response *pb.WatchResponse, isStandby bool) bool {
 
 // setResumeToken replaces the start of request.
 func setResumeToken(request *pb.WatchRequest, token []byte) {
-	request.ResumeToken, request.Timeline, request.AfterTimestamp, request.StartWallTime = bytes.Clone(token), 0, 0, 0
+	request.ResumeToken, request.Timeline, request.AfterTimestamp, request.StartWallTime, request.AllowsEarlierStart = bytes.Clone(token), 0, 0, 0, false
 }

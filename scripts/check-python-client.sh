@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Checks the Python client: generated code, lint and types, and then its tests, its README's quick start and
 # the conformance suite against the built and installed package. It needs Go and micromamba.
-# With --generate, it only rewrites the generated code.
+# With --generate, it only rewrites the generated code. With --install, it only installs the interpreter and the tools.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -33,6 +33,7 @@ generate_code() {
 }
 
 install_tools
+[ "${1:-}" != --install ] || exit 0
 if [ "${1:-}" = --generate ]; then
   generate_code clients/python/src
   exit

@@ -11,7 +11,7 @@ import (
 // WatchProgress follows the feed of exactly the site that start selects, without its transactions.
 func WatchProgress(ctx context.Context, db *client.Client, start client.WatchOptions) iter.Seq2[*client.ChangeBatch, error] {
 	// Without IncludeSystemKeys, no mutation has this prefix.
-	start.Prefix, start.DisableFallback, start.Unconfirmed = []byte(kv.SystemKeyPrefix), true, true
+	start.Prefix, start.DisableFallback, start.Unconfirmed, start.AllowLaterStart = []byte(kv.SystemKeyPrefix), true, true, true
 	return db.Watch(ctx, start)
 }
 

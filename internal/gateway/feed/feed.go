@@ -179,6 +179,9 @@ func (f *Feed) resolveStart() (failure *pb.Error) {
 	if f.start.Timeline == 0 && !f.start.hasProof {
 		f.start.Timestamp = f.limit
 	} else if descendants, isKnown := wire.ListDescendants(f.view.site.Timelines, f.start.Timeline); isKnown {
+		if f.start.isUpperBound && f.limit != 0 {
+			f.start.Timestamp = min(f.start.Timestamp, f.limit)
+		}
 		if f.start, failure = f.start.followForks(descendants); failure != nil {
 			return failure
 		}

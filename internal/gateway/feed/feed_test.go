@@ -287,3 +287,15 @@ func TestPauseOfProcessDoesNotExpireToken(t *testing.T) {
 	}
 	f.requireNext(f.open(&pb.WatchRequest{Timeline: testTimeline}), 40, 0)
 }
+
+func TestUpperBoundStartsAtNewestDeliverablePositionBelowIt(t *testing.T) {
+	const promoted = 6
+	f := newFixture(t)
+	f.site.Timelines = []*wire.Timeline{{Id: promoted}, {Id: testTimeline, ForkTimestamp: 60}}
+	for _, test := range []struct{ timeline, bound, expectedStart uint64 }{{testTimeline, 80, 80}, {testTimeline, 500, 100}, {promoted, 70, 60}} {
+		opened := f.open(&pb.WatchRequest{Timeline: test.timeline, AfterTimestamp: test.bound, AllowsEarlierStart: true})
+		if f.requireNext(opened, 100, 0); uint64(opened.start.Timestamp) != test.expectedStart {
+			t.Errorf("the bound %d of timeline %d starts at %d, expected %d", test.bound, test.timeline, opened.start.Timestamp, test.expectedStart)
+		}
+	}
+}

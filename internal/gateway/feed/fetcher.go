@@ -134,7 +134,9 @@ func (f *fetcher) checkSources() *pb.Error {
 	case !hasTimedOut:
 		return nil
 	case f.selector.expiredCount > 0 && 2*len(f.selector.listUndecided(replicas)) < len(replicas):
-		return newError(pb.Error_HISTORY_EXPIRED, expired+", unless it is on the unavailable nodes %v", f.shard, undecided)
+		failure := newError(pb.Error_HISTORY_EXPIRED, expired+", unless it is on the unavailable nodes %v", f.shard, undecided)
+		failure.HasUnreachableSource = true
+		return failure
 	}
 	return newError(pb.Error_UNAVAILABLE, "nodes %v do not serve the changes of shard %d above %v", undecided, f.shard, f.fetched)
 }

@@ -11,6 +11,8 @@ type start struct {
 	kv.FeedPosition
 	hasProof bool
 	wallTime int64
+	// isUpperBound means that any earlier position serves too.
+	isUpperBound bool
 	// forkLoss is set for a token above a forced fork. The position is then that fork, where the token's proof has to be checked.
 	forkLoss *pb.Error
 }
@@ -20,8 +22,8 @@ func parseRequest(request *pb.WatchRequest) (start, *pb.Error) {
 	switch {
 	case hasToken && hasTimeline || hasWallTime && (hasToken || hasTimeline):
 		return start{}, newError(pb.Error_INVALID_ARGUMENT, "only one of resume_token, timeline and start_wall_time may be set")
-	case request.AfterTimestamp != 0 && !hasTimeline:
-		return start{}, newError(pb.Error_INVALID_ARGUMENT, "after_timestamp needs its timeline")
+	case (request.AfterTimestamp != 0 || request.AllowsEarlierStart) && !hasTimeline:
+		return start{}, newError(pb.Error_INVALID_ARGUMENT, "after_timestamp and allows_earlier_start need timeline")
 	case request.StartWallTime < 0 || request.EndWallTime < 0:
 		return start{}, newError(pb.Error_INVALID_ARGUMENT, "start_wall_time (%d) and end_wall_time (%d) must not be negative", request.StartWallTime, request.EndWallTime)
 	case request.Partition >= max(request.PartitionCount, 1):
@@ -36,7 +38,7 @@ func parseRequest(request *pb.WatchRequest) (start, *pb.Error) {
 		return start{FeedPosition: position, hasProof: true}, nil
 	}
 	position := kv.FeedPosition{Timeline: request.Timeline, Timestamp: kv.Timestamp(request.AfterTimestamp), ID: kv.MaxTxnID}
-	return start{FeedPosition: position, wallTime: request.StartWallTime}, nil
+	return start{FeedPosition: position, wallTime: request.StartWallTime, isUpperBound: request.AllowsEarlierStart}, nil
 }
 
 // isPartial reports whether some transactions at the start's timestamp remain to be delivered.
@@ -57,7 +59,7 @@ func (s start) followForks(descendants []*wire.Timeline) (start, *pb.Error) {
 		if s.Timestamp <= fork {
 			continue
 		}
-		if mayHaveLostCommits := !timeline.Lossless && !timeline.KeepsAllCommits; mayHaveLostCommits || s.isPartial() {
+		if mayHaveLostCommits := !timeline.Lossless && !timeline.KeepsAllCommits; mayHaveLostCommits && !s.isUpperBound || s.isPartial() {
 			fork = wire.FindLowestFork(descendants[index:])
 			failure := newError(pb.Error_HISTORY_DIVERGED, "position %v of timeline %016x is above the fork at %v: a forced promotion has lost the transactions between the two",
 				s.Timestamp, s.Timeline, fork)

@@ -437,7 +437,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "F3 a token above a fork is accepted", test: "TestTokenMustBelongToSitesHistory",
-		original:    `mayHaveLostCommits || s.isPartial()`,
+		original:    `mayHaveLostCommits && !s.isUpperBound || s.isPartial()`,
 		replacement: `mayHaveLostCommits && false`,
 	},
 	{

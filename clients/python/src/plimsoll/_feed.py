@@ -9,6 +9,7 @@ from ._errors import CallError, HistoryDivergedError, HistoryExpiredError, Plims
 from ._pool import Pool
 from ._proto import feed_pb2
 from ._proto import kv_pb2 as pb
+from ._reader import EPOCH_SHIFT
 from ._retry import Retrier
 
 type MutationKind = Literal["put", "delete", "add"]
@@ -66,6 +67,7 @@ def watch_changes(
         error: PlimsollError
         try:
             pool.check_open()
+            _fix_start(pool, request)
             if not pool.list_routes(standby):
                 standby = not standby
             route = pool.select_route(standby, route)
@@ -82,6 +84,7 @@ def watch_changes(
                     if response.resume_token and not is_repeated:
                         request.resume_token = response.resume_token
                         request.timeline = request.after_timestamp = request.start_wall_time = 0
+                        request.allows_earlier_start = False
                         has_started, was_refused, failure_count, fallback_count = True, False, 0, 0
                         yield _decode_batch(response)
                         pool.check_open()
@@ -103,6 +106,14 @@ def watch_changes(
         if fallback_count <= 0:
             # The preferred site gets two attempts of every three.
             standby = prefers_standby != (failure_count % 3 == 2)
+
+
+def _fix_start(pool: Pool, request: feed_pb2.WatchRequest) -> None:
+    """Give a request without a start the newest known epoch. Otherwise each attempt would start later than the last."""
+    has_start = request.resume_token or request.timeline or request.after_timestamp or request.start_wall_time
+    if not has_start and (route := pool.last_contact) and route.topology.epoch:
+        request.timeline, request.after_timestamp = route.timeline, route.topology.epoch << EPOCH_SHIFT
+        request.allows_earlier_start = True
 
 
 def _decode_batch(response: feed_pb2.WatchResponse) -> ChangeBatch:

@@ -49,6 +49,8 @@ class Pool:
         self._routes: dict[str, Route] = {}
         self._failures: dict[str, PlimsollError] = {}
         self._superseded_timelines: set[int] = set()
+        # The route with the newest epoch, of the primary if one is connected. It outlasts its connection.
+        self.last_contact: Route | None = None
         _open_pools.add(self)
 
     def discover_nodes(self, endpoints: list[str], timeout: float) -> None:
@@ -189,6 +191,8 @@ class Pool:
             self._superseded_timelines.update(topology.timelines[:-1])
             self._routes[connection.address] = Route(connection, topology)
             self._failures.pop(connection.address, None)
+            routes = self.list_routes(standby=False) or self.list_routes(standby=True)
+            self.last_contact = max(routes, key=lambda route: route.topology.epoch, default=self.last_contact)
             for node in topology.nodes:
                 self._add_node(node.client_address)
             self._changed.notify_all()

@@ -99,3 +99,15 @@ func TestLogThatEndsInTheFutureGetsANewChain(t *testing.T) {
 		require.False(t, window.End.Time.After(time.Now()), "the period %s ends in the future", window)
 	}
 }
+
+func TestDelayedLogIsNotTakenForClocksSetBack(t *testing.T) {
+	t.Parallel()
+	source := startFixture(t, t.TempDir(), withoutStandby)
+	for offset, isSetBack := range map[time.Duration]bool{-time.Minute: false, time.Hour: true} {
+		writer := logWriter{db: source.DB, options: Options{SegmentInterval: time.Hour}}
+		writer.previous.End = changelog.Position{Timestamp: 1, Time: time.Now().Add(offset)}
+		poller.WaitUntil(t, "the primary reports its time", func() bool { return !writer.fetchPrimaryTime(t.Context()).IsZero() })
+		end := changelog.Position{Timestamp: 2, Time: writer.previous.End.Time}
+		require.Equal(t, isSetBack, writer.areClocksSetBack(t.Context(), end), "a log that ends %s from now", offset)
+	}
+}

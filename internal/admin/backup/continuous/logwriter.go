@@ -21,6 +21,9 @@ const (
 	feedStreamCount = 4
 	// clockProbeTimeout is how long a primary that does not report its time delays a stream.
 	clockProbeTimeout = 2 * time.Second
+	// unreachableHistoryTimeout is how long a new chain waits, while the primary serves, for a node that may have the end of the log.
+	// A node that never returns must not end the backup.
+	unreachableHistoryTimeout = 10 * time.Minute
 )
 
 var (
@@ -44,8 +47,10 @@ type logWriter struct {
 	hasGap bool
 	// frozenDuration counts the segment intervals in which the timestamps have advanced since the time last did.
 	frozenDuration time.Duration
-	clock          feedClock
-	queue          chan *encodedSegment
+	// unreachableSince is zero unless the position after previous may be on a node that does not answer.
+	unreachableSince time.Time
+	clock            feedClock
+	queue            chan *encodedSegment
 }
 
 type encodedSegment struct {
@@ -68,7 +73,7 @@ func (w *logWriter) followFeed(ctx context.Context) error {
 	for {
 		err := w.readStream(ctx)
 		isDiverged := errors.Is(err, client.ErrHistoryDiverged)
-		if w.previous.Token != nil && !w.hasGap && (isDiverged || errors.Is(err, client.ErrHistoryExpired) || errors.Is(err, errClockSetBack) || errors.Is(err, errClockJumped)) {
+		if w.previous.Token != nil && !w.hasGap && (isDiverged || w.isHistoryGone(ctx, err) || errors.Is(err, errClockSetBack) || errors.Is(err, errClockJumped)) {
 			cause := err
 			if err = nil; isDiverged {
 				err = w.checkNotReinitialized(ctx, w.previous)
@@ -83,6 +88,19 @@ func (w *logWriter) followFeed(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// isHistoryGone reports whether the feed's error err is an expiry for which waiting is futile.
+func (w *logWriter) isHistoryGone(ctx context.Context, err error) bool {
+	failure, _ := errors.AsType[*client.Error](err)
+	if failure == nil || !failure.HasUnreachableSource {
+		return errors.Is(err, client.ErrHistoryExpired)
+	}
+	// A new chain needs the primary, so nothing is lost by waiting for as long as that is down.
+	if w.unreachableSince.IsZero() || w.fetchPrimaryTime(ctx).IsZero() {
+		w.unreachableSince = time.Now()
+	}
+	return time.Since(w.unreachableSince) >= unreachableHistoryTimeout
 }
 
 // checkNotReinitialized returns errReinitialized if the whole history of the primary is later than the segment last.
@@ -119,24 +137,24 @@ func (w *logWriter) checkSharesHistory(ctx context.Context, lastChain uint64) er
 	return errReinitialized
 }
 
-// probeClock sets the clock, unless the primary does not answer.
-func (w *logWriter) probeClock(ctx context.Context) {
+// fetchPrimaryTime returns the primary's present, or zero if it does not answer.
+func (w *logWriter) fetchPrimaryTime(ctx context.Context) time.Time {
 	ctx, cancel := context.WithTimeout(ctx, clockProbeTimeout)
 	defer cancel()
 	for batch, err := range backup.WatchProgress(ctx, w.db, client.WatchOptions{}) {
 		// A feed's first batch may have no time.
 		if err == nil && batch.ResolvedTime.UnixNano() > 0 {
-			w.clock.set(batch.ResolvedTime)
-			return
+			return batch.ResolvedTime
 		}
 	}
+	return time.Time{}
 }
 
 // startChain begins at the primary's present. That of the standby can be older than any history, or belong to an abandoned one.
 func (w *logWriter) startChain(ctx context.Context, builder *changelog.Builder) error {
 	builder.StartChain()
 	w.clock.reset()
-	for batch, err := range w.db.Watch(ctx, client.WatchOptions{}) {
+	for batch, err := range w.db.Watch(ctx, client.WatchOptions{AllowLaterStart: true}) {
 		if err != nil {
 			return err
 		}
@@ -171,7 +189,7 @@ func (w *logWriter) readStream(ctx context.Context) error {
 		}
 	}
 	if !w.clock.isSet() {
-		if w.probeClock(ctx); !startsChain {
+		if w.clock.set(w.fetchPrimaryTime(ctx)); !startsChain {
 			w.clock.resumeFrom(w.previous.End.Time, w.options.getMaxClockOffset())
 		}
 	}
@@ -192,7 +210,7 @@ func (w *logWriter) readStream(ctx context.Context) error {
 	for {
 		select {
 		case <-ticks:
-			if w.isTimeFrozen(builder.GetEnd()) {
+			if w.areClocksSetBack(ctx, builder.GetEnd()) {
 				cancelFeed(errClockSetBack)
 			}
 			w.queueSegment(ctx, builder)
@@ -237,6 +255,15 @@ func (w *logWriter) isTimeFrozen(end changelog.Position) bool {
 	return w.frozenDuration > w.options.getMaxClockOffset()
 }
 
+// areClocksSetBack is isTimeFrozen, confirmed by the primary. A log that is delayed within a burst of commits has a constant time too.
+func (w *logWriter) areClocksSetBack(ctx context.Context, end changelog.Position) bool {
+	if !w.isTimeFrozen(end) {
+		return false
+	}
+	present := w.fetchPrimaryTime(ctx)
+	return !present.IsZero() && present.Before(end.Time)
+}
+
 // queueSegment cuts the open segment of builder, unless the feed has not advanced.
 func (w *logWriter) queueSegment(ctx context.Context, builder *changelog.Builder) {
 	if end := builder.GetEnd(); end.Time.IsZero() || end == w.previous.End || ctx.Err() != nil {
@@ -245,7 +272,7 @@ func (w *logWriter) queueSegment(ctx context.Context, builder *changelog.Builder
 	segment := builder.Cut()
 	segment.SegmentInterval = w.options.SegmentInterval
 	encoded := &encodedSegment{header: segment.Header, done: make(chan struct{})}
-	w.previous, w.hasGap = segment.Header, false
+	w.previous, w.hasGap, w.unreachableSince = segment.Header, false, time.Time{}
 	select {
 	case w.queue <- encoded:
 		go func() {

@@ -36,6 +36,16 @@ public final class ChangeFeed implements AutoCloseable {
     request = options.request.clone();
     prefersStandby = options.prefersStandby;
     usesStandby = prefersStandby;
+    fixStart();
+  }
+
+  /** Gives a request without a start the newest known epoch. Otherwise each attempt would start later than the one before. */
+  private void fixStart() {
+    boolean hasStart = !request.getResumeToken().isEmpty() || request.getTimeline() != 0 || request.getAfterTimestamp() != 0 || request.getStartWallTime() != 0;
+    Site site = pool.getLastContact();
+    if (!hasStart && site.epoch != 0) {
+      request.setTimeline(site.timeline).setAfterTimestamp(site.epoch << Update.EPOCH_SHIFT).setAllowsEarlierStart(true);
+    }
   }
 
   /**
@@ -79,6 +89,7 @@ public final class ChangeFeed implements AutoCloseable {
     }
     WatchStream current = stream;
     if (current == null) {
+      fixStart();
       usesStandby ^= pool.getSite(usesStandby).isEmpty();
       Site site = pool.requireSite(usesStandby);
       node = site.selectNode(null, node);
@@ -104,7 +115,7 @@ public final class ChangeFeed implements AutoCloseable {
     if (token.isEmpty() || hasStarted && token.equals(request.getResumeToken())) {
       return false;
     }
-    request.setResumeToken(token).clearTimeline().clearAfterTimestamp().clearStartWallTime();
+    request.setResumeToken(token).clearTimeline().clearAfterTimestamp().clearStartWallTime().clearAllowsEarlierStart();
     hasStarted = true;
     failureCount = 0;
     refusalIndex = 0;

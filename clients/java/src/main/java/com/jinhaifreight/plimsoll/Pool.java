@@ -26,6 +26,8 @@ final class Pool {
   private final Thread prober = Transport.newDaemonThread(this::probeNodes);
   private volatile Site primary = new Site(Map.of(), 0);
   private volatile Site standby = primary;
+  /** The primary, or else the standby, as of the last time that either had a node. */
+  private volatile Site lastContact = primary;
   private volatile boolean isClosed;
 
   Pool(ClientConfig config) {
@@ -98,6 +100,13 @@ final class Pool {
   private void rebuildSites() {
     primary = buildSite(Kv.SiteRole.PRIMARY);
     standby = buildSite(Kv.SiteRole.STANDBY);
+    if (!primary.isEmpty() || !standby.isEmpty()) {
+      lastContact = getSite(primary.isEmpty());
+    }
+  }
+
+  Site getLastContact() {
+    return lastContact;
   }
 
   private Site buildSite(Kv.SiteRole role) {

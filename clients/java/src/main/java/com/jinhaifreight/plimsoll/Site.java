@@ -12,6 +12,8 @@ import plimsoll.v1.Kv;
 /** An immutable view of the connected nodes that have one role in one timeline. */
 final class Site {
   final long timeline;
+  /** The newest epoch that a node of the timeline has reported, or zero. */
+  final long epoch;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<Integer, Node> leaders = new HashMap<>();
   private final int shardCount;
@@ -24,6 +26,7 @@ final class Site {
             .thenComparing(topology -> getTimeline(topology) == preferredTimeline))
         .orElse(Kv.GetTopologyResponse.getDefaultInstance());
     timeline = getTimeline(selected);
+    epoch = candidates.values().stream().filter(topology -> getTimeline(topology) == timeline).mapToLong(Kv.GetTopologyResponse::getEpoch).max().orElse(0);
     shardCount = selected.getShardLeadersCount();
     candidates.forEach((node, topology) -> {
       if (getTimeline(topology) == timeline) {

@@ -9,7 +9,7 @@ import plimsoll.v1.Kv;
 /** One read-write transaction. It starts a new attempt only when the previous one can never commit. */
 final class Update {
   private static final SecureRandom RANDOM = new SecureRandom();
-  private static final int EPOCH_SHIFT = 16;
+  static final int EPOCH_SHIFT = 16;
   private static final int EPOCH_BYTES = 6;
   private static final int UNIQUE_BYTES = 10;
 
