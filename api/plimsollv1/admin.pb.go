@@ -191,8 +191,10 @@ type SiteStatus struct {
 	// Set from an automatic failover until the site starts or enters another timeline with a fork.
 	LastAutoFailover *AutoFailover  `protobuf:"bytes,321,opt,name=last_auto_failover,json=lastAutoFailover,proto3" json:"last_auto_failover,omitempty"`
 	WaitingNodes     []*WaitingNode `protobuf:"bytes,500,rep,name=waiting_nodes,json=waitingNodes,proto3" json:"waiting_nodes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For ProcedureRequest.known_procedure_count. Set from deployment version 5.
+	ProcedureCount *uint64 `protobuf:"varint,610,opt,name=procedure_count,json=procedureCount,proto3,oneof" json:"procedure_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -538,6 +540,13 @@ func (x *SiteStatus) GetWaitingNodes() []*WaitingNode {
 		return x.WaitingNodes
 	}
 	return nil
+}
+
+func (x *SiteStatus) GetProcedureCount() uint64 {
+	if x != nil && x.ProcedureCount != nil {
+		return *x.ProcedureCount
+	}
+	return 0
 }
 
 // WaitingNode has started, and neither votes nor answers until more of its observers vouch for its disk.
@@ -1990,7 +1999,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a!api/plimsollv1/autofailover.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\x1a\x1capi/plimsollv1/witness.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xe7\x10\n" +
+	"\x10GetStatusRequest\"\xaa\x11\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -2040,7 +2049,9 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\awitness\x18\xac\x02 \x01(\v2\x1a.plimsoll.v1.WitnessStatusR\awitness\x12E\n" +
 	"\rauto_failover\x18\xc0\x02 \x01(\v2\x1f.plimsoll.v1.AutoFailoverStatusR\fautoFailover\x12H\n" +
 	"\x12last_auto_failover\x18\xc1\x02 \x01(\v2\x19.plimsoll.v1.AutoFailoverR\x10lastAutoFailover\x12>\n" +
-	"\rwaiting_nodes\x18\xf4\x03 \x03(\v2\x18.plimsoll.v1.WaitingNodeR\fwaitingNodes\"J\n" +
+	"\rwaiting_nodes\x18\xf4\x03 \x03(\v2\x18.plimsoll.v1.WaitingNodeR\fwaitingNodes\x12-\n" +
+	"\x0fprocedure_count\x18\xe2\x04 \x01(\x04H\x00R\x0eprocedureCount\x88\x01\x01B\x12\n" +
+	"\x10_procedure_count\"J\n" +
 	"\vWaitingNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12+\n" +
 	"\x11awaited_observers\x18\x02 \x03(\rR\x10awaitedObservers\"<\n" +
@@ -2327,6 +2338,7 @@ func file_api_plimsollv1_admin_proto_init() {
 	file_api_plimsollv1_reconcile_proto_init()
 	file_api_plimsollv1_snapshot_proto_init()
 	file_api_plimsollv1_witness_proto_init()
+	file_api_plimsollv1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -52,8 +52,10 @@ type WatchRequest struct {
 	// Permits Transaction.next_fingerprint. Otherwise, the feed ends with INVALID_ARGUMENT before requests that
 	// share a timestamp and an id, because a token without a fingerprint cannot resume between them.
 	AcceptsFingerprints bool `protobuf:"varint,13,opt,name=accepts_fingerprints,json=acceptsFingerprints,proto3" json:"accepts_fingerprints,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Permits resume tokens of any length. They let HISTORY_DIVERGED name a fork that precedes a shard's change of leader.
+	AcceptsLongTokens bool `protobuf:"varint,30,opt,name=accepts_long_tokens,json=acceptsLongTokens,proto3" json:"accepts_long_tokens,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -180,6 +182,13 @@ func (x *WatchRequest) GetAcceptsCompression() bool {
 func (x *WatchRequest) GetAcceptsFingerprints() bool {
 	if x != nil {
 		return x.AcceptsFingerprints
+	}
+	return false
+}
+
+func (x *WatchRequest) GetAcceptsLongTokens() bool {
+	if x != nil {
+		return x.AcceptsLongTokens
 	}
 	return false
 }
@@ -380,7 +389,7 @@ var File_api_plimsollv1_feed_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/plimsollv1/feed.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xae\x04\n" +
+	"\x19api/plimsollv1/feed.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xde\x04\n" +
 	"\fWatchRequest\x12!\n" +
 	"\fresume_token\x18\x01 \x01(\fR\vresumeToken\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12'\n" +
@@ -396,7 +405,8 @@ const file_api_plimsollv1_feed_proto_rawDesc = "" +
 	" \x01(\bR\x11includeSystemKeys\x12 \n" +
 	"\vunconfirmed\x18\v \x01(\bR\vunconfirmed\x12/\n" +
 	"\x13accepts_compression\x18\f \x01(\bR\x12acceptsCompression\x121\n" +
-	"\x14accepts_fingerprints\x18\r \x01(\bR\x13acceptsFingerprints\"\xb8\x01\n" +
+	"\x14accepts_fingerprints\x18\r \x01(\bR\x13acceptsFingerprints\x12.\n" +
+	"\x13accepts_long_tokens\x18\x1e \x01(\bR\x11acceptsLongTokens\"\xb8\x01\n" +
 	"\vTransaction\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1b\n" +

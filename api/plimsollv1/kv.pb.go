@@ -2003,7 +2003,8 @@ type GetTopologyResponse struct {
 	Epoch uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The shards for whose direct reads this node should get a term probe.
 	ReplicaShards []uint32 `protobuf:"varint,30,rep,packed,name=replica_shards,json=replicaShards,proto3" json:"replica_shards,omitempty"`
-	// The site is newly initialized, and serves nothing until its standby has answered. Prefer any other primary.
+	// This primary refuses new reads, for example because it has no read lease, or awaits its first standby.
+	// Prefer any other primary, which may have replaced it on a sibling timeline.
 	AwaitsStandby bool `protobuf:"varint,31,opt,name=awaits_standby,json=awaitsStandby,proto3" json:"awaits_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2115,7 +2116,8 @@ type Error struct {
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// The key that caused the error, if there is one.
 	Key []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	// With OUTCOME_UNKNOWN: no later Resolve can determine the outcome. With INVALID_ARGUMENT: the ID has no timeline.
+	// With OUTCOME_UNKNOWN: no later Resolve can determine the outcome. Only a site that this primary has replaced may know it.
+	// With INVALID_ARGUMENT: the ID has no timeline.
 	Permanent bool `protobuf:"varint,4,opt,name=permanent,proto3" json:"permanent,omitempty"`
 	// With THROTTLED and key: for GetRequest.lock_priority, so that a retry keeps its position.
 	LockPriority uint64 `protobuf:"varint,5,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`

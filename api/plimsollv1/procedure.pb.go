@@ -344,6 +344,9 @@ type ProcedureRequest struct {
 	// The Procedure.id that an earlier call has reported. The request then only follows that procedure, and never
 	// starts one. Set it when reconnecting, because a site remembers only 16 request IDs beside those of its latest procedures.
 	ProcedureId uint64 `protobuf:"varint,7,opt,name=procedure_id,json=procedureId,proto3" json:"procedure_id,omitempty"`
+	// The SiteStatus.procedure_count from before the request was first sent. If the site may have forgotten
+	// request_id since then, the request starts nothing and its result is unknown.
+	KnownProcedureCount *uint64 `protobuf:"varint,610,opt,name=known_procedure_count,json=knownProcedureCount,proto3,oneof" json:"known_procedure_count,omitempty"`
 	// For REMOVE_NODES: those of nodes that have answered the caller. Their disks are not given up, even if their peers cannot reach them.
 	RunningNodes []uint32 `protobuf:"varint,8,rep,packed,name=running_nodes,json=runningNodes,proto3" json:"running_nodes,omitempty"`
 	// For REMOVE_NODES on a standby: the primary reports that all lost commits are in the reconciliation log.
@@ -438,6 +441,13 @@ func (x *ProcedureRequest) GetReplicaCount() uint32 {
 func (x *ProcedureRequest) GetProcedureId() uint64 {
 	if x != nil {
 		return x.ProcedureId
+	}
+	return 0
+}
+
+func (x *ProcedureRequest) GetKnownProcedureCount() uint64 {
+	if x != nil && x.KnownProcedureCount != nil {
+		return *x.KnownProcedureCount
 	}
 	return 0
 }
@@ -766,7 +776,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x125\n" +
 	"\x17cross_site_peer_address\x18\x04 \x01(\tR\x14crossSitePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12%\n" +
-	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xf3\x04\n" +
+	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xc7\x05\n" +
 	"\x10ProcedureRequest\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -775,14 +785,16 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x05force\x18\x04 \x01(\bR\x05force\x122\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x1c.plimsoll.v1.NodeDescriptionR\x05nodes\x12#\n" +
 	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\x12!\n" +
-	"\fprocedure_id\x18\a \x01(\x04R\vprocedureId\x12#\n" +
+	"\fprocedure_id\x18\a \x01(\x04R\vprocedureId\x128\n" +
+	"\x15known_procedure_count\x18\xe2\x04 \x01(\x04H\x00R\x13knownProcedureCount\x88\x01\x01\x12#\n" +
 	"\rrunning_nodes\x18\b \x03(\rR\frunningNodes\x129\n" +
 	"\x19has_exported_lost_commits\x18\f \x01(\bR\x16hasExportedLostCommits\x120\n" +
 	"\x14allow_fewer_replicas\x18\x14 \x01(\bR\x12allowFewerReplicas\x122\n" +
 	"\x15allow_unreported_loss\x18F \x01(\bR\x13allowUnreportedLoss\x12'\n" +
 	"\x0fends_start_wait\x18\xf4\x03 \x01(\bR\rendsStartWait\x128\n" +
 	"\x18recorded_announcement_id\x18G \x01(\x06R\x16recordedAnnouncementId\x126\n" +
-	"\awitness\x18\xac\x02 \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitnessJ\x04\bd\x10e\"\x88\x06\n" +
+	"\awitness\x18\xac\x02 \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitnessB\x18\n" +
+	"\x16_known_procedure_countJ\x04\bd\x10e\"\x88\x06\n" +
 	"\tProcedure\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
@@ -890,6 +902,7 @@ func file_api_plimsollv1_procedure_proto_init() {
 		return
 	}
 	file_api_plimsollv1_witness_proto_init()
+	file_api_plimsollv1_procedure_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

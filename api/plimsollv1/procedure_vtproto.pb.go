@@ -67,6 +67,10 @@ func (m *ProcedureRequest) CloneVT() *ProcedureRequest {
 		}
 		r.Nodes = tmpContainer
 	}
+	if rhs := m.KnownProcedureCount; rhs != nil {
+		tmpVal := *rhs
+		r.KnownProcedureCount = &tmpVal
+	}
 	if rhs := m.RunningNodes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -242,6 +246,13 @@ func (m *ProcedureRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KnownProcedureCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.KnownProcedureCount))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.EndsStartWait {
 		i--
@@ -715,6 +726,9 @@ func (m *ProcedureRequest) SizeVT() (n int) {
 	}
 	if m.EndsStartWait {
 		n += 3
+	}
+	if m.KnownProcedureCount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.KnownProcedureCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1411,6 +1425,26 @@ func (m *ProcedureRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EndsStartWait = bool(v != 0)
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownProcedureCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnownProcedureCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2622,6 +2656,26 @@ func (m *ProcedureRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EndsStartWait = bool(v != 0)
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownProcedureCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnownProcedureCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -875,6 +875,8 @@ type SiteState struct {
 	MembershipProcedure *plimsollv1.Procedure `protobuf:"bytes,18,opt,name=membership_procedure,json=membershipProcedure,proto3" json:"membership_procedure,omitempty"`
 	// The last procedures that were replaced in the two fields above or took one step, the oldest first. Earlier releases add none.
 	PastProcedures []*plimsollv1.Procedure `protobuf:"bytes,210,rep,name=past_procedures,json=pastProcedures,proto3" json:"past_procedures,omitempty"`
+	// The number of procedures that have been dropped from past_procedures since deployment version 5.
+	ForgottenProcedureCount uint64 `protobuf:"varint,610,opt,name=forgotten_procedure_count,json=forgottenProcedureCount,proto3" json:"forgotten_procedure_count,omitempty"`
 	// Set exactly while membership_procedure is running.
 	MembershipTarget *MembershipTarget `protobuf:"bytes,19,opt,name=membership_target,json=membershipTarget,proto3" json:"membership_target,omitempty"`
 	// The nodes that the running rejoin has been told are lost. Earlier releases clear it at the fork.
@@ -1160,6 +1162,13 @@ func (x *SiteState) GetPastProcedures() []*plimsollv1.Procedure {
 		return x.PastProcedures
 	}
 	return nil
+}
+
+func (x *SiteState) GetForgottenProcedureCount() uint64 {
+	if x != nil {
+		return x.ForgottenProcedureCount
+	}
+	return 0
 }
 
 func (x *SiteState) GetMembershipTarget() *MembershipTarget {
@@ -3826,7 +3835,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xfe\x13\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xbb\x14\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -3861,7 +3870,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x13abandoned_timelines\x18\x8c\x01 \x03(\v2\x17.plimsoll.wire.TimelineR\x12abandonedTimelines\x12=\n" +
 	"\x0esite_procedure\x18\x11 \x01(\v2\x16.plimsoll.v1.ProcedureR\rsiteProcedure\x12I\n" +
 	"\x14membership_procedure\x18\x12 \x01(\v2\x16.plimsoll.v1.ProcedureR\x13membershipProcedure\x12@\n" +
-	"\x0fpast_procedures\x18\xd2\x01 \x03(\v2\x16.plimsoll.v1.ProcedureR\x0epastProcedures\x12L\n" +
+	"\x0fpast_procedures\x18\xd2\x01 \x03(\v2\x16.plimsoll.v1.ProcedureR\x0epastProcedures\x12;\n" +
+	"\x19forgotten_procedure_count\x18\xe2\x04 \x01(\x04R\x17forgottenProcedureCount\x12L\n" +
 	"\x11membership_target\x18\x13 \x01(\v2\x1f.plimsoll.wire.MembershipTargetR\x10membershipTarget\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x15 \x03(\rR\tlostNodes\x12<\n" +

@@ -179,6 +179,7 @@ func (m *SiteState) CloneVT() *SiteState {
 	r.SummaryVersion = m.SummaryVersion
 	r.DeclinedHandover = m.DeclinedHandover
 	r.RejectedTimeline = m.RejectedTimeline
+	r.ForgottenProcedureCount = m.ForgottenProcedureCount
 	r.MembershipTarget = m.MembershipTarget.CloneVT()
 	r.Maintenance = m.Maintenance.CloneVT()
 	r.InstanceId = m.InstanceId
@@ -1482,6 +1483,13 @@ func (m *SiteState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForgottenProcedureCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenProcedureCount))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Formations) > 0 {
 		for iNdEx := len(m.Formations) - 1; iNdEx >= 0; iNdEx-- {
@@ -4893,6 +4901,9 @@ func (m *SiteState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ForgottenProcedureCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenProcedureCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8485,6 +8496,25 @@ func (m *SiteState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenProcedureCount", wireType)
+			}
+			m.ForgottenProcedureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenProcedureCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17062,6 +17092,25 @@ func (m *SiteState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenProcedureCount", wireType)
+			}
+			m.ForgottenProcedureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenProcedureCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

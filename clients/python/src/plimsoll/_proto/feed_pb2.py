@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from plimsoll._proto import kv_pb2 as plimsoll_dot___proto_dot_kv__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1aplimsoll/_proto/feed.proto\x12\x0bplimsoll.v1\x1a\x18plimsoll/_proto/kv.proto\"\xdd\x02\n\x0cWatchRequest\x12\x14\n\x0cresume_token\x18\x01 \x01(\x0c\x12\x10\n\x08timeline\x18\x02 \x01(\x06\x12\x17\n\x0f\x61\x66ter_timestamp\x18\x03 \x01(\x04\x12\x1c\n\x14\x61llows_earlier_start\x18\x0e \x01(\x08\x12\x17\n\x0fstart_wall_time\x18\x04 \x01(\x03\x12\x15\n\rend_timestamp\x18\x05 \x01(\x04\x12\x15\n\rend_wall_time\x18\x06 \x01(\x03\x12\x0e\n\x06prefix\x18\x07 \x01(\x0c\x12\x11\n\tpartition\x18\x08 \x01(\r\x12\x17\n\x0fpartition_count\x18\t \x01(\r\x12\x1b\n\x13include_system_keys\x18\n \x01(\x08\x12\x13\n\x0bunconfirmed\x18\x0b \x01(\x08\x12\x1b\n\x13\x61\x63\x63\x65pts_compression\x18\x0c \x01(\x08\x12\x1c\n\x14\x61\x63\x63\x65pts_fingerprints\x18\r \x01(\x08\"\x83\x01\n\x0bTransaction\x12\x11\n\ttimestamp\x18\x01 \x01(\x04\x12\n\n\x02id\x18\x02 \x01(\x0c\x12\x11\n\twall_time\x18\x03 \x01(\x03\x12(\n\tmutations\x18\x04 \x03(\x0b\x32\x15.plimsoll.v1.Mutation\x12\x18\n\x10next_fingerprint\x18\x05 \x01(\x06\"\xe3\x01\n\rWatchResponse\x12.\n\x0ctransactions\x18\x01 \x03(\x0b\x32\x18.plimsoll.v1.Transaction\x12\x1a\n\x12resolved_timestamp\x18\x02 \x01(\x04\x12\x1a\n\x12resolved_wall_time\x18\x03 \x01(\x03\x12\x10\n\x08timeline\x18\x04 \x01(\x06\x12\x14\n\x0cresume_token\x18\x05 \x01(\x0c\x12\x0f\n\x07stalled\x18\x06 \x01(\x08\x12\x12\n\ncompressed\x18\x07 \x01(\x0c\x12\x1d\n\x15uncompressed_checksum\x18\x08 \x01(\r2H\n\x04\x46\x65\x65\x64\x12@\n\x05Watch\x12\x19.plimsoll.v1.WatchRequest\x1a\x1a.plimsoll.v1.WatchResponse0\x01\x42\x33Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1aplimsoll/_proto/feed.proto\x12\x0bplimsoll.v1\x1a\x18plimsoll/_proto/kv.proto\"\xfa\x02\n\x0cWatchRequest\x12\x14\n\x0cresume_token\x18\x01 \x01(\x0c\x12\x10\n\x08timeline\x18\x02 \x01(\x06\x12\x17\n\x0f\x61\x66ter_timestamp\x18\x03 \x01(\x04\x12\x1c\n\x14\x61llows_earlier_start\x18\x0e \x01(\x08\x12\x17\n\x0fstart_wall_time\x18\x04 \x01(\x03\x12\x15\n\rend_timestamp\x18\x05 \x01(\x04\x12\x15\n\rend_wall_time\x18\x06 \x01(\x03\x12\x0e\n\x06prefix\x18\x07 \x01(\x0c\x12\x11\n\tpartition\x18\x08 \x01(\r\x12\x17\n\x0fpartition_count\x18\t \x01(\r\x12\x1b\n\x13include_system_keys\x18\n \x01(\x08\x12\x13\n\x0bunconfirmed\x18\x0b \x01(\x08\x12\x1b\n\x13\x61\x63\x63\x65pts_compression\x18\x0c \x01(\x08\x12\x1c\n\x14\x61\x63\x63\x65pts_fingerprints\x18\r \x01(\x08\x12\x1b\n\x13\x61\x63\x63\x65pts_long_tokens\x18\x1e \x01(\x08\"\x83\x01\n\x0bTransaction\x12\x11\n\ttimestamp\x18\x01 \x01(\x04\x12\n\n\x02id\x18\x02 \x01(\x0c\x12\x11\n\twall_time\x18\x03 \x01(\x03\x12(\n\tmutations\x18\x04 \x03(\x0b\x32\x15.plimsoll.v1.Mutation\x12\x18\n\x10next_fingerprint\x18\x05 \x01(\x06\"\xe3\x01\n\rWatchResponse\x12.\n\x0ctransactions\x18\x01 \x03(\x0b\x32\x18.plimsoll.v1.Transaction\x12\x1a\n\x12resolved_timestamp\x18\x02 \x01(\x04\x12\x1a\n\x12resolved_wall_time\x18\x03 \x01(\x03\x12\x10\n\x08timeline\x18\x04 \x01(\x06\x12\x14\n\x0cresume_token\x18\x05 \x01(\x0c\x12\x0f\n\x07stalled\x18\x06 \x01(\x08\x12\x12\n\ncompressed\x18\x07 \x01(\x0c\x12\x1d\n\x15uncompressed_checksum\x18\x08 \x01(\r2H\n\x04\x46\x65\x65\x64\x12@\n\x05Watch\x12\x19.plimsoll.v1.WatchRequest\x1a\x1a.plimsoll.v1.WatchResponse0\x01\x42\x33Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -34,11 +34,11 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'Z1github.com/jinhai-freight/plimsoll/api/plimsollv1'
   _globals['_WATCHREQUEST']._serialized_start=70
-  _globals['_WATCHREQUEST']._serialized_end=419
-  _globals['_TRANSACTION']._serialized_start=422
-  _globals['_TRANSACTION']._serialized_end=553
-  _globals['_WATCHRESPONSE']._serialized_start=556
-  _globals['_WATCHRESPONSE']._serialized_end=783
-  _globals['_FEED']._serialized_start=785
-  _globals['_FEED']._serialized_end=857
+  _globals['_WATCHREQUEST']._serialized_end=448
+  _globals['_TRANSACTION']._serialized_start=451
+  _globals['_TRANSACTION']._serialized_end=582
+  _globals['_WATCHRESPONSE']._serialized_start=585
+  _globals['_WATCHRESPONSE']._serialized_end=812
+  _globals['_FEED']._serialized_start=814
+  _globals['_FEED']._serialized_end=886
 # @@protoc_insertion_point(module_scope)

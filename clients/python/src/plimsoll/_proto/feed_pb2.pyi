@@ -8,7 +8,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class WatchRequest(_message.Message):
-    __slots__ = ("resume_token", "timeline", "after_timestamp", "allows_earlier_start", "start_wall_time", "end_timestamp", "end_wall_time", "prefix", "partition", "partition_count", "include_system_keys", "unconfirmed", "accepts_compression", "accepts_fingerprints")
+    __slots__ = ("resume_token", "timeline", "after_timestamp", "allows_earlier_start", "start_wall_time", "end_timestamp", "end_wall_time", "prefix", "partition", "partition_count", "include_system_keys", "unconfirmed", "accepts_compression", "accepts_fingerprints", "accepts_long_tokens")
     RESUME_TOKEN_FIELD_NUMBER: _ClassVar[int]
     TIMELINE_FIELD_NUMBER: _ClassVar[int]
     AFTER_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
@@ -23,6 +23,7 @@ class WatchRequest(_message.Message):
     UNCONFIRMED_FIELD_NUMBER: _ClassVar[int]
     ACCEPTS_COMPRESSION_FIELD_NUMBER: _ClassVar[int]
     ACCEPTS_FINGERPRINTS_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTS_LONG_TOKENS_FIELD_NUMBER: _ClassVar[int]
     resume_token: bytes
     timeline: int
     after_timestamp: int
@@ -37,7 +38,8 @@ class WatchRequest(_message.Message):
     unconfirmed: bool
     accepts_compression: bool
     accepts_fingerprints: bool
-    def __init__(self, resume_token: _Optional[bytes] = ..., timeline: _Optional[int] = ..., after_timestamp: _Optional[int] = ..., allows_earlier_start: _Optional[bool] = ..., start_wall_time: _Optional[int] = ..., end_timestamp: _Optional[int] = ..., end_wall_time: _Optional[int] = ..., prefix: _Optional[bytes] = ..., partition: _Optional[int] = ..., partition_count: _Optional[int] = ..., include_system_keys: _Optional[bool] = ..., unconfirmed: _Optional[bool] = ..., accepts_compression: _Optional[bool] = ..., accepts_fingerprints: _Optional[bool] = ...) -> None: ...
+    accepts_long_tokens: bool
+    def __init__(self, resume_token: _Optional[bytes] = ..., timeline: _Optional[int] = ..., after_timestamp: _Optional[int] = ..., allows_earlier_start: _Optional[bool] = ..., start_wall_time: _Optional[int] = ..., end_timestamp: _Optional[int] = ..., end_wall_time: _Optional[int] = ..., prefix: _Optional[bytes] = ..., partition: _Optional[int] = ..., partition_count: _Optional[int] = ..., include_system_keys: _Optional[bool] = ..., unconfirmed: _Optional[bool] = ..., accepts_compression: _Optional[bool] = ..., accepts_fingerprints: _Optional[bool] = ..., accepts_long_tokens: _Optional[bool] = ...) -> None: ...
 
 class Transaction(_message.Message):
     __slots__ = ("timestamp", "id", "wall_time", "mutations", "next_fingerprint")
