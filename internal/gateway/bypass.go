@@ -25,7 +25,7 @@ type ReadBypass struct {
 	node             kv.NodeID
 	epochs           *epochFetcher
 	stats            *Stats
-	getUnsentPercent func() int
+	getUnsentPercent func(*Caller) int
 
 	// view is nil while the bypass is closed.
 	view   atomic.Pointer[bypassView]
@@ -58,6 +58,7 @@ type bypassedRead struct {
 	read        wire.Read
 	view        *bypassView
 	sink        Sink
+	caller      *Caller
 	arrivalTime time.Duration
 
 	response pb.Response
@@ -84,16 +85,16 @@ func isBypassable(request *pb.Request) bool {
 }
 
 // PlanRead returns nil if request needs a call. Otherwise the caller must pass the result to StartReads, and sink runs on any goroutine.
-func (b *ReadBypass) PlanRead(request *pb.Request, sink Sink, arrivalTime time.Duration) *wire.Read {
+func (b *ReadBypass) PlanRead(request *pb.Request, sink Sink, caller *Caller, arrivalTime time.Duration) *wire.Read {
 	view, get := b.view.Load(), request.Get
 	if view == nil || !isBypassable(request) || get.ReadPoint.GetTimeline() != 0 && get.ReadPoint.Timeline != view.clientTimeline {
 		return nil
 	}
 	shard := kv.ShardOfKey(get.Keys[0], len(view.topology.ShardLeaders))
-	if view.topology.ShardLeaders[shard] != uint32(b.node) || b.getUnsentPercent() >= 100 || int64(arrivalTime) >= view.leaseExpiry.Load() {
+	if view.topology.ShardLeaders[shard] != uint32(b.node) || b.getUnsentPercent(caller) >= 100 || int64(arrivalTime) >= view.leaseExpiry.Load() {
 		return nil
 	}
-	added := &bypassedRead{view: view, sink: sink, arrivalTime: arrivalTime, read: wire.Read{
+	added := &bypassedRead{view: view, sink: sink, caller: caller, arrivalTime: arrivalTime, read: wire.Read{
 		Shard: uint32(shard), RequestId: b.lastID.Add(1), Timeline: view.timeline, Timestamp: uint64(kv.Epoch(view.epoch.Load()).Timestamp()),
 		Keys: get.Keys, ReadPendingWrites: get.ReadPendingWrites, ByteLimit: maxBypassValueBytes, StrictByteLimit: true,
 	}}

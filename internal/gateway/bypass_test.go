@@ -22,7 +22,7 @@ func newBypassRequest() *pb.Request {
 
 func (h *harness) startBypass() (*reply, *wire.Read) {
 	result, sink := h.newReply()
-	h.gateway.Bypass.StartReads([]*wire.Read{h.gateway.Bypass.PlanRead(newBypassRequest(), sink, h.env.Now())})
+	h.gateway.Bypass.StartReads([]*wire.Read{h.gateway.Bypass.PlanRead(newBypassRequest(), sink, nil, h.env.Now())})
 	sent := takeMessages[*wire.Read](h, 1)[0]
 	h.env.Flush(h.gateway)
 	return result, sent.Message
@@ -113,6 +113,6 @@ func TestBypassLeavesOtherRequestsToTheGateway(t *testing.T) {
 	} {
 		h, request := newBypassHarness(t), newBypassRequest()
 		change(h, request)
-		requireEqual(t, "read with "+name, h.gateway.Bypass.PlanRead(request, nil, h.env.Now()), nil)
+		requireEqual(t, "read with "+name, h.gateway.Bypass.PlanRead(request, nil, nil, h.env.Now()), nil)
 	}
 }

@@ -37,6 +37,8 @@ type CallOptions struct {
 	Caller *Caller
 	// These limits apply to Caller. Zero means no limit.
 	MaxBytesPerSecond, MaxSnapshotCount uint32
+	// CanWrite reports whether Caller may write key. It is nil without key prefixes.
+	CanWrite func(key []byte) bool
 }
 
 // operation is the part of a call that depends on the kind of request.
@@ -97,7 +99,7 @@ type Call struct {
 // Any goroutine may call NewCall, which keeps its cost off the loop.
 func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *Call {
 	call := &Call{sink: sink, byteCount: measureRequest(request), arrivalTime: options.ArrivalTime, ignoresLag: options.IgnoresLag}
-	call.caller, call.maxBytesPerSecond = options.Caller, options.MaxBytesPerSecond
+	call.caller, call.reservation.caller, call.maxBytesPerSecond = options.Caller, options.Caller, options.MaxBytesPerSecond
 	call.response.Id, call.keyBuckets = request.GetId(), computeKeyBuckets(request)
 	planner := planner{planning.Planner{ShardCount: g.config.ShardCount, IsInternal: options.Internal}}
 	switch count := countOperations(request); {
@@ -106,7 +108,7 @@ func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *
 	case request.Commit != nil:
 		call.rejection = planner.planCommit(call, request.Commit)
 	case request.Get != nil:
-		call.rejection = planner.planGet(call, request.Get)
+		call.rejection = planner.planGet(call, request.Get, options.CanWrite)
 	case request.Scan != nil:
 		call.rejection = planner.planScan(call, request.Scan)
 	case request.Resolve != nil:

@@ -14,12 +14,15 @@ type Caller struct {
 	Name string
 	// The server adds to these counters, because direct reads and feeds bypass the gateway's calls.
 	RequestCount, RequestBytes, ResponseBytes, DeniedCount atomic.Uint64
+	// UnsentBytes is the server's count of the responses that the clients have not read.
+	UnsentBytes atomic.Int64
 	// ThrottledCount counts the calls that ended with THROTTLED, and PacedCount those that the writePacer delayed.
 	ThrottledCount, PacedCount atomic.Uint64
 
 	// The other fields belong to the gateway's loop. callCount and byteCount are in flight.
 	callCount, byteCount int
 	pacing               callerPacing
+	abortRecords         abortRecordBucket
 	// debtBytes is what CallOptions.MaxBytesPerSecond had not yet covered at chargeTime.
 	debtBytes  float64
 	chargeTime time.Duration
@@ -56,7 +59,7 @@ func (g *Gateway) GetCallers() *CallerTable { return &g.calls.pacer.callers }
 const maxTransactionDebtBytes = 64 << 20
 
 // checkRateLimit refuses call while its caller is over one second ahead of its byte rate. A request of any size passes otherwise.
-// Calls that release locks, settle outcomes or keep a snapshot alive always pass.
+// Calls that release locks or keep a snapshot alive always pass, and so do resolutions, which the abortRecordLimiter bounds.
 func (call *Call) checkRateLimit(now time.Duration) *pb.Error {
 	if call.maxBytesPerSecond == 0 {
 		return nil

@@ -16,6 +16,7 @@ type outcomeHandler interface {
 // deliverOutcomes resumes the calls whose transactions the coordinator has finished.
 func (g *Gateway) deliverOutcomes() {
 	g.coordinator.finished.drain(func(t *transaction) {
+		t.refundAbortRecords()
 		t.waiters.drain(func(call *Call) { call.operation.(outcomeHandler).handleOutcome(g.services, call, t.outcome) })
 	})
 }
@@ -74,8 +75,7 @@ func (commit *commitOperation) resume(s *services, call *Call) {
 	case commit.hasID && s.epochs.isIDExpired(t.id):
 		// The request may repeat one that committed, so only the participants can refuse it.
 		commit.isExpired, t.defaultFailure = true, wire.Failure_FAILURE_EXPIRED
-		t.addWaiter(call)
-		s.coordinator.startResolution(t, s.getTimeline())
+		s.startChargedResolution(call, call, t)
 	case commit.isExpanding():
 		commit.expansion.readFirstPages(s, call, t)
 	default:
@@ -196,6 +196,8 @@ func (commit *commitOperation) acknowledge(s *services, call *Call) {
 type resolveOperation struct {
 	transaction     transaction
 	commitTimestamp kv.Timestamp
+	// origin is the client's call: the Resolve itself, or a repeatable commit that has failed.
+	origin *Call
 }
 
 func (resolve *resolveOperation) start(s *services, call *Call) {
@@ -217,8 +219,7 @@ func (resolve *resolveOperation) resume(s *services, call *Call) {
 	case t.id.Epoch() > s.epochs.newest:
 		s.calls.finishCall(call, newError(pb.Error_INVALID_ARGUMENT, "the sequencer has not issued the epoch %d of transaction_id", t.id.Epoch()))
 	case running == nil:
-		t.addWaiter(call)
-		s.coordinator.startResolution(t, s.getTimeline())
+		s.startChargedResolution(call, resolve.origin, t)
 	default:
 		running.addWaiter(call)
 	}

@@ -31,7 +31,7 @@ func (get *getOperation) handleDirectFailure(s *services, call *Call, failure wi
 func (g *Gateway) resubmitBypassedRead(requestID uint64) {
 	if r := g.Bypass.removeRead(requestID); r != nil {
 		request := newDirectGet(r.response.Id, r.read.Keys, &r.point, r.read.ReadPendingWrites)
-		g.Submit(g.NewCall(request, r.sink, CallOptions{ArrivalTime: r.arrivalTime}))
+		g.Submit(g.NewCall(request, r.sink, CallOptions{ArrivalTime: r.arrivalTime, Caller: r.caller}))
 	}
 }
 

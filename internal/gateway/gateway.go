@@ -48,8 +48,11 @@ type Config struct {
 	LagLimit time.Duration
 	// MaxInFlightCalls and MaxInFlightBytes bound the calls that await a reply. Zero selects a default.
 	MaxInFlightCalls, MaxInFlightBytes int
-	// GetUnsentPercent, which may be nil, returns the size of the responses that clients have not read, relative to their budget.
-	GetUnsentPercent func() int
+	// WorkerMemoryBytes is the budget of one shard worker, from which a caller's limit of abort records is derived.
+	WorkerMemoryBytes int
+	// GetUnsentPercent, which may be nil, returns the size of the responses that clients have not read, relative to
+	// what stops the large reads of caller, which is nil without authentication.
+	GetUnsentPercent func(caller *Caller) int
 }
 
 // Gateway is an actor.Actor. Its methods run on its loop unless they say otherwise.

@@ -48,7 +48,8 @@ type getPart struct {
 	// keys have not been read yet. values have been read, and not yet moved to the response.
 	keys   [][]byte
 	values []*pb.Value
-	// unlockedKeyCount is the number of keys at the end that need no lock.
+	// lockedKeys has all of the part's keys but unlockedKeyCount.
+	lockedKeys       [][]byte
 	unlockedKeyCount int
 	// rangeLocks are locked beside the keys.
 	rangeLocks [][]byte
@@ -57,10 +58,10 @@ type getPart struct {
 }
 
 func (part *getPart) listLockedKeys() [][]byte {
-	return append(slices.Clip(part.keys[:len(part.keys)-part.unlockedKeyCount]), part.rangeLocks...)
+	return append(slices.Clip(part.lockedKeys), part.rangeLocks...)
 }
 
-func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
+func (p planner) planGet(call *Call, request *pb.GetRequest, canWrite func(key []byte) bool) *pb.Error {
 	byteCount := 0
 	for _, key := range request.Keys {
 		if err := planning.CheckKey(key); err != nil {
@@ -104,6 +105,9 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	}
 	for _, index := range get.partOfKey[len(request.Keys)-int(request.UnlockedKeyCount):] {
 		get.parts[index].unlockedKeyCount++
+	}
+	if request.LockOwner != 0 {
+		get.selectLockedKeys(func(key []byte) bool { return p.isReservedKey(key) || canWrite != nil && !canWrite(key) })
 	}
 	call.requests = get.inline.requests[:]
 	call.allocateRequests(shards)

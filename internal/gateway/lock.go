@@ -78,7 +78,32 @@ func (p planner) planLockRanges(shards planning.ShardSet, request *pb.GetRequest
 			}
 		}
 	}
-	return p.PlanRanges(shards, request.LockRanges)
+	return p.PlanRanges(shards, deleteFromCopy(request.LockRanges, func(bounds *pb.KeyRange) bool { return !p.IsInternal && kv.IsSystemKey(bounds.GetStart()) }))
+}
+
+// isReservedKey reports whether key is a system key that the call cannot write.
+func (p planner) isReservedKey(key []byte) bool {
+	return !p.IsInternal && kv.IsSystemKey(key) && !kv.IsJobKey(key)
+}
+
+// selectLockedKeys leaves the keys for which isReadOnly holds unlocked, so that a reader delays none of their writers.
+// A refusal would fail transactions, because a client locks what it has read once it has conflicted.
+func (get *getOperation) selectLockedKeys(isReadOnly func(key []byte) bool) {
+	for index := range get.parts {
+		part := &get.parts[index]
+		requested := part.keys[:len(part.keys)-part.unlockedKeyCount]
+		part.lockedKeys = deleteFromCopy(requested, isReadOnly)
+		part.unlockedKeyCount = len(part.keys) - len(part.lockedKeys)
+		get.lock.keyCount -= len(requested) - len(part.lockedKeys)
+	}
+}
+
+// deleteFromCopy is slices.DeleteFunc for a slice that must not be modified. It copies only if it deletes.
+func deleteFromCopy[Element any](elements []Element, isDeleted func(Element) bool) []Element {
+	if !slices.ContainsFunc(elements, isDeleted) {
+		return elements
+	}
+	return slices.DeleteFunc(slices.Clone(elements), isDeleted)
 }
 
 func (get *getOperation) addRangeLocks(ranges []planning.ShardRange, shards planning.ShardSet) {

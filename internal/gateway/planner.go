@@ -40,14 +40,14 @@ func (p planner) planResolve(call *Call, resolve *pb.ResolveRequest) *pb.Error {
 	if err != nil {
 		return err
 	}
-	return planResolution(call, transactionKey{identity.ID, identity.Fingerprint}, identity.Participants, resolve.Request.ReadPoint.GetTimeline())
+	return planResolution(call, call, transactionKey{identity.ID, identity.Fingerprint}, identity.Participants, resolve.Request.ReadPoint.GetTimeline())
 }
 
-func planResolution(call *Call, key transactionKey, shards planning.ShardSet, timeline uint64) *pb.Error {
+func planResolution(call, origin *Call, key transactionKey, shards planning.ShardSet, timeline uint64) *pb.Error {
 	if len(shards) == 0 {
 		return newError(pb.Error_INVALID_ARGUMENT, "the request to resolve has no keys or ranges")
 	}
-	operation := &resolveOperation{}
+	operation := &resolveOperation{origin: origin}
 	operation.transaction.transactionKey = key
 	operation.transaction.setParticipants(shards)
 	call.operation, call.priority = operation, recoveryWork

@@ -29,16 +29,18 @@ var errTooManyReadBytes = newError(pb.Error_THROTTLED, "the node is overloaded: 
 //
 // Sizes are unknown at first, so a call starts with a speculative reservation or, if there is
 // no room, with none. Small values therefore never wait. Large calls are admitted in
-// arrival order. One that has been admitted never waits again, so there is no deadlock.
+// arrival order, except that those of a caller with too many unread responses are passed over.
+// One that has been admitted never waits again, so there is no deadlock.
 type readBudget struct {
 	speculativeLimitBytes        int
 	speculativeBytes, largeBytes int
-	getUnsentPercent             func() int
+	getUnsentPercent             func(*Caller) int
 	waiters                      timeoutQueue[readReservation]
 }
 
 // readReservation is one call's share of a readBudget.
 type readReservation struct {
+	caller                       *Caller
 	speculativeBytes, largeBytes int
 	// waiter is nil unless the call has waited.
 	waiter *readWaiter
@@ -53,7 +55,7 @@ type readWaiter struct {
 func newReadBudget(config Config) readBudget {
 	b := readBudget{speculativeLimitBytes: config.MaxInFlightBytes, getUnsentPercent: config.GetUnsentPercent}
 	if b.waiters.timeout = timing.ReadWaitTimeout; b.getUnsentPercent == nil {
-		b.getUnsentPercent = func() int { return 0 }
+		b.getUnsentPercent = func(*Caller) int { return 0 }
 	}
 	return b
 }
@@ -71,7 +73,7 @@ func (b *readBudget) reserveFirstRound(r *readReservation, shardCount, itemCount
 
 // trySpeculation reserves byteCount unless the speculative or unsent bytes would exceed limitPercent of their budget.
 func (b *readBudget) trySpeculation(r *readReservation, byteCount, limitPercent int) bool {
-	if b.speculativeBytes+byteCount > b.speculativeLimitBytes*limitPercent/100 || b.getUnsentPercent() >= limitPercent {
+	if b.speculativeBytes+byteCount > b.speculativeLimitBytes*limitPercent/100 || b.getUnsentPercent(r.caller) >= limitPercent {
 		return false
 	}
 	b.speculativeBytes, r.speculativeBytes = b.speculativeBytes+byteCount, r.speculativeBytes+byteCount
@@ -84,10 +86,11 @@ func (b *readBudget) reserve(r *readReservation, totalBytes int, now time.Durati
 	case byteCount <= 0 || totalBytes <= maxSmallReadBytes && b.trySpeculation(r, byteCount, smallReadLimitPercent):
 		proceed(true)
 	case r.isLarge() && (b.largeBytes == r.largeBytes || b.largeBytes+byteCount <= 2*largeReadLimitBytes),
-		b.waiters.Len() == 0 && b.admitsLargeRead():
+		b.waiters.Len() == 0 && b.largeBytes < largeReadLimitBytes && !b.isCallerBehind(r):
 		b.addLargeBytes(r, byteCount)
 		proceed(true)
-	case r.isLarge() || b.waiters.Len() >= maxReadWaiterCount:
+	case r.isLarge() || b.waiters.Len() >= maxReadWaiterCount,
+		b.waiters.Len() >= maxReadWaiterCount/2 && b.isCallerBehind(r):
 		proceed(false)
 	default:
 		r.waiter = &readWaiter{byteCount: byteCount, proceed: proceed}
@@ -95,8 +98,21 @@ func (b *readBudget) reserve(r *readReservation, totalBytes int, now time.Durati
 	}
 }
 
-func (b *readBudget) admitsLargeRead() bool {
-	return b.largeBytes < largeReadLimitBytes && b.getUnsentPercent() < 100
+func (b *readBudget) isCallerBehind(r *readReservation) bool {
+	return b.getUnsentPercent(r.caller) >= 100
+}
+
+// findAdmissibleWaiter returns nil if no waiter may start.
+func (b *readBudget) findAdmissibleWaiter() *readReservation {
+	if b.largeBytes >= largeReadLimitBytes {
+		return nil
+	}
+	for node := range b.waiters.All {
+		if !b.isCallerBehind(node.Value.owner) {
+			return node.Value.owner
+		}
+	}
+	return nil
 }
 
 func (b *readBudget) addLargeBytes(r *readReservation, byteCount int) {
@@ -108,13 +124,13 @@ func (b *readBudget) release(r *readReservation) {
 		r.waiter.link.unlink()
 	}
 	b.speculativeBytes, b.largeBytes = b.speculativeBytes-r.speculativeBytes, b.largeBytes-r.largeBytes
-	*r = readReservation{}
+	*r = readReservation{caller: r.caller}
 }
 
 // serveWaiters admits the waiters for which there is room, and refuses those that have timed out.
 func (b *readBudget) serveWaiters(now time.Duration) {
-	for b.waiters.Len() > 0 && b.admitsLargeRead() {
-		r := b.waiters.popFront()
+	for r := b.findAdmissibleWaiter(); r != nil; r = b.findAdmissibleWaiter() {
+		r.waiter.link.unlink()
 		b.addLargeBytes(r, r.waiter.byteCount)
 		r.waiter.proceed(true)
 	}

@@ -119,7 +119,7 @@ func TestLargeReadsAreBoundedAndDoNotDelaySmallOnes(t *testing.T) {
 }
 
 func TestOnlyLargeReadsWaitWhileClientsAreBehind(t *testing.T) {
-	h := newHarness(t, func(config *Config, _ *wire.SiteState) { config.GetUnsentPercent = func() int { return 110 } })
+	h := newHarness(t, func(config *Config, _ *wire.SiteState) { config.GetUnsentPercent = func(*Caller) int { return 110 } })
 	rows, keys := newSizedRows([]int{2 << 20, 100 << 10})
 	result := h.submit(&pb.Request{Get: &pb.GetRequest{Keys: keys[:1]}})
 	h.submit(&pb.Request{Get: &pb.GetRequest{Keys: keys[1:]}})
@@ -127,4 +127,21 @@ func TestOnlyLargeReadsWaitWhileClientsAreBehind(t *testing.T) {
 	requireEqual(t, "moved bytes", movedBytes, 100<<10)
 	h.advance(timing.ReadWaitTimeout)
 	h.requireError(result, pb.Error_THROTTLED, "large reads")
+}
+
+func TestWaitersOfCallerThatIsBehindDelayNoOtherCaller(t *testing.T) {
+	h := newHarness(t, func(config *Config, _ *wire.SiteState) {
+		config.GetUnsentPercent = func(caller *Caller) int { return int(caller.UnsentBytes.Load()) }
+	})
+	customs, billing := h.gateway.GetCallers().GetCaller("customs"), h.gateway.GetCallers().GetCaller("billing")
+	customs.UnsentBytes.Store(100)
+	rows, keys := newSizedRows([]int{2 << 20})
+	for range 2 * maxReadWaiterCount {
+		h.submitWithOptions(&pb.Request{Get: &pb.GetRequest{Keys: keys}}, CallOptions{Caller: customs})
+	}
+	h.answerStrictly(rows)
+	result := h.submitWithOptions(&pb.Request{Get: &pb.GetRequest{Keys: keys}}, CallOptions{Caller: billing})
+	movedBytes, _ := h.answerStrictly(rows)
+	requireEqual(t, "moved bytes", movedBytes, 2<<20)
+	requireEqual(t, "value count", len(result.Get.Values), 1)
 }

@@ -48,7 +48,7 @@ func (r *repeatableCommit) resolve(t *transaction, failure *pb.Error) {
 			r.sendResponse(response)
 		}
 	})}
-	call.rejection = planResolution(call, t.transactionKey, t.listShards(), timeline)
+	call.rejection = planResolution(call, r.commit, t.transactionKey, t.listShards(), timeline)
 	r.followUps.pushBack(&call.waitLink, call)
 }
 

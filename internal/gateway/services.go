@@ -25,14 +25,15 @@ type services struct {
 	calls       *callTable
 	timestamps  timestampSource
 
+	abortRecords abortRecordLimiter
+
 	// boundReadShards has the shards of the bound reads that wait for the next fetch.
 	boundReadShards planning.ShardSet
 	// lagWaiters has the commits that wait for the lag to fall, and the snapshots that wait for the standby.
 	lagWaiters list[Call]
 	// proofWaiters has the calls with a finalError.
 	proofWaiters timeoutQueue[Call]
-	// beginCount makes the IDs from Begin unique.
-	beginCount uint32
+	sequences    sequenceGenerator
 }
 
 func newServices(env actor.Env, config Config, bypass *ReadBypass) *services {
@@ -45,8 +46,9 @@ func newServices(env actor.Env, config Config, bypass *ReadBypass) *services {
 	s.coordinator, s.admission = newCoordinator(env, s.router, &s.stats), newAdmissionControl(env, config, &s.stats)
 	// A random starting value keeps answers to an earlier process from matching.
 	s.requests = requestTable{router: s.router, view: &s.siteView, byID: make(map[uint64]*shardRequest), lastID: env.Random()}
-	s.beginCount = uint32(s.requests.lastID)
 	s.proofWaiters.timeout = timing.LeaseWaitTimeout
+	s.sequences = sequenceGenerator{env: env, node: config.NodeID}
+	s.abortRecords = abortRecordLimiter{view: &s.siteView, workerMemoryBytes: config.WorkerMemoryBytes}
 	s.calls = newCallTable(env, config, &s.stats, &s.requests)
 	s.timestamps = timestampSource{view: &s.siteView, epochs: s.epochs, bypass: bypass, calls: s.calls, resume: s.resumeCall}
 	return s

@@ -90,10 +90,10 @@ type beginOperation struct{}
 func (beginOperation) start(s *services, call *Call) { s.timestamps.acquireTimestamp(call) }
 
 func (beginOperation) resume(s *services, call *Call) {
-	s.beginCount++
+	epoch := call.timestamp.Epoch()
 	call.response.Begin = &pb.BeginResponse{
 		ReadPoint:     s.newReadPoint(call),
-		TransactionId: kv.NewTaggedTxnID(call.timestamp.Epoch(), s.clientTimeline, s.beginCount).Append(nil),
+		TransactionId: kv.NewTaggedTxnID(epoch, s.clientTimeline, s.sequences.generateSequence(epoch)).Append(nil),
 	}
 	s.calls.finishCall(call, nil)
 }

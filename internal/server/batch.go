@@ -25,12 +25,10 @@ import (
 const (
 	// Above pauseUnsentBytes of unsent responses, no more requests are read.
 	pauseUnsentBytes = 32 << 20
-	// minUnsentBytes, or less if there are many streams, replaces pauseUnsentBytes while the node's budget is exhausted.
+	// minUnsentBytes, or less if there are many streams, replaces pauseUnsentBytes while the caller's share is used up.
 	minUnsentBytes = 256 << 10
 	// Above maxUnsentBytes, or half of the node's budget, the results of reads are replaced by THROTTLED errors.
 	maxUnsentBytes = 128 << 20
-	// The gateway has admitted a result above maxSmallMessageBytes, so that is kept up to this percentage of the node's budget.
-	admittedResultLimitPercent = 150
 
 	// A BatchResponse ends with the response that takes it to this size.
 	targetResponseBytes = 1 << 20
@@ -49,6 +47,7 @@ type batchStream struct {
 	frontend *frontend
 	stream   *limitedStream
 	caller   *caller
+	account  *responseAccount
 	// decoder belongs to the receiver.
 	decoder grpccodec.RequestDecoder
 
@@ -80,7 +79,7 @@ type batchStream struct {
 
 func (f *frontend) serveBatch(stream *limitedStream) error {
 	b := &batchStream{
-		frontend: f, stream: stream, caller: getCaller(stream.Context()),
+		frontend: f, stream: stream, caller: getCaller(stream.Context()), account: f.getResponseAccount(stream.Context()),
 		senderWakeup: make(chan struct{}, 1), urgentWakeup: make(chan struct{}, 1), receiverWakeup: make(chan struct{}, 1),
 	}
 	b.publishStaged = func() {
@@ -146,20 +145,20 @@ func (b *batchStream) close() {
 	b.frontend.mutex.Unlock()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.frontend.unsentBytes.Add(-int64(b.unsentBytes))
+	b.account.addBytes(-b.unsentBytes)
 	b.ready, b.unsentBytes, b.isClosed = nil, 0, true
 }
 
-// exceedsShareLocked reports whether the node's unsent responses have reached limitPercent of their budget, and the stream has more than its share.
-func (b *batchStream) exceedsShareLocked(limitPercent int) bool {
+// exceedsShareLocked reports whether the caller has used up its share of the budget, and the stream has more than its own.
+func (b *batchStream) exceedsShareLocked() bool {
 	f := b.frontend
-	return f.getUnsentPercent() >= limitPercent && int64(b.unsentBytes) > computeUnsentShare(f.sends.limitBytes, f.streamCount.Load())
+	return int64(b.unsentBytes) > computeUnsentShare(f.sends.limitBytes, f.streamCount.Load()) && f.responses.getPercent(b.account.usage, 0) >= 100
 }
 
 func (b *batchStream) isClientBehind() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.unsentBytes > pauseUnsentBytes || b.exceedsShareLocked(100)
+	return b.unsentBytes > pauseUnsentBytes || b.exceedsShareLocked()
 }
 
 // computeProgressTimeout adds the transfer time of unsentBytes at the minimum rate, because only a complete message shows progress.
@@ -185,7 +184,7 @@ func (b *batchStream) waitForClient(ctx context.Context) error {
 	for ; b.isClientBehind(); pausedCount = b.frontend.pausedStreamCount.Load() {
 		var timeout <-chan time.Time
 		progressTimeout := b.computeProgressTimeout()
-		if pausedCount*streamWindowBytes > b.frontend.responseBudget/2 {
+		if pausedCount*streamWindowBytes > b.frontend.responses.limitBytes/2 {
 			timeout = time.After(progressTimeout)
 		}
 		select {
@@ -238,11 +237,9 @@ func (b *batchStream) publish(responses []sizedResponse) {
 	if len(b.ready) == 0 || rand.IntN(len(b.ready)+len(responses)) < len(responses) {
 		b.sampleTime = b.frontend.runtime.Now()
 	}
-	previousBytes := b.unsentBytes
+	chargedBytes := b.unsentBytes
 	for _, next := range responses {
-		// Only reads are large, and a client can repeat them safely.
-		isRead := next.response.Get != nil || next.response.Scan != nil
-		if isRead && (isConnectionFull || !b.hasRoomLocked(next)) {
+		if isReadResult(next.response) && (isConnectionFull || !b.hasRoomLocked(next, b.unsentBytes-chargedBytes)) {
 			next = measureResponse(&pb.Response{Id: next.response.Id, Error: errTooManyUnreadBytes})
 		}
 		// The delay of a lock grant would be added to every waiter in the lock's queue.
@@ -252,16 +249,18 @@ func (b *batchStream) publish(responses []sizedResponse) {
 		b.ready = append(b.ready, next)
 		b.unsentBytes += next.byteCount
 	}
-	b.frontend.unsentBytes.Add(int64(b.unsentBytes - previousBytes))
+	b.account.addBytes(b.unsentBytes - chargedBytes)
 }
 
-// hasRoomLocked reports whether the result of a read may join the unsent responses.
-func (b *batchStream) hasRoomLocked(result sizedResponse) bool {
-	limitPercent := 100
-	if result.byteCount > maxSmallMessageBytes {
-		limitPercent = admittedResultLimitPercent
+// hasRoomLocked reports whether the result of a read may join the unsent responses, of which unchargedBytes are not in the account yet.
+func (b *batchStream) hasRoomLocked(result sizedResponse, unchargedBytes int) bool {
+	if b.unsentBytes > min(maxUnsentBytes, int(b.frontend.responses.limitBytes/2)) {
+		return false
 	}
-	return b.unsentBytes <= min(maxUnsentBytes, int(b.frontend.responseBudget/2)) && !b.exceedsShareLocked(limitPercent)
+	if result.byteCount > maxSmallMessageBytes {
+		return b.account.canKeepResult(unchargedBytes + result.byteCount)
+	}
+	return !b.exceedsShareLocked()
 }
 
 // isBusy reports whether the stream's responses are worth collecting.
@@ -325,7 +324,7 @@ func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedRe
 	b.mutex.Lock()
 	if !b.isClosed {
 		b.unsentBytes -= byteCount
-		b.frontend.unsentBytes.Add(-int64(byteCount))
+		b.account.addBytes(-byteCount)
 	}
 	b.mutex.Unlock()
 	wakeup.Notify(b.receiverWakeup)

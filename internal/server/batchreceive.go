@@ -149,7 +149,7 @@ func (b *batchStream) planBypassRead(request *pb.Request, options gateway.CallOp
 	if options.MaxBytesPerSecond != 0 {
 		return nil
 	}
-	return b.frontend.gateway.Bypass.PlanRead(request, (*bypassSink)(b), options.ArrivalTime)
+	return b.frontend.gateway.Bypass.PlanRead(request, (*bypassSink)(b), options.Caller, options.ArrivalTime)
 }
 
 // decodeRequest returns a request that is valid until the next call.

@@ -3,11 +3,14 @@ package server
 import (
 	"context"
 	"errors"
+	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/peer"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
@@ -16,6 +19,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/server/eventloop"
 	"github.com/jinhai-freight/plimsoll/internal/server/faults"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
+	"github.com/jinhai-freight/plimsoll/internal/sys/connlimit"
 )
 
 const (
@@ -38,10 +42,8 @@ type frontend struct {
 
 	requests           *requestBudget
 	queuedRequestBytes *semaphore.Weighted
-	// unsentBytes is the size of the responses that clients have not read.
-	unsentBytes    atomic.Int64
-	responseBudget int64
-	// sends has the small responses that have left unsentBytes, or never were in it.
+	responses          *responseBudget
+	// sends has the small responses that have left responses, or never were in it.
 	sends *sendBudget
 	// pausedStreamCount counts the streams that read no requests, which gRPC buffers meanwhile.
 	pausedStreamCount atomic.Int64
@@ -68,7 +70,7 @@ type frontend struct {
 func newFrontend(target *gateway.Gateway, runtime *eventloop.Runtime, limits budgets) *frontend {
 	return &frontend{
 		gateway: target, runtime: runtime, loop: runtime.GetLoop(actor.Gateway),
-		requests: newRequestBudget(limits.requestBytes), responseBudget: limits.responseBytes,
+		requests: newRequestBudget(limits.requestBytes), responses: &responseBudget{limitBytes: limits.responseBytes},
 		sends:              &sendBudget{limitBytes: limits.responseBytes / sendBudgetDivisor, getTime: runtime.Now},
 		queuedRequestBytes: semaphore.NewWeighted(maxQueuedRequestBytes),
 		stopping:           make(chan struct{}), streams: map[*batchStream]struct{}{},
@@ -138,7 +140,7 @@ func (f *frontend) callGateway(ctx context.Context, request *pb.Request, interna
 	responses := make(chan *pb.Response, 1)
 	sink := gateway.SinkFunc(func(response *pb.Response) {
 		if !internal {
-			f.chargeResponse(ctx, response)
+			response = f.chargeResponse(ctx, response)
 		}
 		responses <- response
 	})
@@ -154,16 +156,33 @@ func (f *frontend) callGateway(ctx context.Context, request *pb.Request, interna
 }
 
 // chargeResponse counts a large response and its encoding as unsent until ctx ends, which follows the write.
-func (f *frontend) chargeResponse(ctx context.Context, response *pb.Response) {
-	byteCount := int64(response.SizeVT())
-	getCaller(ctx).countResponseBytes(int(byteCount))
+// It returns response, or a THROTTLED error in place of a read's result that exceeds the caller's share.
+func (f *frontend) chargeResponse(ctx context.Context, response *pb.Response) *pb.Response {
+	byteCount := response.SizeVT()
 	if byteCount > maxSmallMessageBytes {
-		f.unsentBytes.Add(2 * byteCount)
-		context.AfterFunc(ctx, func() { f.unsentBytes.Add(-2 * byteCount) })
+		account := f.getResponseAccount(ctx)
+		if isReadResult(response) && !account.canKeepResult(2*byteCount) {
+			return &pb.Response{Error: errTooManyUnreadBytes}
+		}
+		account.addBytes(2 * byteCount)
+		context.AfterFunc(ctx, func() { account.addBytes(-2 * byteCount) })
 	}
+	getCaller(ctx).countResponseBytes(byteCount)
+	return response
 }
 
-func (f *frontend) getUnsentPercent() int { return int(100 * f.unsentBytes.Load() / f.responseBudget) }
+// isReadResult reports whether response may be replaced by an error. Only reads are large, and a client can repeat them safely.
+func isReadResult(response *pb.Response) bool { return response.Get != nil || response.Scan != nil }
+
+// getResponseAccount takes the context of a gRPC call or an HTTP request.
+func (f *frontend) getResponseAccount(ctx context.Context) *responseAccount {
+	address, isHTTP := ctx.Value(http.LocalAddrContextKey).(net.Addr)
+	if !isHTTP {
+		remote, _ := peer.FromContext(ctx) // A server's call always has a peer.
+		address = remote.LocalAddr
+	}
+	return f.responses.getAccount(connlimit.FindConn(address), getCaller(ctx).getUsage())
+}
 
 // topologyWatcher is the gateway's actor. It also tells idle streams of a new
 // topology version, so that clients reroute before their next request.

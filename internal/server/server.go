@@ -35,6 +35,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/server/eventloop"
 	"github.com/jinhai-freight/plimsoll/internal/server/faults"
 	"github.com/jinhai-freight/plimsoll/internal/server/node"
@@ -164,6 +165,7 @@ func (s *server) start(options Options) (err error) {
 		return err
 	}
 	go runPeriodically(s.runtime.Context(), diskUsageInterval, s.announceDiskUsage)
+	go runPeriodically(s.runtime.Context(), stallCheckInterval, s.frontend.responses.closeStalledConnections)
 	go s.limitBackgroundJobs()
 	s.transport.StartDelivery()
 	if s.credentials != nil {
@@ -312,7 +314,8 @@ func (s *server) startActors() (err error) {
 		LagLimit: s.deployment.LagLimit.Duration, Member: control.NewMember(s.self), Build: version.GetBuild(),
 		Assignment: s.assignment, WorkerMemoryBytes: s.budgets.workerBytes, ShardStats: &s.shardStats,
 		GetWorkerMemoryLimit: s.workerMemory.GetLimitBytes, RowCacheBytes: s.budgets.rowCacheBytes, RequestBytes: int(s.budgets.requestBytes),
-		GetUnsentPercent: func() int { return s.frontend.getUnsentPercent() }, RereplicationDelay: s.deployment.RereplicationDelay.Duration,
+		GetUnsentPercent:     func(usage *gateway.Caller) int { return s.frontend.responses.getPercent(usage, 0) },
+		RereplicationDelay:   s.deployment.RereplicationDelay.Duration,
 		RefillBytesPerSecond: uint64(s.deployment.RefillRate), AutoSuspendDelay: s.deployment.AutoSuspendDelay.Duration,
 		AutoFailoverDelay: s.deployment.AutoFailoverDelay.Duration, AllowsFewerReplicas: s.deployment.AllowFewerReplicas,
 		FeedBytes: int(s.budgets.feedBytes), CommitArchiveBytes: uint64(s.budgets.CommitArchive), OutageLogBytes: s.budgets.GetOutageLogBytes(),

@@ -12,7 +12,18 @@ func (c *caller) newCallOptions(arrivalTime time.Duration) gateway.CallOptions {
 		return gateway.CallOptions{ArrivalTime: arrivalTime}
 	}
 	limits := c.identity.Limits
-	return gateway.CallOptions{ArrivalTime: arrivalTime, Caller: c.session.usage, MaxBytesPerSecond: limits.MaxBytesPerSecond, MaxSnapshotCount: limits.MaxSnapshotCount}
+	options := gateway.CallOptions{ArrivalTime: arrivalTime, Caller: c.session.usage, MaxBytesPerSecond: limits.MaxBytesPerSecond, MaxSnapshotCount: limits.MaxSnapshotCount}
+	if c.identity.Scope.IsRestricted() {
+		options.CanWrite = c.identity.Scope.CanWrite
+	}
+	return options
+}
+
+func (c *caller) getUsage() *gateway.Caller {
+	if c == nil {
+		return nil
+	}
+	return c.session.usage
 }
 
 // countRequests must not get liveness probes, or an idle client would make the gateway pace the other callers.

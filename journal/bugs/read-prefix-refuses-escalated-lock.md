@@ -4,8 +4,8 @@
 
 **Cause.** After two conflicts, a client locks the keys that it has read. A lock needed a write prefix.
 
-**Fix.** The role `write` may lock whatever it may read. Dropping those locks in the clients would let the transaction starve. The price is that such a caller can delay the prefix's writers.
+**Fix.** The role `write` may lock whatever it may read. Dropping those locks in the clients would let the transaction starve. The price is that such a caller can delay the prefix's writers, which [a later fix](read-prefix-stops-writers.md) has removed.
 
 Beyond 16 ranges, a client merges those that it locks, and the tester showed the same failure for a range that spanned two prefixes. The server now ends such a lock with its first prefix.
 
-**Test.** `TestPrefixesAndLimits` and `TestLockRangeEndsWithItsPrefix`.
+**Test.** `TestPrefixesAndLimits` and `TestLockRangeIsReducedToItsWritablePart`.

@@ -2,7 +2,6 @@ package security
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -69,11 +68,6 @@ func (s Scope) IsRestricted() bool { return s != Scope{} }
 // CanRead reports whether key is readable. If it is, so is every key that starts with it.
 func (s Scope) CanRead(key []byte) bool { return s.CanWrite(key) || s.read.findPrefix(key) != "" }
 
-// FindReadPrefix returns a readable prefix of key, or an empty string.
-func (s Scope) FindReadPrefix(key []byte) string {
-	return cmp.Or(s.read.findPrefix(key), s.write.findPrefix(key))
-}
-
 // CanWrite reports whether key may be written.
 func (s Scope) CanWrite(key []byte) bool { return !s.IsRestricted() || s.write.findPrefix(key) != "" }
 
@@ -85,4 +79,24 @@ func (s Scope) CanReadRange(start, end []byte) bool {
 // CanWriteRange is CanReadRange for the writable prefixes.
 func (s Scope) CanWriteRange(start, end []byte) bool {
 	return !s.IsRestricted() || s.write.coversRange(start, end)
+}
+
+// FindWritableRange returns the part of [start, end) under the first write prefix that it overlaps.
+func (s Scope) FindWritableRange(start, end []byte) (writable kv.Range, exists bool) {
+	if s.CanWriteRange(start, end) {
+		return kv.Range{Start: start, End: end}, true
+	}
+	for _, prefix := range s.write.listPrefixes() {
+		writable = kv.PrefixRange([]byte(prefix))
+		if bytes.Compare(start, writable.Start) > 0 {
+			writable.Start = start
+		}
+		if len(end) > 0 && bytes.Compare(end, writable.End) < 0 {
+			writable.End = end
+		}
+		if bytes.Compare(writable.Start, writable.End) < 0 {
+			return writable, true
+		}
+	}
+	return kv.Range{}, false
 }

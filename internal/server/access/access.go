@@ -73,15 +73,23 @@ func (c checker) newRefusal(format string, arguments ...any) *pb.Error {
 	return &pb.Error{Code: pb.Error_PERMISSION_DENIED, Message: fmt.Sprintf("%q ", c.Name) + fmt.Sprintf(format, arguments...)}
 }
 
-// checkGet permits a lock on any readable key, because a client locks what a transaction has read once it has conflicted.
-// A client also merges the ranges that it locks. Locks are advisory, so a range that leaves its prefix is shortened in place.
+// checkGet accepts a lock request for any readable key, because a client locks what a transaction has read once it has
+// conflicted, and merges the ranges. Only writable keys get a lock: the ranges are reduced here, and the gateway skips the keys.
 func (c checker) checkGet(request *pb.GetRequest) *pb.Error {
-	for _, keyRange := range request.GetLockRanges() {
-		if prefix := c.Scope.FindReadPrefix(keyRange.GetStart()); prefix != "" && !c.Scope.CanReadRange(keyRange.Start, keyRange.End) {
-			keyRange.End = kv.PrefixRange([]byte(prefix)).End
+	if request == nil {
+		return nil
+	}
+	var writableRanges []*pb.KeyRange
+	for _, keyRange := range request.LockRanges {
+		if !c.Scope.CanRead(keyRange.GetStart()) {
+			return c.checkRanges(readPermission, keyRange)
+		}
+		if writable, exists := c.Scope.FindWritableRange(keyRange.Start, keyRange.End); exists {
+			writableRanges = append(writableRanges, &pb.KeyRange{Start: writable.Start, End: writable.End, Shard: keyRange.Shard})
 		}
 	}
-	return cmp.Or(c.checkKeys(readPermission, request.GetKeys()...), c.checkRanges(readPermission, request.GetLockRanges()...))
+	request.LockRanges = writableRanges
+	return c.checkKeys(readPermission, request.Keys...)
 }
 
 func (c checker) checkScan(request *pb.ScanRequest) *pb.Error {

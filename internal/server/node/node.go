@@ -60,7 +60,7 @@ type Config struct {
 	AutoFailoverDelay    time.Duration
 	AllowsFewerReplicas  bool
 	// GetUnsentPercent is that of gateway.Config.
-	GetUnsentPercent func() int
+	GetUnsentPercent func(caller *gateway.Caller) int
 	// ShardStats, which may be nil, receives the statistics of the workers.
 	ShardStats *shard.Stats
 }
@@ -119,7 +119,7 @@ func New(config Config, host Host) (*Node, error) {
 	n.Gateway = gateway.New(host.GetEnv(actor.Gateway), gateway.Config{
 		NodeID: config.Self, DeploymentID: config.DeploymentID,
 		ShardCount: len(config.InitialState.Shards), LagLimit: config.LagLimit, MaxInFlightBytes: config.RequestBytes,
-		GetUnsentPercent: config.GetUnsentPercent,
+		WorkerMemoryBytes: int(config.WorkerMemoryBytes) / config.WorkerCount, GetUnsentPercent: config.GetUnsentPercent,
 	})
 	n.Feeds = feed.NewHub(host.GetEnv(actor.Gateway), feed.Config{Node: config.Self, MemoryBytes: config.FeedBytes, GetLastFetch: n.Gateway.GetLastFetch})
 	n.collector = reconcile.NewCollector(host.GetEnv(actor.Gateway), config.Self, n.Gateway)

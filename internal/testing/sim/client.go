@@ -78,7 +78,7 @@ func (s *simulation) submit(m *machine, request *pb.Request, reply func(*pb.Resp
 	g, gatewayLoop := i.node.Gateway, i.loops[actor.Gateway]
 	if request.Get.GetDirect() && i.pauseCount == 0 {
 		request, sink := s.recordCall(m, request, reply)
-		if read := g.Bypass.PlanRead(request, sink, gatewayLoop.Now()); read != nil {
+		if read := g.Bypass.PlanRead(request, sink, nil, gatewayLoop.Now()); read != nil {
 			s.counts["read that bypassed the gateway"]++
 			g.Bypass.StartReads([]*wire.Read{read})
 		} else {

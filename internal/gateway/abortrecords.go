@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+)
+
+// A resolution leaves an abort record on each participant that has not voted. Shards cannot refuse those, because
+// in-doubt transactions need them, and refuse every commit once the records fill their memory. So the gateway
+// limits the resolutions that a client causes. Those that a shard requests with wire.InDoubt are never limited.
+
+const (
+	// abortRecordBytes is the approximate memory of a record in a replica.
+	abortRecordBytes = 96
+	// abortRecordMemoryDivisor relates a caller's limit, over all gateways, to Config.WorkerMemoryBytes. At most
+	// twice the limit is retained, which is half of a worker's memory for outcomes even if all records go to one shard.
+	abortRecordMemoryDivisor = 8
+	// minAbortRecordLimit lets the clients of a site with little memory resolve the commits that a failed node had in flight.
+	minAbortRecordLimit = 1 << 15
+)
+
+// abortRecordBucket is a leaky bucket that loses its limit once per timing.OutcomeRetention.
+type abortRecordBucket struct {
+	recordCount float64
+	updateTime  time.Duration
+}
+
+// abortRecordLimiter charges the resolutions of clients to their callers.
+type abortRecordLimiter struct {
+	view              *siteView
+	workerMemoryBytes int
+	// anonymousBucket is shared by the calls without a Caller.
+	anonymousBucket abortRecordBucket
+}
+
+func (l *abortRecordLimiter) computeLimit(maxBytesPerSecond uint32) float64 {
+	gatewayCount := max(len(l.view.site.ListLocalNodes()), 1)
+	limit := float64(max(l.workerMemoryBytes/abortRecordMemoryDivisor/abortRecordBytes/gatewayCount, minAbortRecordLimit))
+	if maxBytesPerSecond != 0 {
+		limit = min(limit, float64(maxBytesPerSecond)*timing.OutcomeRetention.Seconds()/abortRecordBytes)
+	}
+	return limit
+}
+
+// chargeResolution charges one record per participant of t to the caller of origin, or returns a THROTTLED error.
+// A commit may use only half of the limit, so that retries of refused commits cannot exclude the caller's Resolve.
+func (l *abortRecordLimiter) chargeResolution(origin *Call, t *transaction, now time.Duration) *pb.Error {
+	bucket, limit := &l.anonymousBucket, l.computeLimit(origin.maxBytesPerSecond)
+	if origin.caller != nil {
+		bucket = &origin.caller.abortRecords
+	}
+	expiredCount := limit * float64(now-bucket.updateTime) / float64(timing.OutcomeRetention)
+	bucket.recordCount, bucket.updateTime = max(bucket.recordCount-expiredCount, 0), now
+	if _, isCommit := origin.operation.(*commitOperation); isCommit {
+		limit /= 2
+	}
+	if bucket.recordCount >= limit {
+		return newError(pb.Error_THROTTLED, "the caller's refused commits and Resolve calls have reached its limit of %.0f abort records at this node", limit)
+	}
+	bucket.recordCount, t.chargedBucket = bucket.recordCount+float64(len(t.participants)), bucket
+	return nil
+}
+
+// refundAbortRecords cancels the charge for t unless it has aborted. Clients repeat a Resolve for as long as a shard is unavailable.
+func (t *transaction) refundAbortRecords() {
+	if t.chargedBucket != nil && (t.outcome.err == nil || t.outcome.err.Code == pb.Error_OUTCOME_UNKNOWN) {
+		t.chargedBucket.recordCount -= float64(len(t.participants))
+	}
+}
+
+// startChargedResolution makes call wait for the resolution of t, or fails it if the caller of origin has reached its limit.
+func (s *services) startChargedResolution(call, origin *Call, t *transaction) {
+	if err := s.abortRecords.chargeResolution(origin, t, s.env.Now()); err != nil {
+		s.calls.finishCall(call, err)
+		return
+	}
+	t.addWaiter(call)
+	s.coordinator.startResolution(t, s.getTimeline())
+}

@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// testRecordLimit is the limit of a caller with testBytesPerSecond.
+const testBytesPerSecond, testRecordLimit = 128, 40
+
+// answerQueries gives every query the vote state, and returns their number.
+func (h *harness) answerQueries(state wire.TxnState) int {
+	queries := actortest.Take[*wire.Query](h.env)
+	for _, sent := range queries {
+		query := sent.Message
+		h.deliverVote(transactionKey{query.TxnID(), kv.Fingerprint(query.Fingerprint)}, query.Shard, state, uint64(h.epoch.Timestamp()))
+	}
+	return len(queries)
+}
+
+// resolveNewIDs sends count resolutions with four participants, and returns the number of queries and the last reply.
+func (h *harness) resolveNewIDs(options CallOptions, count int, state wire.TxnState) (queryCount int, last *reply) {
+	for range count {
+		_, commit := h.newCommit(0, 1, 2, 3)
+		last = h.submitWithOptions(newResolve(commit), options)
+		queryCount += h.answerQueries(state)
+	}
+	return queryCount, last
+}
+
+func TestResolveIsChargedToItsCaller(t *testing.T) {
+	h := newHarness(t)
+	for _, test := range []struct {
+		options     CallOptions
+		recordLimit int
+	}{
+		{CallOptions{Caller: h.gateway.GetCallers().GetCaller("customs"), MaxBytesPerSecond: testBytesPerSecond}, testRecordLimit},
+		{CallOptions{Caller: h.gateway.GetCallers().GetCaller("billing")}, minAbortRecordLimit},
+		{CallOptions{}, minAbortRecordLimit},
+	} {
+		queryCount, last := h.resolveNewIDs(test.options, test.recordLimit/4+1, aborted)
+		require.Equal(t, test.recordLimit, queryCount)
+		h.requireError(last, pb.Error_THROTTLED, "abort records")
+	}
+
+	key, _ := h.newCommit(0, 1)
+	h.deliver(2, &wire.InDoubt{
+		IdHigh: key.id.High, IdLow: key.id.Low, Fingerprint: uint64(key.fingerprint), Timeline: testTimeline, Participants: kv.ShardList{}.Append(0).Append(1),
+	})
+	require.Equal(t, 2, h.answerQueries(aborted), "queries for an in-doubt transaction")
+}
+
+func TestAbortRecordLimitCountsOnlyRecentAborts(t *testing.T) {
+	h := newHarness(t)
+	options := CallOptions{Caller: h.gateway.GetCallers().GetCaller("customs"), MaxBytesPerSecond: testBytesPerSecond}
+	queryCount, _ := h.resolveNewIDs(options, testRecordLimit, committed)
+	require.Equal(t, 4*testRecordLimit, queryCount, "queries for committed transactions")
+	for range 2 {
+		queryCount, _ = h.resolveNewIDs(options, testRecordLimit, aborted)
+		require.Equal(t, testRecordLimit, queryCount)
+		h.advance(timing.OutcomeRetention)
+	}
+}
+
+func TestThrottledCommitsAreChargedForTheirAbortRecords(t *testing.T) {
+	h := newHarness(t)
+	options := CallOptions{Caller: h.gateway.GetCallers().GetCaller("customs"), MaxBytesPerSecond: testBytesPerSecond}
+	h.requirePending(h.submitWithOptions(h.newSizedCommit(10_000), options))
+	for index := range testRecordLimit {
+		_, commit := h.newCommit(0, 1, 2, 3)
+		commit.Commit.Repeatable = true
+		result := h.submitWithOptions(commit, options)
+		if queryCount := h.answerQueries(aborted); 4*index < testRecordLimit/2 {
+			require.Equal(t, 4, queryCount)
+			h.requireError(result, pb.Error_THROTTLED, "bytes per second")
+		} else {
+			require.Zero(t, queryCount)
+			h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "abort records")
+			require.False(t, result.Error.Aborted, "an abort without a record")
+		}
+	}
+	queryCount, _ := h.resolveNewIDs(options, testRecordLimit, aborted)
+	require.Equal(t, testRecordLimit/2, queryCount, "the half that is left for Resolve")
+}

@@ -1,0 +1,19 @@
+package connlimit
+
+import "golang.org/x/sys/unix"
+
+// GetDeliveredBytes returns how many bytes the peer has acknowledged. A blocked Write shows no
+// progress until much of the socket's buffer is free, which takes seconds on a slow link.
+func (c *Conn) GetDeliveredBytes() (byteCount uint64, isKnown bool) {
+	socket, err := c.SyscallConn()
+	if err != nil {
+		return 0, false
+	}
+	// Control fails without calling the function if the connection is closed.
+	_ = socket.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			byteCount, isKnown = info.Bytes_acked, true
+		}
+	})
+	return byteCount, isKnown
+}
