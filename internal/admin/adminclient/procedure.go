@@ -63,8 +63,7 @@ func RunProcedureVia(ctx context.Context, config client.Config, connection *Conn
 func runOnSite(ctx context.Context, config client.Config, connection *Connection, site string,
 	request *plimsollv1.ProcedureRequest, onProgress func(*plimsollv1.Procedure),
 ) (*plimsollv1.Procedure, error) {
-	if request.RequestId == 0 {
-		request = request.CloneVT()
+	if request = request.CloneVT(); request.RequestId == 0 {
 		request.RequestId = rand.Uint64() | 1
 	}
 	lastReport, hasReportedWait := time.Now(), false
@@ -88,6 +87,9 @@ func runOnSite(ctx context.Context, config client.Config, connection *Connection
 				hasReportedWait = true
 				onProgress(&plimsollv1.Procedure{Kind: request.Kind, Message: fmt.Sprintf(
 					"waiting up to %v for a control leader of site %q, which needs a majority of its nodes", timing.ProcedureReconnectTimeout, site)})
+			}
+			if request.KnownProcedureCount == nil && connection.Status != nil {
+				request.KnownProcedureCount = connection.Status.ProcedureCount
 			}
 			procedure, err = connection.followProcedure(ctx, request, report)
 			_ = connection.Close()

@@ -2,6 +2,7 @@ package control
 
 import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -31,7 +32,36 @@ func withUnknownResult(procedure *pb.Procedure) *pb.Procedure {
 
 func addPastProcedure(next *wire.SiteState, procedure *pb.Procedure) {
 	past := append(next.PastProcedures, procedure.CloneVT())
-	next.PastProcedures = past[max(len(past)-maxPastProcedureCount, 0):]
+	droppedCount := max(len(past)-maxPastProcedureCount, 0)
+	if next.PastProcedures = past[droppedCount:]; next.Allows(version.V5) {
+		next.ForgottenProcedureCount += uint64(droppedCount)
+	}
+}
+
+// countPastProcedures returns pb.SiteStatus.ProcedureCount. A procedure that starts later
+// gets at least that index among those that have ever been added to state.PastProcedures.
+func countPastProcedures(state *wire.SiteState) *uint64 {
+	if !state.Allows(version.V5) {
+		return nil
+	}
+	return new(state.ForgottenProcedureCount + uint64(len(state.PastProcedures)))
+}
+
+// findProcedureOfRequest returns the procedure that request has started, or may have started. It returns nil for a new request.
+func findProcedureOfRequest(state *wire.SiteState, request *pb.ProcedureRequest) *pb.Procedure {
+	started := &pb.Procedure{Id: request.ProcedureId, Kind: request.Kind, RequestId: request.RequestId}
+	if started.Id != 0 {
+		return findProcedureByID(state, started)
+	}
+	for _, procedure := range listProcedures(state) {
+		if procedure != nil && procedure.RequestId == request.RequestId {
+			return procedure
+		}
+	}
+	if known := request.KnownProcedureCount; known != nil && *known < state.ForgottenProcedureCount {
+		return withUnknownResult(started)
+	}
+	return nil
 }
 
 // recordReplacedProcedures adds to next the procedures of current that it replaces.

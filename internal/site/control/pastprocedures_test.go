@@ -65,3 +65,20 @@ func TestReplacedProcedureKeepsItsResult(t *testing.T) {
 		require.Equal(t, state.Version, s.getLeader().agent.GetState().Version)
 	}
 }
+
+func TestForgottenRequestDoesNotRunAgain(t *testing.T) {
+	s := newSiteAtVersion(t, config.Primary, 3, version.Latest)
+	s.advance(time.Second)
+	newRequest := func(kind pb.ProcedureKind, requestID uint64) *pb.ProcedureRequest {
+		return &pb.ProcedureRequest{Kind: kind, AllowUnreportedLoss: true, RequestId: requestID, KnownProcedureCount: s.nodes[0].agent.GetStatus().ProcedureCount}
+	}
+	first := newRequest(pb.ProcedureKind_SUSPEND_STANDBY, 1)
+	require.Equal(t, pb.Procedure_SUCCEEDED, s.sendProcedureRequest(first).State)
+	for index := range uint64(maxPastProcedureCount + 1) {
+		require.Equal(t, index >= maxPastProcedureCount, s.sendProcedureRequest(first).ResultUnknown, "after %d later procedures", index)
+		kind := []pb.ProcedureKind{pb.ProcedureKind_RESUME_STANDBY, pb.ProcedureKind_SUSPEND_STANDBY}[index%2]
+		require.Equal(t, pb.Procedure_SUCCEEDED, s.sendProcedureRequest(newRequest(kind, 2+index)).State)
+	}
+	require.True(t, s.sendProcedureRequest(first).ResultUnknown)
+	require.NotEqual(t, wire.LimitState_LIMIT_SUSPENDED, s.getLeader().agent.GetState().LimitState)
+}

@@ -178,13 +178,8 @@ func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 }
 
 func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wire.SiteState, *pb.Procedure, error) {
-	if request.ProcedureId != 0 {
-		return nil, findProcedureByID(l.state, &pb.Procedure{Id: request.ProcedureId, Kind: request.Kind, RequestId: request.RequestId}), nil
-	}
-	for _, procedure := range listProcedures(l.state) {
-		if procedure != nil && procedure.RequestId == request.RequestId {
-			return nil, procedure, nil
-		}
+	if procedure := findProcedureOfRequest(l.state, request); procedure != nil {
+		return nil, procedure, nil
 	}
 	if isMembershipChange(request.Kind) {
 		next, procedure, err := l.getMembershipView().StartChange(request, mayWait)

@@ -44,6 +44,9 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 		status.FenceReason += "; " + awaited
 	}
 	status.ReadOnlyReason = state.DescribeReadOnlyCause()
+	if a.hasState {
+		status.ProcedureCount = countPastProcedures(state)
+	}
 	if status.Timelines = state.ListClientTimelines(); status.Timeline != state.Mode.Timeline {
 		status.BaseTimeline = state.Mode.Timeline
 	}
