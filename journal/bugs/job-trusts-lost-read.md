@@ -12,4 +12,4 @@
 
 **Cost.** A page that needs one round trip more for its final read point. A job that spans a forced failover now nearly always has to be run again.
 
-**Tests.** The scenarios `delete-job-leaves-rows` and `undo-keeps-row-after-failover`.
+**Tests.** `bulk`: `TestDeleteJobFailsIfAFailoverHasLostWhatItRead`. The scenario `undo-keeps-row-after-failover`.
