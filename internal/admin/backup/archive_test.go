@@ -370,3 +370,17 @@ func TestBaseThatSecondReleaseLeftUnfinishedIsNoDamage(t *testing.T) {
 	require.NoError(t, os.Remove(a.getBasePath(10, manifestName)))
 	require.Len(t, a.open().UnreadableBases, 1)
 }
+
+func TestBaseOfARewrittenLogDoesNotShiftThePoint(t *testing.T) {
+	a := newTestArchive(t, testStartTime)
+	for sequence := uint64(9); sequence <= 13; sequence++ {
+		require.NoError(t, os.Remove(a.getSegmentPath(sequence)))
+	}
+	var err error
+	a.last, err = a.open().Log.ReadHeader(t.Context(), 8)
+	require.NoError(t, err)
+	// The base of hour 9 remains. Segments 9 and 10 now have the commits 100 and 110, of the hours 12 and 13.
+	a.end.Timestamp, a.end.Time = 90, testStartTime.Add(11*time.Hour)
+	a.appendSegments(3)
+	a.requireState(changelog.Point{Time: testStartTime.Add(10 * time.Hour)}, 99)
+}

@@ -80,12 +80,17 @@ func (d directory) List(_ context.Context, after string) iter.Seq2[Entry, error]
 			if entry.Name() <= after {
 				continue
 			}
+			listed := Entry{Name: entry.Name()}
 			switch info, err := entry.Info(); {
+			case err == nil:
+				listed.Size = info.Size()
 			case errors.Is(err, fs.ErrNotExist):
-			case err != nil:
+				continue
+			case !fsutil.IsCorruption(err):
 				yield(Entry{}, err)
 				return
-			case !yield(Entry{entry.Name(), info.Size()}, nil):
+			}
+			if !yield(listed, nil) {
 				return
 			}
 		}

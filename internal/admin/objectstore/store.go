@@ -41,6 +41,7 @@ type Store interface {
 // Entry is an object or a subdirectory.
 type Entry struct {
 	Name string
+	// Size is zero if the object's metadata is damaged.
 	Size int64
 }
 

@@ -17,10 +17,10 @@ import (
 	"io/fs"
 	"slices"
 	"strconv"
-	"syscall"
 
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
 	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
+	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
 // ErrOtherWriter reports that the log no longer ends with the writer's last segment.
@@ -89,7 +89,7 @@ func (log Log) checkStored(ctx context.Context, sequence uint64, digest string) 
 
 // IsDamage reports whether err shows that a file is present, and will stay unreadable.
 func IsDamage(err error) bool {
-	return errors.Is(err, recordfile.ErrDamaged) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, recordfile.ErrDamaged) || fsutil.IsCorruption(err)
 }
 
 // ParseName reverses FormatName.

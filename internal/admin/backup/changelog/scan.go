@@ -3,6 +3,7 @@ package changelog
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 
@@ -21,6 +22,9 @@ type Span struct {
 	// Base is checked in place of the predecessor of its segment, which may have expired.
 	Base BaseLink
 }
+
+// ErrBrokenBaseLink reports a segment that has the sequence number of a BaseLink, but does not continue that base.
+var ErrBrokenBaseLink = errors.New("one of them is from another backup, or the log has lost its end and was written again")
 
 // BaseLink describes the segment that continues a base.
 type BaseLink struct {
@@ -41,7 +45,7 @@ func (log Log) CheckBaseLink(ctx context.Context, link BaseLink) error {
 
 func (log Log) checkFollowsBase(header Header, link BaseLink) error {
 	if header.DeploymentID != link.DeploymentID || header.Chain != link.Chain || link.PreviousDigest != "" && header.PreviousDigest != link.PreviousDigest {
-		return fmt.Errorf("%s does not continue base %d: one of them is from another backup", log.Store.Join(FormatName(header.Sequence)), link.Sequence)
+		return fmt.Errorf("%s does not continue base %d: %w", log.Store.Join(FormatName(header.Sequence)), link.Sequence, ErrBrokenBaseLink)
 	}
 	return nil
 }

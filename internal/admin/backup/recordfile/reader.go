@@ -43,20 +43,30 @@ func Open(ctx context.Context, store objectstore.Store, name string) (*Reader, e
 	if len(start) < preambleBytes || !bytes.HasPrefix(start, []byte(magic)) {
 		return nil, r.newDamageError(errors.New("it does not start with " + magic))
 	}
-	if version := start[len(magic)]; version != formatVersion {
+	switch version, err := start[len(magic)], r.readHeader(ctx); {
+	case version == formatVersion:
+		return r, err
+	case err == nil:
+		return nil, r.newDamageError(fmt.Errorf("its version byte is %d, but its header has the checksum of version %d", version, formatVersion))
+	case errors.Is(err, ErrDamaged):
 		return nil, fmt.Errorf("%s has format version %d, but this binary reads only version %d", store.Join(name), version, formatVersion)
+	default:
+		return nil, err
 	}
-	length, checksum := int64(binary.BigEndian.Uint32(start[len(magic)+1:])), binary.BigEndian.Uint32(start[preambleBytes-4:])
+}
+
+func (r *Reader) readHeader(ctx context.Context) error {
+	length, checksum := int64(binary.BigEndian.Uint32(r.start[len(magic)+1:])), binary.BigEndian.Uint32(r.start[preambleBytes-4:])
 	frame, err := r.readBytes(ctx, int64(preambleBytes), min(length, maxFrameBytes))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	encoded, err := r.decodeFrame(nil, frame, checksum)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	r.bodyOffset, r.checksum = int64(preambleBytes)+length, hashHeader(frame)
-	return r, r.newDamageError(json.Unmarshal(encoded, &r.header))
+	return r.newDamageError(json.Unmarshal(encoded, &r.header))
 }
 
 // Metadata returns what was passed to Writer.Finish.

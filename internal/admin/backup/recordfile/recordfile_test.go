@@ -2,6 +2,7 @@ package recordfile
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -80,13 +81,20 @@ func TestEveryChangedByteAndTruncationIsDetected(t *testing.T) {
 		flipped := slices.Clone(original)
 		flipped[index] ^= 0x10
 		for _, contents := range [][]byte{flipped, original[:index]} {
-			expected := "object is damaged"
-			if index == len(magic) && len(contents) > index {
-				expected = "format version 17"
-			}
+			const expected = "object is damaged"
 			if records, err := readTimestamps(t, &memoryObject{contents: contents}, KeyRange{}); len(records) > 0 || err == nil || !strings.Contains(err.Error(), expected) {
 				t.Fatalf("damage at offset %d gave %d records and error %v, expected %q", index, len(records), err, expected)
 			}
 		}
+	}
+}
+
+func TestNewerVersionIsNotTakenForDamage(t *testing.T) {
+	newer := buildFile(t, 3, 10)
+	newer[len(magic)]++
+	// Its checksum covers the version byte.
+	newer[preambleBytes-1]++
+	if _, err := readTimestamps(t, &memoryObject{contents: newer}, KeyRange{}); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format version 2") {
+		t.Fatalf("got the error %v, expected a refusal of format version 2", err)
 	}
 }

@@ -4,6 +4,8 @@
 // A file is the magic "PLBK", a version byte, the header's length and CRC-32C as
 // big-endian uint32s, the header, and the blocks. The header is JSON. Header and blocks are
 // Zstandard frames. A record is a uvarint timestamp and one element of kv.Mutations.
+//
+// The CRC-32C of version 1 omits the version byte. A later version must cover it, or its files count as damaged.
 package recordfile
 
 import (
