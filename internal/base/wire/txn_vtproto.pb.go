@@ -343,6 +343,7 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.HasDefaultPriority = m.HasDefaultPriority
 	r.Continuation = m.Continuation
 	r.DeletedRangeCount = m.DeletedRangeCount
+	r.YieldsToWriters = m.YieldsToWriters
 	if rhs := m.Participants; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1523,6 +1524,18 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.YieldsToWriters {
+		i--
+		if m.YieldsToWriters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.DeletedRangeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedRangeCount))
@@ -2750,6 +2763,9 @@ func (m *Prepare) SizeVT() (n int) {
 	}
 	if m.DeletedRangeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletedRangeCount))
+	}
+	if m.YieldsToWriters {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5675,6 +5691,26 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 560:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YieldsToWriters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.YieldsToWriters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9629,6 +9665,26 @@ func (m *Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 560:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YieldsToWriters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.YieldsToWriters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
