@@ -20,7 +20,7 @@ that it can never be applied again. Run "reconcile export" first to keep a copy.
 		RunE: func(command *cobra.Command, _ []string) error {
 			var purgedCount uint64
 			err := a.withReconciliationLog(command.Context(), func(connection *adminclient.Connection) error {
-				for {
+				for request.Timeline = connection.Status.Timeline; ; {
 					page, err := connection.PurgeLostTransactions(command.Context(), request)
 					purgedCount += page.GetPurgedCount()
 					if request.After = page.GetNext(); request.After == "" {

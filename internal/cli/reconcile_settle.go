@@ -30,8 +30,10 @@ then exits with an error. It always refuses:
 
 --all applies only the entries that are provably unaffected. These need their ID:
 
-  - an entry with a key that a client has written or deleted since the fork,
-    because the client may have repeated the transaction;
+  - an entry that creates a row, because its client may have repeated it under
+    other keys. --include-inserts applies these too, and keeps the other checks;
+  - an entry with a key that a client has written or deleted since the fork, even
+    as part of a range, because the client may have repeated the transaction;
   - an entry whose conditions or reads may no longer hold: they were on keys that
     it does not write, or an earlier entry on one of its keys has been dismissed;
   - an entry that may repeat an applied entry of another failover;
@@ -49,6 +51,7 @@ An ID is an entry's ID, or the transaction ID that a client was given. FILE has 
 to 10 million: as a list, as one column of a table, or as lines of "reconcile export".`,
 	})
 	command.Flags().BoolVar(&s.overwrite, "overwrite", false, "undo writes and deletions made since the fork")
+	command.Flags().BoolVar(&s.includesInserts, "include-inserts", false, "with --all: also apply entries that create rows")
 	command.Flags().BoolVar(&s.isDryRun, "dry-run", false, "write nothing, and list the entries that would be refused")
 	return command
 }
@@ -66,6 +69,7 @@ type settleCommand struct {
 	*app
 	state                      pb.LostTransaction_State
 	isAll, overwrite, isDryRun bool
+	includesInserts            bool
 	idPaths                    []string
 }
 
@@ -89,6 +93,9 @@ func (s *settleCommand) bind(command *cobra.Command) *cobra.Command {
 func (s *settleCommand) readSelection(ids []string) (selection *reconcile.IDSet, err error) {
 	if s.isAll == (len(ids)+len(s.idPaths) > 0) {
 		return nil, errors.New("pass either entry IDs or --all")
+	}
+	if s.includesInserts && !s.isAll {
+		return nil, errors.New("--include-inserts needs --all; an ID applies an entry that creates rows without it")
 	}
 	if !s.isAll {
 		selection = &reconcile.IDSet{}
@@ -123,7 +130,7 @@ func (s *settleCommand) settleEntries(ctx context.Context, connection *adminclie
 	}
 	request := &pb.SettleLostTransactionsRequest{
 		State: s.state, DryRun: s.isDryRun, OnlyUnaffected: s.isAll && s.state == pb.LostTransaction_APPLIED,
-		Overwrite: s.overwrite && !s.isAll, OverwriteUnconditional: s.overwrite && s.isAll,
+		Overwrite: s.overwrite && !s.isAll, OverwriteUnconditional: s.overwrite && s.isAll, IncludeInserts: s.includesInserts,
 	}
 	if err := connection.SettleEntries(ctx, request, selection, report.recordResult); err != nil {
 		return err

@@ -19,23 +19,20 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
 )
 
-func (a adminService) getReconciliationLog() reconcile.Log {
-	return reconcile.Log{
-		Call: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-			return a.server.frontend.callGateway(ctx, request, true)
-		},
-		GetTimelines: func(ctx context.Context) ([]*wire.Timeline, error) {
-			return queryAgent(ctx, a.server, func(agent *control.Agent) []*wire.Timeline { return agent.GetState().GetTimelines() })
-		},
-	}.WithReadRetries()
-}
-
-// getWritableReconciliationLog returns a Log that knows what it lacks, and so may apply and join entries.
-func (a adminService) getWritableReconciliationLog(ctx context.Context) (reconcile.Log, error) {
+// openReconciliationLog returns a Log that knows what it lacks, and is bound to the current timeline.
+func (a adminService) openReconciliationLog(ctx context.Context, retryTimeout time.Duration) (reconcile.Log, error) {
 	return queryAgent(ctx, a.server, func(agent *control.Agent) reconcile.Log {
-		log, site := a.getReconciliationLog(), agent.GetStatus()
-		log.MayLackDismissals, log.UnmergedReason = reconcile.MayLackDismissals(agent.GetState(), site), health.DescribeMissingEntries(site)
-		return log
+		state, site := agent.GetState(), agent.GetStatus()
+		return reconcile.Log{
+			Call: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+				return a.server.frontend.callGateway(ctx, request, true)
+			},
+			GetTimelines: func(ctx context.Context) ([]*wire.Timeline, error) {
+				return queryAgent(ctx, a.server, func(agent *control.Agent) []*wire.Timeline { return agent.GetState().GetTimelines() })
+			},
+			ShardCount: len(state.Shards), Timeline: site.Timeline, RetryTimeout: retryTimeout,
+			MayLackDismissals: reconcile.MayLackDismissals(state, site), UnmergedReason: health.DescribeMissingEntries(site),
+		}.WithReadRetries()
 	})
 }
 
@@ -47,12 +44,16 @@ func convertLogError(err error) error {
 }
 
 func (a adminService) ListLostTransactions(ctx context.Context, request *pb.ListLostTransactionsRequest) (*pb.ListLostTransactionsResponse, error) {
-	response, err := a.getReconciliationLog().List(ctx, request)
+	log, err := a.openReconciliationLog(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	response, err := log.List(ctx, request)
 	return response, convertLogError(err)
 }
 
 func (a adminService) FindLostTransactions(ctx context.Context, request *pb.FindLostTransactionsRequest) (*pb.FindLostTransactionsResponse, error) {
-	log, err := a.getWritableReconciliationLog(ctx)
+	log, err := a.openReconciliationLog(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +66,7 @@ func (a adminService) FindLostTransactions(ctx context.Context, request *pb.Find
 }
 
 func (a adminService) SummarizeLostTransactions(ctx context.Context, _ *pb.SummarizeLostTransactionsRequest) (*pb.LostTransactionSummary, error) {
-	log, err := a.getWritableReconciliationLog(ctx)
+	log, err := a.openReconciliationLog(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -73,44 +74,59 @@ func (a adminService) SummarizeLostTransactions(ctx context.Context, _ *pb.Summa
 }
 
 func (a adminService) SettleLostTransactions(ctx context.Context, request *pb.SettleLostTransactionsRequest) (*pb.SettleLostTransactionsResponse, error) {
-	before, err := queryAgent(ctx, a.server, (*control.Agent).GetStatus)
-	if err != nil {
+	log, err := a.openReconciliationLog(ctx, timing.DefaultRetryTimeout)
+	if err = cmp.Or(err, log.CheckTimeline(request.Timeline)); err != nil {
 		return nil, err
 	}
-	log, err := a.getWritableReconciliationLog(ctx)
-	if err != nil {
-		return nil, err
+	needsStandby := request.State == pb.LostTransaction_DISMISSED && !request.DryRun
+	if needsStandby {
+		if err := a.waitForStandby(ctx, log, standbyAbsentMessage); err != nil {
+			return nil, err
+		}
 	}
 	response, err := log.Settle(ctx, request)
-	if err == nil && request.State == pb.LostTransaction_DISMISSED && !request.DryRun {
-		err = a.waitForStandby(ctx, before.Timeline)
+	if err == nil && needsStandby {
+		err = a.waitForStandby(ctx, log, unconfirmedChangeMessage)
 	}
 	return response, convertLogError(err)
 }
 
 func (a adminService) RestoreLostTransactions(ctx context.Context, request *pb.RestoreLostTransactionsRequest) (*pb.RestoreLostTransactionsResponse, error) {
-	defer a.server.node.RecountPendingEntries()
-	return &pb.RestoreLostTransactionsResponse{}, convertLogError(a.getReconciliationLog().Restore(ctx, request))
-}
-
-func (a adminService) PurgeLostTransactions(ctx context.Context, request *pb.PurgeLostTransactionsRequest) (*pb.PurgeLostTransactionsResponse, error) {
-	before, err := queryAgent(ctx, a.server, (*control.Agent).GetStatus)
+	log, err := a.openReconciliationLog(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
-	response, err := a.getReconciliationLog().Purge(ctx, request)
+	defer a.server.node.RecountPendingEntries()
+	return &pb.RestoreLostTransactionsResponse{}, convertLogError(log.Restore(ctx, request))
+}
+
+func (a adminService) PurgeLostTransactions(ctx context.Context, request *pb.PurgeLostTransactionsRequest) (*pb.PurgeLostTransactionsResponse, error) {
+	log, err := a.openReconciliationLog(ctx, timing.DefaultRetryTimeout)
+	if err = cmp.Or(err, log.CheckTimeline(request.Timeline)); err != nil {
+		return nil, err
+	}
+	if !request.DryRun {
+		if err := a.waitForStandby(ctx, log, standbyAbsentMessage); err != nil {
+			return nil, err
+		}
+	}
+	response, err := log.Purge(ctx, request)
 	if err == nil && !request.DryRun && response.Next == "" {
-		err = a.waitForStandby(ctx, before.Timeline)
+		err = a.waitForStandby(ctx, log, unconfirmedChangeMessage)
 	}
 	return response, convertLogError(err)
 }
 
-// waitForStandby returns nil once no promotion can lose what timeline has committed so far, or if the lag limit is lifted.
-func (a adminService) waitForStandby(ctx context.Context, timeline uint64) error {
-	newError := func(cause string) error {
-		return status.Errorf(codes.Unavailable, "the standby has not confirmed the changes to the reconciliation log, so a failover may undo them; repeat the request: %s", cause)
-	}
-	begin, err := a.getReconciliationLog().Call(ctx, &pb.Request{Begin: &pb.BeginRequest{}})
+const (
+	standbyAbsentMessage = "the request has changed nothing, because the standby could not confirm it and a failover would undo it; " +
+		"repeat it once a standby has caught up"
+	unconfirmedChangeMessage = "the standby has not confirmed the changes to the reconciliation log, so a failover may undo them; repeat the request"
+)
+
+// waitForStandby returns nil once no promotion can lose what log.Timeline has committed so far. Its errors start with message.
+func (a adminService) waitForStandby(ctx context.Context, log reconcile.Log, message string) error {
+	newError := func(cause string) error { return status.Errorf(codes.Unavailable, "%s: %s", message, cause) }
+	point, err := log.FetchReadPoint(ctx)
 	if err != nil {
 		return newError(status.Convert(err).Message())
 	}
@@ -118,9 +134,9 @@ func (a adminService) waitForStandby(ctx context.Context, timeline uint64) error
 		switch site, err := queryAgent(ctx, a.server, (*control.Agent).GetStatus); {
 		case err != nil:
 			return err
-		case site.Timeline != timeline || site.Role != pb.SiteRole_PRIMARY:
-			return newError(fmt.Sprintf("site %q is no longer the primary of timeline %016x", site.Site, timeline))
-		case site.Standby.Cut >= begin.Begin.ReadPoint.Timestamp || site.Standby.IsLimitLifted():
+		case site.Timeline != log.Timeline || site.Role != pb.SiteRole_PRIMARY:
+			return newError(fmt.Sprintf("site %q is no longer the primary of timeline %016x", site.Site, log.Timeline))
+		case site.Standby.Cut >= point.Timestamp || site.OtherSite == "":
 			return nil
 		case time.Now().After(deadline):
 			return newError(cmp.Or(site.Standby.PinningCause, fmt.Sprintf("timed out after %v", timing.DismissalConfirmationTimeout)))

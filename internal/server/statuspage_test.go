@@ -211,6 +211,6 @@ func TestStatusPageFollowsAFailover(t *testing.T) {
 	requireSuccess(t, <-rejoinResult)
 	p.waitForText("Warning: site west has 1 pending entries", "plimsoll reconcile list", `Pending entries\s+1`, `Standby lag\s+\d`)
 	p.saveScreenshot("rejoined")
-	p.mustRunCommand("reconcile", "apply", "--all")
+	p.mustRunCommand("reconcile", "apply", "--all", "--include-inserts")
 	p.waitForText("No problems")
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -42,7 +43,7 @@ func (l *primaryLeader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 	t := l.transactions.recycled.Take()
 	*t = transaction{id: id, fingerprint: fingerprint, request: request, coordinator: from, claim: newClaim(request)}
 	if l.isRecordingDeletions() {
-		t.claim.Mutations = t.claim.Mutations.WithTombstones()
+		t.claim.Mutations = l.addTombstones(request)
 	}
 	l.transactions.byID.Put(id, t)
 	l.epochs.recordActivity()
@@ -68,6 +69,19 @@ func (l *primaryLeader) isOnContinuationOf(request *wire.Prepare) bool {
 // can be on a timeline that this node has not heard of yet, which may need them.
 func (l *primaryLeader) isRecordingDeletions() bool {
 	return l.site.isRecordingDeletions || l.site.GetMode().GetTimeline() != l.mode.Timeline
+}
+
+// addTombstones returns the mutations of request, followed by the tombstones of its deletions.
+func (l *primaryLeader) addTombstones(request *wire.Prepare) kv.Mutations {
+	mutations := kv.Mutations(request.Mutations).WithTombstones()
+	if !l.site.Allows(version.V5) && l.site.GetMode().GetTimeline() == l.mode.Timeline {
+		return mutations
+	}
+	var deleted []kv.Range
+	for _, keyRange := range request.ReadRanges[max(len(request.ReadRanges)-int(request.DeletedRangeCount), 0):] {
+		deleted = append(deleted, toRange(keyRange))
+	}
+	return mutations.WithRangeTombstones(deleted, l.shard, len(l.site.Shards))
 }
 
 func newClaim(request *wire.Prepare) locks.Claim {

@@ -71,7 +71,7 @@ func (c *Connection) ListLostPages(ctx context.Context, request *plimsollv1.List
 
 func (c *Connection) listOrderGroups(ctx context.Context) ([]reconcile.OrderGroup, error) {
 	var index reconcile.OrderIndex
-	for page, err := range c.ListLostPages(ctx, &plimsollv1.ListLostTransactionsRequest{Limit: reconcile.MaxPageSize, OmitValues: true, OmitChangedKeys: true}) {
+	for page, err := range c.ListLostPages(ctx, newKeyListing()) {
 		if err != nil {
 			return nil, err
 		}

@@ -18,6 +18,8 @@ type settlement struct {
 	selection *reconcile.IDSet
 	blockers  *reconcile.Blockers
 	onResult  func(id, failure string)
+	// previewed has the writes of a dry run's earlier requests.
+	previewed reconcile.PreviewedRows
 	// hasSentEntries means that the node has made the checks of a first request, which cover the whole log.
 	hasSentEntries bool
 }
@@ -31,6 +33,7 @@ func (c *Connection) SettleEntries(
 		return err
 	}
 	s := &settlement{Connection: c, request: request.CloneVT(), selection: selection, blockers: reconcile.NewBlockers(request), onResult: onResult}
+	s.request.Timeline, s.previewed = c.Status.Timeline, reconcile.PreviewedRows{}
 	if selection == nil {
 		return s.settleInCommitOrder(ctx)
 	}
@@ -55,17 +58,18 @@ func (c *Connection) SettleEntries(
 	return nil
 }
 
-// checkSettleOptions returns an error if the node would ignore a field of request, and so apply what it must not.
+// checkSettleOptions returns an error if a node could ignore a field of request, and so apply what it must not.
+// The node's own version proves nothing, because it can be rolled back between two requests.
 func (c *Connection) checkSettleOptions(request *pb.SettleLostTransactionsRequest) error {
-	isCurrent := func(node *pb.NodeStatus) bool {
-		return node.Id == c.Status.NodeId && node.BinaryVersion >= uint32(version.V4)
-	}
-	isSupported := c.Status.DeploymentVersion >= uint32(version.V4) || slices.ContainsFunc(c.Status.Nodes, isCurrent)
-	if (request.DryRun || request.OnlyUnaffected) && !isSupported {
-		return fmt.Errorf("node %d runs an earlier release, which has no dry run and applies entries that clients may have repeated: "+
-			"upgrade it, or name an upgraded node with --endpoints", c.Status.NodeId)
+	if (request.DryRun || request.OnlyUnaffected) && !c.knowsSettleOptions() {
+		return fmt.Errorf("--all and --dry-run need deployment version %d, and the deployment is at %d, whose nodes may apply entries that clients have repeated: "+
+			"run `plimsoll upgrade finalize`, or pass the IDs of reviewed entries", version.V5, c.Status.DeploymentVersion)
 	}
 	return nil
+}
+
+func (c *Connection) knowsSettleOptions() bool {
+	return c.Status.DeploymentVersion >= uint32(version.V5)
 }
 
 func newKeyListing() *pb.ListLostTransactionsRequest {
@@ -93,7 +97,8 @@ func (s *settlement) settleInCommitOrder(ctx context.Context) error {
 		return err
 	}
 	// While entries can be merged into the pages that have been passed, each request checks those pages again.
-	skipsPassedPages := summary.IncompleteReason == "" || s.request.DryRun
+	// So it does if the node may ignore the timeline, whose end can undo them.
+	skipsPassedPages := summary.IncompleteReason == "" && s.knowsSettleOptions() || s.request.DryRun
 	for page, err := range s.ListLostPagesInCommitOrder(ctx, newKeyListing(), summary) {
 		if err != nil {
 			return err
@@ -107,10 +112,9 @@ func (s *settlement) settleInCommitOrder(ctx context.Context) error {
 			}
 		}
 	}
-	if !s.hasSentEntries && !s.isApplying() {
-		// Even an empty request waits for the standby, which may lack the dismissals of an earlier run.
-		_, err = s.sendRequest(ctx, nil)
-	}
+	// An empty request proves that all pages were of one timeline. It also waits for the standby, which may lack the dismissals of an earlier run.
+	s.request.PreviewedRows = nil
+	_, err = s.sendRequest(ctx, nil)
 	return err
 }
 
@@ -128,6 +132,7 @@ func (s *settlement) settlePage(ctx context.Context, page []*pb.LostTransaction)
 	if len(ids) == 0 {
 		return nil
 	}
+	s.request.PreviewedRows = s.previewed.Select(sent)
 	failures, err := s.sendRequest(ctx, ids)
 	for index, failure := range failures {
 		state := sent[index].State
@@ -162,6 +167,7 @@ func (s *settlement) recordState(entry *pb.LostTransaction, state pb.LostTransac
 func (s *settlement) sendRequest(ctx context.Context, ids []string) (failures []string, _ error) {
 	s.request.Ids = ids
 	response, err := s.SettleLostTransactions(ctx, s.request)
+	s.previewed.Add(response.GetPreviewedRows())
 	for index, failure := range response.GetErrors() {
 		s.onResult(ids[index], failure)
 	}

@@ -21,15 +21,21 @@ const (
 // DeleteRange deletes the rows of keyRange, each shard's in key order. A resumed run scans
 // the whole range again, because rows may have been written behind the interrupted one.
 func DeleteRange(ctx context.Context, owner *job.Job, keyRange client.Range, progress *Progress) error {
+	// After a failover, each commit of this position leaves a range tombstone, which also covers the rows that the failover has lost.
+	position := kv.EncodeDeletedRange(kv.Range{Start: keyRange.Start, End: keyRange.End})
 	return forEachShard(ctx, owner.DB(), func(ctx context.Context, shard int) error {
 		cursor := owner.OpenCursor(shard, 0)
-		return visitPages(ctx, owner.DB(), keyRange.InShard(shard), progress, owner.RecordRead, func(keys [][]byte) error {
+		err := visitPages(ctx, owner.DB(), keyRange.InShard(shard), progress, owner.RecordRead, func(keys [][]byte) error {
 			var deletion client.OneShot
 			for _, key := range keys {
 				deletion.Delete(key)
 			}
-			return cursor.Commit(ctx, &deletion, keys[len(keys)-1])
+			return cursor.Commit(ctx, &deletion, position)
 		})
+		if err != nil {
+			return err
+		}
+		return cursor.Commit(ctx, &client.OneShot{}, position)
 	})
 }
 

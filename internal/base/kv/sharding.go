@@ -39,6 +39,9 @@ func hashTag(key []byte) uint64 {
 	if isTombstoneKey(key) {
 		return binary.BigEndian.Uint64(key[len(tombstonePrefix):])
 	}
+	if isRangeTombstoneKey(key) {
+		return binary.BigEndian.Uint64(key[len(rangeTombstonePrefix):])
+	}
 	tag, _ := findHashTag(key)
 	return xxhash.Sum64(tag)
 }

@@ -16,6 +16,9 @@ const (
 	tombstoneKeyBytes = len(tombstonePrefix) + 16
 )
 
+// RecordingEndKey is the system row whose version is above the fork of each timeline that has stopped recording deletions, from deployment version 5.
+const RecordingEndKey = SystemKeyPrefix + "recording-end"
+
 // TombstoneRange returns the keys of all tombstones.
 func TombstoneRange() Range { return PrefixRange([]byte(tombstonePrefix)) }
 

@@ -67,6 +67,7 @@ func (p Planner) PlanCommit(request *pb.CommitRequest) (Plan, *pb.Error) {
 	}
 	if len(deleted) > 0 {
 		plan.Expansion = newExpansion(request, deleted, shards)
+		countDeletedRanges(deleted, shards, plan.Prepares)
 	}
 	packWrites(writes, shards, plan.Prepares)
 	coalesced.packSteps(shards, plan.Prepares)
@@ -88,7 +89,7 @@ func (p Planner) IdentifyCommit(request *pb.CommitRequest) (Identity, *pb.Error)
 	if !hasID {
 		return Identity{}, newMalformedIDError(request.GetTransactionId())
 	}
-	if err := CheckRequestSize(countKeys(request), 0); err != nil {
+	if err := CheckRequestSize(countKeys(request), 0); err != nil && !p.IsInternal {
 		return Identity{}, err
 	}
 	shards, _, err := p.addReadShards(nil, request)

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // A DELETE_RANGE has two effects. That on the request's own keys follows from the request, and is planned
@@ -45,6 +46,15 @@ func (p Planner) addDeletedRanges(shards ShardSet, request *pb.CommitRequest) (S
 		return nil, nil, newError(pb.Error_INVALID_ARGUMENT, "a commit with DELETE_RANGE cannot have vote_shards")
 	}
 	return p.PlanRanges(shards, requested)
+}
+
+// countDeletedRanges sets DeletedRangeCount in prepares, which is parallel to shards.
+func countDeletedRanges(deleted []ShardRange, shards ShardSet, prepares []wire.Prepare) {
+	for _, planned := range deleted {
+		for shard := planned.FirstShard; shard < planned.EndShard; shard++ {
+			prepares[shards.FindIndex(shard)].DeletedRangeCount++
+		}
+	}
 }
 
 func (p Planner) containsKey(planned ShardRange, key []byte) bool {

@@ -56,6 +56,22 @@ func TestLogIsIncompleteUntilEveryShardOfBothSitesHasReported(t *testing.T) {
 	}
 }
 
+func TestFollowerCallsLogIncompleteUntilStatusMatchesItsState(t *testing.T) {
+	s := newSite(t, config.Primary, 3, removeOtherSite, func(state *wire.SiteState) { state.Timelines[0].Tombstones = wire.Timeline_RECORDING })
+	s.report(100, 0, nil)
+	s.advance(2 * timing.MaxUpdateInterval)
+	follower := s.nodes[(int(s.getLeader().id))%len(s.nodes)].agent
+	if count := follower.GetStatus().UnreportedShardCount; count != 0 {
+		t.Fatalf("unreported_shard_count is %d after all reports, expected 0", count)
+	}
+	// The control group applies a new state before the leader has sent its status.
+	follower.state = follower.state.CloneVT()
+	follower.state.Version++
+	if follower.GetStatus().UnreportedShardCount == 0 {
+		t.Error("unreported_shard_count is 0 in the status of an earlier state")
+	}
+}
+
 func TestStandbysLostBatchesAreMergedOnlyAfterItsHistoryIsProven(t *testing.T) {
 	s := newSite(t, config.Primary, 3)
 	leader, timeline := s.getLeader(), s.initial.Mode.Timeline

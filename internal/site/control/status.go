@@ -85,6 +85,10 @@ func (a *Agent) getLeaderStatus() (status *pb.SiteStatus, isCurrent bool) {
 	}
 	status = &pb.SiteStatus{}
 	if update := a.view.status; update != nil && status.UnmarshalVT(update.Status) == nil && status.Standby != nil {
+		if update.StateVersion < a.state.Version && a.state.Mode.Role == wire.Role_ROLE_PRIMARY && a.state.GetTombstoneState() == wire.Timeline_RECORDING {
+			// The newer state can show a rejoin, whose lost commits this status does not count yet.
+			status.UnreportedShardCount = max(status.UnreportedShardCount, uint32(len(a.state.Shards)))
+		}
 		return status, update.ModeVersion == a.state.Mode.Version
 	}
 	status = &pb.SiteStatus{Standby: &pb.StandbyStatus{}}

@@ -29,7 +29,7 @@ func StartDetachedSite(initial *wire.SiteState, site DetachedSite) *wire.SiteSta
 	state := t.edit()
 	state.Timelines = []*wire.Timeline{
 		{Id: initial.Mode.Timeline, InheritedUpTo: uint64(GetParentTimestampLimit(site.Start))},
-		{Id: site.Timeline, ForkTimestamp: uint64(site.Cut), Tombstones: wire.Timeline_RECORDING},
+		{Id: site.Timeline, ForkTimestamp: uint64(site.Cut), Tombstones: wire.Timeline_RECORDING, HasRangeTombstones: true},
 	}
 	state.Mode.Timeline, state.Mode.ForkTimestamp = site.Timeline, uint64(site.Cut)
 	state.EpochFloor = uint64(t.findOwnStripe(site.Start.Epoch() + epochGap))

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -73,7 +74,10 @@ func (t *transition) startTimeline(isLossless bool) {
 	// A standby that takes a handover has the last commit, even if it has re-formed its control group since the offer.
 	t.edit().HasRecoveredControlGroup = false
 	if !isLossless {
-		timeline.Tombstones = wire.Timeline_RECORDING
+		timeline.Tombstones, timeline.HasRangeTombstones = wire.Timeline_RECORDING, t.state.Allows(version.V5)
+	}
+	if t.getRole().IsStandby() {
+		t.endUnconfirmedRecordings(isLossless)
 	}
 	t.enterTimeline(wire.Role_ROLE_PRIMARY, append(slices.Clone(t.state.Timelines), timeline), fork)
 	highest := max(t.EpochCeiling, fork.Epoch(), t.Shards.LastCommit.Epoch(), kv.Epoch(t.state.EpochFloor))

@@ -7,11 +7,24 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// HasTombstonesSince reports whether every deletion above fork has left a tombstone.
-func HasTombstonesSince(timelines []*wire.Timeline, fork kv.Timestamp) bool {
-	return slices.ContainsFunc(timelines, func(timeline *wire.Timeline) bool {
-		return timeline.Tombstones == wire.Timeline_RECORDING && kv.Timestamp(timeline.ForkTimestamp) == fork
+// ListRecordingTimelines returns the timelines above whose fork every deletion has left a tombstone. recordingEnd is the
+// version of kv.RecordingEndKey, or zero. It corrects the states that a standby has copied before its primary ended them.
+func ListRecordingTimelines(timelines []*wire.Timeline, recordingEnd kv.Timestamp) []*wire.Timeline {
+	return slices.DeleteFunc(slices.Clone(timelines), func(timeline *wire.Timeline) bool {
+		return timeline.Tombstones != wire.Timeline_RECORDING || kv.Timestamp(timeline.ForkTimestamp) < recordingEnd
 	})
+}
+
+// endUnconfirmedRecordings precedes a standby's promotion. Its primary may have ended the recording of a timeline
+// from before deployment version 5 without a mark in the data. Only in a switchover is the primary's summary current.
+func (t *transition) endUnconfirmedRecordings(isLossless bool) {
+	remote := t.state.Remote.GetTimelines()
+	for index, timeline := range t.edit().Timelines {
+		isConfirmed := isLossless && index < len(remote) && remote[index].Id == timeline.Id && remote[index].Tombstones == wire.Timeline_RECORDING
+		if !timeline.HasRangeTombstones && !isConfirmed {
+			timeline.Tombstones = min(timeline.Tombstones, wire.Timeline_OBSOLETE)
+		}
+	}
 }
 
 // advanceTombstones stops the recording of deletions once no lost commit can be

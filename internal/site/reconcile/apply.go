@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"fmt"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -85,14 +86,16 @@ func checkKeys(entry *pb.LostTransaction, states []keyState, request *pb.SettleL
 	return reviewErr
 }
 
+// checkApply returns why request must not apply entry, or nil. states starts with one element per mutation.
+func (log Log) checkApply(entry *pb.LostTransaction, states []keyState, request *pb.SettleLostTransactionsRequest) error {
+	return cmp.Or(checkKeys(entry, states, request), log.checkReads(entry, request), checkInserts(entry, states, request))
+}
+
 // planApply adds entry's mutations to commit, with their receipts and with
 // conditions that fail if states, which has one element per mutation, is outdated.
 // If isContended is set, only a write that would cause a refusal fails them, so clients cannot starve
 // the apply. The receipts then lack client versions, which recordClientVersions supplies.
-func planApply(commit *pb.CommitRequest, entry *pb.LostTransaction, states []keyState, request *pb.SettleLostTransactionsRequest, isContended bool) error {
-	if err := checkKeys(entry, states, request); err != nil {
-		return err
-	}
+func planApply(commit *pb.CommitRequest, entry *pb.LostTransaction, states []keyState, request *pb.SettleLostTransactionsRequest, isContended bool) {
 	ignoresConflicts := mayOverwrite(entry, request)
 	needsUnchangedKeys := requiresUnaffected(request) && !ignoresConflicts
 	commit.Mutations = append(commit.Mutations, entry.Mutations...)
@@ -109,11 +112,21 @@ func planApply(commit *pb.CommitRequest, entry *pb.LostTransaction, states []key
 		switch {
 		case isVersionExact || needsUnchangedKeys:
 			requireUnchangedKey(commit, mutation.Key, state)
+			continue
 		case !ignoresConflicts:
 			requireNoNewConflict(commit, mutation, state)
 		}
+		if excludesConcurrentAdds(mutation, state) || skipsInserts(request) && mutation.Kind != pb.Mutation_DELETE {
+			commit.Conditions = append(commit.Conditions, &pb.Condition{Kind: pb.Condition_PRESENT, Key: mutation.Key})
+		}
 	}
-	return nil
+}
+
+// excludesConcurrentAdds reports whether mutation is an Add that a contended apply combines with a condition, for the sake of its lock.
+// A client's Add could otherwise share the commit timestamp, and neither the row's version nor an earlier snapshot would show it.
+// No lock is needed once the key has changed for every entry, and no condition that clients cannot fail holds for an absent key.
+func excludesConcurrentAdds(mutation *pb.Mutation, state keyState) bool {
+	return isAdd(mutation) && state.row.version != 0 && state.getClientVersion() <= state.highestFork
 }
 
 func requireUnchangedKey(commit *pb.CommitRequest, key []byte, state keyState) {

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -42,8 +43,12 @@ func summarizeRow(value *pb.Value) rowSummary {
 // keyState is the current state of a key that an entry writes.
 type keyState struct {
 	row, tombstone rowSummary
-	// addend is the result of parseAddend for the row.
+	// exists and addend, the result of parseAddend, describe the row. In a dry run they include the earlier entries' writes.
+	exists bool
 	addend *int64
+	// rangeTombstoneVersion is that of the last range delete or delete job that has covered the key, as read at
+	// rangeReadTimestamp or later. Both are zero if the row is present.
+	rangeTombstoneVersion, rangeReadTimestamp uint64
 	// receipt tells the writes of entries from those of clients, because each apply gives it the key's version.
 	receipt storedReceipt
 	// forkReceipt is the receipt of deployment version 2 for the entry's fork. It has
@@ -53,12 +58,19 @@ type keyState struct {
 	fork, highestFork uint64
 	// hasTombstones means that every deletion since the fork raises the tombstone's version.
 	hasTombstones bool
+	// hasRangeTombstones means that ranges have left tombstones too.
+	hasRangeTombstones bool
 	// tombstoneStart is the lowest fork since which that holds, or zero if there is none.
 	tombstoneStart uint64
 }
 
 // getClientVersion returns an upper bound of the version at which a client has last written or deleted the key.
 func (state keyState) getClientVersion() uint64 {
+	return max(state.getDirectClientVersion(), state.rangeTombstoneVersion)
+}
+
+// getDirectClientVersion omits the deletions of ranges in which the key was absent.
+func (state keyState) getDirectClientVersion() uint64 {
 	recorded := state.receipt.ClientVersion
 	if state.receipt.ClientVersionUnknown {
 		recorded = state.receipt.getApplyVersion()
@@ -97,16 +109,20 @@ func (state keyState) getChange() keyChange {
 
 // readKeyStates returns one state per mutation of entries, in order.
 func (log Log) readKeyStates(ctx context.Context, entries ...*pb.LostTransaction) ([]keyState, error) {
-	var keys [][]byte
+	var keys, writtenKeys [][]byte
 	for _, entry := range entries {
 		for _, mutation := range entry.Mutations {
 			key, fork := mutation.Key, kv.Timestamp(entry.ForkTimestamp)
 			keys = append(keys, kv.AppendTombstoneKey(nil, key), kv.AppendReceiptKey(nil, key), kv.AppendForkReceiptKey(nil, key, fork), key)
+			writtenKeys = append(writtenKeys, key)
 		}
 	}
 	// The order matters. A condition on a tombstone then covers every deletion after the
 	// read of its key, and a timeline that still records has had no tombstone swept.
-	states := make([]keyState, len(keys)/rowsPerKey)
+	states := make([]keyState, len(writtenKeys))
+	if len(states) == 0 {
+		return nil, nil
+	}
 	err := log.readRows(ctx, nil, keys, func(index int, value *pb.Value) error {
 		state, summary := &states[index/rowsPerKey], summarizeRow(value)
 		switch index % rowsPerKey {
@@ -117,41 +133,57 @@ func (log Log) readKeyStates(ctx context.Context, entries ...*pb.LostTransaction
 		case 2:
 			state.forkReceipt = summary
 		default:
-			state.row, state.addend = summary, parseAddend(value.Value, value.Version != 0)
+			state.row, state.exists, state.addend = summary, value.Version != 0, parseAddend(value.Value, value.Version != 0)
 		}
 		return nil
 	})
+	if err == nil {
+		err = log.readRangeTombstones(ctx, writtenKeys, states)
+	}
+	if err == nil {
+		err = log.readTombstoneCoverage(ctx, entries, states)
+	}
+	return states, err
+}
+
+// readTombstoneCoverage sets the fields of states that depend on the timelines. states has one element per mutation of entries.
+func (log Log) readTombstoneCoverage(ctx context.Context, entries []*pb.LostTransaction, states []keyState) error {
+	var recordingEnd kv.Timestamp
+	err := log.readRows(ctx, nil, [][]byte{[]byte(kv.RecordingEndKey)}, func(_ int, value *pb.Value) error {
+		recordingEnd = kv.Timestamp(value.Version)
+		return nil
+	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	timelines, err := log.GetTimelines(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var highestFork, tombstoneStart uint64
 	for _, timeline := range timelines {
 		highestFork = max(highestFork, timeline.ForkTimestamp)
-		if timeline.Tombstones == wire.Timeline_RECORDING {
-			tombstoneStart = min(cmp.Or(tombstoneStart, timeline.ForkTimestamp), timeline.ForkTimestamp)
-		}
 	}
-	rest := states
+	recording := failover.ListRecordingTimelines(timelines, recordingEnd)
+	for _, timeline := range recording {
+		tombstoneStart = min(cmp.Or(tombstoneStart, timeline.ForkTimestamp), timeline.ForkTimestamp)
+	}
 	for _, entry := range entries {
-		hasTombstones := failover.HasTombstonesSince(timelines, kv.Timestamp(entry.ForkTimestamp))
+		timelineIndex := slices.IndexFunc(recording, func(timeline *wire.Timeline) bool { return timeline.ForkTimestamp == entry.ForkTimestamp })
 		for index := range entry.Mutations {
-			state := &rest[index]
-			state.fork, state.highestFork, state.hasTombstones = entry.ForkTimestamp, max(highestFork, entry.ForkTimestamp), hasTombstones
-			state.tombstoneStart = tombstoneStart
+			state := &states[index]
+			state.fork, state.highestFork, state.tombstoneStart = entry.ForkTimestamp, max(highestFork, entry.ForkTimestamp), tombstoneStart
+			state.hasTombstones, state.hasRangeTombstones = timelineIndex >= 0, timelineIndex >= 0 && recording[timelineIndex].HasRangeTombstones
 		}
-		rest = rest[len(entry.Mutations):]
+		states = states[len(entry.Mutations):]
 	}
-	return states, nil
+	return nil
 }
 
 // readRows passes the value of each key at point, or the latest if that is nil, to visit, in order.
 func (log Log) readRows(ctx context.Context, point *pb.ReadPoint, keys [][]byte, visit func(index int, value *pb.Value) error) error {
 	for index := 0; index < len(keys); {
-		response, err := log.Call(ctx, &pb.Request{Get: &pb.GetRequest{Keys: keys[index:min(len(keys), index+rowsPerRead)], ReadPoint: point.CloneVT()}})
+		response, err := log.callOnTimeline(ctx, &pb.Request{Get: &pb.GetRequest{Keys: keys[index:min(len(keys), index+rowsPerRead)], ReadPoint: point.CloneVT()}})
 		if err != nil {
 			return err
 		}

@@ -168,7 +168,7 @@ func TestRestoredLogKeepsItsEntriesAndTheirStates(t *testing.T) {
 		if len(page.Transactions) != transferCount-1 || len(page.Transactions[0].ChangedKeys) != 3 {
 			t.Fatalf("got the pending entries %v, expected %d whose keys all count as changed", page.Transactions, transferCount-1)
 		}
-		target.requireFailure([]string{fmt.Sprint(transferCount-1, " entries were not applied")}, "reconcile", "apply", "--all", "--overwrite")
+		target.requireFailure([]string{fmt.Sprint(transferCount-1, " entries were not applied")}, "reconcile", "apply", "--all", "--include-inserts", "--overwrite")
 		target.runCommand("reconcile", "apply", "--ids-from", writeIDFile(t, target.runCommand("reconcile", "export", "--pending")))
 		if restored := target.requireEntries(pb.LostTransaction_APPLIED); !slices.Equal(restored, ids) {
 			t.Fatalf("the restored entries are %q, expected %q", restored, ids)
@@ -188,7 +188,7 @@ func TestLostApplyFoldsIntoItsEntryAndIsAppliedOnce(t *testing.T) {
 	c.requireBalance(0)
 
 	c.loseCommits(localcluster.West, localcluster.East, func() {
-		c.runCommand("reconcile", "apply", "--all")
+		c.runCommand("reconcile", "apply", "--all", "--include-inserts")
 		c.requireBalance(transferCount)
 	})
 	if after := c.requireEntries(pb.LostTransaction_PENDING); !slices.Equal(after, ids) {

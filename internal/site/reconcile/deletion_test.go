@@ -97,7 +97,7 @@ func TestApplyRefusesToRecreateDeletedKeys(t *testing.T) {
 			t.Errorf("%q has the entry {%v}, expected one mutation whose key has changed: %t", lostWrites[index], entry, index < deletedCount)
 		}
 	}
-	_, err := localclustertest.RunCommand(t, "--dir", c.Directory(), "reconcile", "apply", "--all")
+	_, err := localclustertest.RunCommand(t, "--dir", c.Directory(), "reconcile", "apply", "--all", "--include-inserts")
 	if err == nil || strings.Count(err.Error(), "has been deleted since the fork") != deletedCount {
 		t.Fatalf("apply returned %v, expected %d refusals that name a deletion", err, deletedCount)
 	}
@@ -106,8 +106,8 @@ func TestApplyRefusesToRecreateDeletedKeys(t *testing.T) {
 	c.runCommand("reconcile", "dismiss", "--all")
 	c.requireKeys("deleted-before", "padding", "untouched", "updated")
 
-	// With no entry pending, the tombstones are swept. Each entry keeps one part and its mark.
-	expectedRowCount := uint64(4 + 2*len(lostWrites))
+	// With no entry pending, the tombstones are swept. Each entry keeps one part and its mark, and one row marks the end of the recording.
+	expectedRowCount := uint64(4 + 2*len(lostWrites) + 1)
 	c.waitUntil(east, func() error {
 		if rowCount := c.countRows(); rowCount != expectedRowCount {
 			return fmt.Errorf("the database has %d rows, expected %d", rowCount, expectedRowCount)
@@ -118,6 +118,26 @@ func TestApplyRefusesToRecreateDeletedKeys(t *testing.T) {
 	if rowCount := c.countRows(); rowCount != expectedRowCount-1 {
 		t.Fatalf("a deletion left %d rows, expected %d and no tombstone", rowCount, expectedRowCount-1)
 	}
+}
+
+func TestApplyInsertsNoRowIntoDeletedRange(t *testing.T) {
+	t.Parallel()
+	c := startWithLostScripts(t, "put a/1 lost", "put b/{7}/1 lost", "put c/1 lost", "put d/1 lost", "put e/1 lost")
+	c.requireFailure([]string{"5 entries were not applied", "--include-inserts"}, "reconcile", "apply", "--all")
+	c.runScript("delete-prefix a/; delete-prefix b/{7}/")
+	c.runCommand("delete", "--prefix", "c/")
+	c.runCommand("delete", "--start", "d/0", "--end", "e/1")
+	c.requireFailure([]string{"4 entries were not applied", `key "d/1" has been deleted since the fork`}, "reconcile", "apply", "--all", "--include-inserts")
+	c.requireKeys("base", "e/1")
+
+	// Both keys, a part and a mark per entry, and the end of the recording remain.
+	c.runCommand("reconcile", "dismiss", "--all")
+	c.waitUntil(c.NodeIDsOf(localcluster.West)[0], func() error {
+		if rowCount := c.countRows(); rowCount != 2+2*5+1 {
+			return fmt.Errorf("the database has %d rows, expected no tombstone", rowCount)
+		}
+		return nil
+	})
 }
 
 func (c testCluster) requireKeys(expected ...string) {

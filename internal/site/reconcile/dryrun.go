@@ -30,8 +30,8 @@ func (p *settlePass) previewEntries(ctx context.Context, entries []*pb.LostTrans
 		}
 		result, state := &p.results[p.resultIndexes[entry.Id]], entry.State
 		if p.admitEntry(entry) && p.isApplying() {
-			*result = cmp.Or(checkKeys(entry, states, p.request), p.log.checkReads(entry, p.request))
-			if *result == nil && p.request.CheckedUpTo == "" {
+			p.previewedValues.updateStates(entry, states)
+			if *result = p.log.checkApply(entry, states, p.request); *result == nil {
 				*result = p.previewedValues.applyEntry(entry, states)
 			}
 		}
@@ -44,22 +44,48 @@ func (p *settlePass) previewEntries(ctx context.Context, entries []*pb.LostTrans
 	return nil
 }
 
-// previewedValues maps the hash of each key that a dry run has written to its value, or to nil if that is no integer.
-type previewedValues map[uint64]*int64
+// PreviewedRows maps the hash of each key that a dry run has written to its state.
+type PreviewedRows map[uint64]*pb.PreviewedRow
 
-// applyEntry records the writes of entry, unless one of its Adds fails. states starts with one element per mutation.
-func (values previewedValues) applyEntry(entry *pb.LostTransaction, states []keyState) error {
-	written := previewedValues{}
+// Add replaces the states of the keys of rows.
+func (values PreviewedRows) Add(rows []*pb.PreviewedRow) {
+	for _, row := range rows {
+		values[row.GetKeyHash()] = row
+	}
+}
+
+// Select returns the states of the keys that entries write.
+func (values PreviewedRows) Select(entries []*pb.LostTransaction) []*pb.PreviewedRow {
+	selected := PreviewedRows{}
+	for _, entry := range entries {
+		for _, mutation := range entry.Mutations {
+			if row := values[xxhash.Sum64(mutation.Key)]; row != nil {
+				selected[row.KeyHash] = row
+			}
+		}
+	}
+	return slices.Collect(maps.Values(selected))
+}
+
+// updateStates adds the previewed writes to states, which starts with one element per mutation of entry.
+func (values PreviewedRows) updateStates(entry *pb.LostTransaction, states []keyState) {
 	for index, mutation := range entry.Mutations {
-		keyHash := xxhash.Sum64(mutation.Key)
-		if !isAdd(mutation) {
-			written[keyHash] = parseAddend(mutation.Value, mutation.Kind == pb.Mutation_PUT)
+		if row := values[xxhash.Sum64(mutation.Key)]; row != nil {
+			states[index].exists, states[index].addend = row.Exists, row.Integer
+		}
+	}
+}
+
+// applyEntry records the writes of entry, unless one of its Adds fails. states is the result of updateStates.
+func (values PreviewedRows) applyEntry(entry *pb.LostTransaction, states []keyState) error {
+	written := make([]*pb.PreviewedRow, len(entry.Mutations))
+	for index, mutation := range entry.Mutations {
+		row := &pb.PreviewedRow{KeyHash: xxhash.Sum64(mutation.Key), Exists: mutation.Kind != pb.Mutation_DELETE}
+		if written[index] = row; !isAdd(mutation) {
+			row.Integer = parseAddend(mutation.Value, row.Exists)
 			continue
 		}
-		value, isWritten := values[keyHash]
-		if !isWritten {
-			value = states[index].addend
-		}
+		value := states[index].addend
 		if value == nil {
 			return fmt.Errorf("the value of key %q is not an integer", mutation.Key)
 		}
@@ -67,9 +93,9 @@ func (values previewedValues) applyEntry(entry *pb.LostTransaction, states []key
 		if !isValid || sum < *cmp.Or(mutation.Minimum, &sum) || sum > *cmp.Or(mutation.Maximum, &sum) {
 			return fmt.Errorf("an add to key %q would leave its bounds", mutation.Key)
 		}
-		written[keyHash] = &sum
+		row.Integer = &sum
 	}
-	maps.Copy(values, written)
+	values.Add(written)
 	return nil
 }
 

@@ -18,7 +18,27 @@ func (log Log) Find(ctx context.Context, request *pb.FindLostTransactionsRequest
 	if err != nil {
 		return nil, InvalidRequestError{err}
 	}
-	response := &pb.FindLostTransactionsResponse{Next: request.After, IncompleteReason: log.getIncompleteReason()}
+	response, err := log.searchPages(ctx, request.After, isRequested)
+	if err == nil && slices.ContainsFunc(response.Transactions, mayBeSplit) {
+		if _, err = log.Summarize(ctx); err == nil {
+			response, err = log.searchPages(ctx, request.After, isRequested)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response, log.findChangedKeys(ctx, response.Transactions)
+}
+
+// mayBeSplit reports whether the log may have parts of the transaction of entry under another ID.
+func mayBeSplit(entry *pb.LostTransaction) bool {
+	id, _ := parseEntryID(entry.Id) // The log has formatted it.
+	return !entry.Purged && (len(entry.MissingShards) > 0 || !isDecided(id, entry))
+}
+
+// searchPages stops at the first page that has requested entries.
+func (log Log) searchPages(ctx context.Context, after string, isRequested map[kv.TxnID]bool) (_ *pb.FindLostTransactionsResponse, err error) {
+	response := &pb.FindLostTransactionsResponse{Next: after, IncompleteReason: log.getIncompleteReason()}
 	for range maxSearchedPageCount {
 		if response.Transactions, response.Next, err = log.searchPage(ctx, response.Next, isRequested); err != nil {
 			return nil, err
@@ -27,7 +47,7 @@ func (log Log) Find(ctx context.Context, request *pb.FindLostTransactionsRequest
 			break
 		}
 	}
-	return response, log.findChangedKeys(ctx, response.Transactions)
+	return response, nil
 }
 
 func decodeTransactionIDs(encodedIDs [][]byte) (map[kv.TxnID]bool, error) {

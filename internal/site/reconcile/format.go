@@ -21,11 +21,13 @@
 //     Each apply is conditional on the key's receipt, which names the last applied position.
 //   - A fork that loses a merge merges its rows again, because their batches may have been discarded.
 //   - A merge neither replaces a mark nor undoes a purge.
-//   - From a fork until none of its entries can be pending, deletions leave tombstones.
+//   - From a fork until none of its entries can be pending, deletions of keys and of ranges leave tombstones.
 //     Without them, an absent key counts as deleted since the fork.
 //   - This package's own transactions never become entries. If a failover loses
 //     an apply, it loses the mark with it, and the original entry is pending again.
-//     A lost dismissal is merged. Until then, the entries that it may concern need an explicit overwrite.
+//     A dismissal succeeds only once the standby has it. One that is lost earlier is merged.
+//     Until then, the entries that it may concern need an explicit overwrite.
+//   - A settlement reads and writes on one timeline.
 package reconcile
 
 import (

@@ -75,7 +75,7 @@ func (s *IDSet) Resolve(pages iter.Seq2[[]*pb.LostTransaction, error]) error {
 	return nil
 }
 
-// findEntryIDs returns the one entry in pages of each of transactions, which ascend.
+// findEntryIDs returns the entries in pages of transactions, which ascend. Each must belong to one request.
 func findEntryIDs(transactions []kv.TxnID, pages iter.Seq2[[]*pb.LostTransaction, error]) ([]entryID, error) {
 	matches := make([]entryID, len(transactions))
 	for page, err := range pages {
@@ -85,10 +85,15 @@ func findEntryIDs(transactions []kv.TxnID, pages iter.Seq2[[]*pb.LostTransaction
 		for _, entry := range page {
 			id, _ := parseEntryID(entry.Id) // The log has formatted it.
 			index, isRequested := slices.BinarySearchFunc(transactions, id.transaction, kv.TxnID.Compare)
-			if isRequested && matches[index] != (entryID{}) {
-				return nil, fmt.Errorf("at least 2 entries have the transaction ID %v: name one, such as %v or %v", id.transaction, matches[index], id)
-			} else if isRequested {
+			switch {
+			case !isRequested:
+			case matches[index] == entryID{}:
 				matches[index] = id
+			case id.fingerprint != 0 && id.fingerprint == matches[index].fingerprint:
+				// A settled entry leaves its mark when it is joined with a later one.
+				matches = append(matches, id)
+			default:
+				return nil, fmt.Errorf("at least 2 entries have the transaction ID %v: name one, such as %v or %v", id.transaction, matches[index], id)
 			}
 		}
 	}

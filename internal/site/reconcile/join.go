@@ -44,10 +44,10 @@ func (f *splitFinder) addEntry(entry *pb.LostTransaction) {
 		f.unmarked = append(f.unmarked, id)
 	}
 	switch {
-	case entry.Purged:
-		if id == id.getRequestID() {
-			f.requestStates[id] = entry.State
-		}
+	case entry.Purged && id == request:
+		f.requestStates[id] = entry.State
+	case entry.Purged && isSettled:
+		// It may have been undecided, and the request's mark covers the other entries.
 	case isDecided(id, entry):
 		for _, source := range f.undecided[request] {
 			f.decided = append(f.decided, splitEntry{source, id, true, isSettled})
@@ -93,7 +93,7 @@ func repairAll[Item any](ctx context.Context, log Log, items []Item, repair func
 	return nil
 }
 
-// joinEntry moves the parts of split.source to split.target, in one transaction.
+// joinEntry moves the parts of split.source to split.target, in one transaction. If the target is purged, it purges them too.
 func (log Log) joinEntry(ctx context.Context, split splitEntry) error {
 	source, _, err := log.readEntryRows(ctx, kv.PrefixRange(split.source.getPrefix()), 1)
 	if err != nil {
@@ -103,7 +103,7 @@ func (log Log) joinEntry(ctx context.Context, split splitEntry) error {
 		source = slices.DeleteFunc(source, isMark)
 	}
 	target, _, err := log.readEntryRows(ctx, kv.PrefixRange(split.target.getPrefix()), 1)
-	if err != nil || len(source) == 0 || slices.ContainsFunc(source, isMark) || len(target) == 0 || isMark(target[0]) {
+	if err != nil || len(source) == 0 || slices.ContainsFunc(source, isMark) || len(target) == 0 {
 		return err
 	}
 	// The conditions keep a concurrent dismissal or purge in force.
@@ -126,7 +126,7 @@ func (log Log) joinEntry(ctx context.Context, split splitEntry) error {
 		}
 		key := append(split.target.getPrefix(), row.Key[entryPrefixBytes:]...)
 		commit.Mutations = append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_DELETE, Key: row.Key})
-		if !slices.ContainsFunc(target, func(existing *pb.Row) bool { return bytes.Equal(existing.Key, key) }) {
+		if !isMark(target[0]) && !slices.ContainsFunc(target, func(existing *pb.Row) bool { return bytes.Equal(existing.Key, key) }) {
 			commit.Mutations = append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: wire.Marshal(chunk)})
 		}
 	}

@@ -184,3 +184,48 @@ func TestPrepareOfAbandonedTimelineJoinsItsCommit(t *testing.T) {
 	s.mergePart(1, false, newWrite(160, "add b 1"))
 	s.requirePendingCount(1, 0)
 }
+
+func TestFindJoinsThePartsOfItsTransaction(t *testing.T) {
+	s := newMemorySite(t)
+	s.mergePart(0, true, newWrite(150, "add a 1"))
+	decided := s.mergePart(1, false, newWrite(160, "add b 1"))
+	response, err := s.log.Find(t.Context(), &pb.FindLostTransactionsRequest{TransactionIds: [][]byte{kv.TxnID{High: 7}.Append(nil)}})
+	require.NoError(t, err)
+	require.Len(t, response.Transactions, 1)
+	require.Equal(t, decided, response.Transactions[0].Id)
+	require.True(t, response.Transactions[0].Complete)
+}
+
+func TestUndecidedPartOfPurgedEntryIsPurged(t *testing.T) {
+	s := newMemorySite(t)
+	s.dismissEntry(s.mergePart(1, false, newWrite(160, "add b 1")))
+	s.purgeAllPages()
+	s.mergePart(0, true, newWrite(150, "add a 1"))
+	s.requirePendingCount(0, 0)
+	require.Len(t, s.scanRows(KeyRange()).Rows, 1, "the log has more than the mark")
+}
+
+func TestTransactionIDOfSettledUndecidedEntryStaysValid(t *testing.T) {
+	s, transaction := newMemorySite(t), kv.TxnID{High: 7}
+	requireEntryCount := func(expected int) {
+		t.Helper()
+		var selection IDSet
+		require.NoError(t, selection.Add(transaction.String()))
+		require.NoError(t, selection.Resolve(func(yield func([]*pb.LostTransaction, error) bool) {
+			for request := (&pb.ListLostTransactionsRequest{IncludePurged: true}); ; {
+				page, err := s.log.List(t.Context(), request)
+				if request.After = page.GetNext(); !yield(page.GetTransactions(), err) || request.After == "" {
+					return
+				}
+			}
+		}))
+		require.Equal(t, expected, selection.Len())
+	}
+	undecided, decided := newWrite(150, "add a 1"), newWrite(160, "add b 1")
+	undecided.Fingerprint, decided.Fingerprint = 9, 9
+	s.dismissEntry(s.mergePart(0, true, undecided))
+	requireEntryCount(1)
+	s.mergePart(1, false, decided)
+	s.requirePendingCount(0, 0)
+	requireEntryCount(2)
+}

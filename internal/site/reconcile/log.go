@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -24,10 +25,15 @@ type Log struct {
 	Call func(context.Context, *pb.Request) (*pb.Response, error)
 	// GetTimelines returns the site's history.
 	GetTimelines func(context.Context) ([]*wire.Timeline, error)
+	ShardCount   int
+	// Timeline is the client timeline that the next two fields describe. Unless it is zero, every call fails on another one.
+	Timeline uint64
 	// MayLackDismissals means that the other site may hold dismissals that the latest failover has lost.
 	MayLackDismissals bool
 	// UnmergedReason says why the log may lack lost commits that this site or its standby holds, or is empty.
 	UnmergedReason string
+	// RetryTimeout is how long a commit is repeated or resolved while the site is unavailable.
+	RetryTimeout time.Duration
 	// Scheduler, unless it is nil, replaces goroutines and the real clock.
 	Scheduler Scheduler
 
@@ -64,7 +70,7 @@ func (log Log) List(ctx context.Context, request *pb.ListLostTransactionsRequest
 		response.Next = entries[len(entries)-1].Id
 	}
 	response.Transactions = slices.DeleteFunc(entries, func(entry *pb.LostTransaction) bool {
-		return entry.Purged && !request.IncludePurged || request.PendingOnly && entry.State != pb.LostTransaction_PENDING
+		return entry.Purged && (!request.IncludePurged || isRequestMark(entry)) || request.PendingOnly && entry.State != pb.LostTransaction_PENDING
 	})
 	if request.OmitValues {
 		for _, entry := range response.Transactions {
@@ -200,7 +206,7 @@ func (log Log) readEntryRows(ctx context.Context, keys kv.Range, limit int) (row
 	const typicalRowsPerEntry = 2
 	request := &pb.ScanRequest{Range: &pb.KeyRange{Start: keys.Start, End: keys.End}, Limit: uint32(min(limit*typicalRowsPerEntry+1, MaxPageSize))}
 	for {
-		response, err := log.Call(ctx, &pb.Request{Scan: request})
+		response, err := log.callOnTimeline(ctx, &pb.Request{Scan: request})
 		if err != nil {
 			return nil, false, err
 		}

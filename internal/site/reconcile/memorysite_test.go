@@ -19,6 +19,8 @@ import (
 // The forks of memorySite's timelines 2 and 3.
 const firstFork, secondFork = 100, 200
 
+const memoryShardCount = 4
+
 // memorySite is a primary in memory that has been promoted by force twice.
 type memorySite struct {
 	t         *testing.T
@@ -36,14 +38,18 @@ type memorySite struct {
 	beforeCommit func()
 	// commitError replaces the response to a successful commit.
 	commitError error
+	// timeline is that of the read points.
+	timeline uint64
 }
 
 func newMemorySite(t *testing.T) *memorySite {
 	s := &memorySite{t: t, rows: map[string]*pb.Value{}, version: 1000, timelines: []*wire.Timeline{
-		{Id: 1}, {Id: 2, ForkTimestamp: firstFork, Tombstones: wire.Timeline_RECORDING}, {Id: 3, ForkTimestamp: secondFork, Tombstones: wire.Timeline_RECORDING},
+		{Id: 1},
+		{Id: 2, ForkTimestamp: firstFork, Tombstones: wire.Timeline_RECORDING, HasRangeTombstones: true},
+		{Id: 3, ForkTimestamp: secondFork, Tombstones: wire.Timeline_RECORDING, HasRangeTombstones: true},
 	}}
 	s.snapshots = map[uint64]map[string]*pb.Value{}
-	s.log = Log{Call: s.serveRequest, GetTimelines: func(context.Context) ([]*wire.Timeline, error) { return s.timelines, nil }}
+	s.log = Log{Call: s.serveRequest, ShardCount: memoryShardCount, GetTimelines: func(context.Context) ([]*wire.Timeline, error) { return s.timelines, nil }}
 	return s
 }
 
@@ -57,7 +63,7 @@ func (s *memorySite) serveRequest(_ context.Context, request *pb.Request) (*pb.R
 	defer s.mutex.Unlock()
 	switch {
 	case request.Get != nil:
-		response, rows := &pb.GetResponse{}, s.rows
+		response, rows := &pb.GetResponse{ReadPoint: s.getReadPoint()}, s.rows
 		if timestamp := request.Get.ReadPoint.GetTimestamp(); timestamp != 0 {
 			rows = s.snapshots[timestamp]
 		}
@@ -72,14 +78,18 @@ func (s *memorySite) serveRequest(_ context.Context, request *pb.Request) (*pb.R
 		err := s.commit(request.Commit)
 		return &pb.Response{Commit: &pb.CommitResponse{CommitTimestamp: s.version}}, err
 	default:
-		return &pb.Response{Begin: &pb.BeginResponse{ReadPoint: &pb.ReadPoint{Timestamp: s.version}}}, nil
+		return &pb.Response{Begin: &pb.BeginResponse{ReadPoint: s.getReadPoint()}}, nil
 	}
+}
+
+func (s *memorySite) getReadPoint() *pb.ReadPoint {
+	return &pb.ReadPoint{Timeline: s.timeline, Timestamp: s.version}
 }
 
 // scanRows returns short pages, so that a few entries span several.
 func (s *memorySite) scanRows(keys kv.Range) *pb.ScanResponse {
 	const rowsPerPage = 3
-	response := &pb.ScanResponse{}
+	response := &pb.ScanResponse{ReadPoint: s.getReadPoint()}
 	for _, key := range slices.Sorted(maps.Keys(s.rows)) {
 		if !keys.Contains([]byte(key)) {
 			continue
@@ -97,6 +107,13 @@ func (s *memorySite) commit(request *pb.CommitRequest) error {
 	if hook := s.beforeCommit; hook != nil {
 		s.beforeCommit = nil
 		hook()
+	}
+	for _, keys := range request.ReadRanges {
+		for key, row := range s.rows {
+			if (kv.Range{Start: keys.Start, End: keys.End}).Contains([]byte(key)) && row.Version > request.ReadPoint.Timestamp {
+				return newFailure(pb.Error_CONFLICT, []byte(key))
+			}
+		}
 	}
 	for _, condition := range request.Conditions {
 		version := s.rows[string(condition.Key)].GetVersion()

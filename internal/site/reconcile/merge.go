@@ -150,6 +150,8 @@ func moveChunks(mutations kv.Mutations, lost *wire.LostBatch, timelines []*wire.
 		isRetained := true
 		if row := (&pb.Row{Key: mutation.Key, Value: mutation.Payload}); mutation.Kind == kv.Put && isLogKey(row.Key) && !isMark(row) {
 			mutation.Payload, isRetained = moveChunk(row, lost, timelines)
+		} else if isLogKey(row.Key) && isMark(row) {
+			isRetained = !isMarkOfKeptCommit(row.Key, lost, timelines)
 		}
 		if isRetained {
 			moved = moved.Append(mutation)
@@ -174,7 +176,7 @@ func appendMergedRows(rows []*pb.Mutation, lost *wire.LostBatch, timelines []*wi
 			continue
 		}
 		if isMarkKey {
-			isMerged = bytes.Equal(value, []byte{byte(pb.LostTransaction_DISMISSED)})
+			isMerged = bytes.Equal(value, []byte{byte(pb.LostTransaction_DISMISSED)}) && !isMarkOfKeptCommit(mutation.Key, lost, timelines)
 		} else {
 			value, isMerged = moveChunk(&pb.Row{Key: mutation.Key, Value: value}, lost, timelines)
 		}
@@ -183,6 +185,19 @@ func appendMergedRows(rows []*pb.Mutation, lost *wire.LostBatch, timelines []*wi
 		}
 	}
 	return rows
+}
+
+// isMarkOfKeptCommit reports whether the mark with key, which a commit of lost has written, is that of a commit that timelines contains.
+// moveChunk drops that entry's chunks, so the mark would stand for a purged entry. The request's mark covers an undecided entry in any case.
+func isMarkOfKeptCommit(key []byte, lost *wire.LostBatch, timelines []*wire.Timeline) bool {
+	id, err := decodeKey(key)
+	fork := kv.Timestamp(lost.ForkTimestamp)
+	if err != nil || lost.Diverged || id.timestamp <= fork || id.timestamp > failover.GetParentTimestampLimit(fork) {
+		return false
+	}
+	// The commit is from the last timeline that both histories share, and these have followed that one.
+	first := slices.IndexFunc(timelines, func(timeline *wire.Timeline) bool { return timeline.ForkTimestamp >= lost.ForkTimestamp })
+	return first >= 0 && id.timestamp <= wire.FindLowestFork(timelines[first:])
 }
 
 // moveChunk returns the value that row, which a commit of lost has merged, takes in timelines.

@@ -21,6 +21,8 @@ type virtualTimeScheduler struct {
 
 func (s *virtualTimeScheduler) Sleep(_ context.Context, duration time.Duration) { s.now += duration }
 
+func (s *virtualTimeScheduler) Now() time.Duration { return s.now }
+
 func TestCommitOutlastsOverloadUntilNextCheckpoint(t *testing.T) {
 	const checkpointDelay = timing.CheckpointInterval + timing.SnapshotLifetime
 	for _, test := range []struct {

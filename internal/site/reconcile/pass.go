@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -36,7 +37,11 @@ func (log Log) Settle(ctx context.Context, request *pb.SettleLostTransactionsReq
 	if err != nil {
 		return nil, err
 	}
-	pass := &settlePass{log: log, request: request, blockers: NewBlockers(request), previewedValues: previewedValues{}}
+	if err := log.CheckTimeline(request.Timeline); err != nil {
+		return nil, err
+	}
+	pass := &settlePass{log: log, request: request, blockers: NewBlockers(request), previewedValues: PreviewedRows{}}
+	pass.previewedValues.Add(request.PreviewedRows)
 	if pass.isApplying() && log.MayLackDismissals && !request.Overwrite {
 		timelines, err := log.GetTimelines(ctx)
 		if err != nil {
@@ -61,7 +66,11 @@ func (log Log) Settle(ctx context.Context, request *pb.SettleLostTransactionsReq
 			return nil, err
 		}
 	}
-	response := &pb.SettleLostTransactionsResponse{Errors: make([]string, len(request.Ids))}
+	// The results hold only on log.Timeline, and its end is no refusal of an entry.
+	if _, err := log.FetchReadPoint(ctx); err != nil {
+		return nil, err
+	}
+	response := &pb.SettleLostTransactionsResponse{Errors: make([]string, len(request.Ids)), PreviewedRows: slices.Collect(maps.Values(pass.previewedValues))}
 	for index, err := range pass.results {
 		response.Errors[index] = status.Convert(err).Message()
 	}
@@ -77,7 +86,7 @@ type settlePass struct {
 	results         []error
 	resultIndexes   map[string]int
 	blockers        *Blockers
-	previewedValues previewedValues
+	previewedValues PreviewedRows
 	// needsAppliedEntries is false if all entries are of one history. Those that are applied then block nothing, and take no memory.
 	needsAppliedEntries bool
 	// decidedCopies maps the ID of an undecided entry that has not been joined to the entry of its commit.
@@ -302,6 +311,7 @@ func isCommutative(mutation *pb.Mutation) bool {
 }
 
 // settleBatch returns an error if the outcome for an entry is unknown, because its result would mean that nothing was done.
+// So it does after an outage of log.RetryTimeout, which each later batch would wait for again.
 func (p *settlePass) settleBatch(ctx context.Context, batch []*pb.LostTransaction) error {
 	tasks := make([]func(context.Context), len(batch))
 	for index, entry := range batch {
@@ -314,6 +324,9 @@ func (p *settlePass) settleBatch(ctx context.Context, batch []*pb.LostTransactio
 		err := p.results[p.resultIndexes[entry.Id]]
 		if _, isUnknown := errors.AsType[unknownOutcomeError](err); isUnknown {
 			return fmt.Errorf("entry %s may have been %s: %w", entry.Id, strings.ToLower(p.request.State.String()), err)
+		}
+		if isInterruption(err) {
+			return fmt.Errorf("entry %s was not %s: %w", entry.Id, strings.ToLower(p.request.State.String()), err)
 		}
 		state := pb.LostTransaction_PENDING
 		if concurrent, isSettled := errors.AsType[settledConcurrentlyError](err); isSettled {

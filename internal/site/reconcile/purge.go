@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -10,7 +11,7 @@ import (
 // mark, which has no user data, so that an entry that is merged again does not become pending (P8).
 func (log Log) Purge(ctx context.Context, request *pb.PurgeLostTransactionsRequest) (*pb.PurgeLostTransactionsResponse, error) {
 	keys, err := getRangeAfter(request.After)
-	if err != nil {
+	if err = cmp.Or(err, log.CheckTimeline(request.Timeline)); err != nil {
 		return nil, err
 	}
 	rows, hasMore, err := log.readEntryRows(ctx, keys, defaultPageSize)

@@ -105,7 +105,9 @@ func (log Log) recordPosition(ctx context.Context, entry *pb.LostTransaction) er
 // written at version by those of the snapshot just below it. The apply was planned from states.
 func (log Log) recordClientVersions(ctx context.Context, entry *pb.LostTransaction, states []keyState, version *pb.ReadPoint) error {
 	var keys [][]byte
-	for _, mutation := range entry.Mutations {
+	mayShareTimestamp := make([]bool, len(entry.Mutations))
+	for index, mutation := range entry.Mutations {
+		mayShareTimestamp[index] = isAdd(mutation) && !excludesConcurrentAdds(mutation, states[index])
 		keys = append(keys, kv.AppendTombstoneKey(nil, mutation.Key), mutation.Key)
 	}
 	err := log.readRows(ctx, &pb.ReadPoint{Timeline: version.Timeline, Timestamp: version.Timestamp - 1}, keys, func(index int, value *pb.Value) error {
@@ -121,7 +123,8 @@ func (log Log) recordClientVersions(ctx context.Context, entry *pb.LostTransacti
 	}
 	return log.amendReceipts(ctx, entry, func(index int, receipt storedReceipt) bool {
 		clientVersion, isKnown := states[index].getRecordableVersion()
-		if !isKnown || clientVersion > states[index].highestFork || !receipt.ClientVersionUnknown || receipt.getApplyVersion() != version.Timestamp {
+		if !isKnown || mayShareTimestamp[index] || clientVersion > states[index].highestFork ||
+			!receipt.ClientVersionUnknown || receipt.getApplyVersion() != version.Timestamp {
 			return false
 		}
 		receipt.ClientVersion, receipt.ClientVersionUnknown = clientVersion, false

@@ -73,7 +73,7 @@ func (log Log) findRepeatedRequests(ctx context.Context, keys kv.Range, maxCache
 func (log Log) scanEntryIDs(ctx context.Context, keys kv.Range, visit func(entryID)) error {
 	var previous entryID
 	for len(keys.Start) > 0 {
-		response, err := log.Call(ctx, &pb.Request{Scan: &pb.ScanRequest{
+		response, err := log.callOnTimeline(ctx, &pb.Request{Scan: &pb.ScanRequest{
 			Range: &pb.KeyRange{Start: keys.Start, End: keys.End}, Limit: MaxPageSize,
 		}})
 		if err != nil {

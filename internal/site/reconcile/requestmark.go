@@ -12,6 +12,12 @@ func (id entryID) getRequestID() entryID {
 	return entryID{transaction: id.transaction, fingerprint: id.fingerprint}
 }
 
+// isRequestMark reports whether entry only stands for the mark of a request.
+func isRequestMark(entry *pb.LostTransaction) bool {
+	id, _ := parseEntryID(entry.Id) // The log has formatted it.
+	return id == id.getRequestID()
+}
+
 // isDecided reports whether entry, which has id, is filed under its commit timestamp.
 func isDecided(id entryID, entry *pb.LostTransaction) bool {
 	return !entry.OutcomeUnknown && entry.CommitTimestamp == uint64(id.timestamp)

@@ -43,7 +43,7 @@ func TestLookupByTransactionID(t *testing.T) {
 	require.Contains(t, c.runCommand("reconcile", "show", strings.ToUpper(id.String())), `"value":"open"`)
 	c.requireFailure([]string{"has no transaction " + unknownID.String()}, "reconcile", "show", entry.Id, unknownID.String())
 
-	c.runCommand("reconcile", "apply", "--all")
+	c.runCommand("reconcile", "apply", "--all", "--include-inserts")
 	c.runCommand("reconcile", "purge")
 	require.Equal(t, client.LostTransaction{EntryID: entry.Id, ID: id, State: client.LostApplied, Purged: true}, findEntry())
 	require.Contains(t, c.runCommand("reconcile", "show", id.String()), `"purged":true`)
@@ -74,7 +74,7 @@ func TestReviewOfMoreEntriesThanOneRequestTakes(t *testing.T) {
 	addToAccounts(repeatedCount)
 
 	const skippedCount = repeatedCount * entriesPerAccount
-	output, err := localclustertest.RunCommand(t, "--dir", c.Directory(), "reconcile", "apply", "--all", "--dry-run")
+	output, err := localclustertest.RunCommand(t, "--dir", c.Directory(), "reconcile", "apply", "--all", "--include-inserts", "--dry-run")
 	require.ErrorContains(t, err, fmt.Sprintf("%d entries would not be applied", skippedCount))
 	require.Equal(t, skippedCount+1, strings.Count(output, "\n"), "stdout has each skipped entry, and the count")
 	require.Contains(t, output, fmt.Sprintf("%d entries would be applied.", entryCount-skippedCount))
@@ -91,4 +91,28 @@ func TestReviewOfMoreEntriesThanOneRequestTakes(t *testing.T) {
 		"settled_count": float64(entryCount), "failed_count": 1.0, "failures": []any{unknownID + ": the reconciliation log has no such entry"},
 	}, result)
 	c.requireValues(map[string]string{"account/0": fmt.Sprint(entriesPerAccount + 1), "account/2999": fmt.Sprint(entriesPerAccount)})
+}
+
+func TestDryRunCarriesRowsAcrossPages(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{PrimaryNodeCount: 1, StandbyNodeCount: 1, ShardCount: 1, LagLimit: time.Minute})
+	database := localclustertest.OpenClient(t, c.Cluster)
+	c.runScript("put credited 0; put empty 0; put removed 0")
+	c.runCommand("verify")
+	c.loseCommits(localcluster.East, localcluster.West, func() {
+		c.runScript("add credited 500; delete removed")
+		for index := range 3 {
+			c.require(database.Put(t.Context(), fmt.Appendf(nil, "padding/%d", index), make([]byte, client.MaxValueBytes)))
+		}
+		c.runScript("add credited -500 min 0")
+		c.runScript("put removed again")
+		c.runScript("add empty 500")
+		c.runScript("add empty -500 min 0")
+	})
+	require.Less(t, len(c.listEntries()), 5, "the first page has a later entry")
+	lines := strings.Split(strings.TrimSpace(c.runCommand("reconcile", "export")), "\n")
+	c.runCommand("reconcile", "dismiss", "--ids-from", writeIDFile(t, lines[len(lines)-2]))
+	expected := []string{"5 entries", `creates key "removed"`, `an add to key "empty" would leave its bounds`}
+	c.requireFailure(expected, "reconcile", "apply", "--all", "--dry-run")
+	c.requireFailure(expected, "reconcile", "apply", "--all")
 }

@@ -12,8 +12,12 @@ type Scheduler interface {
 	// RunAll runs tasks concurrently, and returns when all have finished.
 	RunAll(ctx context.Context, tasks []func(context.Context))
 	Sleep(ctx context.Context, duration time.Duration)
+	// Now is monotonic.
+	Now() time.Duration
 	Random() uint64
 }
+
+var processStart = time.Now()
 
 // goroutineScheduler is the Scheduler of a real process.
 type goroutineScheduler struct{}
@@ -27,6 +31,8 @@ func (goroutineScheduler) RunAll(ctx context.Context, tasks []func(context.Conte
 }
 
 func (goroutineScheduler) Sleep(_ context.Context, duration time.Duration) { time.Sleep(duration) }
+
+func (goroutineScheduler) Now() time.Duration { return time.Since(processStart) }
 
 func (goroutineScheduler) Random() uint64 { return rand.Uint64() }
 

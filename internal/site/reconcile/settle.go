@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -35,18 +34,6 @@ type settledConcurrentlyError struct{ state pb.LostTransaction_State }
 
 func (settledConcurrentlyError) Error() string {
 	return "the entry has just been applied or dismissed by another request"
-}
-
-// unknownOutcomeError reports a commit that may have succeeded.
-type unknownOutcomeError struct{ cause error }
-
-func (e unknownOutcomeError) Error() string { return e.GRPCStatus().Message() }
-
-// GRPCStatus keeps the details of the cause.
-func (e unknownOutcomeError) GRPCStatus() *status.Status {
-	result := status.Convert(e.cause).Proto()
-	result.Code, result.Message = int32(codes.Unknown), result.Message+"; repeating the request is safe"
-	return status.FromProto(result)
 }
 
 // checkEntry returns an error if entry cannot enter state, whatever its keys hold.
@@ -95,9 +82,11 @@ func (log Log) commitWithRetries(ctx context.Context, request *pb.CommitRequest)
 	})
 }
 
-// retryCommit repeats commit after a conflict or throttling, which write nothing.
+// retryCommit repeats commit after a conflict, throttling or unavailability, which write nothing.
 func (log Log) retryCommit(ctx context.Context, commit func() error) error {
 	var overloadTime time.Duration
+	scheduler := log.getScheduler()
+	deadline := scheduler.Now() + log.RetryTimeout
 	for conflictCount, throttledCount := 0, 0; ; {
 		var minDelay, maxDelay time.Duration
 		err := commit()
@@ -111,12 +100,20 @@ func (log Log) retryCommit(ctx context.Context, commit func() error) error {
 		case code == pb.Error_THROTTLED && throttledCount+1 < maxCommitAttempts:
 			throttledCount++
 			maxDelay = time.Millisecond << throttledCount
+		case isInterruption(err) && scheduler.Now() < deadline && ctx.Err() == nil:
+			minDelay, maxDelay = timing.CollectorRetryDelay, 2*timing.CollectorRetryDelay
 		default:
 			return err
 		}
-		scheduler := log.getScheduler()
 		scheduler.Sleep(ctx, minDelay+time.Duration(scheduler.Random()%uint64(maxDelay-minDelay)))
 	}
+}
+
+// isInterruption reports whether an election, a pause or an outage has ended an attempt that wrote nothing.
+func isInterruption(err error) bool {
+	_, isUnknown := errors.AsType[unknownOutcomeError](err)
+	code := getFailure(err).GetCode()
+	return !isUnknown && (code == pb.Error_UNAVAILABLE || code == pb.Error_SNAPSHOT_EXPIRED || errors.Is(err, errAborted))
 }
 
 // isOverload distinguishes the throttling that ends by itself from that which needs the standby or an operator. failure may be nil.
@@ -150,9 +147,13 @@ func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, 
 	if err != nil {
 		return err
 	}
-	if refusal := cmp.Or(planApply(commit, entry, states, request, isContended), log.checkReads(entry, request)); refusal != nil {
+	if refusal := log.checkApply(entry, states, request); refusal != nil {
 		// Another request may have applied this entry and its successors.
 		return cmp.Or(log.requireNoMark(ctx, mark), refusal)
+	}
+	planApply(commit, entry, states, request, isContended)
+	if !mayOverwrite(entry, request) {
+		log.requireNoNewRangeTombstones(commit, entry, states)
 	}
 	point, err := log.commit(ctx, commit)
 	if err == nil && isContended {
@@ -169,24 +170,4 @@ func (log Log) requireNoMark(ctx context.Context, mark []byte) error {
 		}
 		return nil
 	})
-}
-
-// commit runs request as a transaction with a reserved ID, and returns its timeline and commit timestamp.
-func (log Log) commit(ctx context.Context, request *pb.CommitRequest) (*pb.ReadPoint, error) {
-	begin, err := log.Call(ctx, &pb.Request{Begin: &pb.BeginRequest{}})
-	if err != nil {
-		return nil, err
-	}
-	point := begin.Begin.ReadPoint
-	request.TransactionId = newTransactionID(kv.Timestamp(point.Timestamp).Epoch(), log.getScheduler().Random())
-	request.ReadPoint = &pb.ReadPoint{Timeline: point.Timeline}
-	if log.priority != nil {
-		*log.priority = cmp.Or(*log.priority, point.Timestamp)
-		request.Priority = *log.priority
-	}
-	response, err := log.Call(ctx, &pb.Request{Commit: request})
-	if failure := getFailure(err); err != nil && (failure == nil || failure.Code == pb.Error_OUTCOME_UNKNOWN) {
-		return nil, unknownOutcomeError{err}
-	}
-	return &pb.ReadPoint{Timeline: point.Timeline, Timestamp: response.GetCommit().GetCommitTimestamp()}, err
 }

@@ -25,6 +25,6 @@ func TestEntryAtTheSizeLimitIsApplied(t *testing.T) {
 		_, err := database.Commit(t.Context(), &puts)
 		c.require(err)
 	})
-	c.runCommand("reconcile", "apply", "--all")
+	c.runCommand("reconcile", "apply", "--all", "--include-inserts")
 	c.requireValues(map[string]string{fmt.Sprintf("%0*d", keyBytes, keyCount-1): "x"})
 }

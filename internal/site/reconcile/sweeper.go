@@ -7,6 +7,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -27,6 +28,8 @@ type sweeper struct {
 	keptVoteKeys [][]byte
 	// finishedAt is zero until remaining is empty, and then the timestamp of the task's last step.
 	finishedAt kv.Timestamp
+	// mustMarkEnd holds until kv.RecordingEndKey is written. A standby learns only from that row that the recording ends.
+	mustMarkEnd bool
 }
 
 // assignSweep returns state if its task has finished in both sites, so that no failover can undo it.
@@ -36,10 +39,11 @@ func (c *Collector) assignSweep(state wire.Timeline_TombstoneState) wire.Timelin
 		c.sweeper = nil
 	case s == nil || s.state != state:
 		c.sweeper = &sweeper{task: task{nextStep: c.env.Now() + timing.TombstoneSweepInterval}, state: state, remaining: KeyRange()}
+		c.sweeper.mustMarkEnd = state == wire.Timeline_RECORDING && c.state.Allows(version.V5)
 		if state == wire.Timeline_OBSOLETE {
 			c.sweeper.remaining = kv.TombstoneRange()
 		}
-	case s.finishedAt != 0 && len(s.keptVoteKeys) == 0 && s.finishedAt <= c.visibleCut:
+	case s.finishedAt != 0 && len(s.keptVoteKeys) == 0 && !s.mustMarkEnd && s.finishedAt <= c.visibleCut:
 		return state
 	}
 	return wire.Timeline_NONE
@@ -48,6 +52,10 @@ func (c *Collector) assignSweep(state wire.Timeline_TombstoneState) wire.Timelin
 func (c *Collector) advanceSweep() {
 	s := c.sweeper
 	if s == nil || s.isBusy || c.env.Now() < s.nextStep {
+		return
+	}
+	if s.finishedAt != 0 && s.mustMarkEnd {
+		c.markRecordingEnd(s)
 		return
 	}
 	if s.finishedAt != 0 {
@@ -98,6 +106,14 @@ func (s *sweeper) skipSettledEntries(page *pb.ScanResponse) bool {
 func (s *sweeper) forgetKeptVotesFrom(start []byte) {
 	count, _ := slices.BinarySearchFunc(s.keptVoteKeys, start, bytes.Compare)
 	s.keptVoteKeys = s.keptVoteKeys[:count]
+}
+
+func (c *Collector) markRecordingEnd(s *sweeper) {
+	c.callGateway(&s.task, c.newCommitRequest([]*pb.Mutation{{Kind: pb.Mutation_PUT, Key: []byte(kv.RecordingEndKey)}}), func(response *pb.Response) {
+		if response.Error == nil {
+			s.mustMarkEnd, s.finishedAt = false, kv.Timestamp(response.Commit.CommitTimestamp)
+		}
+	})
 }
 
 // deleteKeptVotes deletes the next page of s.keptVoteKeys. Every lost part has been merged and settled by then.

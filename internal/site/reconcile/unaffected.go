@@ -46,6 +46,25 @@ func (log Log) checkReads(entry *pb.LostTransaction, request *pb.SettleLostTrans
 	}
 }
 
+func skipsInserts(request *pb.SettleLostTransactionsRequest) bool {
+	return requiresUnaffected(request) && !request.IncludeInserts
+}
+
+// checkInserts returns an error if entry creates a row and request does not permit that. A repeat under other keys
+// leaves no trace on an absent key. states starts with one element per mutation.
+func checkInserts(entry *pb.LostTransaction, states []keyState, request *pb.SettleLostTransactionsRequest) error {
+	for index, mutation := range entry.Mutations {
+		switch state := states[index]; {
+		case state.exists || mutation.Kind == pb.Mutation_DELETE || !requiresUnaffected(request):
+		case skipsInserts(request):
+			return fmt.Errorf("the entry creates key %q, and its client may have repeated it under other keys; dismiss it, or pass its ID or --include-inserts", mutation.Key)
+		case !state.hasRangeTombstones && !mayOverwrite(entry, request):
+			return newReviewError("key %q is absent, and the fork precedes deployment version 5, which records deleted ranges", mutation.Key)
+		}
+	}
+	return nil
+}
+
 // checkKeyUnaffected returns an error unless the key of mutation, which is part of entry, has had only earlier entries' writes since the fork.
 func checkKeyUnaffected(entry *pb.LostTransaction, mutation *pb.Mutation, state keyState) error {
 	// An Add undoes no write, but a client that has repeated a lost debit would be debited twice.

@@ -51,7 +51,7 @@ func (s *memorySite) requireResults(request *pb.SettleLostTransactionsRequest, e
 }
 
 func newUnaffectedRequest(ids ...string) *pb.SettleLostTransactionsRequest {
-	return &pb.SettleLostTransactionsRequest{Ids: ids, OnlyUnaffected: true}
+	return &pb.SettleLostTransactionsRequest{Ids: ids, OnlyUnaffected: true, IncludeInserts: true}
 }
 
 func (s *memorySite) dismissEntry(id string) {
@@ -173,13 +173,17 @@ func TestLostRepeatOfLostTransactionNeedsItsID(t *testing.T) {
 }
 
 func TestDryRunEvaluatesAddsInCommitOrder(t *testing.T) {
-	values, minimum := previewedValues{}, int64(0)
+	values, minimum := PreviewedRows{}, int64(0)
 	debit := &pb.LostTransaction{Mutations: []*pb.Mutation{{Kind: pb.Mutation_ADD, Key: []byte("k"), Amount: -5, Minimum: &minimum}}}
-	states := []keyState{{addend: parseAddend([]byte("7"), true)}}
-	require.NoError(t, values.applyEntry(debit, states))
-	require.ErrorContains(t, values.applyEntry(debit, states), "bounds")
-	require.NoError(t, values.applyEntry(&pb.LostTransaction{Mutations: []*pb.Mutation{{Kind: pb.Mutation_PUT, Key: []byte("k")}}}, states))
-	require.ErrorContains(t, values.applyEntry(debit, states), "not an integer")
+	applyEntry := func(entry *pb.LostTransaction) error {
+		states := []keyState{{addend: parseAddend([]byte("7"), true)}}
+		values.updateStates(entry, states)
+		return values.applyEntry(entry, states)
+	}
+	require.NoError(t, applyEntry(debit))
+	require.ErrorContains(t, applyEntry(debit), "bounds")
+	require.NoError(t, applyEntry(&pb.LostTransaction{Mutations: []*pb.Mutation{{Kind: pb.Mutation_PUT, Key: []byte("k")}}}))
+	require.ErrorContains(t, applyEntry(debit), "not an integer")
 }
 
 func TestFindSearchesAllPagesAndPurgedEntries(t *testing.T) {

@@ -179,7 +179,7 @@ func (r *run) startNodes(nodes ...kv.NodeID) {
 }
 
 func (r *run) applyAllEntries() error {
-	return r.runCommand(nil, "reconcile", "apply", "--all", "--overwrite")
+	return r.runCommand(nil, "reconcile", "apply", "--all", "--include-inserts", "--overwrite")
 }
 
 // applyEntriesConcurrently lets two operators apply the same entries at once, under load and while a node fails. It then stops the load.

@@ -29,7 +29,7 @@ func newPrimaryStatus(deploymentVersion version.Deployment) *pb.SiteStatus {
 
 func TestApplyOfAllFailsWhileLostCommitsAreNotInTheLog(t *testing.T) {
 	t.Parallel()
-	status := newPrimaryStatus(version.V4)
+	status := newPrimaryStatus(version.V5)
 	status.UnmergedLostBatchCount = 1
 	address := (&fakeSite{onSettle: func() {}}).startServer(t, status)
 	output, err := localclustertest.RunCommand(t, "reconcile", "apply", "--all", "--endpoints", address)
@@ -40,9 +40,12 @@ func TestApplyOfAllFailsWhileLostCommitsAreNotInTheLog(t *testing.T) {
 func TestEarlierReleaseGetsNoRequestThatItWouldMisread(t *testing.T) {
 	t.Parallel()
 	site := &fakeSite{onSettle: func() { t.Error("the node has received a request to apply entries") }}
-	address := site.startServer(t, newPrimaryStatus(version.V3))
+	// The node can still be rolled back.
+	status := newPrimaryStatus(version.V4)
+	status.NodeId, status.Nodes = 1, []*pb.NodeStatus{{Id: 1, BinaryVersion: uint32(version.V5)}}
+	address := site.startServer(t, status)
 	for _, arguments := range [][]string{{"--all"}, {"--dry-run", "000000000048c3899bc8fb95ef8d68a7"}} {
 		_, err := localclustertest.RunCommand(t, append([]string{"reconcile", "apply", "--endpoints", address}, arguments...)...)
-		require.ErrorContains(t, err, "runs an earlier release")
+		require.ErrorContains(t, err, "need deployment version 5")
 	}
 }

@@ -332,7 +332,12 @@ func TestReleaseDataOpensAndItsCommandsWork(t *testing.T) {
 		}
 	}
 
-	previous.run("reconcile", "apply", "--all")
+	// The entries create rows, so they need their IDs.
+	application := []string{"reconcile", "apply"}
+	for _, match := range regexp.MustCompile(`(?m)^\{"id":"([^"]+)"`).FindAllStringSubmatch(previous.run("reconcile", "export", "--pending"), -1) {
+		application = append(application, match[1])
+	}
+	previous.run(application...)
 	previous.expectOutput("111", "get", "account")
 	previous.run("delete", "invoice/1")
 	previous.expectOutput("invoice/2", "scan", "invoice/")

@@ -196,7 +196,7 @@ func TestReusedTransactionIDAcrossForcedFailover(t *testing.T) {
 		return strings.Count(listing, "-"+id+"-") == 2 && strings.Contains(listing, "(0 incomplete)"), listing
 	})
 	c.expectFailure("2 entries have the transaction ID", "reconcile", "apply", id)
-	c.run("reconcile", "apply", "--all")
+	c.run("reconcile", "apply", "--all", "--include-inserts")
 	if !west.isApplied(first) {
 		t.Fatal("the lost request is not applied")
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -15,6 +16,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
@@ -58,6 +60,8 @@ func (processScheduler) Sleep(ctx context.Context, duration time.Duration) {
 	getProcess(ctx).sleep(duration)
 }
 
+func (scheduler processScheduler) Now() time.Duration { return scheduler.sim.now }
+
 func (scheduler processScheduler) Random() uint64 { return scheduler.sim.random.Uint64() }
 
 // openReconciliationLog returns the log as the Admin service of i uses it.
@@ -84,7 +88,11 @@ func (i *instance) openReconciliationLog() reconcile.Log {
 		return nil, failure.Err()
 	}
 	getTimelines := func(context.Context) ([]*wire.Timeline, error) { return i.node.Agent.GetState().Timelines, nil }
-	return reconcile.Log{Call: call, GetTimelines: getTimelines, Scheduler: processScheduler{i.machine.sim}}
+	state := i.node.Agent.GetState()
+	return reconcile.Log{
+		Call: call, GetTimelines: getTimelines, Scheduler: processScheduler{i.machine.sim},
+		ShardCount: len(state.Shards), Timeline: state.GetClientTimeline(), RetryTimeout: timing.DefaultRetryTimeout,
+	}
 }
 
 // applyEntries is a last phase in which two operators run `reconcile apply --all` at once amid faults, and one repeats it afterwards.
@@ -92,8 +100,8 @@ func (s *simulation) applyEntries(p *process, before finalState) {
 	c := &client{sim: s, process: p, knowsMembers: true, primarySite: s.waitForRoles(p)}
 	request := &pb.SettleLostTransactionsRequest{State: pb.LostTransaction_APPLIED}
 	// The remaining runs name the entries by their IDs.
-	flags := drawElement(s, "--all", "--all --overwrite", "")
-	request.OnlyUnaffected, request.OverwriteUnconditional = flags != "", flags == "--all --overwrite"
+	flags := drawElement(s, "--all --include-inserts", "--all --include-inserts --overwrite", "")
+	request.OnlyUnaffected, request.OverwriteUnconditional, request.IncludeInserts = flags != "", strings.HasSuffix(flags, "--overwrite"), flags != ""
 	for _, entry := range s.decodeEntries(before) {
 		request.Ids = append(request.Ids, entry.Id)
 	}
@@ -110,6 +118,9 @@ func (s *simulation) applyEntries(p *process, before finalState) {
 		}
 	}
 	ctx := newProcessContext(context.Background(), p)
+	if request.OnlyUnaffected {
+		s.checkInsertsAreSkipped(ctx, c.primarySite, before, request)
+	}
 	s.faults.healTime = 0
 	processScheduler{s}.RunAll(ctx, []func(context.Context){applyAll, applyAll, injectFaults})
 	s.healFaults()
@@ -123,6 +134,28 @@ func (s *simulation) applyEntries(p *process, before finalState) {
 		s.checkAppliedRows(before, after)
 		return s.checkEntryStates(after, request)
 	})
+}
+
+// checkInsertsAreSkipped requires that request, without include_inserts, would create no row.
+func (s *simulation) checkInsertsAreSkipped(ctx context.Context, site string, before finalState, request *pb.SettleLostTransactionsRequest) {
+	request = request.CloneVT()
+	request.IncludeInserts, request.DryRun = false, true
+	response, err := s.listMembers(site)[0].instance.openReconciliationLog().Settle(ctx, request)
+	if err != nil {
+		s.fail("P8 apply", "a dry run without faults has returned %v", err)
+	}
+	exists := map[string]bool{}
+	for _, row := range before.rows {
+		exists[string(row.Key)] = true
+	}
+	createsRow := func(mutation *pb.Mutation) bool {
+		return mutation.Kind != pb.Mutation_DELETE && !exists[string(mutation.Key)]
+	}
+	for index, entry := range s.decodeEntries(before) {
+		if response.Errors[index] == "" && slices.ContainsFunc(entry.Mutations, createsRow) {
+			s.fail("P8 apply", "the entry {%v} creates a row, and would be applied without include_inserts", entry)
+		}
+	}
 }
 
 // checkAppliedRows requires that each applied entry has taken effect whole, once and in commit order, and no other entry at all.
@@ -144,16 +177,32 @@ func (s *simulation) checkAppliedRows(before, after finalState) {
 
 func isAdd(mutation *pb.Mutation) bool { return mutation.Kind == pb.Mutation_ADD }
 
-// checkEntryStates fails if an entry was applied that had to be skipped. It returns an error if one is pending without a reason.
-func (s *simulation) checkEntryStates(after finalState, request *pb.SettleLostTransactionsRequest) (err error) {
+// findChangedKeys returns the keys that clients have written on the timeline of final, and those of its entries whose range they have deleted.
+func (s *simulation) findChangedKeys(final finalState) map[string]bool {
 	isChanged := map[string]bool{}
+	var deleted []kv.Range
 	for _, t := range s.history.transactionOrder {
+		if t.timeline != final.timeline || t.commitTimestamp == 0 {
+			continue
+		}
+		deleted = append(deleted, t.deletedRanges...)
 		for _, mutation := range t.request.Mutations {
-			if t.timeline == after.timeline && t.commitTimestamp != 0 {
+			isChanged[string(mutation.Key)] = true
+		}
+	}
+	for _, entry := range s.decodeEntries(final) {
+		for _, mutation := range entry.Mutations {
+			if slices.ContainsFunc(deleted, func(keys kv.Range) bool { return keys.Contains(mutation.Key) }) {
 				isChanged[string(mutation.Key)] = true
 			}
 		}
 	}
+	return isChanged
+}
+
+// checkEntryStates fails if an entry was applied that had to be skipped. It returns an error if one is pending without a reason.
+func (s *simulation) checkEntryStates(after finalState, request *pb.SettleLostTransactionsRequest) (err error) {
+	isChanged := s.findChangedKeys(after)
 	var skipped []*pb.Mutation
 	isBlocked := func(mutation *pb.Mutation) bool {
 		return slices.ContainsFunc(skipped, func(earlier *pb.Mutation) bool {

@@ -89,6 +89,8 @@ type transaction struct {
 	// isExpanded means that request has the deletions of rows in place of its range deletes. uncheckedEntry waits for that.
 	isExpanded     bool
 	uncheckedEntry *pb.LostTransaction
+	// deletedRanges has the ranges that the expansion has replaced.
+	deletedRanges []kv.Range
 }
 
 func newHistory() history {

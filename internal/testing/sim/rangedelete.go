@@ -112,6 +112,11 @@ func (s *simulation) expandRangeDeletes(m *model, t *transaction) {
 	if !hasRangeDelete(t.request) {
 		return
 	}
+	for _, mutation := range t.request.Mutations {
+		if mutation.Range != nil {
+			t.deletedRanges = append(t.deletedRanges, kv.Range{Start: mutation.Range.Start, End: mutation.Range.End})
+		}
+	}
 	expanded := m.expandRequest(t.request)
 	for _, mutation := range expanded.Mutations {
 		if mutation.Kind == pb.Mutation_DELETE {

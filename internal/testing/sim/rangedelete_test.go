@@ -57,7 +57,7 @@ func TestApplyOfLostRangeDeleteKeepsLaterWrites(t *testing.T) {
 			request.Ids = append(request.Ids, entry.Id)
 		}
 		requireKeysAfterApply := func(onlyUnaffected bool, expected ...string) {
-			request.OnlyUnaffected = onlyUnaffected
+			request.OnlyUnaffected, request.IncludeInserts = onlyUnaffected, true
 			response, err := s.listMembers(west)[0].instance.openReconciliationLog().Settle(newProcessContext(t.Context(), p), request)
 			c := &client{sim: s, process: p, primarySite: west, knowsMembers: true}
 			rows, _ := c.scanRange(nil, kv.PrefixRange([]byte(rangePrefix)), 0)
@@ -65,8 +65,8 @@ func TestApplyOfLostRangeDeleteKeepsLaterWrites(t *testing.T) {
 				s.fail("P8 apply", "after {%v} with error %v, the rows are %v, expected %q", response, err, rows, expected)
 			}
 		}
-		requireKeysAfterApply(true, "{0}deleted", "{0}new", "{1}rewritten", "{2}lost")
-		requireKeysAfterApply(false, "{0}new", "{1}rewritten", "{2}lost")
+		requireKeysAfterApply(true, "{0}deleted", "{0}new", "{1}rewritten")
+		requireKeysAfterApply(false, "{0}new", "{1}rewritten")
 		panic(endOfScript)
 	})
 }

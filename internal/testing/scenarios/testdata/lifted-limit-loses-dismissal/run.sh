@@ -19,7 +19,7 @@ run_cli reconcile dismiss --all || report_success "dismiss did not succeed witho
 run_step run_cli local kill west
 wait_until run_cli promote --force --allow-unreported-loss
 ! is_control_run || rejoin_west
-run_cli reconcile apply --all
+run_cli reconcile apply --all --include-inserts
 is_control_run || rejoin_west
 run_cli reconcile list
 run_step run_cli get account/1

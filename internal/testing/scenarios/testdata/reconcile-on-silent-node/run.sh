@@ -19,7 +19,7 @@ run_step run_cli local link --heal
 wait_until run_cli promote --force --site west
 wait_until run_cli rejoin --site east
 
-"$binary" --endpoints "$(get_address 5 client_address)" reconcile apply --all >"$directory/apply.log" 2>&1 &
+"$binary" --endpoints "$(get_address 5 client_address)" reconcile apply --all --include-inserts >"$directory/apply.log" 2>&1 &
 background_pid=$!
 wait_until run_cli get position
 if is_control_run; then run_step run_cli local pause 6; else run_step run_cli local pause 5; fi

@@ -41,7 +41,7 @@ run_cli reconcile list
 if [ "${APPLY_FIRST:-0}" = 1 ]; then
 	check_step "the later entry cannot be applied" run_cli reconcile apply --overwrite "$(get_entry_id second)"
 else
-	run_step run_cli reconcile apply --all --overwrite
+	run_step run_cli reconcile apply --all --include-inserts --overwrite
 fi
 value=$(run_cli get order/1) || report_setup_error "get failed"
 [ "$value" = second ] || report_failure "order/1 is \"$value\" after both entries were applied, but \"second\" was committed later"

@@ -1,0 +1,47 @@
+package mutation
+
+func init() { mutants = append(mutants, settlementMutants...) }
+
+// settlementMutants each let `reconcile` merge an entry silently, or misreport the log.
+var settlementMutants = []mutant{
+	{
+		name: "P8 settlement: apply --all creates rows", test: "TestReconciliationApply",
+		original:    `return requiresUnaffected(request) && !request.IncludeInserts`,
+		replacement: `return false`,
+	},
+	{
+		name: "P8 settlement: a range delete leaves no tombstone", test: "TestApplyOfLostRangeDeleteKeepsLaterWrites",
+		original:    `prepares[shards.FindIndex(shard)].DeletedRangeCount++`,
+		replacement: `_ = shard`,
+	},
+	{
+		name: "P8 settlement: an apply ignores a concurrent range delete", test: "TestRangeDeletionDuringApplyIsNoticed",
+		original:    `commit.ReadRanges = buckets.listRanges(log.ShardCount)`,
+		replacement: ``,
+	},
+	{
+		name: "P8 settlement: an inherited recording is trusted", test: "TestEndOfRecordingOverridesInheritedState",
+		original:    `|| kv.Timestamp(timeline.ForkTimestamp) < recordingEnd`,
+		replacement: ``,
+	},
+	{
+		name: "P8 settlement: a client's Add shares the timestamp of an apply", test: "TestAddWithTimestampOfApplyIsNotOverwritten",
+		original:    `if excludesConcurrentAdds(mutation, state) ||`,
+		replacement: `if`,
+	},
+	{
+		name: "P8 settlement: a request continues on a later timeline", test: "TestSettlementHoldsForOneTimeline",
+		original:    `err = compareTimelines(log.Timeline, point.Timeline)`,
+		replacement: ``,
+	},
+	{
+		name: "P8 settlement: the dismissal of a live commit is merged", test: "TestDismissalOfLiveCommitLeavesNoEntry",
+		original:    `&& !isMarkOfKeptCommit(mutation.Key, lost, timelines)`,
+		replacement: ``,
+	},
+	{
+		name: "P8 settlement: an earlier state's status proves the log complete", test: "TestFollowerCallsLogIncompleteUntilStatusMatchesItsState",
+		original:    `update.StateVersion < a.state.Version && a.state.Mode.Role`,
+		replacement: `false && a.state.Mode.Role`,
+	},
+}
