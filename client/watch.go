@@ -65,6 +65,7 @@ func (options WatchOptions) toProto() (*pb.WatchRequest, *Error) {
 		StartWallTime: toWallTime(options.StartTime), EndTimestamp: uint64(options.EndTimestamp), EndWallTime: toWallTime(options.EndTime),
 		Prefix: bytes.Clone(options.Prefix), Partition: uint32(options.Partition), PartitionCount: uint32(options.PartitionCount),
 		IncludeSystemKeys: options.IncludeSystemKeys, Unconfirmed: options.Unconfirmed, AcceptsCompression: true, AcceptsFingerprints: true,
+		AcceptsLongTokens: true,
 	}, nil
 }
 

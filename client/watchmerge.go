@@ -47,6 +47,8 @@ func (m *streamMerger) receive() (*pb.WatchResponse, *Error) {
 		if err != nil {
 			return nil, newError(ErrUnavailable, "merge the streams of a feed: %v", err)
 		}
+		// They depend on the cut that a node knows, and would make equal positions differ.
+		position.EarlierProofs = ""
 		partition.pending, partition.position = response, position
 	}
 	return m.mergePending()

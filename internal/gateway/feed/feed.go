@@ -36,8 +36,9 @@ type Feed struct {
 	timeline uint64
 	filter   *wire.ChangeFilter
 	// replyBytes is the size of a full reply.
-	replyBytes    int
-	isUnconfirmed bool
+	replyBytes        int
+	isUnconfirmed     bool
+	acceptsLongTokens bool
 
 	start start
 	// fetchers is indexed by shard. It is nil until the start is known to be in the site's past.
@@ -62,6 +63,7 @@ type Feed struct {
 func newFeed(view *siteView, request *pb.WatchRequest, start start, memoryBytes int) *Feed {
 	return &Feed{
 		view: view, id: view.env.Random(), timeline: view.site.Mode.Timeline, start: start, isUnconfirmed: request.Unconfirmed,
+		acceptsLongTokens: request.AcceptsLongTokens,
 		filter: &wire.ChangeFilter{
 			Prefix: request.Prefix, Partition: request.Partition, PartitionCount: request.PartitionCount, IncludesSystemKeys: request.IncludeSystemKeys,
 		},
@@ -257,13 +259,15 @@ func (f *Feed) buildWindow() (*Window, *pb.Error) {
 	end.Timeline = f.view.findTimeline(end.Timestamp)
 	window := &Window{Start: f.position, End: end}
 	if isFirst {
-		if window.Start = f.describeStart(end); f.start.hasProof && window.Start.Proof != f.start.Proof {
+		if window.Start = f.describeStart(end); f.start.hasProof && !f.start.IsProvenBy(window.Start.Proof) {
 			return nil, f.newOtherHistoryError()
 		}
+		window.Start.EarlierProofs = f.listEarlierProofs(f.start.FeedPosition, f.start.Proof)
 		if end.Timestamp == after {
 			window.End = window.Start
 		}
 	}
+	window.End.EarlierProofs = f.listEarlierProofs(window.Start, window.End.Proof)
 	for _, shard := range f.fetchers {
 		window.Replies = append(window.Replies, shard.takeReplies()...)
 	}

@@ -2,6 +2,8 @@ package feed
 
 import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // proofVerdict compares the proof in a resume token with the site's incarnations at the feed's start.
@@ -32,10 +34,28 @@ func (f *Feed) checkStartProof() proofVerdict {
 		}
 		proof += incarnation
 	}
-	if proof != f.start.Proof {
+	if !f.start.IsProvenBy(proof) {
 		return proofDifferent
 	}
 	return proofEqual
+}
+
+// listEarlierProofs returns the kv.FeedPosition.EarlierProofs of a position with proof that follows previous.
+// The other site never receives an incarnation that has begun above its fork, so the position's own proof does not hold there.
+func (f *Feed) listEarlierProofs(previous kv.FeedPosition, proof uint64) kv.ProofList {
+	site := f.view.site
+	if !f.acceptsLongTokens || !site.Allows(version.V5) || !site.HasOtherSite() {
+		return ""
+	}
+	lowestFork := kv.Timestamp(site.Mode.ForkTimestamp)
+	if f.view.progress.GetTimeline() == site.Mode.Timeline {
+		lowestFork = max(lowestFork, kv.Timestamp(f.view.progress.Cut))
+	}
+	proofs := previous.EarlierProofs.Slice(lowestFork, previous.Timestamp)
+	if previous.Proof != proof && previous.Timestamp >= lowestFork {
+		return proofs.Append(previous.Timestamp, previous.Proof)
+	}
+	return proofs
 }
 
 // refineExpiry replaces the expiry of a start that is above a fork or belongs to another history. It returns nil while that is undecided.

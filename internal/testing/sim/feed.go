@@ -83,7 +83,7 @@ func (s *simulation) startFeedConsumers() (consumers []*feedConsumer) {
 }
 
 func (c *feedConsumer) drawRequest() *pb.WatchRequest {
-	s, request := c.sim, &pb.WatchRequest{Prefix: c.prefix, AcceptsFingerprints: !c.ignoresFingerprints}
+	s, request := c.sim, &pb.WatchRequest{Prefix: c.prefix, AcceptsFingerprints: !c.ignoresFingerprints, AcceptsLongTokens: !c.ignoresFingerprints}
 	if c.rewinds && s.drawChance(0.2) {
 		c.last, request.StartWallTime = nil, wallClockStart.Add(s.drawDuration(0, s.getClock())).UnixNano()
 	} else if c.rewinds && len(c.deliveries) > 0 && s.drawChance(0.6) {

@@ -8,7 +8,7 @@ import plimsoll.v1.FeedOuterClass.WatchRequest;
 
 /** The settings of a feed. By default it follows all keys from its first batch on. Set at most one start. */
 public final class WatchOptions {
-  final WatchRequest.Builder request = WatchRequest.newBuilder().setAcceptsFingerprints(true);
+  final WatchRequest.Builder request = WatchRequest.newBuilder().setAcceptsFingerprints(true).setAcceptsLongTokens(true);
   boolean prefersStandby;
 
   /** Starts after the batch that had resumeToken. */
