@@ -60,8 +60,11 @@ func hasEverySiteAnswered(nodes []*node) bool {
 	return len(hasAnswered) > 0
 }
 
-// isSuperseded reports whether a node has named a descendant of timeline.
+// isSuperseded reports whether a node has named a descendant of timeline, or a primary serves on a sibling of it.
 func (p *pool) isSuperseded(timeline uint64) bool {
+	if serving := p.routes.Load().servingTimeline; serving != 0 {
+		return timeline != serving
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.superseded[timeline]

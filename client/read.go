@@ -58,18 +58,40 @@ type reader struct {
 // as it includes commit. Later standby reads of this Client observe that commit.
 // If a forced promotion has lost it, the error is ErrSnapshotExpired.
 //
-// It uses only CommitTimestamp and Timeline. Without the first it does not wait,
-// and without the second it assumes the current timeline.
+// For a transaction that wrote nothing, it waits for all that the transaction
+// can have read, and gives ErrSnapshotExpired if its timeline has ended.
+//
+// It uses only CommitTimestamp and Timeline. Without the second it assumes the
+// current timeline, and without both it does not wait.
 func (c *Client) WaitForStandby(ctx context.Context, commit Result) (ReadPoint, error) {
 	source := reader{client: c, standby: true, minimum: ReadPoint{Timestamp: commit.CommitTimestamp, Timeline: commit.Timeline}}
+	if commit.CommitTimestamp == 0 && commit.Timeline != 0 {
+		// Result.ReadTimestamp is only a lower bound of the read point.
+		primary := reader{client: c}
+		if failure := primary.begin(ctx); failure != nil {
+			return ReadPoint{}, failure
+		}
+		if source.minimum = primary.point; primary.point.Timeline != commit.Timeline {
+			return ReadPoint{}, newError(ErrSnapshotExpired, "timeline %016x has ended, and what the transaction has read may be lost", uint64(commit.Timeline))
+		}
+	}
 	failure := source.begin(ctx)
 	return source.point, failure.asError()
 }
 
-// isLost reports whether the primary knows that its history lacks point. A new timeline has no standby to ask until the rejoin.
+// getRequiredPoint returns the point that a standby's history must include, or zero.
+func (r *reader) getRequiredPoint() ReadPoint {
+	if r.standby && r.point.Timestamp != 0 {
+		return r.point
+	}
+	return r.minimum
+}
+
+// isLost reports whether the primary knows that its history lacks point. A new timeline has no
+// standby to ask until the rejoin, and a standby cannot tell an abandoned timeline from a later one.
 func (c *Client) isLost(ctx context.Context, point ReadPoint) bool {
 	primary := c.pool.routes.Load().findRoute(destination{shard: anyShard})
-	if primary.conn == nil || point.Timestamp == 0 || !c.pool.isSuperseded(uint64(point.Timeline)) {
+	if primary.conn == nil || point.Timestamp == 0 || point.Timeline == 0 || uint64(point.Timeline) == primary.timeline {
 		return false
 	}
 	request := &pb.BeginRequest{ReadPoint: &pb.ReadPoint{Timeline: uint64(point.Timeline), MinTimestamp: uint64(point.Timestamp)}}
@@ -134,8 +156,8 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 				r.client.pool.hotKeys.recordRefusal(request.Get, failure)
 			}
 		}
-		if selected.conn == nil && r.client.isLost(ctx, r.minimum) {
-			return nil, newError(ErrSnapshotExpired, "a forced promotion has lost timestamp %d of timeline %016x", r.minimum.Timestamp, r.minimum.Timeline)
+		if required := r.getRequiredPoint(); failure.is(ErrUnavailable) && r.client.isLost(ctx, required) {
+			return nil, newError(ErrSnapshotExpired, "a forced promotion has lost timestamp %d of timeline %016x", required.Timestamp, uint64(required.Timeline))
 		}
 		if failure == errUnconfirmed {
 			request.Get.Direct = false

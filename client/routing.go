@@ -18,7 +18,11 @@ type routingTable struct {
 	primary, standby siteRoutes
 	// lastContact is primary, or else standby, of the newest table that has had a route.
 	lastContact siteRoutes
-	shardCount  int
+	// servingTimeline is that of primary, or zero if its nodes refuse reads.
+	servingTimeline uint64
+	// members has the nodes of both sites, as the last serving primary has listed them.
+	members    []*pb.NodeAddress
+	shardCount int
 	// allFailed means that every known node has failed and none has recovered.
 	allFailed bool
 	// isDiscovered is false, and both sites have no routes, until the pool's discovery has finished.
@@ -54,11 +58,16 @@ func buildRoutingTable(nodes []*node, superseded map[uint64]bool, previous *rout
 		default:
 		}
 	}
-	// A removed node that was initialized again has a history as long as the primary's, so it would keep all requests if it answered first.
-	if slices.ContainsFunc(primaries, func(n *node) bool { return !n.topology.AwaitsStandby }) {
+	// The history of a replaced primary, or of a removed node that was initialized again, can be as long as the primary's.
+	isServing := slices.ContainsFunc(primaries, func(n *node) bool { return !n.topology.AwaitsStandby })
+	if isServing {
 		primaries = slices.DeleteFunc(primaries, func(n *node) bool { return n.topology.AwaitsStandby })
 	}
 	table.primary = buildSiteRoutes(primaries, table.shardCount, previous.primary.timeline)
+	if table.members = previous.members; isServing {
+		table.servingTimeline, table.members = table.primary.timeline, listMembers(primaries, table.primary.timeline)
+	}
+	standbys = slices.DeleteFunc(standbys, func(n *node) bool { return isReplacedNode(n.topology, table.members) })
 	table.standby = buildSiteRoutes(standbys, table.shardCount, table.primary.timeline)
 	switch {
 	case len(table.primary.connections) > 0:
@@ -69,6 +78,26 @@ func buildRoutingTable(nodes []*node, superseded map[uint64]bool, previous *rout
 		table.lastContact = previous.lastContact
 	}
 	return table
+}
+
+// listMembers returns the members that any of nodes on timeline lists. Equal lists are usually shared.
+func listMembers(nodes []*node, timeline uint64) (members []*pb.NodeAddress) {
+	var previous []*pb.NodeAddress
+	for _, n := range nodes {
+		if getTimeline(n.topology) == timeline && !hasSameMembers(n.topology.Nodes, previous) {
+			members, previous = append(members, n.topology.Nodes...), n.topology.Nodes
+		}
+	}
+	return members
+}
+
+// isReplacedNode reports whether members, unless it is empty, lacks the node that has sent topology.
+// A standby that `standby attach` has replaced does not learn of that while it cannot reach the primary.
+func isReplacedNode(topology *pb.GetTopologyResponse, members []*pb.NodeAddress) bool {
+	index := slices.IndexFunc(topology.Nodes, func(member *pb.NodeAddress) bool { return member.Id == topology.NodeId })
+	return index >= 0 && len(members) > 0 && !slices.ContainsFunc(members, func(member *pb.NodeAddress) bool {
+		return member.Id == topology.NodeId && member.ClientAddress == topology.Nodes[index].ClientAddress
+	})
 }
 
 func getTimeline(topology *pb.GetTopologyResponse) uint64 {

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 )
 
 var isGoDriver = flag.Bool("go-driver", false, "run as the driver of the Go client")
@@ -54,7 +55,7 @@ func TestConformance(t *testing.T) {
 	for name, command := range listDriverCommands() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := fixture{startDriver(t, command), startDeployment(t), command}
+			f := fixture{startDriver(t, command), startDeployment(t, localcluster.Options{StandbyReplicaCount: 3}), command}
 			f.requireSuccess(t, f.cluster.openRequest)
 			t.Run("InvalidToken", f.testInvalidToken)
 			t.Run("InvalidAuthority", f.testInvalidAuthority)

@@ -34,9 +34,10 @@ type deployment struct {
 	dropCount int
 }
 
-func startDeployment(t *testing.T) *deployment {
+func startDeployment(t *testing.T, options localcluster.Options) *deployment {
 	t.Helper()
-	d := &deployment{Cluster: localclustertest.Create(t, localcluster.Options{UseTLS: true, ShardCount: 4, StandbyReplicaCount: 3})}
+	options.UseTLS, options.ShardCount = true, 4
+	d := &deployment{Cluster: localclustertest.Create(t, options)}
 	directory := security.Directory(d.Config().Security.TLSDirectory)
 	token, err := directory.CreateToken("conformance", security.RoleWrite)
 	require.NoError(t, err)

@@ -7,7 +7,7 @@ from typing import Self
 
 from ._commit import SentCommit
 from ._connection import Credentials, FilePath
-from ._errors import ConflictError, InvalidArgumentError, PlimsollError
+from ._errors import ConflictError, InvalidArgumentError, PlimsollError, SnapshotExpiredError
 from ._feed import ChangeBatch, watch_changes
 from ._locks import Locks
 from ._pool import Pool
@@ -103,9 +103,18 @@ class Client:
         return self.update(lambda transaction: transaction.delete_range(key_range), timeout=timeout)
 
     def wait_for_standby[T](self, commit: Result[T], *, timeout: float | None = None) -> ReadPoint:
-        """Wait until standby reads include commit. Raise SnapshotExpiredError if a forced promotion has lost it."""
+        """Wait until standby reads include commit. Raise SnapshotExpiredError if a forced promotion has lost it.
+
+        If the transaction wrote nothing, wait for all that it can have read, and raise that if its timeline has ended.
+        """
         reader = Reader(self._pool, self._create_retrier(timeout), self._floor)
         reader.minimum = ReadPoint(commit.commit_timestamp, commit.timeline)
+        if commit.timeline and not commit.commit_timestamp:
+            reader.minimum = Reader(self._pool, reader.retrier).fetch_read_point()
+            if reader.minimum.timeline != commit.timeline:
+                raise SnapshotExpiredError(
+                    f"timeline {commit.timeline:016x} has ended, and what the transaction has read may be lost"
+                )
         return reader.fetch_read_point()
 
     def open_snapshot(
@@ -162,6 +171,7 @@ class Client:
             partition_count=partition_count,
             unconfirmed=unconfirmed,
             accepts_fingerprints=True,
+            accepts_long_tokens=True,
         )
         return watch_changes(self._pool, request, standby, self._timeout if timeout is None else timeout)
 

@@ -49,6 +49,9 @@ class Pool:
         self._routes: dict[str, Route] = {}
         self._failures: dict[str, PlimsollError] = {}
         self._superseded_timelines: set[int] = set()
+        # The timeline of a primary that serves reads, or zero, and the members that the last such primary has listed.
+        self._serving_timeline = 0
+        self._members: set[tuple[int, str]] = set()
         # The route with the newest epoch, of the primary if one is connected. It outlasts its connection.
         self.last_contact: Route | None = None
         _open_pools.add(self)
@@ -88,15 +91,19 @@ class Pool:
                 for route in self._routes.values()
                 if route.topology.role == role and route.timeline and route.timeline not in self._superseded_timelines
             ]
+            if standby:
+                routes = [route for route in routes if not self._is_replaced_node(route.topology)]
         if not routes:
             return []
-        # A removed node that was initialized again claims to be a primary that awaits its standby.
+        # The history of a replaced primary, or of a node that was initialized again, can be as long as the primary's.
         newest = max(routes, key=lambda route: (not route.topology.awaits_standby, len(route.topology.timelines)))
         return [route for route in routes if route.timeline == newest.timeline]
 
     def is_superseded(self, timeline: int) -> bool:
-        """Whether a node has named a descendant of timeline."""
+        """Whether a node has named a descendant of timeline, or a primary serves on a sibling of it."""
         with self._changed:
+            if self._serving_timeline:
+                return timeline != self._serving_timeline
             return timeline in self._superseded_timelines
 
     def is_inherited(self) -> bool:
@@ -123,6 +130,17 @@ class Pool:
         for connection in connections:
             connection.close()
         _open_pools.discard(self)
+
+    def _is_replaced_node(self, topology: pb.GetTopologyResponse) -> bool:
+        """A standby that `standby attach` has replaced does not learn of that while it cannot reach the primary."""
+        own_entries = {(node.id, node.client_address) for node in topology.nodes if node.id == topology.node_id}
+        return bool(self._members) and not own_entries <= self._members
+
+    def _record_serving_primary(self) -> None:
+        serving = [route for route in self.list_routes(standby=False) if not route.topology.awaits_standby]
+        self._serving_timeline = serving[0].timeline if serving else 0
+        if serving:
+            self._members = {(node.id, node.client_address) for route in serving for node in route.topology.nodes}
 
     def _has_every_site_answered(self) -> bool:
         """Require a majority of each site: a node that is cut off, or has just started, may have missed a promotion."""
@@ -160,6 +178,7 @@ class Pool:
             with self._changed:
                 self._routes.pop(address, None)
                 self._failures[address] = error
+                self._record_serving_primary()
                 self._changed.notify_all()
             if connection:
                 connection.close()
@@ -191,6 +210,7 @@ class Pool:
             self._superseded_timelines.update(topology.timelines[:-1])
             self._routes[connection.address] = Route(connection, topology)
             self._failures.pop(connection.address, None)
+            self._record_serving_primary()
             routes = self.list_routes(standby=False) or self.list_routes(standby=True)
             self.last_contact = max(routes, key=lambda route: route.topology.epoch, default=self.last_contact)
             for node in topology.nodes:

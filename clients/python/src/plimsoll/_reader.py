@@ -131,8 +131,8 @@ class Reader:
             needs_new_point = self.point.timestamp and isinstance(error, SnapshotExpiredError | ConflictError)
             if needs_new_point:
                 raise error
-            if floor and isinstance(error, UnavailableError):
-                self._check_lost_history(floor, minimums)
+            if self._floor and isinstance(error, UnavailableError):
+                self._check_lost_history(self._floor, minimums)
             self.retrier.wait_for_retry(error)
 
     def _build_point(self, timeline: int, floor_timestamp: int) -> pb.ReadPoint:
@@ -156,9 +156,11 @@ class Reader:
         with contextlib.suppress(UnavailableError):
             primary = self.pool.select_route(standby=False)
             request = pb.BeginRequest()
-            if self.minimum.timestamp and self.pool.is_superseded(self.minimum.timeline):
-                request.read_point.timeline = self.minimum.timeline
-                request.read_point.min_timestamp = self.minimum.timestamp
+            required = self.point if self.point.timestamp else self.minimum
+            # A standby cannot tell an abandoned timeline from a later one.
+            if required.timestamp and required.timeline not in (0, primary.timeline):
+                request.read_point.timeline = required.timeline
+                request.read_point.min_timestamp = required.timestamp
             try:
                 point = primary.connection.call_method(
                     "Begin", request, pb.BeginResponse, self.retrier.get_remaining_time()

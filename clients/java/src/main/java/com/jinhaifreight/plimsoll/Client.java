@@ -98,7 +98,10 @@ public final class Client implements AutoCloseable {
     return submitCall(operation -> runView(operation, true, function));
   }
 
-  /** Waits until this client's standby reads include commit. It fails with SNAPSHOT_EXPIRED if a forced promotion has lost that. */
+  /**
+   * Waits until this client's standby reads include commit. It fails with SNAPSHOT_EXPIRED if a forced promotion has lost that.
+   * For a transaction that wrote nothing, it waits for all that it can have read, and fails likewise if its timeline has ended.
+   */
   public ReadPoint waitForStandby(ReadPoint commit) {
     return readStandbyPoint(new Operation(timeout), commit);
   }
@@ -133,8 +136,18 @@ public final class Client implements AutoCloseable {
 
   private ReadPoint readStandbyPoint(Operation operation, ReadPoint minimum) {
     Reader reader = new Reader(pool, true, false);
-    reader.minimum = minimum;
+    reader.minimum = minimum.timestamp() == 0 && minimum.timeline() != 0 ? readPrimaryPoint(operation, minimum.timeline()) : minimum;
     reader.sendRead(operation, null, null, Reader::buildBegin);
+    return reader.getReadPoint();
+  }
+
+  /** Returns a point that includes every earlier read on timeline. */
+  private ReadPoint readPrimaryPoint(Operation operation, long timeline) {
+    Reader reader = new Reader(pool, false, false);
+    reader.sendRead(operation, null, null, Reader::buildBegin);
+    if (reader.point.getTimeline() != timeline) {
+      throw new PlimsollException(ErrorKind.SNAPSHOT_EXPIRED, "timeline %016x has ended, and what the transaction has read may be lost".formatted(timeline));
+    }
     return reader.getReadPoint();
   }
 

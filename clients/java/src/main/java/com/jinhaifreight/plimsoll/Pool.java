@@ -21,13 +21,15 @@ final class Pool {
   /** The highest timestamp that was read from the standby, by timeline. */
   final Map<Long, Long> standbyFloors = new ConcurrentHashMap<>();
 
-  private final Map<String, Node> nodes = new ConcurrentHashMap<>();
+  final Map<String, Node> nodes = new ConcurrentHashMap<>();
   private final Set<Long> supersededTimelines = ConcurrentHashMap.newKeySet();
   private final Thread prober = Transport.newDaemonThread(this::probeNodes);
   private volatile Site primary = new Site(Map.of(), 0);
   private volatile Site standby = primary;
   /** The primary, or else the standby, as of the last time that either had a node. */
   private volatile Site lastContact = primary;
+  /** The members that the last serving primary has listed. */
+  private Set<Kv.NodeAddress> members = Set.of();
   private volatile boolean isClosed;
 
   Pool(ClientConfig config) {
@@ -99,6 +101,7 @@ final class Pool {
 
   private void rebuildSites() {
     primary = buildSite(Kv.SiteRole.PRIMARY);
+    members = primary.isServing ? primary.members : members;
     standby = buildSite(Kv.SiteRole.STANDBY);
     if (!primary.isEmpty() || !standby.isEmpty()) {
       lastContact = getSite(primary.isEmpty());
@@ -113,16 +116,24 @@ final class Pool {
     Map<Node, Kv.GetTopologyResponse> candidates = new HashMap<>();
     for (Node node : nodes.values()) {
       Kv.GetTopologyResponse topology = node.topology;
-      boolean isCurrent = topology != null && topology.getTimelinesCount() > 0 && !isSuperseded(Site.getTimeline(topology));
-      if (isCurrent && topology.getRole() == role) {
+      boolean isCurrent = topology != null && topology.getTimelinesCount() > 0 && !supersededTimelines.contains(Site.getTimeline(topology));
+      if (isCurrent && topology.getRole() == role && !isReplacedStandby(topology)) {
         candidates.put(node, topology);
       }
     }
     return new Site(candidates, primary.timeline);
   }
 
+  /** A standby that `standby attach` has replaced does not learn of that while it cannot reach the primary. */
+  private boolean isReplacedStandby(Kv.GetTopologyResponse topology) {
+    return topology.getRole() == Kv.SiteRole.STANDBY && !members.isEmpty()
+        && topology.getNodesList().stream().anyMatch(member -> member.getId() == topology.getNodeId() && !members.contains(member));
+  }
+
+  /** Whether a node has named a descendant of timeline, or a primary serves on a sibling of it. */
   boolean isSuperseded(long timeline) {
-    return supersededTimelines.contains(timeline);
+    Site site = primary;
+    return site.isServing ? timeline != site.timeline : supersededTimelines.contains(timeline);
   }
 
   Site getSite(boolean isStandby) {

@@ -81,7 +81,6 @@ final class Reader {
     Node node = null;
     for (int retryCount = 0; ; retryCount++) {
       try {
-        checkMinimumExists(operation);
         Site site = pool.requireSite(point.getStandby());
         node = site.selectNode(routingKey, node);
         Kv.Response response = node.executeRequest(operation, buildRequest.apply(buildRequestPoint(site.timeline, floors)), retryCount);
@@ -94,17 +93,32 @@ final class Reader {
         if (locks != null && failure.detail.getLockPriority() != 0) {
           locks.priority = failure.detail.getLockPriority();
         }
-        node = failure.getKind() == ErrorKind.UNAVAILABLE ? node : null;
+        if (failure.getKind() == ErrorKind.UNAVAILABLE) {
+          checkPointExists(operation, point.getStandby() && hasReadPoint() ? getReadPoint() : minimum);
+        } else {
+          node = null;
+        }
         retrier.waitForRetry(failure);
       }
     }
   }
 
-  /** Throws SNAPSHOT_EXPIRED if a forced promotion has lost minimum. The new timeline has no standby to ask until the rejoin. */
-  private void checkMinimumExists(Operation operation) {
-    if (minimum.timestamp() != 0 && pool.isSuperseded(minimum.timeline()) && pool.getSite(true).isEmpty()) {
-      Kv.ReadPoint requested = Kv.ReadPoint.newBuilder().setTimeline(minimum.timeline()).setMinTimestamp(minimum.timestamp()).build();
-      pool.requireSite(false).selectNode(null, null).executeRequest(operation, buildBegin(requested), 0);
+  /**
+   * Throws SNAPSHOT_EXPIRED if the primary knows that its history lacks required. A new timeline has no standby
+   * to ask until the rejoin, and a standby cannot tell an abandoned timeline from a later one.
+   */
+  private void checkPointExists(Operation operation, ReadPoint required) {
+    Site primary = pool.getSite(false);
+    if (primary.isEmpty() || required.timestamp() == 0 || required.timeline() == 0 || required.timeline() == primary.timeline) {
+      return;
+    }
+    Kv.ReadPoint requested = Kv.ReadPoint.newBuilder().setTimeline(required.timeline()).setMinTimestamp(required.timestamp()).build();
+    try {
+      primary.selectNode(null, null).executeRequest(operation, buildBegin(requested), 0);
+    } catch (PlimsollException failure) {
+      if (failure.getKind() == ErrorKind.SNAPSHOT_EXPIRED) {
+        throw failure;
+      }
     }
   }
 

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import plimsoll.v1.Kv;
 
@@ -14,11 +16,15 @@ final class Site {
   final long timeline;
   /** The newest epoch that a node of the timeline has reported, or zero. */
   final long epoch;
+  /** False if the site is empty, or is a primary that refuses reads. */
+  final boolean isServing;
+  /** The nodes of both sites, as any node of the timeline lists them. */
+  final Set<Kv.NodeAddress> members = new HashSet<>();
   private final List<Node> nodes = new ArrayList<>();
   private final Map<Integer, Node> leaders = new HashMap<>();
   private final int shardCount;
 
-  /** Selects the timeline with the longest history, and among those preferredTimeline. A newly initialized site comes last. */
+  /** Selects the timeline with the longest history, and among those preferredTimeline. A primary that refuses reads comes last. */
   Site(Map<Node, Kv.GetTopologyResponse> candidates, long preferredTimeline) {
     Kv.GetTopologyResponse selected = candidates.values().stream()
         .max(Comparator.comparing((Kv.GetTopologyResponse topology) -> !topology.getAwaitsStandby())
@@ -27,10 +33,12 @@ final class Site {
         .orElse(Kv.GetTopologyResponse.getDefaultInstance());
     timeline = getTimeline(selected);
     epoch = candidates.values().stream().filter(topology -> getTimeline(topology) == timeline).mapToLong(Kv.GetTopologyResponse::getEpoch).max().orElse(0);
+    isServing = timeline != 0 && !selected.getAwaitsStandby();
     shardCount = selected.getShardLeadersCount();
     candidates.forEach((node, topology) -> {
       if (getTimeline(topology) == timeline) {
         nodes.add(node);
+        members.addAll(topology.getNodesList());
         for (int shard = 0; shard < topology.getShardLeadersCount(); shard++) {
           if (topology.getShardLeaders(shard) == topology.getNodeId()) {
             leaders.put(shard, node);

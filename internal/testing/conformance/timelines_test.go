@@ -1,0 +1,92 @@
+//go:build slow
+
+package conformance
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+)
+
+// TestTimelines needs a witness, and so has a deployment of its own. Its lag limit outlasts the cut link on a slow machine.
+func TestTimelines(t *testing.T) {
+	for name, command := range listDriverCommands() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := localcluster.Options{HasWitness: true, PrimaryNodeCount: 1, StandbyNodeCount: 1, LagLimit: callTimeout}
+			f := fixture{startDriver(t, command), startDeployment(t, options), command}
+			f.requireSuccess(t, f.cluster.openRequest)
+			f.waitForCommand(t, "status", "--check")
+			t.Run("WaitAfterRead", f.testWaitAfterRead)
+			t.Run("Siblings", f.testSiblings)
+		})
+	}
+}
+
+func (f fixture) waitForCommand(t *testing.T, arguments ...string) {
+	t.Helper()
+	poller.WaitForSuccess(t, "plimsoll "+arguments[0]+" succeeds", func() error {
+		_, err := f.cluster.runCommand(t, arguments...)
+		return err
+	})
+}
+
+// testWaitAfterRead repeats a transaction that finds its idempotency key, and so writes nothing.
+func (f fixture) testWaitAfterRead(t *testing.T) {
+	f.waitForCommand(t, "local", "link", "--cut")
+	f.runSteps(t, "commit", newPut("idempotency-key", "invoice"))
+	repeat := f.runSteps(t, "update", newGet("idempotency-key"))
+	require.Zero(t, repeat.Timestamp)
+	wait := request{Op: "wait_for_standby", position: repeat.position, TimeoutMs: time.Second.Milliseconds()}
+	require.Equal(t, "unavailable", f.sendRequest(wait).Error)
+	f.waitForCommand(t, "local", "link", "--heal")
+	f.requireSuccess(t, request{Op: "wait_for_standby", position: repeat.position})
+	requireReads(t, f.requireSuccess(t, request{Op: "view", Standby: true, Steps: []step{newGet("idempotency-key")}}), "idempotency-key=invoice")
+}
+
+// testSiblings promotes west, isolates it from the other arbiters, and promotes east again. The client reaches both.
+func (f fixture) testSiblings(t *testing.T) {
+	east := f.cluster.NodeIDsOf(localcluster.East)
+	f.waitForCommand(t, "status", "--check")
+	require.NoError(t, f.cluster.Kill(east...))
+	f.waitForCommand(t, "promote", "--force", "--site", localcluster.West)
+	lostCommit := f.runSteps(t, "commit", newPut("sibling", "west"))
+	lostRead := f.runSteps(t, "update", newGet("sibling"))
+	snapshot := f.requireSuccess(t, request{Op: "open_snapshot"})
+	feedReplies := make(chan response, 1)
+	go func() {
+		feedReplies <- f.sendRequest(request{Op: "watch", position: lostCommit.position, Prefix: []byte("absent"), Count: 1, TimeoutMs: poller.Timeout.Milliseconds()})
+	}()
+
+	f.waitForCommand(t, "local", "link", "--cut")
+	f.waitForCommand(t, "local", "link", "--cut", "--between", "west,witness")
+	require.NoError(t, f.cluster.StartNodes(t.Context(), east...))
+	poller.WaitUntil(t, "east is fenced", func() bool {
+		status, _ := f.cluster.FetchStatus(t.Context(), east[0])
+		return status.GetRole() == pb.SiteRole_FENCED
+	})
+	f.waitForCommand(t, "promote", "--force", "--site", localcluster.East)
+	// A commit that west has received without a lease may have an unknown outcome.
+	requireReads(t, f.runSteps(t, "view", newGet("sibling")), "")
+	require.NotEqual(t, lostCommit.Timeline, f.runSteps(t, "commit", newPut("sibling", "east")).Timeline)
+	require.Equal(t, "history_diverged", (<-feedReplies).Error)
+
+	requireExpiry := func() {
+		for _, call := range []request{
+			{Op: "wait_for_standby", position: lostCommit.position}, {Op: "wait_for_standby", position: lostRead.position},
+			{Op: "read_snapshot", Snapshot: snapshot.ID, Steps: []step{newGet("sibling")}},
+		} {
+			reply := f.sendRequest(call)
+			require.Equal(t, "snapshot_expired", reply.Error, "%s: %s", call.Op, reply.Message)
+		}
+	}
+	requireExpiry()
+	f.waitForCommand(t, "local", "link", "--reset", "--between", "east,west,witness")
+	f.waitForCommand(t, "rejoin", "--site", localcluster.West)
+	f.requireSuccess(t, request{Op: "wait_for_standby", position: f.runSteps(t, "commit", newPut("rejoined", "")).position})
+	requireExpiry()
+}
