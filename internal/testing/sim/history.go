@@ -49,6 +49,8 @@ type call struct {
 	continuedPoint *pb.ReadPoint
 	// neededLease is the result of isLeasePromised when the request arrived.
 	neededLease bool
+	// replacedTimeline is the result of findReplacedTimeline when the request arrived.
+	replacedTimeline uint64
 	// precedesLoss means that the primary had lost no history when the request arrived.
 	precedesLoss bool
 	// precedesVersion4 means that the gateway was below deployment version 4 when the request arrived.
@@ -113,6 +115,7 @@ func (c *call) getProgress(t *timeline) timelineProgress {
 func (s *simulation) recordRequest(m *machine, request *pb.Request) *call {
 	c := &call{machine: m, request: request, neededLease: s.isLeasePromised(m), precedesLoss: s.faults.historyLoss == nil}
 	c.precedesVersion4 = !m.instance.gatewayState.Allows(version.V4)
+	c.replacedTimeline = s.findReplacedTimeline(m.settings.Site)
 	for _, t := range s.monitor.timelineOrder {
 		c.before = append(c.before, timelineProgress{t, t.completed, t.isSuperseded, t.isReplaced})
 	}
@@ -156,6 +159,7 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 		s.fail("P2 outcome", "the repeatable commit %v got %v, expected an abort or an unknown outcome", c.transaction.id, response)
 	}
 	s.checkReadLease(c)
+	s.checkFinalError(c)
 	switch t := c.transaction; {
 	case s.faults.historyLoss.isEarlier(t):
 		s.recordRepeatedCall(c)

@@ -21,9 +21,11 @@ func (s *simulation) startProcedure(site string, request *pb.ProcedureRequest) b
 	s.observeRequest(site, request)
 	i.machine.logger.Info("requesting a procedure", "request", request)
 	i.pendingRequestCount++
+	checkPromotion := s.newPromotionCheck(site)
 	i.loops[actor.Agent].Post(func() {
 		i.node.Agent.StartProcedure(request, func(procedure *pb.Procedure, err error) {
 			i.pendingRequestCount--
+			checkPromotion(procedure)
 			i.machine.logger.Info("procedure reply", "procedure", procedure, "error", err)
 			if procedure.GetAnnouncementId() == 0 && procedure.GetNeedsOverride() && s.drawChance(0.5) {
 				state := s.monitor.siteStates[site]

@@ -87,6 +87,7 @@ func (s *simulation) runExactRequest(p *process, m *machine, request *pb.Procedu
 	s.observeRequest(m.settings.Site, request)
 	i := m.instance
 	s.maybeAllowFewerReplicas(m.settings.Site, request)
+	checkPromotion := s.newPromotionCheck(m.settings.Site)
 	procedure := awaitResult(p, recoveryTimeout, func(complete func(*pb.Procedure)) {
 		i.loops[actor.Agent].Post(func() {
 			i.node.Agent.StartProcedure(request, func(procedure *pb.Procedure, _ error) { complete(procedure) })
@@ -96,6 +97,7 @@ func (s *simulation) runExactRequest(p *process, m *machine, request *pb.Procedu
 		p.sleep(10 * time.Millisecond)
 		procedure, _ = i.node.Agent.GetProcedure(procedure)
 	}
+	checkPromotion(procedure)
 	return procedure
 }
 

@@ -13,8 +13,8 @@ public final class PoolTest {
   }
 
   private static void recordTopology(Pool pool, Kv.NodeAddress sender, Kv.SiteRole role, Kv.NodeAddress other) {
-    pool.recordTopology(pool.nodes.get(sender.getClientAddress()),
-        Kv.GetTopologyResponse.newBuilder().setDeploymentId("test").setNodeId(sender.getId()).setRole(role).addTimelines(1).addNodes(sender).addNodes(other).build());
+    pool.recordTopology(pool.nodes.get(sender.getClientAddress()), Kv.GetTopologyResponse.newBuilder()
+        .setDeploymentId("test").setNodeId(sender.getId()).setRole(role).addTimelines(1).addNodes(sender).addNodes(other).build());
   }
 
   @Test

@@ -1,0 +1,57 @@
+package mutation
+
+func init() { mutants = append(mutants, replacedSiteMutants...) }
+
+// replacedSiteMutants each let a site give a final answer without proof that it is current.
+var replacedSiteMutants = []mutant{
+	{
+		name: "P4 a repeat is acknowledged without a lease", test: "TestReplacedPrimaryAcknowledgesNoRepeat",
+		original:    `r.acknowledgeUnderLease(response)`,
+		replacement: `r.sendResponse(response)`,
+	},
+	{
+		name: "P4 a repeat is acknowledged after a missed fence", test: "TestRepeatIsNotAcknowledgedAfterFence",
+		original:    `result.isFromQuery && call.fetch == 0`,
+		replacement: `false`,
+	},
+	{
+		name: "A6 an earlier lease permits a final error", test: "TestReplacedPrimaryUnderLeaseGivesNoFinalError",
+		original:    `l.grants.isMeasured && l.grants.samples[0].time > instant`,
+		replacement: `instant < l.getExpiry()`,
+	},
+	{
+		name: "A6 a replaced primary confirms a promotion", test: "TestSiblingTimelines",
+		original:    `needsLease && !t.Arbiters.HasCurrentGrant`,
+		replacement: `needsLease && false`,
+	},
+	{
+		name: "A6 a grant from before the request confirms a promotion", test: "TestLeaseProbeNeedsGrantAfterRequest",
+		original:    `p.isConfirmed && p.confirmedAt > p.requestedAt`,
+		replacement: `p.isConfirmed`,
+	},
+	{
+		name: "A6 a promotion repeats an earlier result", test: "TestSiblingTimelines",
+		original:    `return newSuccess("site %q is already the primary", t.state.Site), nil`,
+		replacement: `return t.state.SiteProcedure.CloneVT(), nil`,
+	},
+	{
+		name: "A6 a replaced primary attracts clients", test: "TestSiblingTimelines",
+		original:    `g.getRole().IsPrimary() && refusals.Read != ""`,
+		replacement: `g.site.IsAwaitingStandby()`,
+	},
+	{
+		name: "P6 a replaced standby serves reads", test: "TestReplacedStandbyServesNoRead",
+		original:    `IsStandby() && state.Remote.GetDetachment() != nil`,
+		replacement: `IsStandby() && false`,
+	},
+	{
+		name: "a forgotten procedure request runs again", test: "TestForgottenRequestDoesNotRunAgain",
+		original:    `known != nil && *known < state.ForgottenProcedureCount`,
+		replacement: `known != nil && false`,
+	},
+	{
+		name: "F3 an earlier proof holds above its interval", test: "TestTokenProvesForkBelowChangeOfLeader",
+		original:    `earlierProof == proof && end >= position.Timestamp`,
+		replacement: `earlierProof == proof && end > 0`,
+	},
+}
