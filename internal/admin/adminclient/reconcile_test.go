@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -17,6 +19,8 @@ type unsortedLog struct {
 	pb.AdminClient
 	entries  []*pb.LostTransaction
 	requests []*pb.SettleLostTransactionsRequest
+	// hasLeader is false until a request for a page has failed.
+	hasLeader bool
 }
 
 func (*unsortedLog) SummarizeLostTransactions(context.Context, *pb.SummarizeLostTransactionsRequest, ...grpc.CallOption) (*pb.LostTransactionSummary, error) {
@@ -24,6 +28,10 @@ func (*unsortedLog) SummarizeLostTransactions(context.Context, *pb.SummarizeLost
 }
 
 func (log *unsortedLog) ListLostTransactions(_ context.Context, request *pb.ListLostTransactionsRequest, _ ...grpc.CallOption) (*pb.ListLostTransactionsResponse, error) {
+	if !log.hasLeader {
+		log.hasLeader = true
+		return nil, status.Error(codes.Unavailable, "the control group has no leader")
+	}
 	return &pb.ListLostTransactionsResponse{Transactions: slices.DeleteFunc(slices.Clone(log.entries), func(entry *pb.LostTransaction) bool {
 		return entry.Id <= request.After || entry.Purged && !request.IncludePurged
 	})}, nil

@@ -32,6 +32,7 @@ func (c *Connection) SettleEntries(
 	if err := c.checkSettleOptions(request); err != nil {
 		return err
 	}
+	c = &Connection{AdminClient: retryingLogReader{c.AdminClient}, Status: c.Status}
 	s := &settlement{Connection: c, request: request.CloneVT(), selection: selection, blockers: reconcile.NewBlockers(request), onResult: onResult}
 	s.request.Timeline, s.previewed = c.Status.Timeline, reconcile.PreviewedRows{}
 	if selection == nil {

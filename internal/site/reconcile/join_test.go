@@ -8,6 +8,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
 // mergePart merges one shard's part of a transaction on shards 0 and 1.
@@ -228,4 +229,15 @@ func TestTransactionIDOfSettledUndecidedEntryStaysValid(t *testing.T) {
 	s.mergePart(1, false, decided)
 	s.requirePendingCount(0, 0)
 	requireEntryCount(2)
+}
+
+func TestPurgedEntryMayPrecedeThoseWithLowerIDs(t *testing.T) {
+	s := newMemorySite(t)
+	timestamp := failover.GetParentTimestampLimit(firstFork) + 1
+	s.mergeWrite(timestamp, "put a 1")
+	s.dismissEntry(s.mergeWrite(timestamp+1, "put b 1"))
+	s.purgeAllPages()
+	summary, err := s.log.Summarize(t.Context())
+	require.NoError(t, err)
+	require.True(t, summary.NeedsSorting)
 }

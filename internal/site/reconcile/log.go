@@ -135,9 +135,14 @@ func (log Log) countEntries(ctx context.Context, visit func(*pb.LostTransaction)
 			if err != nil {
 				return nil, err
 			}
-			if visit(entry); !entry.Purged && isEntry(group) {
+			if visit(entry); !isEntry(group) {
+				continue
+			}
+			// A purged entry has lost its order group, so it may precede those with lower IDs.
+			summary.NeedsSorting = summary.NeedsSorting || previous != nil && getPosition(entry).isBefore(getPosition(previous))
+			if !entry.Purged {
 				addToSummary(summary, entry)
-				summary.NeedsSorting, previous = summary.NeedsSorting || previous != nil && getPosition(entry).isBefore(getPosition(previous)), entry
+				previous = entry
 			}
 		}
 		if hasMore {
