@@ -58,9 +58,8 @@ type advisoryLock struct {
 	queue     waitQueue
 	// writers are resumed at the next release, ahead of successor.
 	writers []func()
-	// These are set while owner holds the lock for a range.
-	requestedRange []byte
-	covered        *interval[string]
+	// covered has the ranges for which owner holds the lock. It has a second one if that is the range after which the lock is named.
+	covered []coveredRange
 }
 
 type advisoryExpiry struct {
@@ -118,9 +117,9 @@ func (a *Advisory) grant(key string, requested []byte, owner Owner, now time.Dur
 	if lock.owner.Token != owner.Token {
 		lock.ownerIndex = len(a.owners[owner.Token])
 		a.owners[owner.Token], lock.owner, lock.grantTime = append(a.owners[owner.Token], key), owner, now
-		a.coverRange(key, requested)
 	}
 	lock.owner, lock.requestTime = owner, now
+	a.coverRange(key, requested)
 	a.extend(key, now)
 }
 

@@ -58,3 +58,19 @@ func TestSearchSkipsOwnOverlappingRangesAtOnce(t *testing.T) {
 	// The minimum of several runs excludes pauses of the machine.
 	require.Less(t, min(measureSearches(true), measureSearches(true), measureSearches(true)), 30*measureSearches(false)+10*time.Millisecond)
 }
+
+func TestOwnerOfALockThatIsNamedAfterItsSecondRangeCoversBoth(t *testing.T) {
+	table, earlier, owner := NewAdvisory(time.Second), Owner{Token: 1}, Owner{Token: 2}
+	first, second := kv.EncodeRangeLock(kv.Range{Start: []byte("a"), End: []byte("d")}), kv.EncodeRangeLock(kv.Range{Start: []byte("c"), End: []byte("z")})
+	require.True(t, table.TryAcquire(second, second, earlier, 0))
+	table.Enqueue(table.FindLockName(first, owner), &Waiter{Owner: owner, Requested: first, Resume: func() {}})
+	table.Release(earlier.Token, 0)
+	require.True(t, table.TryAcquire(table.FindLockName(second, owner), second, owner, 0))
+	isLocked := func(key string) bool {
+		_, found := table.FindRangeLock([]byte(key), earlier.Token, 0)
+		return found
+	}
+	require.True(t, isLocked("b") && isLocked("m"))
+	table.Release(owner.Token, 0)
+	require.False(t, isLocked("b") || isLocked("m"))
+}

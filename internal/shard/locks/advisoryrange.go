@@ -3,6 +3,7 @@ package locks
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
@@ -42,29 +43,39 @@ func (a *Advisory) findRangeLock(query span, token, maxPriority uint64) ([]byte,
 	return []byte(name), found
 }
 
-// coverRange makes the lock with name cover what its new owner has requested, if that is a range.
+// coveredRange is an encoded range with its element of Advisory.ranges.
+type coveredRange struct {
+	requested []byte
+	interval  *interval[string]
+}
+
+// coverRange makes the lock with name cover what its owner has requested, if that is a range that the owner lacks.
 func (a *Advisory) coverRange(name string, requested []byte) {
-	if _, isRange := kv.DecodeRangeLock(requested); isRange {
-		lock := a.keys[name]
-		lock.requestedRange = bytes.Clone(requested)
-		keys, _ := kv.DecodeRangeLock(lock.requestedRange)
-		lock.covered = a.ranges.insertOwned(span{Range: keys}, lock.owner.Priority, lock.owner.Token, name)
-		a.rangeNames[ownedRange{lock.owner.Token, string(requested)}] = name
+	if _, isRange := kv.DecodeRangeLock(requested); !isRange {
+		return
 	}
+	lock := a.keys[name]
+	if slices.ContainsFunc(lock.covered, func(covered coveredRange) bool { return bytes.Equal(covered.requested, requested) }) {
+		return
+	}
+	requested = bytes.Clone(requested)
+	keys, _ := kv.DecodeRangeLock(requested)
+	lock.covered = append(lock.covered, coveredRange{requested, a.ranges.insertOwned(span{Range: keys}, lock.owner.Priority, lock.owner.Token, name)})
+	a.rangeNames[ownedRange{lock.owner.Token, string(requested)}] = name
 }
 
 func (a *Advisory) uncoverRange(lock *advisoryLock) {
-	if lock.covered != nil {
-		a.ranges.remove(lock.covered)
-		delete(a.rangeNames, ownedRange{lock.owner.Token, string(lock.requestedRange)})
-		lock.covered, lock.requestedRange = nil, nil
+	for _, covered := range lock.covered {
+		a.ranges.remove(covered.interval)
+		delete(a.rangeNames, ownedRange{lock.owner.Token, string(covered.requested)})
 	}
+	lock.covered = nil
 }
 
-// GetRequested returns the key or encoded range for which the owner holds the lock with name.
+// GetRequested returns the key or first encoded range for which the owner holds the lock with name.
 func (a *Advisory) GetRequested(name []byte) []byte {
-	if requested := a.keys[string(name)].requestedRange; requested != nil {
-		return requested
+	if covered := a.keys[string(name)].covered; len(covered) > 0 {
+		return covered[0].requested
 	}
 	return name
 }
