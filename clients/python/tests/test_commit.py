@@ -13,6 +13,7 @@ from google.rpc import status_pb2
 from grpc_status import rpc_status
 
 import plimsoll
+from plimsoll._connection import Connection
 from plimsoll._locks import Locks
 from plimsoll._proto import kv_pb2 as pb
 
@@ -168,3 +169,16 @@ def test_interrupt_after_commit_is_unknown_outcome(node: ScriptedNode, monkeypat
     with pytest.raises(KeyboardInterrupt) as raised:
         node.client.put(b"key", b"")
     assert isinstance(raised.value, plimsoll.OutcomeUnknownError)
+
+
+def test_main_thread_does_not_enter_grpc(node: ScriptedNode, monkeypatch: pytest.MonkeyPatch) -> None:
+    calling_threads = set()
+
+    def record_thread(connection: Connection) -> list[tuple[str, str]]:
+        calling_threads.add(threading.current_thread())
+        return []
+
+    monkeypatch.setattr(Connection, "_build_metadata", record_thread)
+    node.client.put(b"key", b"")
+    assert calling_threads
+    assert threading.main_thread() not in calling_threads

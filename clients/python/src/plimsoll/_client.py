@@ -65,7 +65,7 @@ class Client:
         If it raises an exception, nothing is written and the exception propagates.
         """
         sent = SentCommit()
-        # This handler is in the outermost frame that calls anything, so no interrupt can arrive between it and the caller.
+        # CPython handles no signal on a return, so none can arrive between this handler and the caller.
         try:
             return self._run_attempts(function, Locks(), None, timeout, sent)
         except BaseException as cause:

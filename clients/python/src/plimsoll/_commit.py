@@ -30,7 +30,7 @@ class SentCommit:
     transaction_id: bytes = b""
 
     def describe_failure(self, cause: BaseException) -> OutcomeUnknownError:
-        """Return the error in place of cause. A signal handler can raise any exception, and some must keep their effect."""
+        """Return the error in place of cause, which a signal handler may have raised to end the program."""
         message = f"the outcome of transaction {self.transaction_id.hex()} is unknown: {cause!r}"
         unknown = OutcomeUnknownError(message)
         if isinstance(cause, KeyboardInterrupt):

@@ -1,9 +1,11 @@
 """A gRPC channel to one node."""
 
 import os
+import queue
 import re
 import ssl
-from collections.abc import Generator
+import threading
+from collections.abc import Callable, Generator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -65,6 +67,25 @@ class Credentials:
         )
 
 
+def _run_without_signals[T](call: Callable[[], T]) -> T:
+    """Keep call off the main thread. A signal handler's exception there can leave a lock of grpcio held for good."""
+    if threading.current_thread() is not threading.main_thread():
+        return call()
+    outcomes: queue.SimpleQueue[tuple[T] | Exception] = queue.SimpleQueue()
+
+    def record_outcome() -> None:
+        try:
+            outcomes.put((call(),))
+        except Exception as error:
+            outcomes.put(error)
+
+    threading.Thread(target=record_outcome, name="plimsoll call", daemon=True).start()
+    outcome = outcomes.get()
+    if isinstance(outcome, Exception):
+        raise outcome
+    return outcome[0]
+
+
 class Connection:
     def __init__(self, address: str, credentials: Credentials, deployment_id: str) -> None:
         self.address = address
@@ -74,6 +95,9 @@ class Connection:
 
     def call_method[R: Message](self, method: str, request: Message, response_type: type[R], timeout: float) -> R:
         """Call a unary method of KeyValue once. A failure is a CallError."""
+        return _run_without_signals(lambda: self._send_request(method, request, response_type, timeout))
+
+    def _send_request[R: Message](self, method: str, request: Message, response_type: type[R], timeout: float) -> R:
         try:
             stub = self._channel.unary_unary(f"/plimsoll.v1.KeyValue/{method}")
             reply = stub(request.SerializeToString(), timeout=timeout, metadata=self._build_metadata())

@@ -5,7 +5,14 @@ from collections.abc import Generator
 from dataclasses import dataclass, field
 from typing import Literal
 
-from ._errors import CallError, HistoryDivergedError, HistoryExpiredError, PlimsollError, UnavailableError
+from ._errors import (
+    CallError,
+    HistoryDivergedError,
+    HistoryExpiredError,
+    PlimsollError,
+    ThrottledError,
+    UnavailableError,
+)
 from ._pool import Pool
 from ._proto import feed_pb2
 from ._proto import kv_pb2 as pb
@@ -102,6 +109,9 @@ def watch_changes(
             continue
         retrier = retrier or Retrier(timeout)
         retrier.wait_for_retry(error)
+        if was_refused and isinstance(error, ThrottledError):
+            # This site may have the position, and a second refusal of the other would be final.
+            continue
         failure_count, fallback_count = failure_count + 1, fallback_count - 1
         if fallback_count <= 0:
             # The preferred site gets two attempts of every three.

@@ -132,7 +132,7 @@ class Transaction(WriteBuffer):
             if inspect.iscoroutine(value):
                 value.close()
                 raise InvalidArgumentError("function is asynchronous, so its body would run after the transaction")
-            if any(variable is self for variable in _get_generator_variables(value).values()):
+            if self._locks and any(variable is self for variable in _get_generator_variables(value).values()):
                 raise InvalidArgumentError("function returns a generator that would use the transaction after its end")
             if self._request.mutations and not self._locks:
                 raise InvalidArgumentError("a read-only transaction cannot write")
