@@ -116,6 +116,18 @@ func (log Log) ReadHeader(ctx context.Context, sequence uint64) (Header, error) 
 	return header, err
 }
 
+// CheckContents reads all of a segment, because ReadHeader accepts one whose blocks are damaged or missing. Sequence zero has none.
+func (log Log) CheckContents(ctx context.Context, sequence uint64) error {
+	if sequence == 0 {
+		return nil
+	}
+	reader, _, err := log.open(ctx, sequence)
+	if err != nil {
+		return err
+	}
+	return reader.Read(ctx, recordfile.KeyRange{}, func(recordfile.Record) error { return nil })
+}
+
 // DeleteBefore removes the segments below sequence.
 func (log Log) DeleteBefore(ctx context.Context, sequence uint64) error {
 	return objectstore.DeleteBefore(ctx, log.Store, FormatName(sequence))

@@ -67,16 +67,18 @@ func (w *baseWriter) addBaseIfDue(ctx context.Context, last changelog.Header) er
 	if isCurrent || !w.archive.CanAddBaseAfter(last) {
 		return nil
 	}
-	source, snapshotTime, err := w.openSource(ctx, w.options.Standby, last)
-	if err != nil && w.options.Standby && ctx.Err() == nil {
+	isStandby := w.options.Standby
+	source, snapshotTime, err := w.openSource(ctx, isStandby, last)
+	if err != nil && isStandby && ctx.Err() == nil {
 		w.options.Logger.Warn("the standby has no current snapshot, so the base is read from the primary", "error", err)
-		source, snapshotTime, err = w.openSource(ctx, false, last)
+		isStandby = false
+		source, snapshotTime, err = w.openSource(ctx, isStandby, last)
 	}
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	if err := w.archive.AddBase(ctx, w.addRetries(source, last.Chain), last, snapshotTime); err != nil {
+	if err := w.archive.AddBase(ctx, w.addRetries(source, isStandby, last.Chain), last, snapshotTime); err != nil {
 		w.isPruned = false
 		return err
 	}
@@ -119,10 +121,12 @@ func (w *baseWriter) checkHistory(ctx context.Context, isStandby bool, last chan
 }
 
 // addRetries keeps a short outage of the store or a node from discarding hours of copying.
-func (w *baseWriter) addRetries(source *client.Snapshot, chain uint64) backup.Source {
+func (w *baseWriter) addRetries(source *client.Snapshot, isStandby bool, chain uint64) backup.Source {
 	return backup.Source{DB: w.db, Snapshot: source, Throttle: w.status.throttle.pauseCopy, WaitToRetry: func(ctx context.Context, err error, failureDuration time.Duration) error {
 		last, _ := w.status.waitForSegment(ctx, 0) // There is a segment, so this returns at once.
-		if errors.Is(err, client.ErrSnapshotExpired) || failureDuration > copyRetryTimeout || last.Chain != chain || last.End.Timeline != source.ReadPoint().Timeline {
+		// While nothing is restorable, the primary provides a base sooner than a standby node may return.
+		mayFallBack := isStandby && !w.status.hasBase(chain) && errors.Is(err, client.ErrUnavailable)
+		if mayFallBack || errors.Is(err, client.ErrSnapshotExpired) || failureDuration > copyRetryTimeout || last.Chain != chain || last.End.Timeline != source.ReadPoint().Timeline {
 			return err
 		}
 		return w.status.waitToRetry(ctx, "copy a shard", err, max(retryInterval, failureDuration/4))

@@ -78,6 +78,11 @@ func Run(ctx context.Context, db *client.Client, store objectstore.Store, option
 	if sequence := archive.GetLastSequence(); sequence > archive.Last.Sequence {
 		// The last segment is damaged, and the feed's position with it.
 		log.previous, log.beforeDamage = changelog.Header{Sequence: sequence}, archive.Last
+	} else if err := archive.Log.CheckContents(ctx, sequence); changelog.IsDamage(err) {
+		status.reportGap(archive.Last, err)
+		log.hasGap, log.beforeDamage = true, archive.Last
+	} else if err != nil {
+		return err
 	}
 	log.previous.DeploymentID, log.clock.getLocalTime = db.DeploymentID(), options.getLocalTime
 	bases := &baseWriter{db: db, archive: archive, options: options, status: status}

@@ -114,6 +114,32 @@ func TestBackupRecoversFromDamagedFiles(t *testing.T) {
 	startFixture(t, location, withoutStandby).requireRestore(changelog.Point{}, source.readRows())
 }
 
+func TestTruncatedBlocksOfTheLastSegmentStartANewChain(t *testing.T) {
+	t.Parallel()
+	location := t.TempDir()
+	source := startFixture(t, location, withoutStandby)
+	stop := source.startBackup()
+	source.writeRound(0)
+	source.waitForBackup()
+	stop()
+	archive := source.openArchive()
+	sequence := archive.Last.Sequence
+	for ; ; sequence-- {
+		header, err := archive.Log.ReadHeader(t.Context(), sequence)
+		require.NoError(t, err)
+		if len(header.TimeIndex) > 0 {
+			break
+		}
+		require.NoError(t, archive.Log.Store.Delete(t.Context(), changelog.FormatName(sequence)))
+	}
+	path := filepath.Join(location, "log", changelog.FormatName(sequence))
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(path, info.Size()-1))
+	source.startBackup()
+	startFixture(t, location, withoutStandby).requireRestore(changelog.Point{}, source.readRows())
+}
+
 // fullStore refuses segments until something has been deleted.
 type fullStore struct {
 	objectstore.Store

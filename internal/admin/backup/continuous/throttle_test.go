@@ -43,7 +43,7 @@ func TestBaseWaitsForTheThrottle(t *testing.T) {
 	writer.status.throttle.delay.Store(int64(time.Hour))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	if err := archive.AddBase(ctx, writer.addRetries(snapshot, previous.Chain), previous, time.Now()); !errors.Is(err, context.DeadlineExceeded) {
+	if err := archive.AddBase(ctx, writer.addRetries(snapshot, false, previous.Chain), previous, time.Now()); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("the throttled base returned %v, expected context.DeadlineExceeded", err)
 	}
 }
