@@ -442,7 +442,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "F3 a token of another history is accepted", test: "TestTokenMustBelongToSitesHistory",
-		original:    `window.Start.Proof != f.start.Proof`,
+		original:    `!f.start.IsProvenBy(window.Start.Proof)`,
 		replacement: `false`,
 	},
 	{
