@@ -20,7 +20,7 @@ The commit and `Resolve` derived their participants in separate functions, among
 | Reverse scans | They hide the deleted range in the same way. | `TestReadsObserveOwnWrites` |
 | Switchover, standby reads, the feed | They see one transaction with a deletion per row. | `TestRangeDeletesUnderFaults` |
 | A forced failover loses it | The entry lists the deleted keys, and has a read range. So `apply --all` leaves it for review. Applying its ID deletes only those keys, and is refused if one has been written since. | `TestLostRangeDeletes`, `TestApplyOfLostRangeDeleteKeepsLaterWrites` |
-| A failover loses an insert, and the new primary deletes the range | The key was absent, so there is no tombstone, and `apply` inserts it, as after `delete --prefix`. A lost update of a deleted row is skipped. | The same |
+| A failover loses an insert, and the new primary deletes the range | The key was absent, so it has no tombstone of its own. `apply` inserted it, until [ranges left one](bugs/apply-inserts-into-deleted-range.md). A lost update of a deleted row is skipped. | The same |
 | Backup, `restore`, `undo` | They read the feed's deletions. `undo` restores the rows. | `TestRangeDeleteIsRestoredAndUndone` |
 | `import` | Its batches are ordinary writers. A range never reaches a job's progress, or any other system key. | `TestRangeDeleteEndsBeforeSystemKeys` |
 | A wrong clock | No clock is read. | The simulator's clock jumps |

@@ -11,4 +11,4 @@ if it changes nothing. The collector merges lost dismissals, from commits and fr
 
 **Cost.** One round trip to the standby per request. While the lag limit is lifted nothing waits, so such a dismissal returns only when its site has rejoined.
 
-**Tests.** `reconcile`: `TestDismissalWaitsForStandbyAndSurvivesItsLoss`, `TestLostDismissalIsMergedAndLostApplyIsNot`.
+**Tests.** `sim`: `TestUnconfirmedDismissalSurvivesItsLoss`. `reconcile`: `TestLostDismissalIsMergedAndLostApplyIsNot`.

@@ -9,7 +9,7 @@
 **Fix.** Until the old primary's lost batches are merged, or that site is replaced or detached, an entry of a fork below the latest one is refused.
 Its ID with `--overwrite` overrides that, because the site may never return.
 
-**Rejected.** Refusing dismissals while the limit is lifted would forbid them after every failover, until the rejoin.
+**Rejected.** Refusing dismissals while the limit is lifted would forbid them after every failover, until the rejoin. It was [adopted later](unconfirmed-dismissal-applied.md).
 
 **Cost.** After a forced failover, `apply --all` skips older and restored entries until the rejoin. It also skips them while standby shards have not reported.
 The entries of the latest failover are not affected.

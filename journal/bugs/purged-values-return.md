@@ -11,4 +11,4 @@ Skipping all marked entries would be simpler, but an incomplete entry that was o
 
 **Cost.** One condition per merged row, and one scan per entry that is settled already.
 
-**Test.** `reconcile`: `TestRejoinCompletesDismissedEntryAndLeavesPurgedOneEmpty`.
+**Test.** `sim`: `TestRejoinCompletesDismissedEntryAndLeavesPurgedOneEmpty`.
