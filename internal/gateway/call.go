@@ -37,8 +37,8 @@ type CallOptions struct {
 	Caller *Caller
 	// These limits apply to Caller. Zero means no limit.
 	MaxBytesPerSecond, MaxSnapshotCount uint32
-	// CanWrite reports whether Caller may write key. It is nil without key prefixes.
-	CanWrite func(key []byte) bool
+	// Scope is nil unless Caller has key prefixes.
+	Scope WriteScope
 }
 
 // operation is the part of a call that depends on the kind of request.
@@ -101,14 +101,14 @@ func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *
 	call := &Call{sink: sink, byteCount: measureRequest(request), arrivalTime: options.ArrivalTime, ignoresLag: options.IgnoresLag}
 	call.caller, call.reservation.caller, call.maxBytesPerSecond = options.Caller, options.Caller, options.MaxBytesPerSecond
 	call.response.Id, call.keyBuckets = request.GetId(), computeKeyBuckets(request)
-	planner := planner{planning.Planner{ShardCount: g.config.ShardCount, IsInternal: options.Internal}}
+	planner := planner{planning.Planner{ShardCount: g.config.ShardCount, IsInternal: options.Internal}, options.Scope}
 	switch count := countOperations(request); {
 	case count != 1:
 		call.rejection = newError(pb.Error_INVALID_ARGUMENT, "the request sets %d operation fields, expected 1", count)
 	case request.Commit != nil:
 		call.rejection = planner.planCommit(call, request.Commit)
 	case request.Get != nil:
-		call.rejection = planner.planGet(call, request.Get, options.CanWrite)
+		call.rejection = planner.planGet(call, request.Get)
 	case request.Scan != nil:
 		call.rejection = planner.planScan(call, request.Scan)
 	case request.Resolve != nil:

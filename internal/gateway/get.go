@@ -61,7 +61,7 @@ func (part *getPart) listLockedKeys() [][]byte {
 	return append(slices.Clip(part.lockedKeys), part.rangeLocks...)
 }
 
-func (p planner) planGet(call *Call, request *pb.GetRequest, canWrite func(key []byte) bool) *pb.Error {
+func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	byteCount := 0
 	for _, key := range request.Keys {
 		if err := planning.CheckKey(key); err != nil {
@@ -107,7 +107,7 @@ func (p planner) planGet(call *Call, request *pb.GetRequest, canWrite func(key [
 		get.parts[index].unlockedKeyCount++
 	}
 	if request.LockOwner != 0 {
-		get.selectLockedKeys(func(key []byte) bool { return p.isReservedKey(key) || canWrite != nil && !canWrite(key) })
+		get.selectLockedKeys(p.isReadOnlyKey)
 	}
 	call.requests = get.inline.requests[:]
 	call.allocateRequests(shards)

@@ -78,12 +78,7 @@ func (p planner) planLockRanges(shards planning.ShardSet, request *pb.GetRequest
 			}
 		}
 	}
-	return p.PlanRanges(shards, deleteFromCopy(request.LockRanges, func(bounds *pb.KeyRange) bool { return !p.IsInternal && kv.IsSystemKey(bounds.GetStart()) }))
-}
-
-// isReservedKey reports whether key is a system key that the call cannot write.
-func (p planner) isReservedKey(key []byte) bool {
-	return !p.IsInternal && kv.IsSystemKey(key) && !kv.IsJobKey(key)
+	return p.PlanRanges(shards, deleteFromCopy(request.LockRanges, p.isReadOnlyRange))
 }
 
 // selectLockedKeys leaves the keys for which isReadOnly holds unlocked, so that a reader delays none of their writers.

@@ -7,14 +7,18 @@ import (
 )
 
 // planner turns requests into the operations of calls. It runs outside the loop.
-type planner struct{ planning.Planner }
+type planner struct {
+	planning.Planner
+	// scope is CallOptions.Scope.
+	scope WriteScope
+}
 
 func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 	plan, err := p.PlanCommit(request)
 	if err != nil {
 		return err
 	}
-	commit := &commitOperation{prepares: plan.Prepares, voteShards: request.VoteShards}
+	commit := &commitOperation{prepares: plan.Prepares, voteShards: request.VoteShards, yieldsToWriters: p.hasReadOnlyReads(request)}
 	if plan.Expansion != nil {
 		commit.expansion = &expansionReader{Expansion: plan.Expansion}
 	}

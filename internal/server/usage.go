@@ -14,7 +14,7 @@ func (c *caller) newCallOptions(arrivalTime time.Duration) gateway.CallOptions {
 	limits := c.identity.Limits
 	options := gateway.CallOptions{ArrivalTime: arrivalTime, Caller: c.session.usage, MaxBytesPerSecond: limits.MaxBytesPerSecond, MaxSnapshotCount: limits.MaxSnapshotCount}
 	if c.identity.Scope.IsRestricted() {
-		options.CanWrite = c.identity.Scope.CanWrite
+		options.Scope = &c.identity.Scope
 	}
 	return options
 }

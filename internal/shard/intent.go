@@ -34,12 +34,15 @@ func (table *intentTable) remove(t *transaction) {
 // waitForIntents returns true if t conflicts with the intent of an older transaction, and so waits or is refused.
 func (l *primaryLeader) waitForIntents(t *transaction) bool {
 	// The owner of an advisory lock goes ahead, because the other may be waiting for that lock.
-	if l.intents.count == 0 || t.intent != nil || t.request.LockOwner != 0 {
+	// One that yields to writers does so only if that is the case, or its reads could starve them.
+	if l.intents.count == 0 || t.intent != nil || t.request.LockOwner != 0 && !t.request.YieldsToWriters {
 		return false
 	}
 	older, key, found := l.intents.claims.FindConflict(&t.claim)
 	switch {
 	case !found || isOlder(t, older):
+		return false
+	case t.request.LockOwner != 0 && l.advisory.GetOwner(older.awaitedLock).Token == t.request.LockOwner:
 		return false
 	case t.isCrossShard():
 		// The holder for which older waits may be waiting for t on another shard.

@@ -39,3 +39,31 @@ func TestWriteIsNotStarvedByOverlappingHolders(t *testing.T) {
 		})
 	}
 }
+
+// The readers claim the highest age and an advisory lock, either of which lets other transactions overtake a write.
+func TestWriteIsNotStarvedByReadersThatCannotWriteItsKey(t *testing.T) {
+	for _, isCrossShard := range []bool{false, true} {
+		c, leader := startWithRow(t)
+		newReader := func() *wire.Prepare {
+			prepare := c.newCrossShardPrepare()
+			prepare.ReadKeys, prepare.Priority, prepare.LockOwner, prepare.YieldsToWriters = [][]byte{[]byte("key")}, 1, 7, true
+			return prepare
+		}
+		reader, write, expected := newReader(), c.newPrepare(newPut("key", "100")), committed
+		if isCrossShard {
+			write, expected = c.newCrossShardPrepare(newPut("key", "100")), prepared
+		}
+		vote := c.requestVote(reader)
+		c.send(leader, write)
+		for count := 0; vote.State == prepared; count++ {
+			if count == 3 {
+				t.Fatalf("%d readers have overtaken the write", count)
+			}
+			next := newReader()
+			nextVote := c.requestVote(next)
+			c.decide(reader, kv.Timestamp(vote.Timestamp))
+			reader, vote = next, nextVote
+		}
+		c.requireVote(take[*wire.Vote](c), expected, noFailure)
+	}
+}

@@ -224,6 +224,9 @@ func (l *primaryLeader) waitOrDie(t, holder *transaction, key []byte) {
 }
 
 func isOlder(t, other *transaction) bool {
+	if t.request.YieldsToWriters != other.request.YieldsToWriters {
+		return other.request.YieldsToWriters
+	}
 	if t.request.Priority != other.request.Priority {
 		return t.request.Priority < other.request.Priority
 	}

@@ -15,6 +15,16 @@ var callerMutants = []mutant{
 		replacement: `part.lockedKeys = requested`,
 	},
 	{
+		name: "a reader's priority counts against writers", test: "TestWriteIsNotStarvedByReadersThatCannotWriteItsKey",
+		original:    `if t.request.YieldsToWriters != other.request.YieldsToWriters {`,
+		replacement: `if false {`,
+	},
+	{
+		name: "a reader with a lock owner passes intents", test: "TestWriteIsNotStarvedByReadersThatCannotWriteItsKey",
+		original:    `t.request.LockOwner != 0 && !t.request.YieldsToWriters {`,
+		replacement: `t.request.LockOwner != 0 {`,
+	},
+	{
 		name: "a caller's abort records have no limit", test: "TestResolveIsChargedToItsCaller",
 		original:    `if bucket.recordCount >= limit {`,
 		replacement: `if bucket.recordCount >= limit && limit < 0 {`,

@@ -10,13 +10,51 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
+
+type prefixScope string
+
+func (s prefixScope) CanWrite(key []byte) bool { return bytes.HasPrefix(key, []byte(s)) }
+
+func (s prefixScope) CanWriteRange(start, end []byte) bool {
+	return s.CanWrite(start) && s.CanWrite(end)
+}
+
+func TestCommitWithReadOnlyReadsYieldsToWriters(t *testing.T) {
+	ownKey, foreignKey := []byte("key{a}"), []byte("billing/{a}")
+	for name, test := range map[string]struct {
+		reads      *pb.CommitRequest
+		isYielding bool
+	}{
+		"own key":   {&pb.CommitRequest{ReadKeys: [][]byte{ownKey}}, false},
+		"key":       {&pb.CommitRequest{ReadKeys: [][]byte{ownKey, foreignKey}}, true},
+		"range":     {&pb.CommitRequest{ReadRanges: []*pb.KeyRange{{Start: foreignKey, End: kv.GetSuccessor(foreignKey)}}}, true},
+		"condition": {&pb.CommitRequest{Conditions: []*pb.Condition{{Kind: pb.Condition_PRESENT, Key: foreignKey}}}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.advance(2 * timing.TransactionIDLifetime)
+			_, request := h.newCommit(0, 1)
+			commit := request.Commit
+			commit.ReadKeys, commit.ReadRanges, commit.Conditions = test.reads.ReadKeys, test.reads.ReadRanges, test.reads.Conditions
+			commit.Priority, commit.ReadPoint.Timestamp = 1, uint64(h.epoch.Timestamp())
+			h.requirePending(h.submitWithOptions(request, CallOptions{Scope: prefixScope("key")}))
+			prepares := actortest.Take[*wire.Prepare](h.env)
+			require.NotEmpty(t, prepares)
+			for _, sent := range prepares {
+				require.Equal(t, test.isYielding, sent.Message.YieldsToWriters)
+				require.Equal(t, test.isYielding, sent.Message.Priority > 1, "whether the priority was raised")
+			}
+		})
+	}
+}
 
 func TestGetLocksOnlyWritableKeysAndReadsAll(t *testing.T) {
 	ownKey, foreignKey, jobKey := []byte("customs/{a}"), []byte("billing/{a}"), []byte(kv.JobKeyPrefix+"restore")
 	systemKey := []byte(kv.ReconciliationKeyPrefix + "1")
-	restricted := CallOptions{CanWrite: func(key []byte) bool { return bytes.HasPrefix(key, []byte("customs/")) }}
+	restricted := CallOptions{Scope: prefixScope("customs/")}
 	for name, test := range map[string]struct {
 		options      CallOptions
 		request      *pb.GetRequest
