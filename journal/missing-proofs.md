@@ -66,7 +66,7 @@ Both miss 250 ms under that load, and no difference shows. A quiet machine and t
 
 `Error.Fork` is set only if the token's proof holds at the fork. It is therefore zero after an ordinary promotion too, if a shard's leader changed between the fork and the token.
 Only a consumer of unconfirmed commits, or one under a lifted lag limit, gets there, and each of its earlier tokens is still checked exactly.
-A second proof in the token would keep `Fork` in that case. Released Go clients decode tokens, so it would have needed a new format and a request flag.
+A second proof in the token would keep `Fork` in that case. Released Go clients decode tokens, so it needed a new format and a request flag, which [came later](bugs/promotion-reports-no-fork.md).
 
 ## Other comparisons
 

@@ -6,7 +6,7 @@
 
 **Cause.** The control leader recognized only the request IDs of the latest site and membership procedures. It stored none for a one-step procedure, so a resent `standby suspend` also undid a `standby resume`.
 
-**Fix.** `SiteState.past_procedures` keeps the last 16 replaced or one-step procedures of any kind. A command that has seen its procedure running resends with `procedure_id`, which never starts one. A request without that ID can still run again after 16 later procedures, or if a control leader of an earlier release replaced its procedure.
+**Fix.** `SiteState.past_procedures` keeps the last 16 replaced or one-step procedures of any kind. A command that has seen its procedure running resends with `procedure_id`, which never starts one. A request without that ID [could still run again](forgotten-request-runs-again.md) after 16 later procedures.
 
 **Cost.** Three protobuf fields that earlier releases ignore, and up to 16 procedures in the site state.
 
