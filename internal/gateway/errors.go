@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -51,9 +50,4 @@ func convertFailure(failure wire.Failure, key []byte) *pb.Error {
 		code, message = pb.Error_THROTTLED, "a shard's node is low on disk space"
 	}
 	return &pb.Error{Code: code, Message: message, Key: key}
-}
-
-// newUnfinalizedError refuses feature in a deployment that is below the required version.
-func newUnfinalizedError(feature string, required version.Deployment) *pb.Error {
-	return newError(pb.Error_INVALID_ARGUMENT, "%s needs deployment version %d: upgrade all nodes, and run `plimsoll upgrade finalize`", feature, required)
 }

@@ -5,7 +5,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
@@ -33,14 +32,10 @@ type expansionReader struct {
 
 // start is commitOperation.start. It runs a second time if the completed commit has waited as a large write.
 func (e *expansionReader) start(s *services, call *Call) {
-	switch {
-	case e.isComplete:
+	if e.isComplete {
 		s.resumeCall(call)
-	case s.site.Allows(version.V4):
+	} else {
 		s.timestamps.acquireTimestamp(call)
-	default:
-		// A gateway of the previous release would report the resent request as aborted, although it has committed.
-		s.calls.finishCall(call, newUnfinalizedError("a range delete", version.V4))
 	}
 }
 

@@ -30,12 +30,6 @@ func (h *harness) answerKeyPage(page *wire.ReadResult) {
 	h.deliver(read.To, page)
 }
 
-func TestRangeDeleteNeedsVersion4(t *testing.T) {
-	h := newHarness(t, withDeploymentVersion(version.V3))
-	h.requireError(h.submit(h.newRangeDeleteCommit("a", "b")), pb.Error_INVALID_ARGUMENT, "upgrade finalize")
-	takeMessages[*wire.Read](h, 0)
-}
-
 func TestRangeDeleteInvolvesShardsWithoutRows(t *testing.T) {
 	h := newHarness(t, withDeploymentVersion(version.V4))
 	request := h.newRangeDeleteCommit("a", "b")

@@ -5,7 +5,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -39,8 +38,6 @@ func (v *siteView) assignTimeline(call *Call) *pb.Error {
 	switch index := slices.IndexFunc(v.clientTimelines, id.IsTaggedWith); {
 	case index >= 0:
 		call.readPoint = &pb.ReadPoint{Timeline: v.clientTimelines[index]}
-	case !v.site.Allows(version.V4):
-		// A node of the previous release issues IDs without a tag.
 	case id.IsTagged():
 		call.readPoint = &pb.ReadPoint{Timeline: unknownTimeline}
 	default:
@@ -59,7 +56,7 @@ func (v *siteView) checkUnknownTimeline(call *Call) *pb.Error {
 	point := call.readPoint
 	_, isResolve := call.operation.(*resolveOperation)
 	switch isPrimary := v.getRole() == wire.Role_ROLE_PRIMARY; {
-	case isPrimary && isResolve && v.site.Allows(version.V4):
+	case isPrimary && isResolve:
 		call.finalError = newPermanentlyUnknownError(
 			"the timeline of transaction_id is not in the site's history: it was abandoned or lost in a restore, or belongs to another deployment")
 	case isPrimary && (point.Timestamp != 0 || point.MinTimestamp != 0):

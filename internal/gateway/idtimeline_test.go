@@ -5,14 +5,8 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
-
-// withOptionalTimeline selects the last deployment version at which an ID needs no timeline.
-func withOptionalTimeline(_ *Config, site *wire.SiteState) {
-	site.DeploymentVersion = uint32(version.V3)
-}
 
 // newCommitWithoutTimeline returns a repeatable commit on shard 0 that has only id to identify its timeline.
 func (h *harness) newCommitWithoutTimeline(id []byte) *pb.Request {
@@ -38,12 +32,6 @@ func TestOtherIDWithoutTimelineIsRefused(t *testing.T) {
 	}
 	takeMessages[*wire.Prepare](h, 0)
 	takeMessages[*wire.Query](h, 0)
-}
-
-func TestIDOfPreviousReleaseNeedsNoTimelineBeforeFinalization(t *testing.T) {
-	h := newHarness(t, withOptionalTimeline)
-	h.requirePending(h.submit(h.newCommitWithoutTimeline(kv.NewTxnID(h.epoch, 1, 1).Append(nil))))
-	takeMessages[*wire.Prepare](h, 1)
 }
 
 func TestIDOfUnknownTimelineHasPermanentlyUnknownOutcome(t *testing.T) {

@@ -97,23 +97,25 @@ func TestLowerLagLimitShortensLease(t *testing.T) {
 	h.requirePending(h.submit(newBegin(nil)))
 }
 
-func TestSiteWithoutLeaseRequirementServesReads(t *testing.T) {
+func TestMigratedSiteWithLiftedLimitNeedsLease(t *testing.T) {
 	h := newLeaseHarness(t)
 	h.advance(timing.DefaultLagLimit)
 	result := h.submit(newBegin(nil))
 	h.changeSite(func(site *wire.SiteState) { site.LimitState = wire.LimitState_LIMIT_SUSPENDED })
 	h.answerEpochFetch()
-	requireEqual(t, "Begin under a lifted limit", result.GetBegin() != nil, true)
+	requireEqual(t, "Begin without an arbiter record and a lease", result.GetBegin() != nil, false)
 }
 
 // The limit has returned during a pause of the process, whose first call precedes the new state.
-func TestCallUnderOutdatedExemptionIsRefused(t *testing.T) {
-	h := newLeaseHarness(t, func(_ *Config, site *wire.SiteState) { site.LimitState = wire.LimitState_LIMIT_SUSPENDED })
-	h.env.Clock += 2 * timing.DefaultLagLimit
+func TestCallUnderOutdatedExemptionWaitsForState(t *testing.T) {
+	h := newLeaseHarness(t, withLiftedRecord(0))
+	h.isStandbySilent = false
+	h.advance(timing.DefaultLagLimit)
 	h.site = h.site.CloneSuccessor()
 	h.site.LimitState = wire.LimitState_LIMIT_ENFORCED
 	result := h.submit(newBegin(nil))
 	h.requirePending(result)
 	h.deliver(1, h.site)
-	h.requireError(result, pb.Error_UNAVAILABLE, "has no read lease")
+	h.advance(2 * timing.TickInterval)
+	requireEqual(t, "Begin with the current state", result.GetBegin() != nil, true)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -17,9 +16,6 @@ const minForwardedTimeoutCount = 4
 
 // listIntermediates returns the peers that can forward a message.
 func (v *siteView) listIntermediates() []kv.NodeID {
-	if !v.site.Allows(version.V4) {
-		return nil
-	}
 	return slices.DeleteFunc(v.site.ListLocalNodes(), func(node kv.NodeID) bool { return node == v.node || v.isDead(node) })
 }
 

@@ -103,18 +103,6 @@ func withDeploymentVersion(deployment version.Deployment) func(*Config, *wire.Si
 	return func(_ *Config, site *wire.SiteState) { site.DeploymentVersion = uint32(deployment) }
 }
 
-func TestReverseScanOnEmptiedStandbyIsRetryable(t *testing.T) {
-	h := newHarness(t, withDeploymentVersion(version.V3), withStandbyRole)
-	request := &pb.ScanRequest{Reverse: true, ReadPoint: &pb.ReadPoint{Standby: true}}
-	h.requireError(h.submitWithoutEpoch(&pb.Request{Scan: request}), pb.Error_UNAVAILABLE, "deployment version")
-}
-
-func TestReverseScanNeedsVersion4(t *testing.T) {
-	h := newHarness(t, withDeploymentVersion(version.V3))
-	h.requireError(h.submit(&pb.Request{Scan: &pb.ScanRequest{Reverse: true}}), pb.Error_INVALID_ARGUMENT, "upgrade finalize")
-	takeMessages[*wire.Read](h, 0)
-}
-
 func TestScanReadsFewSurplusRows(t *testing.T) {
 	const limit = 2000
 	for _, rowsPerTag := range []int{1, 10, 300, 5000} {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // repeatableCommit is the sink of a commit that its caller may have sent before. The
@@ -38,9 +37,6 @@ func (r *repeatableCommit) Reply(response *pb.Response) {
 // resolve answers with the outcome of t. failure is the reason if that is an abort.
 func (r *repeatableCommit) resolve(t *transaction, failure *pb.Error) {
 	timeline := r.commit.readPoint.GetTimeline()
-	if timeline == 0 && !r.site.site.Allows(version.V4) && r.site.isIDOfCurrentTimeline(t.id) {
-		timeline = r.site.getTimeline()
-	}
 	call := &Call{sink: SinkFunc(func(resolution *pb.Response) {
 		if response := convertResolution(resolution, failure); response.Commit != nil {
 			r.acknowledgeUnderLease(response)

@@ -35,15 +35,10 @@ func TestRepeatableCommitOfEarlierTimelineGetsFinalAnswer(t *testing.T) {
 		{losslessParent, forgotten, unknown},
 		{lossyParent, committed, success},
 		{lossyParent, aborted, unknown},
-		{0, committed, success},
-		{0, aborted, unknown},
-		{999, committed, &pb.Response{Id: 7, Error: &pb.Error{Code: pb.Error_OUTCOME_UNKNOWN}}},
+		{999, committed, unknown},
 	} {
 		h := newHarness(t, func(_ *Config, site *wire.SiteState) {
 			site.Timelines = []*wire.Timeline{{Id: lossyParent}, {Id: losslessParent}, {Id: testTimeline, Lossless: true}}
-			if _, isKnown := wire.ListDescendants(site.Timelines, test.timeline); !isKnown {
-				withOptionalTimeline(nil, site)
-			}
 		})
 		key, request := h.newRepeatableCommit()
 		request.Commit.ReadPoint.Timeline, h.site.EpochFloor = test.timeline, uint64(key.id.Epoch())

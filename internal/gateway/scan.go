@@ -8,7 +8,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
@@ -162,16 +161,6 @@ func (p planner) planScan(call *Call, request *pb.ScanRequest) *pb.Error {
 }
 
 func (scan *scanOperation) start(s *services, call *Call) {
-	// A shard of the previous release ignores wire.Read.reverse, and its first rows would be merged as its last.
-	if scan.direction == kv.Descending && !s.site.Allows(version.V4) {
-		failure := newUnfinalizedError("a reverse scan", version.V4)
-		if call.readPoint.GetStandby() && s.progress.GetVisibleCut() == 0 {
-			// An emptied standby starts at the lowest version.
-			failure = newError(pb.Error_UNAVAILABLE, "the standby has no cut yet, and may not know the deployment version")
-		}
-		s.calls.finishCall(call, failure)
-		return
-	}
 	if scan.isBound {
 		s.boundReadShards = s.boundReadShards.AddShard(call.requests[0].shard)
 	}

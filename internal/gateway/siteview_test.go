@@ -25,7 +25,7 @@ func TestSiteViewChecksCalls(t *testing.T) {
 		"unchecked restore":               {siteView{hasUncheckedRestore: true}, get, nil, pb.Error_UNAVAILABLE},
 		"withdrawn":                       {siteView{isWithdrawn: true}, resolve, nil, pb.Error_UNAVAILABLE},
 		"read while cut off":              {siteView{isCutOff: true}, get, nil, pb.Error_UNAVAILABLE},
-		"resolution while cut off":        {siteView{isCutOff: true, deadNodes: []uint32{2}}, resolve, nil, served},
+		"resolution while cut off":        {siteView{isCutOff: true, deadNodes: []uint32{2}}, resolve, &pb.ReadPoint{Timeline: 2}, served},
 		"resolution in a minority":        {siteView{isCutOff: true, deadNodes: []uint32{2, 3}}, resolve, nil, pb.Error_UNAVAILABLE},
 	} {
 		test.view.isMember, test.view.site = true, &wire.SiteState{

@@ -160,14 +160,10 @@ func TestResolveAcrossTimelines(t *testing.T) {
 		{losslessParent, aborted, 0},
 		{lossyParent, committed, 0},
 		{lossyParent, aborted, pb.Error_OUTCOME_UNKNOWN},
-		{0, aborted, pb.Error_OUTCOME_UNKNOWN},
-		{999, aborted, pb.Error_WRONG_SITE},
+		{999, aborted, pb.Error_OUTCOME_UNKNOWN},
 	} {
 		h := newHarness(t, func(_ *Config, site *wire.SiteState) {
 			site.Timelines = []*wire.Timeline{{Id: lossyParent}, {Id: losslessParent}, {Id: testTimeline, Lossless: true}}
-			if _, isKnown := wire.ListDescendants(site.Timelines, test.timeline); !isKnown {
-				withOptionalTimeline(nil, site)
-			}
 		})
 		key, request := h.newCommit(0)
 		request.Commit.ReadPoint.Timeline = test.timeline
@@ -210,9 +206,9 @@ func TestOnlyACallWithoutPreparesSaysSoOfAForgottenTransaction(t *testing.T) {
 }
 
 func TestIDOfEarlierTimelineIsResolvedInsteadOfPrepared(t *testing.T) {
-	h := newHarness(t, withOptionalTimeline)
+	h := newHarness(t)
 	key, request := h.newCommit(0)
-	request.Commit.ReadPoint, h.site.EpochFloor = nil, uint64(key.id.Epoch())
+	request.Commit.ReadPoint, h.site.EpochFloor = &pb.ReadPoint{Timeline: testTimeline}, uint64(key.id.Epoch())
 	result := h.submit(request)
 	takeMessages[*wire.Prepare](h, 0)
 	h.deliverVote(key, 0, aborted, 0)
@@ -220,17 +216,15 @@ func TestIDOfEarlierTimelineIsResolvedInsteadOfPrepared(t *testing.T) {
 }
 
 func TestIDThatAReplacedPrimaryMayCommitIsNotReportedAsAborted(t *testing.T) {
-	for _, isLossless := range []bool{false, true} {
-		h := newHarness(t, withOptionalTimeline, func(_ *Config, site *wire.SiteState) {
-			site.Timelines = []*wire.Timeline{{Id: 50}, {Id: testTimeline, Lossless: isLossless}}
-		})
-		key, request := h.newCommit(0)
-		request.Commit.ReadPoint, h.site.EpochFloor = nil, uint64(key.id.Epoch())
-		result := h.submit(request)
-		h.deliverVote(key, 0, aborted, 0)
-		h.requireError(result, pb.Error_SNAPSHOT_EXPIRED, "too old")
-		requireEqual(t, "aborted", result.Error.Aborted, isLossless)
-	}
+	h := newHarness(t, func(_ *Config, site *wire.SiteState) {
+		site.Timelines = []*wire.Timeline{{Id: 50}, {Id: testTimeline}}
+	})
+	key, request := h.newCommit(0)
+	request.Commit.ReadPoint, h.site.EpochFloor = &pb.ReadPoint{Timeline: 50}, uint64(key.id.Epoch())
+	result := h.submit(request)
+	h.deliverVote(key, 0, aborted, 0)
+	h.requireError(result, pb.Error_SNAPSHOT_EXPIRED, "has been succeeded")
+	requireEqual(t, "aborted", result.Error.Aborted, false)
 }
 
 func TestTimelineChangeLeavesOutcomeUnknown(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
@@ -195,7 +194,7 @@ func (i *importer) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) 
 				c.target.LimitCommonTimestamp(incarnation.FindCommonTimestamp(history, response.History))
 				// The lists of changed keys lack those of commits that only one side has in a common incarnation (H12).
 				isProven := wire.AreDigestsEqual(request.History.GetEndDigest(), response.TargetEndDigest)
-				if c.refill != nil && !isProven && i.site.Allows(version.V4) {
+				if c.refill != nil && !isProven {
 					c.target.LimitCommonTimestamp(0)
 				}
 			}

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
@@ -49,7 +48,7 @@ func (l *primaryLeader) receiveDecide(request *wire.Decide) {
 // receiveQuery answers with the transaction's applied state, once it has one.
 func (l *primaryLeader) receiveQuery(from kv.NodeID, request *wire.Query) {
 	id, fingerprint := request.TxnID(), kv.Fingerprint(request.Fingerprint)
-	if l.site.isRejoining() && l.hasLostTimeline(request.Timeline) && l.site.Allows(version.V4) {
+	if l.site.isRejoining() && l.hasLostTimeline(request.Timeline) {
 		l.reportLostVote(from, id, fingerprint)
 		return
 	}
@@ -61,9 +60,7 @@ func (l *primaryLeader) receiveQuery(from kv.NodeID, request *wire.Query) {
 	isUnknown := status.State == wire.TxnState_TXN_STATE_UNKNOWN
 	switch {
 	case l.mayHaveLostVotes() && (isUnknown || l.state.IsUncertain(status)):
-		if l.site.Allows(version.V4) {
-			l.reportLostVote(from, id, fingerprint)
-		}
+		l.reportLostVote(from, id, fingerprint)
 	case !isUnknown:
 		l.repeatVote(from, id, fingerprint, status)
 	case !l.transactions.isLogSaturated():

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -17,7 +16,7 @@ func encodeParticipants(buffer []byte, request *wire.Prepare, site *wire.SiteSta
 	switch {
 	case len(request.ReadKeys)+len(request.ReadRanges)+len(request.Conditions)+len(request.CheckedKeys) == 0:
 		dependency = kv.Unconditional
-	case site.Allows(version.V4) && readsOnlyWrittenKeys(request):
+	case readsOnlyWrittenKeys(request):
 		dependency = kv.ConditionalOnWrittenKeys
 	}
 	return kv.ShardList(request.Participants).WithDependency(buffer, dependency)

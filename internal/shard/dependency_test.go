@@ -24,7 +24,6 @@ func TestDependencySaysWhetherAllReadKeysAreWritten(t *testing.T) {
 		{&wire.Prepare{ReadKeys: written, Conditions: []*pb.Condition{{Key: written[0]}}}, version.V4, kv.ConditionalOnWrittenKeys},
 		{&wire.Prepare{CheckedKeys: written}, version.V4, kv.ConditionalOnWrittenKeys},
 		{&wire.Prepare{ReadKeys: manyWritten}, version.V4, kv.ConditionalOnWrittenKeys},
-		{&wire.Prepare{ReadKeys: written}, version.V3, kv.Conditional},
 		{&wire.Prepare{ReadKeys: slices.Concat(written, other)}, version.V4, kv.Conditional},
 		{&wire.Prepare{ReadKeys: slices.Concat(manyWritten, other)}, version.V4, kv.Conditional},
 		{&wire.Prepare{Conditions: []*pb.Condition{{Key: other[0]}}}, version.V4, kv.Conditional},

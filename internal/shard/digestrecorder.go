@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
@@ -26,7 +25,7 @@ type digestRecorder struct {
 // needsDigestWindow reports whether checkpoints are about to pass the standby, and would remove digests.
 func (s *localShard) needsDigestWindow() bool {
 	_, hasDigests := s.state.FindFirstDigest()
-	return hasDigests && s.site.GetLimitPolicy() == wire.LimitLifted && s.site.Allows(version.V4)
+	return hasDigests && s.site.GetLimitPolicy() == wire.LimitLifted
 }
 
 // isIdle reports whether the leader may ship without recording digests.

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
@@ -88,9 +87,7 @@ func (e *exporter) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) 
 	if isPinned {
 		end.Timestamp = requested
 	}
-	if e.site.Allows(version.V4) {
-		end.Digest, _ = e.findCommitDigest(end.Timestamp, &shardstate.DigestPoint{})
-	}
+	end.Digest, _ = e.findCommitDigest(end.Timestamp, &shardstate.DigestPoint{})
 	if end.Digest != 0 && !e.recordRefill(end) {
 		return rowdiff.Offer{}, false
 	}

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
@@ -15,20 +14,17 @@ func (s *localShard) newIncarnation() *wire.Incarnation {
 		LeaderNode: uint32(s.site.self), LastVote: uint64(s.state.GetLastVote()), AwaitsRestoreCheck: s.site.hasUncheckedRestore,
 		HasDigest: true,
 	}
-	if s.site.Allows(version.V4) {
-		s.state.ContinueDigests(next)
-	}
+	s.state.ContinueDigests(next)
 	return next
 }
 
 // maybeBeginIncarnation appends a primary leader's first record (H1), and another when
-// the deployment version rises, or the wait for the check of restored disks begins or ends (H10).
+// the wait for the check of restored disks begins or ends (H10).
 func (l *primaryLeader) maybeBeginIncarnation() {
-	isDue := l.incarnation == nil || l.incarnation.AwaitsRestoreCheck != l.site.hasUncheckedRestore ||
-		l.incarnation.DigestStart == nil && l.site.Allows(version.V4)
+	isDue := l.incarnation == nil || l.incarnation.AwaitsRestoreCheck != l.site.hasUncheckedRestore || l.incarnation.DigestStart == nil
 	if isDue && !l.isForking() {
 		l.incarnation = l.newIncarnation()
-		if !l.hasFreshEpoch && l.site.Allows(version.V4) {
+		if !l.hasFreshEpoch {
 			l.incarnation.FirstClose = new(uint64)
 		}
 		l.appendRecords().AddIncarnation(l.incarnation, l.state.DescribeHistory(0, kv.MaxTimestamp).Incarnations)
@@ -82,7 +78,7 @@ func (l *standbyLeader) receiveHistoryMismatch(mismatch *wire.HistoryMismatch) {
 	}
 	rollback := incarnation.PlanRollback(l.site.Site, own, mismatch.History)
 	rollback.Timeline = wire.FindTimelineAt(l.site.Timelines, kv.Timestamp(own.End))
-	rollback.MarksLostBatches = l.site.Allows(version.V4)
+	rollback.MarksLostBatches = true
 	l.env.Logger().Warn("rolling back commits that are not in the primary's history", "shard", l.shard,
 		"common_timestamp", kv.Timestamp(rollback.CommonTimestamp), "received_timestamp", kv.Timestamp(own.End))
 	l.appendRecords().AddRollback(rollback)

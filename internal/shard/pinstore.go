@@ -8,7 +8,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
@@ -56,10 +55,8 @@ func (s *pinStore) invalidatePins(isInvalid func(*pin) bool) {
 		}
 	}
 	s.removeFunc(isInvalid)
-	if s.site.Allows(version.V4) {
-		stored := &wire.StoredPins{FormatVersion: storedPinsFormatVersion, Pins: s.invalidPins}
-		s.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: formatInvalidPinsKey(s.worker), Value: wire.Marshal(stored)}}}, nil)
-	}
+	stored := &wire.StoredPins{FormatVersion: storedPinsFormatVersion, Pins: s.invalidPins}
+	s.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: formatInvalidPinsKey(s.worker), Value: wire.Marshal(stored)}}}, nil)
 }
 
 func (s *pinStore) loadPins(key string) (*wire.StoredPins, error) {

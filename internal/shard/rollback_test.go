@@ -51,7 +51,7 @@ func TestRecoveredShardAnswersNothingUntilAForkBelowItsLoss(t *testing.T) {
 		require.Empty(t, take[*wire.ReadResult](c).GetValues())
 		require.Zero(t, c.requestVote(c.newPrepare(newPut("other", "1"))).GetTimestamp())
 	}
-	require.Nil(t, c.requestVote(newQuery(lost)), "the shard may have voted yes")
+	require.Equal(t, wire.TxnState_TXN_STATE_LOST, c.requestVote(newQuery(lost)).GetState(), "the shard may have voted yes")
 	requireNoAnswer()
 	c.advance(time.Minute)
 	c.crash(survivor)

@@ -2,14 +2,13 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
 // sendStreamPositions gives the control agent the input of the digest vectors (H12).
 func (p *reporter) sendStreamPositions(replicas []*replica) {
-	if len(p.site.remoteNodes) == 0 || !p.site.Allows(version.V4) {
+	if len(p.site.remoteNodes) == 0 {
 		return
 	}
 	isRepeatDue := p.env.Now() >= p.nextPositionRepeat

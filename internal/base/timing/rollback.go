@@ -5,7 +5,6 @@ import "time"
 // A primary that has lost commits goes back to one cut.
 const (
 	// RollbackResolutionTimeout bounds a rejoin's wait for the resolved timestamp, which unresolvable prepares hold back.
-	// At deployment version 3, which cannot identify those, it also bounds the wait for the transactions in doubt.
 	RollbackResolutionTimeout = 2 * time.Second
 	// RollbackFloorsInterval is how often a worker tells its agent how far its replicas can go back.
 	RollbackFloorsInterval = time.Second

@@ -26,7 +26,7 @@ const (
 	// V5 has the formats that docs/internals/formats.md lists for it.
 	V5 Deployment = 5
 	// Oldest is the lowest version at which a node runs. Stored data of a lower one is migrated to it.
-	Oldest = V3
+	Oldest = V4
 	// Latest is the highest version that this binary supports.
 	Latest = V5
 )

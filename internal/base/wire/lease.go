@@ -18,6 +18,7 @@ func (state *SiteState) UsesReadLease() bool {
 }
 
 // RequiresReadLease reports whether the site serves as a primary only under a read lease. state may be nil.
+// Only an arbiter record can waive that, and a migrated site starts without one.
 func (state *SiteState) RequiresReadLease() bool {
-	return state.UsesReadLease() && state.IsLimitEnforced()
+	return state.UsesReadLease() && (state.IsLimitEnforced() || state.GetArbiterRecord() == nil)
 }

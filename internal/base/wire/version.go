@@ -11,3 +11,9 @@ func ToDeploymentVersion(field uint32) version.Deployment {
 func (state *SiteState) Allows(required version.Deployment) bool {
 	return ToDeploymentVersion(state.GetDeploymentVersion()) >= required
 }
+
+// HasStoredVersion is Allows without the migration. For version.Oldest, it is false until a new site has chosen its version,
+// and for a state that an earlier release has left.
+func (state *SiteState) HasStoredVersion(required version.Deployment) bool {
+	return version.Deployment(state.GetDeploymentVersion()) >= required
+}

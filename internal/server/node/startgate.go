@@ -31,7 +31,7 @@ type gatedReceiver struct {
 }
 
 func (a *gatedReceiver) Receive(from kv.NodeID, message wire.Message) {
-	if a.gate.AdmitsMessage(from) {
+	if a.gate.IsOpen() {
 		a.Actor.Receive(from, message)
 	}
 }

@@ -11,15 +11,16 @@ import (
 
 // MigrationSteps tells an operator how to upgrade a deployment that is below version.Oldest.
 const MigrationSteps = "stop all nodes of both sites and start them with the new binary, " +
-	"or first upgrade all nodes to release cf0baf1d and run its `plimsoll upgrade finalize`"
+	"or first upgrade all nodes to release 4ec7aff2 and run its `plimsoll upgrade finalize`"
 
-// ListUnsupportedPeers dials every peer once, and returns those that run below version.Oldest, in ascending order.
+// ListUnsupportedPeers dials every peer, and returns those that run below version.Oldest, in ascending order.
 func (t *Transport) ListUnsupportedPeers() (nodes []kv.NodeID) {
 	var mutex sync.Mutex
 	var probes sync.WaitGroup
 	for node, p := range *t.peers.Load() {
 		probes.Go(func() {
-			if t.acceptsUnsupportedBinary(p) {
+			// Releases up to 148423d refuse a hello of version.V3, and 4ec7aff2 refuses a lower one.
+			if t.acceptsUnsupportedBinary(p, version.V3) || t.acceptsUnsupportedBinary(p, version.V1) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				nodes = append(nodes, node)
@@ -32,15 +33,15 @@ func (t *Transport) ListUnsupportedPeers() (nodes []kv.NodeID) {
 }
 
 // acceptsUnsupportedBinary offers p the handshake of a binary below version.Oldest. No release names its deployment
-// version in a helloReply, but each accepts that handshake exactly if its deployment version is below version.Oldest.
-func (t *Transport) acceptsUnsupportedBinary(p *peer) bool {
+// version in a helloReply, but each accepts that handshake exactly if it supports announced and runs below version.Oldest.
+func (t *Transport) acceptsUnsupportedBinary(p *peer, announced version.Deployment) bool {
 	socket, err := p.dial(t.lifetime)
 	if err != nil {
 		return false
 	}
 	defer socket.Close()
 	_, _, err = t.exchangeHandshake(socket, hello{
-		Version: version.V1, BinaryVersion: uint32(version.Oldest - 1),
+		Version: announced, BinaryVersion: uint32(version.Oldest - 1),
 		DeploymentID: t.config.DeploymentID, From: t.config.Node, To: p.node, Lane: wire.ControlLane,
 	})
 	return err == nil

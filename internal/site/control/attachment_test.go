@@ -10,7 +10,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/site/sequencer"
@@ -57,6 +56,8 @@ func (s *testSite) runProcedure(request *pb.ProcedureRequest) (result *pb.Proced
 func (s *testSite) attach(remote remoteSite) {
 	s.t.Helper()
 	m := remote.member
+	// The override applies only while the attached site, which casts no vote here, is silent.
+	s.advance(timing.LinkTimeout)
 	s.runProcedure(&pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true})
 	result := s.runProcedure(&pb.ProcedureRequest{Kind: pb.ProcedureKind_ATTACH_STANDBY, Nodes: []*pb.NodeDescription{
 		{Id: m.Id, Site: m.Site, PeerAddress: m.PeerAddress, CrossSitePeerAddress: m.RemotePeerAddress, ClientAddress: m.ClientAddress},
@@ -79,7 +80,7 @@ func (s *testSite) requireAttached(remote remoteSite, expectedCut uint64) {
 
 // newPrimaryWithStandby returns a primary whose standby has confirmed the cut 10.
 func newPrimaryWithStandby(t *testing.T) (*testSite, remoteSite) {
-	s := newSiteAtVersion(t, config.Primary, 3, version.V3)
+	s := newSite(t, config.Primary, 3)
 	standby := s.newRemoteStandby("remote", 100, "old", 11)
 	s.sendHeartbeats(standby, 10)
 	s.requireAttached(standby, 10)

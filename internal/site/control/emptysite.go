@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 	"github.com/jinhai-freight/plimsoll/internal/site/membership"
@@ -19,10 +18,6 @@ func newSiteRecord(state *wire.SiteState) *wire.SiteRecord {
 		Members: state.ListMembers(false), RemovedNodes: state.Attachment.GetRemovedNodes(),
 		ReplicaCount: failover.GetRemoteReplicaCount(state),
 	}
-}
-
-func tracksRequiredCut(primary *wire.SiteSummary) bool {
-	return wire.ToDeploymentVersion(primary.DeploymentVersion) >= version.V4
 }
 
 // maybeRestartAsStandby gives a state to a site that has lost all of its disks, once the other site is the
@@ -63,7 +58,7 @@ func (a *Agent) maybeRestartAsStandby(from kv.NodeID, heartbeat *wire.CrossSiteH
 		ReplicaCount: min(cmp.Or(a.siteRecord.GetReplicaCount(), a.state.ReplicaCount), uint32(len(members))),
 	}
 	// The lost disks may have confirmed a cut that a restarted primary has forgotten.
-	state.HasRecoveredControlGroup = tracksRequiredCut(heartbeat.Summary)
+	state.HasRecoveredControlGroup = true
 	membership.PlaceGroups(state, len(a.state.Shards))
 	a.adoptState(state)
 }

@@ -33,6 +33,8 @@ type testSite struct {
 	crossSiteHeartbeats []*wire.CrossSiteHeartbeat
 	// termGrantCount counts the sent wire.QuorumRecoveryTerm messages.
 	termGrantCount int
+	// matchesAllVectors plays another site whose digest vectors prove every timestamp.
+	matchesAllVectors bool
 }
 
 type testNode struct {
@@ -61,13 +63,13 @@ func newSite(t *testing.T, role config.Role, nodeCount int, editState ...func(*w
 	return newSiteAtVersion(t, role, nodeCount, 0, editState...)
 }
 
-// newSiteAtVersion gives deploymentVersion to the state and the binaries. Zero selects an upgrade that is not finalized.
+// newSiteAtVersion gives deploymentVersion to the state and the binaries. Zero selects a migrated site with matchesAllVectors.
 func newSiteAtVersion(t *testing.T, role config.Role, nodeCount int, deploymentVersion version.Deployment, editState ...func(*wire.SiteState)) *testSite {
 	deployment := &config.Config{
 		DeploymentID: "test", ShardCount: testShardCount, Nodes: []config.Node{{ID: 100, Site: "remote"}},
 		Sites: []config.Site{{Name: "local", Role: role, ReplicaCount: 3}, {Name: "remote", ReplicaCount: 1}},
 	}
-	s := &testSite{t: t}
+	s := &testSite{t: t, matchesAllVectors: deploymentVersion == 0}
 	for id := range kv.NodeID(nodeCount) {
 		deployment.Nodes = append(deployment.Nodes, config.Node{ID: id + 1, Site: "local", PeerAddress: fmt.Sprint("node:", id+1)})
 		s.nodes = append(s.nodes, &testNode{id: id + 1, log: memlog.New()})
@@ -135,6 +137,9 @@ func (s *testSite) settle() {
 				}
 				return isDue
 			})
+			if l := n.agent.leader; l != nil && s.matchesAllVectors && l.monitor.matcher != nil {
+				l.monitor.matcher.matchedTimestamp, l.monitor.vectors.matchedTimestamp = kv.MaxTimestamp, kv.MaxTimestamp
+			}
 			n.env.Flush(n.agent)
 			if !n.isLogStalled && n.log.PendingCount() > 0 {
 				n.log.Sync()

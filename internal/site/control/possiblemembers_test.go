@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/site/membership"
@@ -211,6 +212,8 @@ func TestRemovedStandbyNodesDoNotTakeOverThePromotedSite(t *testing.T) {
 	promoted.Version, promoted.EpochFloor, promoted.RemovedNodes, promoted.ReplicaCount = sequencer.MinGrantedTerm, 1<<34, []uint32{2, 3}, 1
 	promoted.Members, promoted.Timelines = []*wire.Member{promoted.FindMember(1), promoted.FindMember(100)}, append(promoted.Timelines, &wire.Timeline{Id: 2})
 	promoted.Mode = &wire.Mode{Version: promoted.Version, Role: wire.Role_ROLE_PRIMARY, Timeline: 2}
+	promoted.DeploymentVersion = uint32(version.Latest)
+	promoted.Arbitration = &wire.Arbitration{ClaimId: 1, Record: &wire.ArbiterRecord{Term: 2, Generation: 1, ClaimId: 1, PrimarySite: "local", PrimaryInstanceId: promoted.InstanceId}}
 	membership.PlaceGroups(promoted, testShardCount)
 	member.isPaused = true
 	s.advance(5 * time.Second)

@@ -7,7 +7,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
@@ -90,8 +89,8 @@ func (a *Agent) maybeRecoverQuorum() {
 	replica := a.lifecycle.group.replica
 	record := &wire.ControlRecord{FormatVersion: formatVersion, RecoversQuorum: true, State: a.state, ModeVersion: a.state.Mode.Version, MinStateVersion: replica.GetQuorumRecoveryTerm()}
 	// A standby needs the mark without an order too: a refill can end at the primary's checkpoint, below the cut that the lost disks have confirmed.
-	record.MarksRecovery = a.state.Allows(version.V4)
-	if record.MarksRecovery && a.env.Now() < a.lifecycle.orderExpiry {
+	record.MarksRecovery = true
+	if a.env.Now() < a.lifecycle.orderExpiry {
 		record.GivenUpNodes = a.listGivenUpNodes()
 	}
 	if a.state.Mode.Role.IsPrimary() {

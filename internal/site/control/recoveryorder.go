@@ -7,7 +7,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
@@ -23,7 +22,7 @@ func (a *Agent) startRecoveryOrder(request *pb.ReformGroupsRequest) {
 	}
 	a.givenUpNodes, a.givenUpNodesExpiry = append(placement.Subtract(a.givenUpNodes, request.LostNodes), request.LostNodes...), a.lifecycle.orderExpiry
 	order := &wire.QuorumRecoveryOrder{LostNodes: lostNodes, IsNew: a.recordRecoveryRequest(request.RequestId)}
-	if request.PrecedesRemoval && isStandby(a.state) && a.state.Allows(version.V4) {
+	if request.PrecedesRemoval && isStandby(a.state) {
 		a.host.Receive(a.config.Self, order)
 	} else {
 		a.env.Send(a.config.Self, order)

@@ -61,7 +61,7 @@ func hasMissedRecovery(self kv.NodeID, stored, newer *wire.SiteState) bool {
 	// A survivor that restarts during the command is like one that was cut off. If it distrusted
 	// its disk, each shard that it shares with one lost node would lose its majority too.
 	hasMissedOnlyRecoveries := !slices.ContainsFunc(missed, func(timeline *wire.Timeline) bool { return !timeline.IsRollback })
-	isSurvivor := stored.Allows(version.V4) && hasMissedOnlyRecoveries && newer.IsRecoverySurvivor(self)
+	isSurvivor := stored.HasStoredVersion(version.V4) && hasMissedOnlyRecoveries && newer.IsRecoverySurvivor(self)
 	return hasRecovered && !isSurvivor && !isStandby(stored) && !isStandby(newer)
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 func TestStatusAndPromotionAgreeOnTheCut(t *testing.T) {
-	s := newSiteAtVersion(t, config.Standby, 3, version.V3)
+	s := newSite(t, config.Standby, 3)
 	s.advance(time.Second)
 	for _, timestamp := range []uint64{0, 100} {
 		var result *pb.Procedure

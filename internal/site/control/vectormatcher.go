@@ -5,7 +5,6 @@ import (
 	"sort"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -106,7 +105,7 @@ func (m *shardMonitor) getProvenTimestamp() kv.Timestamp {
 
 // getReplicatedProof returns the part of getProvenTimestamp that outlasts this leader.
 func (m *shardMonitor) getReplicatedProof() kv.Timestamp {
-	if !isStandby(m.state) || !m.state.Allows(version.V4) {
+	if !isStandby(m.state) {
 		return kv.MaxTimestamp
 	}
 	return kv.Timestamp(max(m.group.machine.ProvenTimestamp, m.group.machine.Cut, m.progress.Cut))

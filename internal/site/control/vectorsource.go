@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -96,9 +95,6 @@ func (l *leader) maybeSendDigestVector() {
 // limitToMatchedCuts keeps the standby's cuts in progress only as far as it has matched one of this leader's vectors. A primary that
 // has resumed from a memory snapshot would otherwise take a cut of the lost history as the confirmation of its own commits.
 func (m *shardMonitor) limitToMatchedCuts(progress *wire.SiteProgress) {
-	if !m.state.Allows(version.V4) {
-		return
-	}
 	m.vectors.recordMatch(m.link.heartbeat.GetMatchedVectorHash())
 	// An earlier leader has had a match for the confirmed cut.
 	limit := max(uint64(m.vectors.matchedTimestamp), m.progress.Cut)

@@ -8,7 +8,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
@@ -35,7 +34,7 @@ func (l *leader) maybeAskWitness() {
 	}
 	l.followWitnessAddress()
 	exchange.sentVersion, exchange.nextRequest = state.Version, now+timing.LeaseRequestInterval
-	if state.Witness == nil || !state.Allows(version.V4) {
+	if state.Witness == nil {
 		return
 	}
 	request := &wire.ArbiterRequest{

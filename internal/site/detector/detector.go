@@ -12,7 +12,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
@@ -40,8 +39,6 @@ type Detector struct {
 	groups []*wire.Placement
 	// awaitsRedundancy is as in wire.SiteState.
 	awaitsRedundancy bool
-	// mayForward means that the deployment version allows wire.Forwarded.
-	mayForward bool
 	// The lists are as in wire.Heartbeat, and routes is the result of GetRoutes. All are replaced, never modified.
 	suspectedLinks, forwardedPeers []uint32
 	routes                         map[kv.NodeID]kv.NodeID
@@ -125,7 +122,7 @@ func (d *Detector) SetPeers(nodes []kv.NodeID, state *wire.SiteState) {
 		}
 	}
 	d.peers, d.groups = peers, append(slices.Clone(state.Shards), state.Control)
-	d.awaitsRedundancy, d.mayForward = state.AwaitsRedundancy, state.Allows(version.V4)
+	d.awaitsRedundancy = state.AwaitsRedundancy
 	d.markNeighbors(state)
 }
 

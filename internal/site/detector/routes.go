@@ -37,7 +37,7 @@ func (d *Detector) hasRoute(p *peer) bool {
 func (d *Detector) updateIntermediates() {
 	d.suspectedLinks, d.forwardedPeers = nil, nil
 	for _, p := range d.peers {
-		if d.mayForward && d.isLinkSuspected(p) {
+		if d.isLinkSuspected(p) {
 			d.suspectedLinks = append(d.suspectedLinks, uint32(p.node))
 		}
 		if d.updateIntermediate(p); !d.hasRoute(p) {
@@ -52,7 +52,7 @@ func (d *Detector) updateIntermediates() {
 // network interface, and forwarded data would then stall one intermediate's link after another.
 func (d *Detector) updateIntermediate(p *peer) {
 	previous := p.intermediate
-	if d.mayForward && d.needsIntermediate(p) && !d.isExcluded(p) {
+	if d.needsIntermediate(p) && !d.isExcluded(p) {
 		p.intermediate = d.selectIntermediate(p)
 	} else {
 		p.intermediate = 0

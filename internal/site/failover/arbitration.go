@@ -6,7 +6,6 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
@@ -29,8 +28,9 @@ type Arbiters struct {
 	IsRequestPending bool
 }
 
+// usesArbiterRecord is false on a new site, which cannot tell its deployment's record from one that precedes its initialization.
 func (t *transition) usesArbiterRecord() bool {
-	return t.state.Allows(version.V4) && t.state.UsesReadLease()
+	return t.state.UsesReadLease() && !t.isNewSite()
 }
 
 func (t *transition) getRecord() *wire.ArbiterRecord { return t.state.GetArbiterRecord() }
@@ -81,15 +81,27 @@ func (t *transition) isWitnessOfOtherSites() bool {
 
 // maybeCreateRecord makes the first record, which only describes what the primary may already do.
 // Its term outranks that of any site which this one has replaced before there was a record.
+//
+// It names no continuous process: a migration stops the site, and the standby may have been promoted meanwhile.
 func (t *transition) maybeCreateRecord() {
 	if t.getRecord() != nil || !t.usesArbiterRecord() || t.getRole() != wire.Role_ROLE_PRIMARY {
 		return
 	}
 	claim := t.newClaim(0, !t.state.IsLimitEnforced())
-	t.decideAlone(func(record *wire.ArbiterRecord) {
+	t.adoptRecord(arbiter.NewSuccessor(t.state.Arbitration, func(record *wire.ArbiterRecord) {
 		claim(record)
 		record.Term = uint64(len(t.state.Timelines))
-	})
+	}))
+}
+
+// maybeCreateRecordAlone is maybeCreateRecord for a primary whose standby cannot have been promoted, so that a lifted limit needs no lease.
+func (t *transition) maybeCreateRecordAlone() {
+	if t.getRecord() != nil {
+		return
+	}
+	if t.maybeCreateRecord(); t.getRecord() != nil {
+		t.recordContinuousProcesses()
+	}
 }
 
 // drawClaimID never returns zero, which means that a site has no claim.
@@ -110,7 +122,7 @@ func (t *transition) newClaim(parentTimeline uint64, liftsLimit bool) arbiter.Ch
 func (t *transition) adoptRecord(record *wire.ArbiterRecord) {
 	site := t.editArbitration()
 	if site.Record == nil && site.ClaimId == 0 && t.getRole().IsPrimary() {
-		// A primary that was fenced when it reached version.V4 has created no record. It needs
+		// A primary that was fenced when it was migrated has created no record. It needs
 		// a claim ID that a reinstatement can name. No record has that ID yet, so it permits nothing.
 		site.ClaimId = t.drawClaimID()
 	}
@@ -132,6 +144,10 @@ func (t *transition) requestChange(change arbiter.Change) {
 // decideAlone is for a site that is the only arbiter, or has the override.
 func (t *transition) decideAlone(change arbiter.Change) {
 	t.adoptRecord(arbiter.NewSuccessor(t.state.Arbitration, change))
+	t.recordContinuousProcesses()
+}
+
+func (t *transition) recordContinuousProcesses() {
 	t.editArbitration().ContinuousProcessIds = t.listLocalProcessIDs()
 	t.advanceContinuity()
 }

@@ -98,7 +98,7 @@ func (t *transition) authorizeLift(request *pb.ProcedureRequest) error {
 
 // authorizeChange is authorizeLift for any change of a primary's record.
 func (t *transition) authorizeChange(request *pb.ProcedureRequest, change arbiter.Change) error {
-	if t.getRecord() == nil || t.isAuthorized(change) {
+	if t.maybeCreateRecord(); t.getRecord() == nil || t.isAuthorized(change) {
 		return nil
 	}
 	hasRelayedVote := t.isVoteRelayed(request)

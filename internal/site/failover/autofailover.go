@@ -11,7 +11,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -20,9 +19,6 @@ import (
 
 // advanceAutoFailover acts only on a state that no other step has changed, because Observation describes that one.
 func (t *transition) advanceAutoFailover() {
-	if !t.state.Allows(version.V4) {
-		return
-	}
 	switch t.recordAutoFailoverPolicy(); {
 	case t.isChanged || wire.IsRunning(t.state.SiteProcedure):
 	case t.getRole() == wire.Role_ROLE_STANDBY && t.isPrimaryLost() && t.requireArmed() == nil:

@@ -3,7 +3,6 @@ package failover
 import (
 	"fmt"
 
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -18,7 +17,7 @@ func (t *transition) advanceAutoSuspension() {
 		// A silent node may have the setting off.
 	case isPossible && !current.AutoSuspensionEnabled:
 		t.edit().LagLimit.AutoSuspensionEnabled = true
-	case current.AutoSuspensionAnnounced && t.state.Allows(version.V4):
+	case current.AutoSuspensionAnnounced:
 		t.edit().LagLimit.AutoSuspensionAnnounced = false
 	}
 }

@@ -6,7 +6,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -19,7 +18,7 @@ const DetachAdvice = "stop the nodes of this site and run `plimsoll site detach`
 
 // advanceConfirmedCut replicates what a later fork needs to know about that cut.
 func (t *transition) advanceConfirmedCut() {
-	if t.state.Allows(version.V4) && t.getRole().IsStandby() {
+	if t.getRole().IsStandby() {
 		t.recordRequiredCut()
 		t.holdForRecovery()
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -16,9 +15,6 @@ import (
 
 // continueTimeline must be part of the state that lets the site serve.
 func (t *transition) continueTimeline() {
-	if !t.state.Allows(version.V4) {
-		return
-	}
 	// The copy of the control group may be older than that of a shard.
 	epoch := max(t.NextEpoch, t.EpochCeiling, t.Shards.LastCommit.Epoch(), kv.Epoch(max(t.state.EpochFloor, t.state.RestoredEpoch)))
 	t.edit().RestoredEpoch = uint64(epoch)
@@ -28,7 +24,7 @@ func (t *transition) continueTimeline() {
 // continueFirstTimeline runs when a new primary starts to serve. The first timeline derives from the deployment ID, so
 // it is the same after another `init`. isStandbyEmpty means that no other site has a commit from before that.
 func (t *transition) continueFirstTimeline(isStandbyEmpty bool) {
-	if t.state.Allows(version.V4) && len(t.state.ListClientTimelines()) == 1 {
+	if len(t.state.ListClientTimelines()) == 1 {
 		t.appendContinuation(&wire.Continuation{IsConfirmed: isStandbyEmpty})
 	}
 }
@@ -48,7 +44,7 @@ func (t *transition) editCurrentTimeline() *wire.Timeline {
 
 // AwaitsContinuation reports whether restored disks, with the given processes, must not serve yet even if the standby has checked them.
 func AwaitsContinuation(state *wire.SiteState, shards Shards, restoredProcessIDs []uint64) bool {
-	return shards.RestoredCount > 0 && state.Allows(version.V4) && state.Mode.Role.IsPrimary() &&
+	return shards.RestoredCount > 0 && state.Mode.Role.IsPrimary() &&
 		!IsRestoreWaived(state.WaivedProcessIds, restoredProcessIDs)
 }
 

@@ -43,9 +43,6 @@ func StartDetachedSite(initial *wire.SiteState, site DetachedSite) *wire.SiteSta
 
 // recordOtherSiteDetached is this site's consent that the other one accepts writes as a deployment of its own.
 func (t *transition) recordOtherSiteDetached(*pb.ProcedureRequest) (*pb.Procedure, error) {
-	if !t.state.Allows(version.V4) {
-		return nil, errors.New("that needs deployment version 4")
-	}
 	cause := t.state.Fence.GetCause()
 	needsPromotion := t.getRole() == wire.Role_ROLE_STANDBY && !t.hasHandoverOffer() ||
 		cause == wire.Fence_SUPERSEDED || cause == wire.Fence_LOST_HISTORY

@@ -245,9 +245,6 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 	if err := t.requireAttachment(request.Kind); err != nil {
 		return nil, nil, err
 	}
-	if err := t.requireFinalization(request); err != nil {
-		return nil, nil, err
-	}
 	var start func(*pb.ProcedureRequest) (*pb.Procedure, error)
 	switch request.Kind {
 	case pb.ProcedureKind_SUSPEND_STANDBY:

@@ -13,10 +13,10 @@ import (
 
 func TestFinalizeSucceedsOnlyAfterStandbyHasConfirmedVersion(t *testing.T) {
 	east, west := newSites(t)
-	east.state.DeploymentVersion, west.state.DeploymentVersion = uint32(version.V3), uint32(version.V3)
+	east.state.DeploymentVersion, west.state.DeploymentVersion = uint32(version.V4), uint32(version.V4)
 	observe := func(site *testSite) Observation {
 		observation := site.observe()
-		observation.Nodes = Nodes{LowestVersion: version.V4, HighestVersion: version.V4}
+		observation.Nodes = Nodes{LowestVersion: version.V5, HighestVersion: version.V5}
 		return observation
 	}
 	finalize := func(isForced bool) (*pb.Procedure, error) {
@@ -27,7 +27,7 @@ func TestFinalizeSucceedsOnlyAfterStandbyHasConfirmedVersion(t *testing.T) {
 	for range 2 {
 		_, err := finalize(false)
 		require.ErrorAs(t, err, &TransientError{})
-		require.True(t, east.state.Allows(version.V4))
+		require.True(t, east.state.Allows(version.V5))
 	}
 	procedure, err := finalize(true)
 	require.NoError(t, err)
@@ -38,7 +38,7 @@ func TestFinalizeSucceedsOnlyAfterStandbyHasConfirmedVersion(t *testing.T) {
 	east.runBoth(time.Second)
 	procedure, err = finalize(false)
 	require.NoError(t, err)
-	require.Contains(t, procedure.Message, "is 4 on both sites")
+	require.Contains(t, procedure.Message, "is 5 on both sites")
 }
 
 func TestFinalizeChecksWitnessAndLag(t *testing.T) {

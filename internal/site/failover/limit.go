@@ -22,9 +22,13 @@ func (t *transition) setLimit(limit wire.LimitState, reason string) {
 	if t.state.IsAwaitingStandby() && t.getRole() == wire.Role_ROLE_PRIMARY {
 		t.chooseFirstVersion()
 	}
+	isFirstStandby := t.state.IsAwaitingStandby() || t.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY
 	if t.state.LimitState != limit || t.state.LimitLiftedReason != reason {
 		state := t.edit()
 		state.LimitState, state.LimitLiftedReason, state.Maintenance = limit, reason, nil
+	}
+	if isFirstStandby {
+		t.maybeCreateRecordAlone()
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
@@ -32,8 +31,6 @@ func CheckRecoveryOrder(state *wire.SiteState, remote *wire.SiteSummary, order R
 	case state.Fence.GetCause() == wire.Fence_SUPERSEDED || remote.GetRole() == wire.Role_ROLE_PRIMARY:
 		// The site needs its groups to rejoin.
 		return nil
-	case state.HasOtherSite() && !state.Allows(version.V4):
-		return errors.New(DescribeRecoveryRefusal("the standby reports its cut only from deployment version 4", true))
 	case state.HasOtherSite() && remote == nil && mayRecoverShards && state.GetRemoteHold() == nil:
 		return errors.New(DescribeRecoveryRefusal(errStandbySilent.Error(), true))
 	case !order.AllowsUnreportedLoss && order.HasSilentMajority && !canRevokeLeases(state, remote != nil):
@@ -76,9 +73,7 @@ func (t *transition) fenceForRecovery() {
 		t.supersede(wire.Fence_LOST_HISTORY)
 	}
 	state := t.edit()
-	if state.Allows(version.V4) {
-		state.AddGivenUpNodes(t.RecoveryOrder.GivenUpNodes)
-	}
+	state.AddGivenUpNodes(t.RecoveryOrder.GivenUpNodes)
 	state.Fence.HasRecoveredShards = state.Fence.HasRecoveredShards || hasNewShards
 	if state.Fence.IsRecovery, state.HasRecoveredControlGroup = isOnlyCause, false; isOnlyCause {
 		procedure := state.SiteProcedure

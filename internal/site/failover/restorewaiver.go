@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -53,11 +52,6 @@ func IsRestoreWaived(waivedIDs, restoredIDs []uint64) bool {
 // limit may have returned after those disks were copied, and the standby would then rely on it.
 func (t *transition) isLimitKnownLifted() bool {
 	return !t.state.IsLimitEnforced() && (t.Shards.RestoredCount == 0 || !t.hasUnwaivedRestore())
-}
-
-// NeedsRestoreWaiver reports whether restored disks wait for wire.SiteState.WaivedProcessIds although the lag limit is lifted.
-func NeedsRestoreWaiver(state *wire.SiteState) bool {
-	return state.Allows(version.V4) || state.LimitState != wire.LimitState_LIMIT_NO_STANDBY || NeedsRestoreComparison(state)
 }
 
 // NeedsRestoreComparison reports whether a restore can give a primary's shards different ages. That is possible even if
@@ -147,7 +141,7 @@ func (t *transition) findRestoredCut() (kv.Timestamp, error) {
 
 // maybeWaiveRestoreWithoutStandby needs a leader of every shard, because only then does RestoredCount cover a majority of each.
 func (t *transition) maybeWaiveRestoreWithoutStandby() {
-	if NeedsRestoreWaiver(t.state) && t.Shards.PendingCount == 0 && len(t.Shards.Leaderless) == 0 && t.requireWaivableRestore(false) == nil {
+	if t.Shards.PendingCount == 0 && len(t.Shards.Leaderless) == 0 && t.requireWaivableRestore(false) == nil {
 		t.acceptRestoredDisks()
 	}
 }

@@ -42,14 +42,13 @@ func TestWhollyRestoredSiteIsWaivedOnlyIfItsShardsMatch(t *testing.T) {
 	placed := &wire.Placement{Nodes: []uint32{1, 2, 3}}
 	state := &wire.SiteState{
 		Version: 1, Site: "east", Mode: &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1}, Timelines: []*wire.Timeline{{Id: 1}},
-		Shards: []*wire.Placement{placed, placed}, ReplicaCount: 3, DeploymentVersion: uint32(version.V3),
+		Shards: []*wire.Placement{placed, placed}, ReplicaCount: 3, DeploymentVersion: uint32(version.V4),
 		LimitState: wire.LimitState_LIMIT_NO_STANDBY, LimitLiftedReason: "no standby", HasStartedShards: true,
 	}
-	require.True(t, NeedsRestoreWaiver(state))
 	fenced := state.CloneVT()
 	fenced.Mode.Role, fenced.Fence = wire.Role_ROLE_FENCED_PRIMARY, &wire.Fence{Cause: wire.Fence_PROMOTION}
 	for _, comparison := range []RestoreComparison{{}, {PendingCount: 1}, {CompleteUpTo: new(uint64(5)), HasMismatch: true}} {
-		observation := Observation{LinkSilence: time.Hour, Shards: Shards{RestoredCount: 2, Restore: comparison}}
+		observation := Observation{LinkSilence: time.Hour, Shards: Shards{RestoredCount: 2, Restore: comparison}, Random: func() uint64 { return 1 }}
 		observation.Nodes.RestoredProcessIDs = []uint64{7}
 		_, _, err := Start(state, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, observation)
 		require.Equal(t, comparison.IsWhole(), err == nil, "suspension with %+v: %v", comparison, err)

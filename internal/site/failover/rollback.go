@@ -8,7 +8,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // The shards that `node recover` has continued may lack parts of transactions that the others have. They fetch the commits
@@ -181,7 +180,7 @@ func (t *transition) describePromotionLoss() string {
 // hasResolvablePrepares reports whether a participant may still decide a prepare that a fork would export. No timeout may end
 // that wait: if the queries to an intact shard that has never voted are lost, a transaction that never committed would get an entry.
 func (t *transition) hasResolvablePrepares() bool {
-	return t.Shards.InDoubtCount > 0 && (t.state.Allows(version.V4) || t.ProcedureTime < timing.RollbackResolutionTimeout)
+	return t.Shards.InDoubtCount > 0
 }
 
 // mayRejoinUndrained reports whether a former primary has only prepares left that its recovered shards alone could have decided.

@@ -13,7 +13,7 @@ import (
 // alone. It starts one for each Observation.LeadershipID, because it may have been down or restored before
 // that, and on the operator's RECORD_SUSPENSION. The primary ends a notice by returning it, in a summary that shows any lift.
 //
-// Below version.V4 there is no arbiter record, and a primary replicates an announcement in place of a proposal.
+// A new primary has no arbiter record, and replicates an announcement in place of a proposal.
 
 // announceSuspension returns an error until request may lift the limit. It changes the state even if it returns an error.
 func (t *transition) announceSuspension(request *pb.ProcedureRequest) error {

@@ -26,12 +26,16 @@ func (t *transition) advanceVersion() {
 	if !t.state.HasStartedShards && t.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY {
 		t.chooseFirstVersion()
 	}
-	target := version.Deployment(t.state.Remote.GetDeploymentVersion())
-	if t.Shards.HasData {
-		// Release cf0baf1d can open a migrated directory, and would run at the stored version.
-		target = max(target, version.Oldest)
+	t.raiseVersion(min(version.Deployment(t.state.Remote.GetDeploymentVersion()), t.Nodes.LowestVersion))
+	if !t.isNewSite() {
+		// Release 4ec7aff2 can open a migrated directory, and would run at the stored version.
+		t.raiseVersion(version.Oldest)
 	}
-	t.raiseVersion(min(target, t.Nodes.LowestVersion))
+}
+
+// isNewSite reports whether the site has neither served nor heard from one that has. The first release stored no version either.
+func (t *transition) isNewSite() bool {
+	return t.state.DeploymentVersion == 0 && (t.state.IsAwaitingStandby() || t.getRole().IsStandby() && !t.Shards.HasData)
 }
 
 // finalizeUpgrade works in every role with request.Force, so that a site which has lost the other one can have the new version.
@@ -43,7 +47,7 @@ func (t *transition) finalizeUpgrade(request *pb.ProcedureRequest) (*pb.Procedur
 	case nodes.LowestVersion < nodes.HighestVersion:
 		return nil, TransientError{fmt.Errorf("node %d supports only deployment version %d: restart it with the new binary", nodes.Oldest, nodes.LowestVersion)}
 	case witness != nil && witnessVersion < nodes.HighestVersion:
-		return nil, TransientError{fmt.Errorf("the witness supports only deployment version %d: restart it with the new binary", max(witnessVersion, version.V4))}
+		return nil, TransientError{fmt.Errorf("the witness supports only deployment version %d: restart it with the new binary", witnessVersion)}
 	case witness == nil && t.state.Witness != nil && !request.Force:
 		return nil, TransientError{errors.New("the witness is silent, so its version is unknown: start it, or pass --force")}
 	case len(nodes.Silent) > 0 && !request.Force:

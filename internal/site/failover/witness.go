@@ -8,7 +8,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
@@ -50,8 +49,6 @@ func (t *transition) changeWitness(address *pb.WitnessAddress, isDryRun bool) er
 		return nil
 	case t.state.IsAwaitingStandby():
 		return TransientError{errors.New(wire.AwaitingStandbyReason)}
-	case !t.state.Allows(version.V4):
-		return errors.New("a witness needs deployment version 4: run `plimsoll upgrade finalize`")
 	case t.getRecord() != nil && !t.isPrimaryAlone() && t.LinkSilence >= timing.PrimarySilenceTimeout:
 		// The witness grants no lease while its removal is pending, so an unanswered proposal would stop this site.
 		return TransientError{errors.New("the other site does not answer, and a change of the witness needs both sites")}

@@ -7,7 +7,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
@@ -28,7 +27,7 @@ func (v View) StartChange(request *pb.ProcedureRequest, mayWait bool) (*wire.Sit
 	if !v.State.Mode.Role.IsStandby() {
 		return next, procedure, nil
 	}
-	target.RequiresStagedRefills = !request.Force && v.State.Allows(version.V4)
+	target.RequiresStagedRefills = !request.Force
 	// The failure detector's verdict alone takes 400 ms, which a restart or a pause exceeds.
 	restarting := slices.DeleteFunc(slices.Clone(named), func(node uint32) bool { return v.Detector.GetDowntime(kv.NodeID(node)) >= timing.NodeRestartTimeout })
 	if len(restarting) > 0 && !request.DryRun && hasGroupWithoutMajority(v.State, target.Lost) {

@@ -21,7 +21,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
@@ -31,7 +30,7 @@ import (
 var ErrReverted = errors.New("the node has been reverted to an earlier state")
 
 // ErrRestartNeeded stops a node that has stored a reason to distrust its disk after its replicas were opened. The host must start it again.
-var ErrRestartNeeded = errors.New("the site has been recovered or upgraded without this node")
+var ErrRestartNeeded = errors.New("the site has been recovered without this node")
 
 // Config holds a Gate's settings. Its functions run on the Gate's loop.
 type Config struct {
@@ -50,8 +49,6 @@ type Gate struct {
 	config Config
 	nonce  uint64
 	isOpen atomic.Bool
-	// uncheckedPeers is nil unless the disk has run, but only below version 4. The list is replaced, never modified.
-	uncheckedPeers atomic.Pointer[[]kv.NodeID]
 
 	// state is nil until the first event and, on an empty disk, until a peer has sent it.
 	state     *wire.SiteState
@@ -98,15 +95,19 @@ func NewGate(env actor.Env, log wal.Log, config Config) (*Gate, error) {
 		return g, nil
 	}
 	g.wait = &startWait{answers: newTally()}
-	// A reverted node writes while it waits, and restarts. Its log position may then have passed the remembered one.
-	if record.UnvouchedPosition == 0 && !g.isUnstamped() {
-		record.UnvouchedPosition = log.GetStats().Position
-		g.saveRecord(func() {})
-	}
 	if !g.isUnstamped() {
-		g.foundStamp = &wire.DiskStamp{StartCount: record.StartCount, LogPosition: record.UnvouchedPosition}
+		g.recordFoundStamp()
 	}
 	return g, nil
+}
+
+func (g *Gate) recordFoundStamp() {
+	// A reverted node writes while it waits, and restarts. Its log position may then have passed the remembered one.
+	if g.record.UnvouchedPosition == 0 {
+		g.record.UnvouchedPosition = max(g.log.GetStats().Position, 1)
+		g.saveRecord(func() {})
+	}
+	g.foundStamp = &wire.DiskStamp{StartCount: g.record.StartCount, LogPosition: g.record.UnvouchedPosition}
 }
 
 // IsOpen reports whether the node may vote and answer. Any goroutine may call it.
@@ -126,15 +127,10 @@ func (g *Gate) Receive(from kv.NodeID, message wire.Message) {
 			g.receiveReply(from, message)
 		}
 	case *wire.Heartbeat:
-		if delete(g.peerWaits, from); g.isCheckingPeers() {
-			g.checkHeartbeat(from, message)
-		} else {
-			g.recordContact(from)
-		}
+		delete(g.peerWaits, from)
+		g.recordContact(from)
 	case *wire.SiteUpdate, *wire.CrossSiteHeartbeat:
-		if g.wait != nil {
-			g.recordContact(from)
-		}
+		g.recordContact(from)
 	}
 }
 
@@ -160,14 +156,11 @@ func (g *Gate) setState(state *wire.SiteState) {
 	if state.Version < g.state.GetVersion() {
 		return
 	}
-	if g.state = state; !state.Allows(version.V4) && g.isUnstamped() {
-		return
-	}
+	g.state = state
 	previous := g.record.Observers
 	g.observers = selectObservers(g.config.Self, state, previous)
 	g.record.Observers = encodeNodes(g.observers.listNodes())
 	if g.isUnstamped() {
-		g.uncheckedPeers.Store(nil)
 		g.raiseStartCount(0)
 	} else if !slices.Equal(previous, g.record.Observers) {
 		g.saveRecord(func() {})
@@ -204,8 +197,6 @@ func (g *Gate) receiveReply(from kv.NodeID, reply *wire.ObserverReply) {
 		g.failAsReverted(from, reply.Stamp, g.foundStamp)
 	} else if g.wait != nil {
 		g.receiveQueryReply(from, reply)
-	} else if g.isCheckingPeers() {
-		g.checkQueryReply(from, reply)
 	}
 }
 

@@ -349,38 +349,15 @@ func TestSnapshotFromBeforeVersion4IsNoticed(t *testing.T) {
 	n.wipeDisk()
 	n.state.Version, n.state.DeploymentVersion = c.stateVersion-1, uint32(version.V3)
 	revert := c.saveDisk(1)
-	for _, peerHasStamp := range []bool{true, false} {
-		c.crash(2, 3)
-		revert()
-		c.start(1)
-		c.requireOutcome(running, 1)
-		require.False(t, n.gate.AdmitsMessage(3))
-		if !peerHasStamp {
-			c.nodes[3].log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: tableKey}}}, nil)
-			c.nodes[3].log.Sync()
-			c.start(3)
-			require.PanicsWithValue(t, ErrRestartNeeded, func() { c.advance(time.Second) })
-			require.False(t, n.gate.AdmitsMessage(3))
-			c.start(1)
-			c.requireOutcome(waiting, 1)
-		}
-		c.start(2)
-		c.requireOutcome(reverted, 1)
-	}
+	c.crash(2, 3)
+	revert()
+	c.start(1)
+	c.requireOutcome(waiting, 1)
+	c.start(2)
+	c.requireOutcome(reverted, 1)
 }
 
-func TestNodeBelowVersion4SendsNothingToPreviousRelease(t *testing.T) {
-	state, env := newState(1, 2, listIDs(1, 3)), actortest.NewEnv(1)
-	state.DeploymentVersion = uint32(version.V3)
-	gate, err := NewGate(env, memlog.New(), Config{Self: 1, GetStoredState: func() *wire.SiteState { return state }})
-	require.NoError(t, err)
-	env.Deliver(gate, 2, &wire.Heartbeat{StateVersion: 3, Settings: &wire.NodeSettings{BinaryVersion: uint32(version.V3)}})
-	require.True(t, gate.AdmitsMessage(2))
-	env.Advance(gate, 3*time.Second)
-	require.Empty(t, actortest.Take[*wire.ObserverRequest](env))
-}
-
-// A site that restarts from empty disks has version 3 at first, and sends that state to a node that it has not added.
+// A site that restarts from empty disks has stored no version at first, and sends that state to a node that it has not added.
 func TestSpareBelowVersion4AnswersWithoutHeartbeat(t *testing.T) {
 	state := newState(1, 2, listIDs(1, 3))
 	state.DeploymentVersion = uint32(version.V3)
@@ -393,7 +370,7 @@ func TestSpareBelowVersion4AnswersWithoutHeartbeat(t *testing.T) {
 		gate, err := NewGate(env, log, Config{Self: 4, GetStoredState: func() *wire.SiteState { return state }})
 		require.NoError(t, err)
 		env.Advance(gate, time.Second)
-		require.Equal(t, !hasReplica, gate.AdmitsMessage(1))
+		require.Equal(t, !hasReplica, gate.IsOpen())
 	}
 }
 

@@ -26,8 +26,14 @@ func (g *Gate) ensureStarted() {
 		return
 	}
 	g.wait.startedAt = g.env.Now()
-	if state := g.config.GetStoredState(); g.isUnstamped() {
-		g.openUnstamped(state)
+	state := g.config.GetStoredState()
+	if g.isUnstamped() && g.isMigrated(state) {
+		g.record.StartCount = firstStartCount
+		g.recordFoundStamp()
+	}
+	if g.isUnstamped() {
+		g.wait = nil
+		g.isOpen.Store(true)
 	} else {
 		g.publishState(state)
 	}
@@ -64,7 +70,7 @@ func (g *Gate) sendQuery(node kv.NodeID) {
 
 // recordContact queries any node that is heard from. The observers on the disk may all have been removed since.
 func (g *Gate) recordContact(node kv.NodeID) {
-	if (g.wait != nil || g.isCheckingPeers()) && len(g.contacts) < maxContactCount && !slices.Contains(g.contacts, node) {
+	if g.wait != nil && len(g.contacts) < maxContactCount && !slices.Contains(g.contacts, node) {
 		g.contacts = append(g.contacts, node)
 		g.sendQuery(node)
 	}

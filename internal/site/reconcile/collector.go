@@ -9,7 +9,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
@@ -254,20 +253,17 @@ func (c *Collector) decodeBatches(s *source, batches []*wire.LostBatch) {
 	var divergedRows []divergedRow
 	var checks []*keptVoteCheck
 	var err error
-	allowsVersion4 := c.state.Allows(version.V4)
 	shard, isRemote, timelines, abandoned := s.Shard, s.Remote, c.state.Timelines, s.AbandonedTimelines
 	s.sequence, s.batchCount, s.isBusy = batches[len(batches)-1].Sequence, uint32(len(batches)), true
 	c.env.Go(func() {
 		converted := batches
-		if isRemote && allowsVersion4 {
+		if isRemote {
 			converted = markSecondHistory(batches, timelines)
 		}
 		if rows, err = convertBatches(shard, converted, timelines, abandoned); err == nil {
 			divergedRows = listDivergedRows(batches)
 		}
-		if allowsVersion4 {
-			checks = listKeptVoteChecks(rows)
-		}
+		checks = listKeptVoteChecks(rows)
 		digests = listDigests(batches)
 	}, func() {
 		if err != nil {

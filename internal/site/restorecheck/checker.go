@@ -200,10 +200,8 @@ func (c *Checker) maybeClearReplacementMark(state *wire.SiteState) {
 }
 
 // IsWaived reports whether an operator has waived the check of processIDs.
-// It takes a lifted lag limit for a waiver only if the site needs no recorded one.
 func IsWaived(state *wire.SiteState, processIDs []uint64) bool {
-	return state.Mode.Role == wire.Role_ROLE_PRIMARY && !state.IsLimitEnforced() &&
-		(!failover.NeedsRestoreWaiver(state) || failover.IsRestoreWaived(state.WaivedProcessIds, processIDs))
+	return state.Mode.Role == wire.Role_ROLE_PRIMARY && !state.IsLimitEnforced() && failover.IsRestoreWaived(state.WaivedProcessIds, processIDs)
 }
 
 // CountRestoredShards returns the number of shards of state for which IsRestoredShard holds.

@@ -26,9 +26,9 @@ func filterUnresumed(log wal.Log, shards []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(shards), func(shard uint32) bool { return !multiraft.IsUnresumed(log, kv.ShardID(shard)) })
 }
 
-// tracksUnresumedShards is false while an earlier release may run on this disk, because that resumes replicas without a record.
+// tracksUnresumedShards is false if an earlier release may have run on this disk, because that resumes replicas without a record.
 func (c *Checker) tracksUnresumedShards(state *wire.SiteState) bool {
-	return c.own.isMarked && !c.own.hasRestoredMajority && state.Allows(version.V4)
+	return c.own.isMarked && !c.own.hasRestoredMajority && state.HasStoredVersion(version.V4)
 }
 
 func (c *Checker) updateUnresumedShards(state *wire.SiteState) {

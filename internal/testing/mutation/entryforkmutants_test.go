@@ -6,7 +6,7 @@ func init() { mutants = append(mutants, entryForkMutants...) }
 var entryForkMutants = []mutant{
 	{
 		name: "H4 a rollback does not mark earlier lost batches", test: "TestLostHistory",
-		original:    `rollback.MarksLostBatches = l.site.Allows(version.V4)`,
+		original:    `rollback.MarksLostBatches = true`,
 		replacement: ``,
 	},
 	{

@@ -64,8 +64,8 @@ func init() {
 		},
 		{
 			name: "H7 only an order marks a re-formed standby", test: "TestStandbyThatHasLostItsCutRequiresItAgain",
-			original:    `record.MarksRecovery = a.state.Allows(version.V4)`,
-			replacement: `record.MarksRecovery = a.state.Allows(version.V4) && a.env.Now() < a.lifecycle.orderExpiry`,
+			original:    `record.MarksRecovery = true`,
+			replacement: `record.MarksRecovery = a.env.Now() < a.lifecycle.orderExpiry`,
 		},
 		{
 			name: "A2 a restarted primary enrolls a sealed witness", test: "TestRestartedPrimaryEnrollsNoSealedWitness",

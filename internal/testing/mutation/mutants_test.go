@@ -44,8 +44,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 writes before the verdict count", test: "TestSecondRestartHidesNoRevert",
-		original:    `record.UnvouchedPosition == 0 && !g.isUnstamped() {`,
-		replacement: `!g.isUnstamped() {`,
+		original:    `if g.record.UnvouchedPosition == 0 {`,
+		replacement: `if true {`,
 	},
 	{
 		name: "P10 a start is registered without a sync", test: "TestNodeRunsOnlyOnceItsStartIsDurableOnObservers",
@@ -88,14 +88,24 @@ var mutants = []mutant{
 		replacement: `&& !isApplyMark && len(mutation.Payload) == 1 {`,
 	},
 	{
-		name: "P10 a site runs at a stored version below 3", test: "TestStoredVersion2RunsAtOldestVersion",
+		name: "P10 a site runs at a stored version below 4", test: "TestStoredVersion2RunsAtOldestVersion",
 		original:    `max(version.Deployment(field), version.Oldest)`,
 		replacement: `max(version.Deployment(field), version.V1)`,
 	},
 	{
-		name: "P10 an override works before the finalization", test: "TestUnsafeStepsWaitForFinalizationInAnyRole",
-		original:    `if !t.awaitsFinalization() {`,
-		replacement: `if true {`,
+		name: "A3 a migrated primary grants its own leases", test: "TestMigratedPrimaryWithLiftedLimitIsNotAlone",
+		original:    `t.maybeCreateRecord() previous := t.getRecord()`,
+		replacement: `t.maybeCreateRecordAlone(); previous := t.getRecord()`,
+	},
+	{
+		name: "A3 a migrated primary needs no lease", test: "TestMigratedSiteWithLiftedLimitNeedsLease",
+		original:    `(state.IsLimitEnforced() || state.GetArbiterRecord() == nil)`,
+		replacement: `state.IsLimitEnforced()`,
+	},
+	{
+		name: "P10 a disk from before the migration waits for no observer", test: "TestSnapshotFromBeforeVersion4IsNoticed",
+		original:    `if g.isUnstamped() && g.isMigrated(state) {`,
+		replacement: `if false {`,
 	},
 	{
 		name: "P11 a consumer without fingerprints passes two requests with one ID", test: "TestConsumerWithoutFingerprintsStopsBeforeRequestsWithOneID",
@@ -218,7 +228,7 @@ var mutants = []mutant{
 		replacement: `case true:`,
 	},
 	{
-		name: "P4 a gateway relies on an outdated lifted limit", test: "TestCallUnderOutdatedExemptionIsRefused",
+		name: "P4 a gateway relies on an outdated lifted limit", test: "TestCallUnderOutdatedExemptionWaitsForState",
 		original:    `|| leader.RequiresReadLease && !f.site.RequiresReadLease()`,
 		replacement: ``,
 	},
@@ -952,8 +962,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "H7 a timeout exports a resolvable prepare", test: "TestRecoveryExportsNoPrepareThatAnIntactShardLacks",
-		original:    `t.Shards.InDoubtCount > 0 && (t.state.Allows(version.V4) ||`,
-		replacement: `t.Shards.InDoubtCount > 0 && (!t.state.Allows(version.V4) ||`,
+		original:    `hasResolvablePrepares() bool { return t.Shards.InDoubtCount > 0`,
+		replacement: `hasResolvablePrepares() bool { return t.Shards.InDoubtCount > 0 && t.ProcedureTime < timing.RollbackResolutionTimeout`,
 	},
 	{
 		name: "H7 a rejoin exports a resolvable prepare", test: "TestRejoinExportsNoPrepareThatAnIntactShardLacks",
@@ -1062,8 +1072,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 a lifted limit waives the check of restored disks", test: "TestRestoredDisksWithLiftedLimitServeOnlyAfterNewSuspension",
-		original:    `(!failover.NeedsRestoreWaiver(state) || failover.IsRestoreWaived(`,
-		replacement: `(failover.NeedsRestoreWaiver(state) || failover.IsRestoreWaived(`,
+		original:    `&& failover.IsRestoreWaived(state.WaivedProcessIds, processIDs)`,
+		replacement: ``,
 	},
 	{
 		name: "S5 a stale replica deletes its archive", test: "TestArchivedCommitsAreExportedWhole",

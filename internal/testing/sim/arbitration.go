@@ -71,9 +71,9 @@ func (s *simulation) observeOverrideEffect(state *wire.SiteState) {
 	}
 }
 
-// mayLackConsent reports whether a site may have acted alone under a false override, or before it had an arbiter record.
+// mayLackConsent reports whether a site may have acted alone under a false override.
 func (s *simulation) mayLackConsent() bool {
-	return s.monitor.arbitration.hasFalseOverride || s.options.initialBinaryVersion != 0
+	return s.monitor.arbitration.hasFalseOverride
 }
 
 // addOverride returns a copy of request with AllowUnreportedLoss.

@@ -26,7 +26,7 @@ func (s *simulation) failPromotionDuringSwitchover(p *process, finalizesWhileFen
 	states := s.monitor.siteStates
 	finalizeUpgrade := func() {
 		s.startProcedure(east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_FINALIZE_UPGRADE})
-		s.waitForSetup(p, "deployment version 4", func() bool { return states[west].Allows(version.V4) })
+		s.waitForSetup(p, "the latest deployment version", func() bool { return states[west].Allows(version.Latest) })
 	}
 	for _, m := range append(s.listMembers(east), s.listMembers(west)...) {
 		m.installLatestBinary()
@@ -67,7 +67,7 @@ func (s *simulation) failPromotionDuringSwitchover(p *process, finalizesWhileFen
 
 func TestFailedPromotionReinstatesPrimaryFinalizedWhileFenced(t *testing.T) {
 	t.Parallel()
-	options := Options{initialBinaryVersion: version.V3, standbyShapes: []siteShape{{1, 1}}}
+	options := Options{initialBinaryVersion: version.Oldest, standbyShapes: []siteShape{{1, 1}}}
 	for _, finalizesWhileFenced := range []bool{false, true} {
 		require.NoError(t, checkScriptAlone(options, func(s *simulation, p *process) {
 			s.failPromotionDuringSwitchover(p, finalizesWhileFenced)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -82,16 +81,4 @@ func TestRouteMovesWhenItsIntermediateDies(t *testing.T) {
 		s.requireResolution(p, s.machines[1])
 		s.requireWritesOn(p, s.machines[:2])
 	})
-}
-
-func TestVersion3ForwardsNothing(t *testing.T) {
-	result := runScript(Options{initialBinaryVersion: version.V3}, func(s *simulation, p *process) {
-		p.sleep(3 * time.Second)
-		defer s.forbidForwarding()()
-		defer s.cutNodeLink(1, 2)()
-		s.requireResolution(p, s.machines[2])
-	})
-	if result.Violation != nil {
-		t.Fatal(result.Violation)
-	}
 }

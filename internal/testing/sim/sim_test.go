@@ -116,11 +116,11 @@ func runSeeds(t *testing.T, options Options, script func(*simulation, *process),
 	}
 }
 
-// selectSeed gives every second seed of a sweep a witness, unless it starts with an earlier release. Every third has range deletes.
+// selectSeed gives every second seed of a sweep a witness. Every third has range deletes.
 func selectSeed(options Options, seed uint64) Options {
 	options.Seed = seed
 	options.hasRangeDeletes = options.hasRangeDeletes || seed%3 == 1
-	options.hasWitness = options.hasWitness || seed%2 == 0 && options.initialBinaryVersion == 0
+	options.hasWitness = options.hasWitness || seed%2 == 0
 	return options
 }
 

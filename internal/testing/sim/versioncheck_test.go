@@ -9,7 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
-// Binaries that announce version 2 make the sites store that version.
+// Binaries that announce version 2 make a new primary choose that version.
 func TestStoredVersion2RunsAtOldestVersion(t *testing.T) {
 	t.Parallel()
 	options := Options{Seed: 1, initialBinaryVersion: version.V2, standbyShapes: []siteShape{{3, 3}}}
