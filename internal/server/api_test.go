@@ -155,6 +155,12 @@ func testJSON(t *testing.T, node *endpoint) {
 	const deleteRange = `{"mutations": [{"kind": "DELETE_RANGE", "range": {"start": "eA==", "end": "eQ=="}}]}`
 	node.expectHTTP(t, "POST /v1/KeyValue/Commit", deleteRange, http.StatusOK, "commit_timestamp")
 	node.expectHTTP(t, "GET /v1/keys/x1", "", http.StatusNotFound, "")
+	absent, err := node.httpClient.Get(node.baseURL + "/v1/keys/x1")
+	requireSuccess(t, err)
+	requireSuccess(t, absent.Body.Close())
+	if cacheControl := absent.Header.Get("Cache-Control"); absent.StatusCode != http.StatusNotFound || cacheControl != "no-cache" {
+		t.Errorf("an absent key has the status %d and Cache-Control %q, expected 404 and no-cache", absent.StatusCode, cacheControl)
+	}
 	node.expectHTTP(t, "POST /v1/KeyValue/Get", `{"keys": ["Yg=="]}`, http.StatusOK, "Ym9va2Vk")
 	node.expectHTTP(t, "POST /v1/Admin/GetStatus", "", http.StatusOK, "PRIMARY")
 	node.expectHTTP(t, "POST /v1/Admin/PurgeLostTransactions?dry_run=true", "", http.StatusBadRequest, "query")

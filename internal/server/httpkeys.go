@@ -29,6 +29,8 @@ const (
 )
 
 func (f *frontend) serveKeyGet(writer http.ResponseWriter, request *http.Request) {
+	// A cache may keep a 404 without this header too.
+	writer.Header().Set("Cache-Control", "no-cache")
 	get := &pb.GetRequest{Keys: [][]byte{[]byte(request.PathValue("key"))}}
 	if request.URL.RawQuery == "standby=true" {
 		get.ReadPoint = &pb.ReadPoint{Standby: true}
@@ -51,7 +53,6 @@ func (f *frontend) serveKeyGet(writer http.ResponseWriter, request *http.Request
 	value := response.Get.Values[0]
 	writer.Header().Set(versionHeader, strconv.FormatUint(value.Version, 10))
 	writer.Header().Set("ETag", formatEntityTag(value.Version))
-	writer.Header().Set("Cache-Control", "no-cache")
 	switch required.findFailedHeader(value.Version) {
 	case ifMatchHeader:
 		writePreconditionFailure(writer, get.Keys[0])
