@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -34,7 +35,12 @@ type bucket struct {
 	// prefix is empty or ends with a slash.
 	prefix      string
 	idleTimeout time.Duration
+	// refusesOverwrite is set once the server has refused to replace an object. All subdirectories share it.
+	refusesOverwrite *atomic.Bool
 }
+
+// ErrOverwritesObjects reports a server on which two writers would replace each other's objects.
+var ErrOverwritesObjects = errors.New("the S3 server ignores If-None-Match, so a second process could replace this one's files: use a server that honours it, or a directory")
 
 func openBucket(location *url.URL) (Store, error) {
 	if location.Host == "" || strings.Contains(location.Host, ":") {
@@ -58,7 +64,7 @@ func openBucket(location *url.URL) (Store, error) {
 		Secure:    endpoint.Scheme == "https",
 		Region:    cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION")),
 	})
-	root := bucket{client: client, name: location.Host, idleTimeout: defaultIdleTimeout}
+	root := bucket{client: client, name: location.Host, idleTimeout: defaultIdleTimeout, refusesOverwrite: new(atomic.Bool)}
 	if prefix := strings.Trim(location.Path, "/"); prefix != "" {
 		return root.Join(prefix), err
 	}
@@ -133,13 +139,30 @@ func (b bucket) convertError(operation, name string, err error) error {
 }
 
 func (b bucket) Create(ctx context.Context, name string, data []byte) error {
+	return acceptRepeatedCreate(ctx, b, name, data, b.putIfAbsent(ctx, name, data))
+}
+
+// checkRefusesOverwrite sends the existing object name again, until the server has refused that once.
+func (b bucket) checkRefusesOverwrite(ctx context.Context, name string, data []byte) error {
+	if b.refusesOverwrite.Load() {
+		return nil
+	}
+	err := b.putIfAbsent(ctx, name, data)
+	if !errors.Is(err, fs.ErrExist) {
+		return cmp.Or(err, ErrOverwritesObjects)
+	}
+	b.refusesOverwrite.Store(true)
+	return nil
+}
+
+func (b bucket) putIfAbsent(ctx context.Context, name string, data []byte) error {
 	ctx, timer := startIdleTimer(ctx, b.idleTimeout)
 	defer timer.close()
 	// The server checks the MD5 before it stores the object.
 	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}
 	options.SetMatchETagExcept("*")
 	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
-	return acceptRepeatedCreate(ctx, b, name, data, b.convertError("create", name, err))
+	return b.convertError("create", name, err)
 }
 
 func (b bucket) Read(ctx context.Context, name string, offset, length int64) ([]byte, error) {

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -108,5 +109,23 @@ func TestRotatedCredentialsFileIsReadAgain(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, []byte("[default]\naws_access_key_id = "+keyID+"\naws_secret_access_key = test-secret\n"), 0o600))
 		require.NoError(t, store.Delete(t.Context(), "object"))
 		require.Contains(t, authorization.Load(), keyID)
+	}
+}
+
+func TestServerThatOverwritesObjectsIsRefused(t *testing.T) {
+	for _, isConditionHonoured := range []bool{false, true} {
+		var putCount atomic.Int64
+		store := openMockBucket(t, time.Minute, func(w http.ResponseWriter, request *http.Request) {
+			if strings.HasSuffix(request.URL.Path, "/first") && putCount.Add(1) > 1 && isConditionHonoured {
+				http.Error(w, "<Error><Code>PreconditionFailed</Code></Error>", http.StatusPreconditionFailed)
+			}
+		})
+		for _, name := range []string{"first", "second"} {
+			if err := store.Join("log").Stage(t.Context(), name, []byte("segment"))(); isConditionHonoured {
+				require.NoError(t, err)
+			} else {
+				require.ErrorIs(t, err, ErrOverwritesObjects)
+			}
+		}
 	}
 }

@@ -21,7 +21,12 @@ const (
 // Stage uses a multipart upload, whose completion creates the object. An object of one part is not sent ahead.
 func (b bucket) Stage(ctx context.Context, name string, data []byte) (create func() error) {
 	if len(data) <= partBytes {
-		return func() error { return b.Create(ctx, name, data) }
+		return func() error {
+			if err := b.Create(ctx, name, data); err != nil {
+				return err
+			}
+			return b.checkRefusesOverwrite(ctx, name, data)
+		}
 	}
 	upload := &multipartUpload{core: minio.Core{Client: b.client}, bucket: b.name, key: b.prefix + name, idleTimeout: b.idleTimeout}
 	err := upload.sendParts(ctx, data)

@@ -24,6 +24,7 @@ type Store interface {
 	Create(ctx context.Context, name string, data []byte) error
 	// Stage does the slow part of a Create ahead, so that objects that must appear in order can be sent concurrently.
 	// Only create, which may be called once, makes the object appear. The end of ctx discards it.
+	// Its error matches ErrOverwritesObjects if the store would let a second writer replace the object.
 	Stage(ctx context.Context, name string, data []byte) (create func() error)
 	// Read returns length bytes from offset, or fewer at the end of the object.
 	// Its error matches fs.ErrNotExist if there is no such object.

@@ -98,7 +98,7 @@ func (s *status) waitToRetry(ctx context.Context, operation string, err error, d
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if errors.Is(err, changelog.ErrOtherWriter) || errors.Is(err, errReinitialized) || errors.Is(err, client.ErrPermissionDenied) {
+	if errors.Is(err, changelog.ErrOtherWriter) || errors.Is(err, objectstore.ErrOverwritesObjects) || errors.Is(err, errReinitialized) || errors.Is(err, client.ErrPermissionDenied) {
 		return err
 	}
 	s.metrics.errors.Inc()

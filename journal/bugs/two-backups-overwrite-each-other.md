@@ -1,0 +1,11 @@
+# Two continuous backups could share a location on a server that ignores `If-None-Match`
+
+**Found by** reading. The package's README admitted it.
+
+**Cause.** Only the server's refusal keeps two writers from replacing each other's segments, and nothing checked that it refuses.
+
+**Fix.** A process sends its first small segment a second time, and exits unless the server refuses that. The data is the same, so the check needs no object of its own and cannot damage the log.
+
+**Cost.** One more request per process. Continuous backups to such a server no longer run.
+
+**Test.** `objectstore`: `TestServerThatOverwritesObjectsIsRefused`.
