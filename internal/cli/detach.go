@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os/user"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,8 +27,8 @@ type detachCommand struct {
 	site      string
 	workspace detachWorkspace
 	lostNodes []uint
-	// These are --force, --allow-unreported-loss and --allow-fewer-replicas.
-	isForced, allowsUnreportedLoss, allowsFewerReplicas bool
+	// These are --force, --allow-unreported-loss, --allow-confirmed-loss and --allow-fewer-replicas.
+	isForced, allowsUnreportedLoss, allowsConfirmedLoss, allowsFewerReplicas bool
 
 	previous *config.Config
 	// survivors is ascending. localNodes has those whose data directories are on this machine.
@@ -61,6 +62,7 @@ copy OUTPUT_DIRECTORY and repeat it. Repeat it after an interruption too.`,
 	flags.BoolVar(&d.isForced, "force", false, "convert the data directories")
 	flags.BoolVar(&d.allowsUnreportedLoss, "allow-unreported-loss", false,
 		"state that the lost nodes, a silent other site and its witness are stopped, and have neither been promoted nor continued alone")
+	flags.BoolVar(&d.allowsConfirmedLoss, "allow-confirmed-loss", false, "give up confirmed commits that are only in outage logs, or only on a diverged replica")
 	flags.BoolVar(&d.allowsFewerReplicas, "allow-fewer-replicas", false, "accept writes at once, with one replica per shard until site set-replicas")
 	return command
 }
@@ -162,6 +164,10 @@ func (d *detachCommand) decide(ctx context.Context) (*detachDecision, error) {
 		return nil, d.printResult(detachResult{State: detachInspecting, RemainingNodes: missingNodes})
 	}
 	plan := detach.NewPlan(reports, d.previous.ShardCount, rand.Uint64())
+	if d.isForced && !d.allowsConfirmedLoss && len(plan.ConfirmedLosses) > 0 {
+		return nil, fmt.Errorf("no data has changed, because confirmed commits would not be live: %s. To give them up, pass --allow-confirmed-loss",
+			strings.Join(plan.ConfirmedLosses, ". "))
+	}
 	if d.allowsFewerReplicas {
 		plan.ReplicaCount = 1
 	}
@@ -251,7 +257,7 @@ func (d *detachCommand) newAuditRecord(id kv.NodeID, decision *detachDecision) *
 	if account, err := user.Current(); err == nil {
 		record.Caller = account.Username
 	}
-	record.Arguments = fmt.Sprintf("site=%s from=%s to=%s nodes=%v cut=%v read_only=%t allow_unreported_loss=%t", d.site, d.previous.DeploymentID,
-		decision.DeploymentID, d.survivors, decision.Plan.Cut, decision.Plan.GetReadOnlyCause() != 0, decision.AllowsUnreportedLoss)
+	record.Arguments = fmt.Sprintf("site=%s from=%s to=%s nodes=%v cut=%v read_only=%t allow_unreported_loss=%t confirmed_losses=%d", d.site, d.previous.DeploymentID,
+		decision.DeploymentID, d.survivors, decision.Plan.Cut, decision.Plan.GetReadOnlyCause() != 0, decision.AllowsUnreportedLoss, len(decision.Plan.ConfirmedLosses))
 	return record
 }

@@ -72,6 +72,9 @@ func (d *detachCommand) writePlan(w io.Writer, plan *detach.Plan) {
 	for _, warning := range plan.Warnings {
 		fmt.Fprintf(w, "Warning: %s.\n", warning)
 	}
+	if len(plan.ConfirmedLosses) > 0 && !d.allowsConfirmedLoss {
+		fmt.Fprintln(w, "This plan gives up confirmed commits, which needs --allow-confirmed-loss.")
+	}
 	if plan.CutObstacle != "" {
 		fmt.Fprintf(w, "The new deployment is read-only, because the shards have no common cut: %s.\n", plan.CutObstacle)
 		fmt.Fprintln(w, "Each shard keeps all of its commits, so a transaction may be on only some of its shards.")

@@ -21,8 +21,9 @@ const outagePageBytes = 2 << 20
 // addOutageLogs takes the site's newest state, or nil.
 func (p *Plan) addOutageLogs(state *wire.SiteState) {
 	if p.OutageLogs = state.GetOutageLogs(); len(p.OutageLogs) > 0 {
-		p.Warnings = append(p.Warnings, fmt.Sprintf("%d shards have not caught up from their outage logs, whose commits go to the reconciliation log; "+
-			"to keep those live, first run the site's nodes until `plimsoll status` shows no outage log", state.CountOutageLogShards()))
+		p.addConfirmedLoss("%d shards have not caught up from their outage logs, whose commits go to the reconciliation log; "+
+			"to keep those live, first run all of the site's nodes until `plimsoll status` shows no outage log, "+
+			"which takes `plimsoll promote --force` if the primary is lost", state.CountOutageLogShards())
 	}
 }
 

@@ -37,6 +37,8 @@ type Plan struct {
 	// ReplicaCount is the number of replicas per shard that a writable deployment waits for.
 	ReplicaCount uint32   `json:"replica_count"`
 	Warnings     []string `json:"warnings,omitempty"`
+	// ConfirmedLosses name the confirmed commits that the disks have, and the new deployment would lack. They need the operator's consent.
+	ConfirmedLosses []string `json:"confirmed_losses,omitempty"`
 }
 
 // ShardPlan names the replica from which a shard continues. It is zero if no disk has any of the shard.
@@ -109,6 +111,10 @@ func NewPlan(reports Reports, shardCount int, timeline uint64) *Plan {
 	candidates := make([][]*ReplicaReport, shardCount)
 	for _, report := range reports {
 		plan.LogPositions[report.Node], plan.Warnings = report.LogPosition, append(plan.Warnings, report.Warnings...)
+		if report.UnusablePageCount > 0 {
+			plan.addConfirmedLoss("node %d has %d spooled pages that are damaged or have the commits of a second majority, which the new deployment lacks",
+				report.Node, report.UnusablePageCount)
+		}
 		for _, replica := range report.Replicas {
 			if reports.isTailCommitted(&replica) {
 				replica.CompleteUpTo, replica.CompleteWallTime = replica.Tail.CompleteUpTo, replica.Tail.CompleteWallTime
@@ -136,14 +142,19 @@ func NewPlan(reports Reports, shardCount int, timeline uint64) *Plan {
 		for _, other := range replicas {
 			if other.Mode.GetTimeline() == source.Mode.GetTimeline() && incarnation.Compare(other.History, source.History) == incarnation.Diverged {
 				search.hasDivergedReplicas = true
-				plan.Warnings = append(plan.Warnings, fmt.Sprintf("shard %d continues from node %d, and node %d has other commits; "+
-					"to keep those, name the nodes without them in --lost", shard, source.Node, other.Node))
+				plan.addConfirmedLoss("shard %d continues from node %d, and node %d has other commits; "+
+					"to keep those, name the nodes without them in --lost", shard, source.Node, other.Node)
 			}
 		}
 	}
 	plan.addOutageLogs(state)
 	plan.setCut(search)
 	return plan
+}
+
+func (p *Plan) addConfirmedLoss(format string, arguments ...any) {
+	loss := fmt.Sprintf(format, arguments...)
+	p.ConfirmedLosses, p.Warnings = append(p.ConfirmedLosses, loss), append(p.Warnings, loss)
 }
 
 // excludeAbandonedReplicas returns one shard's replicas without those on a timeline that the site has given up, unless no other is complete.

@@ -24,6 +24,8 @@ type Report struct {
 	IsRestored bool `json:"is_restored,omitempty"`
 	// Replicas omits the shards of which the disk has nothing.
 	Replicas []ReplicaReport `json:"replicas"`
+	// UnusablePageCount counts the spooled pages that are damaged or from a second majority.
+	UnusablePageCount int `json:"unusable_page_count,omitempty"`
 	// Warnings name the data on the disk that a plan cannot use.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -95,9 +97,7 @@ func Inspect(disk Disk, shardCount int) (*Report, error) {
 		report.Replicas, report.Warnings = append(report.Replicas, part.Replicas...), append(report.Warnings, part.Warnings...)
 	}
 	pages, err := listUnusablePages(disk.Engine)
-	if len(pages) > 0 {
-		report.addWarning("it has %d spooled pages that are damaged or have the commits of a second majority, which the new deployment lacks", len(pages))
-	}
+	report.UnusablePageCount = len(pages)
 	return report, errors.Join(err, report.warnOfUnreadableOutageLogs(disk.Engine))
 }
 

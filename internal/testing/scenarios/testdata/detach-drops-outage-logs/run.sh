@@ -14,7 +14,7 @@ for index in {1..30}; do run_step run_cli put "order/$index" accepted; done
 wait_until is_delivered marker/2
 sleep 1
 run_step run_cli local wipe east
-detach_site west --allow-unreported-loss --allow-fewer-replicas
+detach_site west --allow-unreported-loss --allow-confirmed-loss --allow-fewer-replicas
 wait_until count_detached_rows order/
 live_count=$(get_last_line)
 entry_count=$(run_detached_cli reconcile export | grep --count '"order/')

@@ -15,7 +15,7 @@ wait_until is_delivered marker/2
 sleep 1
 run_step run_cli local wipe east
 run_step run_cli local kill west
-run_cli site detach west "$detached" --force --allow-fewer-replicas || report_setup_error "the first detachment fails"
+run_cli site detach west "$detached" --force --allow-confirmed-loss --allow-fewer-replicas || report_setup_error "the first detachment fails"
 # This refusal names the second step.
 run_cli site detach west "$detached" --force --allow-fewer-replicas --allow-unreported-loss
 if is_control_run; then
