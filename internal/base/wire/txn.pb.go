@@ -1824,8 +1824,10 @@ type Leaders struct {
 	AcceptsDeletes bool `protobuf:"varint,5,opt,name=accepts_deletes,json=acceptsDeletes,proto3" json:"accepts_deletes,omitempty"`
 	// If not zero, gateways refuse a transaction that writes more bytes, on all its shards together.
 	MaxWriteBytes uint32 `protobuf:"varint,6,opt,name=max_write_bytes,json=maxWriteBytes,proto3" json:"max_write_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The outcomes of recent transactions nearly fill their budget. From deployment version 5, gateways then limit each caller's commits.
+	IsOutcomeMemoryLow bool `protobuf:"varint,560,opt,name=is_outcome_memory_low,json=isOutcomeMemoryLow,proto3" json:"is_outcome_memory_low,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Leaders) Reset() {
@@ -1898,6 +1900,13 @@ func (x *Leaders) GetMaxWriteBytes() uint32 {
 		return x.MaxWriteBytes
 	}
 	return 0
+}
+
+func (x *Leaders) GetIsOutcomeMemoryLow() bool {
+	if x != nil {
+		return x.IsOutcomeMemoryLow
+	}
+	return false
 }
 
 // FreshEpochRequest asks the local gateway for an epoch from a fetch sent after
@@ -2249,14 +2258,15 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\fparticipants\x18\x03 \x01(\fR\fparticipants\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x129\n" +
 	"\x19age_with_live_coordinator\x18\x05 \x01(\x03R\x16ageWithLiveCoordinator\x12 \n" +
-	"\vfingerprint\x18\x06 \x01(\x06R\vfingerprint\"\x8c\x02\n" +
+	"\vfingerprint\x18\x06 \x01(\x06R\vfingerprint\"\xc0\x02\n" +
 	"\aLeaders\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\x04R\x05terms\x12;\n" +
 	"\rwrite_failure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\fwriteFailure\x12E\n" +
 	"\x12validation_failure\x18\x04 \x01(\x0e2\x16.plimsoll.wire.FailureR\x11validationFailure\x12'\n" +
 	"\x0faccepts_deletes\x18\x05 \x01(\bR\x0eacceptsDeletes\x12&\n" +
-	"\x0fmax_write_bytes\x18\x06 \x01(\rR\rmaxWriteBytes\"\xa1\x01\n" +
+	"\x0fmax_write_bytes\x18\x06 \x01(\rR\rmaxWriteBytes\x122\n" +
+	"\x15is_outcome_memory_low\x18\xb0\x04 \x01(\bR\x12isOutcomeMemoryLow\"\xa1\x01\n" +
 	"\x11FreshEpochRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +

@@ -523,6 +523,7 @@ func (m *Leaders) CloneVT() *Leaders {
 	r.ValidationFailure = m.ValidationFailure
 	r.AcceptsDeletes = m.AcceptsDeletes
 	r.MaxWriteBytes = m.MaxWriteBytes
+	r.IsOutcomeMemoryLow = m.IsOutcomeMemoryLow
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2096,6 +2097,18 @@ func (m *Leaders) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOutcomeMemoryLow {
+		i--
+		if m.IsOutcomeMemoryLow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.MaxWriteBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxWriteBytes))
 		i--
@@ -2940,6 +2953,9 @@ func (m *Leaders) SizeVT() (n int) {
 	}
 	if m.MaxWriteBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxWriteBytes))
+	}
+	if m.IsOutcomeMemoryLow {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6693,6 +6709,26 @@ func (m *Leaders) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 560:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOutcomeMemoryLow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOutcomeMemoryLow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10661,6 +10697,26 @@ func (m *Leaders) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 560:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOutcomeMemoryLow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOutcomeMemoryLow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
