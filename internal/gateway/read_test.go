@@ -130,6 +130,12 @@ func TestStandbyReadWaitsForMinTimestampInItsTimeline(t *testing.T) {
 	requireEqual(t, "age", result.Begin.ReadPoint.AgeMs, 70)
 }
 
+func TestStandbyCutWithUnknownTimeIsOld(t *testing.T) {
+	h := newHarness(t, withStandbyRole)
+	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: 900, VisibleCut: 600})
+	requireEqual(t, "age", h.submit(newBegin(&pb.ReadPoint{Standby: true})).Begin.ReadPoint.AgeMs, uint64(h.env.WallTime().UnixMilli()))
+}
+
 func TestPinReachesAllReplicasAndAwaitsLeaders(t *testing.T) {
 	h := newHarness(t)
 	result := h.submit(&pb.Request{PinSnapshot: &pb.PinSnapshotRequest{TtlMs: 1000}})

@@ -43,8 +43,9 @@ class Pool:
         self._credentials = credentials
         self._process_id = os.getpid()
         self._closed = threading.Event()
-        # _changed guards the fields below, which are indexed by address.
-        self._changed = threading.Condition()
+        # _lock guards the fields below, which are indexed by address. An interrupt could leave a Condition entered.
+        self._lock = threading.RLock()
+        self._changed = threading.Condition(self._lock)
         self._connections: dict[str, Connection | None] = {}
         self._routes: dict[str, Route] = {}
         self._failures: dict[str, PlimsollError] = {}
@@ -62,7 +63,7 @@ class Pool:
         def have_all_answered_or_failed() -> bool:
             return len(self._routes) + len(self._failures) == len(self._connections)
 
-        with self._changed:
+        with self._lock:
             for address in endpoints:
                 self._add_node(address)
             self._changed.wait_for(lambda: self._routes or have_all_answered_or_failed(), timeout)
@@ -75,7 +76,7 @@ class Pool:
     def select_route(self, standby: bool, excluded: Route | None = None) -> Route:
         """Return a node of the site with that role, if possible not that of excluded."""
         self.check_open()
-        with self._changed:
+        with self._lock:
             routes = self.list_routes(standby)
             if not routes:
                 role = "standby" if standby else "primary"
@@ -85,7 +86,7 @@ class Pool:
 
     def list_routes(self, standby: bool) -> list[Route]:
         role = pb.STANDBY if standby else pb.PRIMARY
-        with self._changed:
+        with self._lock:
             routes = [
                 route
                 for route in self._routes.values()
@@ -101,7 +102,7 @@ class Pool:
 
     def is_superseded(self, timeline: int) -> bool:
         """Whether a node has named a descendant of timeline, or a primary serves on a sibling of it."""
-        with self._changed:
+        with self._lock:
             if self._serving_timeline:
                 return timeline != self._serving_timeline
             return timeline in self._superseded_timelines
@@ -124,7 +125,7 @@ class Pool:
     def close(self) -> None:
         if self.is_inherited():
             return
-        with self._changed:
+        with self._lock:
             self._closed.set()
             connections = list(filter(None, self._connections.values()))
         for connection in connections:
@@ -168,14 +169,14 @@ class Pool:
         while True:
             connection = None
             try:
-                with self._changed:
+                with self._lock:
                     if self._closed.is_set():
                         return
                     connection = self._connections[address] = Connection(address, self._credentials, self.deployment_id)
                 error = self._poll_until_failure(connection)
             except OSError as cause:
                 error = InvalidArgumentError(f"cannot read ca_file or certificate_file: {cause}")
-            with self._changed:
+            with self._lock:
                 self._routes.pop(address, None)
                 self._failures[address] = error
                 self._record_serving_primary()
@@ -201,7 +202,7 @@ class Pool:
             self._closed.wait(_POLL_INTERVAL)
 
     def _record_topology(self, connection: Connection, topology: pb.GetTopologyResponse) -> None:
-        with self._changed:
+        with self._lock:
             connection.deployment_id = self.deployment_id = self.deployment_id or topology.deployment_id
             if topology.deployment_id != self.deployment_id:
                 raise UnavailableError(
