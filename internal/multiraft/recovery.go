@@ -76,7 +76,8 @@ func (s *replicaState) getView() recovery.View {
 		Site: &s.site.Site, Now: s.env.Now(), Group: s.group, ID: s.id, Term: s.Term(),
 		Last: s.last, Log: s.log, LastDurableIndex: s.log.last, HasPendingWrites: len(s.writes) > 0,
 		CommitIndex: s.loggedState.Commit, Applied: s.applied, HasAdvanced: s.applied.Index > s.initialLastIndex,
-		Placement: s.members.placement, IsRaftLeader: s.isRaftLeader(), IsLeading: s.IsLeading(), LiveLeader: liveLeader,
+		Placement: s.members.placement, Formation: s.formation, PossibleHosts: s.possibleHosts,
+		IsRaftLeader: s.isRaftLeader(), IsLeading: s.IsLeading(), LiveLeader: liveLeader,
 	}
 }
 
@@ -176,7 +177,7 @@ func (s *replicaState) GetQuorumRecoveryTerm() uint64 {
 	return term
 }
 
-// RecoverQuorum makes closed, a replica for which ShouldRecoverQuorum was true, the only voter
+// RecoverQuorum makes closed, a replica for which ShouldRecoverQuorum or IsPendingFounder was true, the only voter
 // of its group, and commits its whole log followed by firstEntry, which may be
 // nil. WaitForWrites must have finished. done is called when it can be opened.
 func (h *Host) RecoverQuorum(closed *Replica, firstEntry []byte, done func()) {

@@ -78,7 +78,7 @@ func (l *leader) maybeProposeMode() {
 		return
 	}
 	// After a promotion's Mode, it would lead a second group in the same term as the shard's own.
-	if l.isEvacuated() {
+	if l.isSuperseded() {
 		return
 	}
 	// A fenced replica takes no batch, so it would stay below the cut.

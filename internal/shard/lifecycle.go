@@ -269,41 +269,68 @@ func (s *replicaSet) deleteRemovedReplicas() {
 // recoverLostQuorums recovers the groups that have lost their majority for good. A
 // standby does so by itself, and then refills the shard from the primary. On an operator's
 // order it keeps the survivor's rows, which are a prefix of the primary's and may be their last copy.
-func (s *replicaSet) recoverLostQuorums() {
-	isStandby := s.site.GetMode().GetRole().IsStandby()
+func (s *replicaSet) recoverLostQuorums(isStateConfirmed bool) {
 	for _, r := range s.running {
 		// The reopened replica resumes a retained refill.
 		hasDiff := r.imports.catchUp != nil && !r.imports.catchUp.hasRetainedRefill()
-		isReplacing := r.imports.isReplacingRemovedNode()
 		mayRecover := !hasDiff || r.imports.catchUp.isInstallingRefill()
-		hasLostQuorum := (mayRecover || r.imports.replacement != nil) && r.raft.ShouldRecoverQuorum(isStandby)
-		r.imports.setAwaitsReplacementRefill(hasLostQuorum && isReplacing && !r.imports.hasSiteCut())
-		if !mayRecover || !hasLostQuorum || r.imports.replacement != nil {
-			continue
+		isFounder := r.raft.IsPendingFounder()
+		if isFounder || r.raft.IsRemoved() {
+			r.imports.replacement = nil
+			// The state on a reverted disk can name a founder whose formation has long been running.
+			mayRecover = mayRecover && isStateConfirmed && !r.raft.IsRemoved()
+		} else {
+			mayRecover = s.pollLostQuorum(r, mayRecover)
 		}
-		if hasDiff {
+		switch {
+		case !mayRecover:
+		case hasDiff:
 			// The refill's record cannot commit without a majority.
 			r.imports.cancelCatchUp(errRefillAbandoned)
-			continue
+		case isFounder:
+			s.recoverQuorum(r, s.site.FindFormation(r.shard).KeepsRows)
+		case s.site.recordsFormations():
+			r.requestFormation(&wire.Formation{Term: r.raft.GetQuorumRecoveryTerm(), Founder: r.raft.ID(), KeepsRows: s.mayKeepRows(r)})
+		default:
+			s.recoverQuorum(r, s.mayKeepRows(r))
 		}
-		var entry shardstate.EntryBuilder
-		if isStandby {
-			mode := r.state.Mode()
-			keepsRows := isReplacing || s.host.IsRecoveryOrdered() && mode.Role.IsStandby() && mode.Timeline == s.site.Mode.Timeline
-			if !keepsRows {
-				// The base stays stale, and so serves nothing, should the site have been promoted meanwhile.
-				entry.AddRefill(0)
-			}
-			entry.AddMode(s.site.GetModeAfter(r.state.Mode().Timeline))
-		} else {
-			r.addRecoveryRecords(&entry)
-		}
-		firstEntry := entry.Finish(&s.scratch)
-		s.env.Logger().Warn("re-forming a shard that has lost its majority", "shard", r.shard)
-		s.closeReplica(r, func() error { return nil }, func() {
-			s.host.RecoverQuorum(r.raft, firstEntry, func() { s.openInBackground(r.shard) })
-		})
 	}
+}
+
+// pollLostQuorum reports whether r is the best survivor of a group without a majority, and has the rows that it needs to re-form it.
+// Unless mayRecover, it only continues the wait for those rows.
+func (s *replicaSet) pollLostQuorum(r *replica, mayRecover bool) bool {
+	isStandby, isReplacing := s.site.GetMode().GetRole().IsStandby(), r.imports.isReplacingRemovedNode()
+	// An evacuation gives up a disk only for staged rows. A primary cannot continue from the rows of a superseded formation.
+	isEligible := (isReplacing || !r.imports.isEvacuating()) && (isStandby || !r.raft.LacksFormation())
+	hasLostQuorum := isEligible && (mayRecover || r.imports.replacement != nil) && r.raft.ShouldRecoverQuorum(isStandby)
+	r.imports.setAwaitsReplacementRefill(hasLostQuorum && isReplacing && !r.imports.hasSiteCut())
+	return mayRecover && hasLostQuorum && r.imports.replacement == nil
+}
+
+// mayKeepRows reports whether the rows of r stay valid when it re-forms a standby's shard.
+func (s *replicaSet) mayKeepRows(r *replica) bool {
+	mode := r.state.Mode()
+	return r.imports.isReplacingRemovedNode() || s.host.IsRecoveryOrdered() && mode.Role.IsStandby() && mode.Timeline == s.site.Mode.Timeline
+}
+
+// recoverQuorum reopens r as the only voter of its group. keepsRows applies to a standby.
+func (s *replicaSet) recoverQuorum(r *replica, keepsRows bool) {
+	var entry shardstate.EntryBuilder
+	if s.site.GetMode().GetRole().IsStandby() {
+		if !keepsRows {
+			// The base stays stale, and so serves nothing, should the site have been promoted meanwhile.
+			entry.AddRefill(0)
+		}
+		entry.AddMode(s.site.GetModeAfter(r.state.Mode().Timeline))
+	} else {
+		r.addRecoveryRecords(&entry)
+	}
+	firstEntry := entry.Finish(&s.scratch)
+	s.env.Logger().Warn("re-forming a shard that has lost its majority", "shard", r.shard)
+	s.closeReplica(r, func() error { return nil }, func() {
+		s.host.RecoverQuorum(r.raft, firstEntry, func() { s.openInBackground(r.shard) })
+	})
 }
 
 func (s *replicaSet) isResponsibleFor(shard kv.ShardID) bool {

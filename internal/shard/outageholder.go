@@ -34,6 +34,7 @@ func (s *siteView) mayHost(shard kv.ShardID, node kv.NodeID) bool {
 
 // isEvacuated reports whether the replica of a standby shard is alone in its group, although the site has moved the shard elsewhere.
 // That outlasts a promotion of the site, and a later placement on this node, which needs a new replica.
+// It is for the evacuations of deployment version 4, which has recorded no formation.
 func (s *localShard) isEvacuated() bool {
 	if s.site.isPlacedHere(s.shard) && len(s.site.evacuatedReplicas) == 0 || !s.state.Mode().Role.IsStandby() || !s.site.Allows(version.V4) {
 		return false
@@ -54,7 +55,7 @@ func (s *localShard) isEvacuated() bool {
 // or paused. They would lead a second group for good. Like any starting sole voter, they then ask every node of the site.
 func (s *replicaSet) recheckEvacuatedReplicas() {
 	for _, r := range s.running {
-		if l := r.standby; r.isEvacuated() && l != nil && s.env.Now()-l.startTime >= timing.EvacuationCheckInterval {
+		if l := r.standby; l != nil && s.site.FindFormation(r.shard) == nil && r.isEvacuated() && s.env.Now()-l.startTime >= timing.EvacuationCheckInterval {
 			s.closeReplica(r, func() error { return nil }, func() { s.openInBackground(r.shard) })
 		}
 	}

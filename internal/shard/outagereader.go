@@ -24,6 +24,8 @@ type outageReader struct {
 	waitStart time.Duration
 	// hasGap means that the logs do not continue the replica at present.
 	hasGap bool
+	// damagedLogID is the log whose holder has answered that it lacks the next batch, or zero.
+	damagedLogID uint64
 }
 
 // listOutageLogs returns nil unless the replica is on the site's timeline.
@@ -66,6 +68,19 @@ func (l *standbyLeader) findOutageLog(position kv.Timestamp) (log *wire.OutageLo
 	return nil, 0
 }
 
+// hasDamagedOutageLog reports whether the next batch is known to be lost. A silent holder may still have it.
+func (l *standbyLeader) hasDamagedOutageLog() bool {
+	log, _ := l.findOutageLog(l.getCheckedTimestamp())
+	return log != nil && l.outage.hasGap && (log.Id == l.outage.damagedLogID || l.site.FindMember(log.Holder) == nil)
+}
+
+// hasLostCut reports whether no outage log can take the replica to the cut.
+func (l *standbyLeader) hasLostCut() bool {
+	position := l.getCheckedTimestamp()
+	log, _ := l.findOutageLog(position)
+	return log == nil && position < kv.Timestamp(l.getProgress().GetCut()) || l.hasDamagedOutageLog()
+}
+
 // mayReadOutageLog is false while the last page is on its way to the store, or memory or disk space is short.
 func (l *standbyLeader) mayReadOutageLog(c *catchUp) bool {
 	isBacklogFull := l.state.Applied() < l.getApplyLimit() && (l.state.BacklogBytes() > 2*outagelog.PageBytes || l.getFreeBacklogBytes() <= 0)
@@ -89,9 +104,12 @@ func (l *standbyLeader) tickOutageReader(c *catchUp) {
 		reader.hasGap = reader.hasGap || now-reader.waitStart >= timing.OutageLogReadTimeout
 		if now >= reader.nextRequest {
 			reader.nextRequest = now + timing.OutageLogRequestInterval
-			l.env.Send(kv.NodeID(log.Holder), &wire.OutageLogRequest{
-				Shard: log.Shard, LogId: log.Id, After: uint64(position), ReleasedUpTo: uint64(min(position, l.state.GetCheckedTimestamp())),
-			})
+			request := &wire.OutageLogRequest{Shard: log.Shard, LogId: log.Id, After: uint64(position)}
+			// Another host may continue from older rows. A node learns of that host before it learns of any later cut.
+			if l.site.Shards[l.shard].IsOnlyPossibleHost(l.site.self) {
+				request.ReleasedUpTo = uint64(min(position, l.state.GetCheckedTimestamp()))
+			}
+			l.env.Send(kv.NodeID(log.Holder), request)
 		}
 	}
 	l.hasReadOutageLogs = reader.hasGap || cut != 0 && position >= cut
@@ -102,6 +120,13 @@ func (l *standbyLeader) receiveOutageLogPage(page *wire.OutageLogPage, c *catchU
 	position := l.getCheckedTimestamp()
 	log, end := l.findOutageLog(position)
 	if l.receiver == nil || !l.isInRole(wire.Role_ROLE_STANDBY) || log.GetId() != page.LogId || kv.Timestamp(page.After) != position {
+		return
+	}
+	if len(page.Batches) == 0 || kv.Timestamp(page.Batches[0].After) > position {
+		if l.outage.damagedLogID != log.Id {
+			l.env.Logger().Error("an outage log is damaged, so the shard needs a refill from the primary", "shard", l.shard, "holder", log.Holder, "timestamp", position)
+		}
+		l.outage.damagedLogID = log.Id
 		return
 	}
 	if !l.isLogApplied() || c.isInstallingRefill() {

@@ -94,9 +94,11 @@ func (l *standbyLeader) isStagedDiffUseful(staged kv.Timestamp) bool {
 }
 
 // mayInstallRefill is false for a shard that has passed the round's timestamp. Its diff would put it above the round's cut.
-func (l *standbyLeader) mayInstallRefill() bool {
+// Beside outage logs, rows above the cut wait for it while the logs may still lead there (O5).
+func (l *standbyLeader) mayInstallRefill(rowsTimestamp kv.Timestamp) bool {
 	progress := l.getProgress()
-	if l.hasOutageLogs() && (l.outage.hasGap || l.receiver.GetAccepted() < kv.Timestamp(progress.GetCut())) {
+	cut := kv.Timestamp(progress.GetCut())
+	if l.hasOutageLogs() && (l.outage.hasGap || l.receiver.GetAccepted() < cut) && (rowsTimestamp <= cut || l.hasLostCut()) {
 		return true
 	}
 	return l.state.IsStale() || progress.GetRefillsStaged() && (progress.RefillTimestamp == 0 || l.getRefillTimestamp() != 0)
@@ -175,6 +177,7 @@ func (l *standbyLeader) describeRefill(report *wire.ShardReport, c *catchUp) {
 		report.RefillDigest = c.sourceHistory.GetEndDigest()
 	}
 	report.CheckedTimestamp, report.IsReadingOutageLog = uint64(l.getCheckedTimestamp()), l.hasOutageLogs() && !l.outage.hasGap && c == nil
+	report.HasDamagedOutageLog = l.hasDamagedOutageLog()
 	report.AppliedEarliestWallTime = l.state.GetEarliestWallTime(l.state.Applied())
 	report.IsStreaming = report.Refill == wire.Refill_REFILL_NONE && l.isReceiving() && l.getFreeBacklogBytes() > 0 && !l.budgets.isDiskSpaceLow
 }
@@ -186,7 +189,7 @@ func (i *importer) tickRefill(c *catchUp, current *standbyLeader) {
 		if c.refill.replacement != i.replacement {
 			c.fetcher.MaybeCancel(errRefillObsolete)
 		}
-	case c.refill.isRetained && i.replacement != nil:
+	case c.refill.isRetained && (i.replacement != nil || i.raft.IsPendingFounder()):
 		// No record commits before the group is re-formed.
 	case c.refill.isRetained:
 		i.tickRetainedRefill(c, current)
@@ -202,10 +205,12 @@ func (i *importer) tickRefill(c *catchUp, current *standbyLeader) {
 	case c.refill.phase == refillFetching:
 		if rows := c.refill.rowsTimestamp; rows != 0 && l.isCurrent() && !i.state.IsStale() && rows < l.getRefillTimestamp() {
 			c.fetcher.MaybeCancel(errRefillSuperseded)
+		} else if i.raft.IsRemoved() {
+			c.fetcher.MaybeCancel(errRefillAbandoned)
 		}
-	case !l.isCurrent() || c.refill.phase == refillStaged && !l.isStagedDiffUseful(c.target.Timestamp()):
+	case !l.isCurrent() || i.raft.IsRemoved() || c.refill.phase == refillStaged && !l.isStagedDiffUseful(c.target.Timestamp()):
 		i.cancelCatchUp(errRefillAbandoned)
-	case c.refill.phase == refillStaged && l.mayInstallRefill():
+	case c.refill.phase == refillStaged && l.mayInstallRefill(c.refill.rowsTimestamp):
 		c.refill.propose(l)
 	}
 }

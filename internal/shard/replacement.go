@@ -8,38 +8,59 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
 )
 
-// `node remove` of a dead standby node re-forms each group that needs that node, which makes its replica obsolete. If the
+// The removal or evacuation of a dead standby node re-forms each group that needs that node, which makes its replica obsolete. If the
 // primary lost the shard's majority before the refill, the removed disk would have confirmed commits that nothing can use.
 // So a replica re-forms such a group only if it has the cut. Otherwise it first stages the rows at the cut, without
 // leading. Until those are durable the old group is intact, and a node that returns continues it.
 
 var errReplacementBehind = errors.New("the staged rows are below the site's cut")
 
-// isReplacingRemovedNode reports whether a quorum recovery would give up a replica on a dead node that is being removed.
-func (i *importer) isReplacingRemovedNode() bool {
-	target := i.site.GetMembershipTarget()
-	if !target.GetRequiresStagedRefills() || !i.site.Mode.Role.IsStandby() {
-		return false
-	}
-	// Only a leader can follow a fork, or export what a stale base has.
-	if mode := i.state.Mode(); i.state.IsStale() || mode.Version != 0 && mode.Timeline != i.site.Mode.Timeline {
-		return false
-	}
-	return slices.ContainsFunc(i.site.Shards[i.shard].ListPossibleHosts(), func(node uint32) bool {
-		// The disks that `rejoin --lost` has named are given up already.
-		return slices.Contains(target.Lost, node) && !slices.Contains(i.site.LostNodes, node)
+// hasHostAmong reports whether one of nodes may have a replica of a standby's shard. The disks that `rejoin --lost` has named are given up already.
+func (i *importer) hasHostAmong(nodes []uint32) bool {
+	return slices.ContainsFunc(nodes, func(node uint32) bool {
+		return i.site.Mode.Role.IsStandby() && i.site.mayHost(i.shard, kv.NodeID(node)) && !slices.Contains(i.site.LostNodes, node)
 	})
 }
 
-// hasSiteCut reports whether the log or the durably staged rows reach the site's cut, or the outage logs that lead to it.
+// isEvacuating reports whether a quorum recovery would give up a replica on a dead node that no operator has named.
+func (i *importer) isEvacuating() bool { return i.hasHostAmong(i.site.ListEvacuatedNodes()) }
+
+// isReplacingRemovedNode reports whether a quorum recovery would give up a replica on a dead node that is being removed or evacuated.
+func (i *importer) isReplacingRemovedNode() bool {
+	target := i.site.GetMembershipTarget()
+	if !i.isEvacuating() && (!target.GetRequiresStagedRefills() || !i.hasHostAmong(target.Lost)) {
+		return false
+	}
+	// Only a leader can follow a fork, or export what a stale base has.
+	mode := i.state.Mode()
+	return !i.state.IsStale() && (mode.Version == 0 || mode.Timeline == i.site.Mode.Timeline)
+}
+
+// hasSiteCut reports whether the log or the durably staged rows give the shard the site's cut.
 func (i *importer) hasSiteCut() bool {
-	cut := kv.Timestamp(i.site.progress.Cut)
-	if logs := i.site.ListOutageLogs(i.shard); len(logs) > 0 {
-		cut = kv.Timestamp(logs[0].Start)
+	cut, logs, inLog := kv.Timestamp(i.site.progress.Cut), i.site.ListOutageLogs(i.shard), i.state.ResolvedTimestamp()
+	if len(logs) > 0 {
+		// The lost replica may have released the segments that would continue this one.
+		inLog = min(inLog, max(kv.Timestamp(logs[0].Start), i.state.GetCheckedTimestamp()))
 	}
 	// A node that has just started does not know the cut.
-	isInLog := cut != 0 && i.state.ResolvedTimestamp() >= cut
-	return isInLog || i.catchUp.hasRetainedRefill() && i.catchUp.refill.rowsTimestamp >= cut
+	if cut != 0 && inLog >= cut {
+		return true
+	}
+	if !i.catchUp.hasRetainedRefill() || i.isStagedRefillBehind() {
+		return false
+	}
+	// Later rows would end the cut, which the dead node's disk still has (O5). Without outage logs, the cut cannot rise to them.
+	return i.catchUp.refill.rowsTimestamp <= cut || len(logs) == 0 && !i.isEvacuating()
+}
+
+// isStagedRefillBehind reports whether the retained refill reaches neither the site's cut nor the outage logs that lead to it.
+func (i *importer) isStagedRefillBehind() bool {
+	required := i.site.progress.Cut
+	if logs := i.site.ListOutageLogs(i.shard); len(logs) > 0 {
+		required = logs[0].Start
+	}
+	return uint64(i.catchUp.refill.rowsTimestamp) < required
 }
 
 // setAwaitsReplacementRefill starts or ends the wait of a group's best survivor for the rows at the cut.
@@ -50,7 +71,7 @@ func (i *importer) setAwaitsReplacementRefill(isAwaited bool) {
 	case i.replacement == nil:
 		i.env.Logger().Info("fetching a shard's rows from the primary before its removed replica is given up", "shard", i.shard)
 		i.replacement = changestream.NewReceiver(i.env, changestream.SoleLeadership{}, i.shard, i.site.Mode.Timeline, i.state.ResolvedTimestamp(), i.describeHistoryEnd())
-	case i.catchUp.hasRetainedRefill():
+	case i.catchUp.hasRetainedRefill() && i.isStagedRefillBehind():
 		i.cancelCatchUp(errReplacementBehind)
 	}
 }

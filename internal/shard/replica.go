@@ -126,6 +126,7 @@ func (r *replica) followSiteState() {
 	}
 	if shards := r.site.Shards; int(r.shard) < len(shards) {
 		r.raft.SetPlacement(shards[r.shard].Nodes)
+		r.followFormation()
 	}
 	if r.primary != nil {
 		r.primary.closing.unusedCount = 0

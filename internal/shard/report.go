@@ -36,7 +36,7 @@ func (p *reporter) sendReports(replicas []*replica) {
 	p.isDue = false
 	var reports []*wire.ShardReport
 	for _, r := range replicas {
-		if r.leader != nil && r.isReportDue() {
+		if r.leader != nil && r.isReportDue() && !r.isSuperseded() {
 			reports = append(reports, r.buildReport())
 		}
 	}
@@ -56,7 +56,7 @@ func (p *reporter) announceLeaders(replicas []*replica, nodes []kv.NodeID) {
 	c := p.capacity
 	leaders := &wire.Leaders{WriteFailure: c.writeFailure, ValidationFailure: c.validationFailure, AcceptsDeletes: c.acceptsDeletes, MaxWriteBytes: c.maxWriteBytes}
 	for _, r := range replicas {
-		if r.leader != nil && !r.isEvacuated() {
+		if r.leader != nil && !r.isSuperseded() {
 			leaders.Shards, leaders.Terms = append(leaders.Shards, uint32(r.shard)), append(leaders.Terms, r.raft.Term())
 		}
 	}
@@ -102,7 +102,7 @@ func (r *replica) buildReport() *wire.ShardReport {
 		InDoubtCount: role.inDoubtCount, BacklogBytes: uint64(state.BacklogBytes()),
 		LostBatchCount: uint32(l.countLostBatches()), ClosingPaused: r.primary != nil && r.primary.closing.isPaused(), HistoryCheck: role.historyCheck,
 		Refill: role.refill, BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()), HistoryChallenge: role.historyChallenge,
-		AwaitsLostBatches: l.env.Now() < l.nextPageDeadline,
+		AwaitsLostBatches: l.env.Now() < l.nextPageDeadline, FormationTerm: r.getFormationTerm(),
 	}
 	if r.standby != nil {
 		r.standby.describeRefill(report, r.imports.catchUp)

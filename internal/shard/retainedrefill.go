@@ -60,6 +60,10 @@ func (i *importer) isRetainedRefillUseful(refill *refill) bool {
 	if !mode.Role.IsStandby() || mode.Timeline != refill.timeline || needsPeerDiff || i.raft.IsRemoved() {
 		return false
 	}
+	if !i.site.mayHost(i.shard, i.site.self) && !i.raft.AppliedPosition().HasMember(i.raft.ID()) {
+		// The returned replica releases the outage logs that would continue these rows.
+		return false
+	}
 	if staleness := i.state.GetStaleness(); staleness != nil {
 		// A refill record has left this timestamp. Once the cut is there, another replica has installed the rows.
 		return staleness.LostTimeline == 0 && resolved <= refill.rowsTimestamp && progress.GetCut() < uint64(refill.rowsTimestamp)
@@ -82,7 +86,7 @@ func (i *importer) tickRetainedRefill(c *catchUp, l *standbyLeader) {
 		// A batch that is in flight may pass the diff.
 		mayPropose := l.isCurrent() && l.receiver != nil && l.isInRole(wire.Role_ROLE_STANDBY) && l.mode.Timeline == refill.timeline &&
 			(i.state.IsStale() || l.receiver.GetAccepted() < refill.rowsTimestamp)
-		if mayPropose && l.mayInstallRefill() {
+		if mayPropose && l.mayInstallRefill(refill.rowsTimestamp) {
 			refill.propose(l)
 		}
 	case !i.getProgress().GetRefillsStaged():

@@ -77,7 +77,7 @@ func (l *standbyLeader) tick(c *catchUp) {
 	if !l.site.isMember() || l.receiver == nil || !l.isInRole(wire.Role_ROLE_STANDBY) {
 		return
 	}
-	if l.isEvacuated() {
+	if l.isSuperseded() {
 		return
 	}
 	if l.receiver.SetSubscription(l.site.Version, l.hasOutageLogs()); !l.hasOutageLogs() {

@@ -169,7 +169,11 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.FetchResult:
 		w.receiveFetchResult(message)
 	case *wire.Raft:
-		if r := w.replicas.byShard[kv.ShardID(message.Shard)]; r == nil || w.admitAppend(r, message) {
+		if r := w.replicas.byShard[kv.ShardID(message.Shard)]; r == nil || !r.ignoresLeaderOn(from) && w.admitAppend(r, message) {
+			w.host.Receive(from, message)
+		}
+	case *wire.Removal, *wire.LogTruncated:
+		if r := w.replicas.byShard[wire.GetShard(message)]; r == nil || !r.ignoresLeaderOn(from) {
 			w.host.Receive(from, message)
 		}
 	case *wire.DivergedExportResult:
@@ -264,6 +268,7 @@ func (w *Worker) runMaintenance() {
 		}
 		if r.leader != nil {
 			r.leader.maybeRaiseGCThreshold(&r.history)
+			r.leader.maybeAdoptFormation()
 		}
 	}
 	w.checkpoints.startDueCheckpoints(w.replicas.running, w.env.Now())
@@ -275,7 +280,7 @@ func (w *Worker) runMaintenance() {
 	w.reportRollbackFloors()
 	w.replicas.deleteRemovedReplicas()
 	w.replicas.tickDivergedExports()
-	w.replicas.recoverLostQuorums()
+	w.replicas.recoverLostQuorums(w.isStateConfirmed)
 	w.replicas.recheckEvacuatedReplicas()
 }
 

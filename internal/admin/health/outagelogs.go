@@ -38,8 +38,18 @@ func checkOutageLogs(site *pb.SiteStatus) (predicate, nextStep string) {
 		return "", ""
 	}
 	logs := site.Standby.OutageLogs
+	if len(logs.DamagedShards) > 0 {
+		return "cannot be promoted until a refill ends, because it has a damaged outage log for " + FormatShardList(logs.DamagedShards),
+			"keep the primary reachable until the refill ends; if it is lost, stop the nodes of this site and run `plimsoll site detach`"
+	}
 	if len(logs.DeadNodes) == 0 {
 		return fmt.Sprintf("cannot be promoted until %d shards have caught up from their outage logs: %s", logs.ShardCount, describeOutageLogUsage(logs)), catchUpStep
+	}
+	if logs.Stalled {
+		predicate = fmt.Sprintf("cannot be promoted until the disk of node %s returns; it logs %d shards without their rows, and stays behind, because a refill would end its cut",
+			FormatIDs(logs.DeadNodes), logs.ShardCount)
+		return predicate, fmt.Sprintf("start node %s, or %s with --force, after which the site has no cut until its refills end",
+			FormatIDs(logs.DeadNodes), formatRemovalStep(site, logs.DeadNodes))
 	}
 	predicate = fmt.Sprintf("cannot be promoted until the disk of node %s returns or its shards are refilled; it logs %d shards without their rows: %s",
 		FormatIDs(logs.DeadNodes), logs.ShardCount, describeOutageLogUsage(logs))

@@ -39,6 +39,9 @@ func (m *Machine) mayDiscard(v *View, node kv.NodeID, position *wire.LogPosition
 	if position == nil {
 		return true, effects
 	}
+	if v.isFromSupersededLeader(position) {
+		return false, effects
+	}
 	followsOtherLeader := sharedTerm != 0 && entry.Term >= sharedTerm
 	isDivergent := followsOtherLeader || excludesEntry(position, entry) || AreDivergent(position, v.Applied)
 	if !isDivergent && containsEntry(position, entry) {

@@ -64,7 +64,7 @@ func (m *Machine) PollQuorum(v *View, hasRemoteCopy bool) (shouldRecover bool, e
 	}
 	majority := majorityIntact
 	reports, isComplete := m.survey.listReports(v, m.BuildLogReport(v, nil), isLost)
-	if isComplete && isBestSurvivor(v, reports) && (hasRemoteCopy || len(v.Applied.Voters) > 0) {
+	if isComplete && !v.isLeftover(reports[0]) && isBestSurvivor(v, reports) && (hasRemoteCopy || len(v.Applied.Voters) > 0) {
 		majority = assessMajority(v, reports)
 	}
 	next := survey{nonce: m.random(), endsAt: v.Now + timing.LogSurveyInterval, reports: map[kv.NodeID]*wire.LogReport{}}
@@ -90,10 +90,13 @@ func (m *Machine) ResetSurvey() { m.survey = survey{} }
 func (m *Machine) ReceiveTermGrant(answer *wire.QuorumRecoveryTerm) { m.survey.grant.Record(answer) }
 
 // PlanQuorumRecovery returns the membership changes that make the replica the only voter,
-// and their term, which is above the site's state version too. PollQuorum must have returned true.
+// and their term, which is above the site's state version too. PollQuorum must have returned true,
+// or the replica must be the founder of v.Formation.
 func (m *Machine) PlanQuorumRecovery(v *View) (term uint64, changes []*raftpb.ConfChange) {
 	term = m.survey.grant.Term
-	if known := max(v.Term, v.StateVersion); term <= known {
+	if v.Formation.GetFounder() == v.ID {
+		term = v.Formation.Term
+	} else if known := max(v.Term, v.StateVersion, v.Formation.GetTerm()); term <= known {
 		term = known + orderedTermGap
 	}
 	changes = append(changes, &raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(v.ID)})
@@ -121,7 +124,7 @@ func (s *survey) listReports(v *View, own *wire.LogReport, isLost func(kv.NodeID
 		case node == v.Self:
 		case report == nil && !isLost(node):
 			silentNodes = append(silentNodes, node)
-		case report.GetFrom() != 0:
+		case report.GetFrom() != 0 && !v.isLeftover(report):
 			reports = append(reports, report)
 		}
 	}
@@ -133,8 +136,9 @@ func (s *survey) listReports(v *View, own *wire.LogReport, isLost func(kv.NodeID
 	}
 	mayHaveReplica := func(node kv.NodeID) bool {
 		hostsVoter := slices.ContainsFunc(voters, func(voter uint64) bool { return kv.NodeOfReplica(voter) == node })
-		// Only a voter's own membership is recent enough to rule a node out.
-		return hostsVoter || slices.Contains(v.Placement, uint32(node)) || !slices.Contains(voters, v.ID) && slices.Contains(v.Nodes, node)
+		// Only a voter's own membership, or a state that the control group will compare with its own, is recent enough to rule a node out.
+		isRuledOut := slices.Contains(voters, v.ID) || v.isRuledOutAsHost(node) && v.IsDead(node)
+		return hostsVoter || slices.Contains(v.Placement, uint32(node)) || !isRuledOut && slices.Contains(v.Nodes, node)
 	}
 	return reports, s.reports != nil && len(v.Nodes) > 0 && !slices.ContainsFunc(silentNodes, mayHaveReplica)
 }

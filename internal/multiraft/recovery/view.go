@@ -76,6 +76,10 @@ type View struct {
 	HasAdvanced bool
 	// Placement lists the nodes that should have a replica.
 	Placement []uint32
+	// Formation is the one that the site's state records for the group, or nil.
+	Formation *wire.Formation
+	// PossibleHosts is nil unless the control group validates the group's quorum recovery. No other node then has a valid replica.
+	PossibleHosts []uint32
 	// IsLeading means that a Raft leader has also applied an entry of its own term.
 	IsRaftLeader, IsLeading bool
 	// LiveLeader is the Raft ID of the leader of Term, which may be ID. It is zero if that leader is unknown or silent.

@@ -234,15 +234,16 @@ func (l *segmentedLog) startDeletion(count int) {
 func (l *segmentedLog) startRead() {
 	after, requester := kv.Timestamp(l.request.After), l.requester
 	l.request = nil
+	page, byteCount := &wire.OutageLogPage{Shard: uint32(l.shard), LogId: l.id, After: uint64(after)}, 0
 	count := l.countSegmentsUpTo(after)
 	if count == 0 {
+		l.env.Send(requester, page)
 		return
 	}
 	cursor := l.cursor
 	if segment := l.segments[count-1].OutageSegmentID; cursor.segment != segment || cursor.timestamp > after {
 		cursor = readCursor{segment: segment}
 	}
-	page, byteCount := &wire.OutageLogPage{Shard: uint32(l.shard), LogId: l.id, After: uint64(after)}, 0
 	l.runJob("read", func() error {
 		return l.readBatches(cursor, func(before readCursor, batch *wire.ChangeBatch) bool {
 			if kv.Timestamp(batch.UpTo) <= after {
@@ -256,8 +257,8 @@ func (l *segmentedLog) startRead() {
 			return byteCount < PageBytes
 		})
 	}, func(error) {
-		if l.cursor = cursor; len(page.Batches) > 0 {
-			l.env.Send(requester, page)
-		}
+		// A replica asks only for batches below the cut, so an empty page proves their loss.
+		l.cursor = cursor
+		l.env.Send(requester, page)
 	})
 }

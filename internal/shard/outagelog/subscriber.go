@@ -78,7 +78,7 @@ func (s *subscriber) tick(site Site, nodeUsedBytes int64, isFull bool) {
 	s.reportedCut, s.nextReport = site.Cut, now+timing.ReportRepeatInterval
 	s.recordEnds(newEnds, site.Cut)
 	report := s.buildReport(site, newEnds)
-	report.IsFull, report.NodeUsedBytes = isFull, uint64(nodeUsedBytes)
+	report.IsFull, report.IsTruncated, report.NodeUsedBytes = isFull, s.receiver.IsTruncated(), uint64(nodeUsedBytes)
 	log.env.Send(kv.NodeID(site.State.FindOpenOutageLog(log.shard).Holder), report)
 }
 

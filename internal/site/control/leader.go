@@ -46,8 +46,10 @@ type leader struct {
 	isStale                               bool
 	lastEvaluation, lastCut, lastBacklogs time.Duration
 	isProposingState, isProposingCut      bool
-	// isChangingOutageLogs means that the state in flight opens or drops one.
-	isChangingOutageLogs bool
+	// isChangingReceivers means that the state in flight opens or drops an outage log, or records a formation.
+	isChangingReceivers bool
+	// formationRequests has at most one per shard.
+	formationRequests []*wire.FormationRequest
 	// unadoptedState is the newest state that a node has sent and the group may lack, or nil.
 	unadoptedState *wire.SiteState
 	// reply is sent when the state in flight has been applied.
@@ -91,7 +93,9 @@ func newLeader(node *nodeView, g *group) *leader {
 
 func (l *leader) receiveReports(from kv.NodeID, reports []*wire.ShardReport) {
 	for _, report := range reports {
-		l.monitor.table.record(from, report, l.env.Now())
+		if !l.monitor.isSuperseded(report) {
+			l.monitor.table.record(from, report, l.env.Now())
+		}
 	}
 	l.isStale = true
 }
@@ -128,6 +132,7 @@ func (l *leader) flush() {
 		l.monitor.aggregateShards()
 		if !l.hasCutOfOtherTimeline() {
 			l.maybeChangeOutageLogs()
+			l.maybeChangeFormations()
 			l.maybeProposeCut()
 			l.updateProgress()
 		}
@@ -155,7 +160,7 @@ func (l *leader) hasCutOfOtherTimeline() bool {
 }
 
 func (l *leader) maybeProposeCut() {
-	if l.isChangingOutageLogs || l.monitor.awaitsReturnedReplica() {
+	if l.isChangingReceivers || l.monitor.awaitsReturnedReplica() {
 		return
 	}
 	cut, now := uint64(l.monitor.logged.ResolvedTimestamp), l.env.Now()

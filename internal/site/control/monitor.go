@@ -36,6 +36,7 @@ type shardMonitor struct {
 }
 
 func (m *shardMonitor) aggregateShards() {
+	m.forgetSupersededReports()
 	m.shards = m.table.aggregate(m.state, m.detector, m.restore.CountRestoredShards(m.state), m.env.Now())
 	m.maybeResetStreamPositions()
 	m.aggregateLoggedShards()

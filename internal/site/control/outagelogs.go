@@ -23,7 +23,7 @@ const (
 func (l *leader) maybeChangeOutageLogs() {
 	m := &l.monitor
 	isNeeded := l.state.Mode.Role.IsStandby() && len(l.state.OutageLogs)+len(m.shards.Leaderless) > 0
-	if l.isChangingOutageLogs = l.isChangingOutageLogs && l.isProposingState; !isNeeded || l.isProposingState || l.isProposingCut {
+	if l.isChangingReceivers = l.isChangingReceivers && l.isProposingState; !isNeeded || l.isProposingState || l.isProposingCut {
 		return
 	}
 	cut, mayOpen := max(l.group.machine.Cut, l.progress.Cut), l.mayOpenOutageLogs()
@@ -53,7 +53,7 @@ func (l *leader) maybeChangeOutageLogs() {
 	next.OutageLogs = logs
 	l.env.Logger().Info("changing the outage logs", "shard_count", next.CountOutageLogShards(), "cut", kv.Timestamp(cut), "dead", l.detector.GetLiveness().Dead)
 	l.proposeState(next)
-	l.isChangingOutageLogs = l.isProposingState
+	l.isChangingReceivers = l.isProposingState
 }
 
 // mayOpenOutageLogs requires a cut that the primary has confirmed on this timeline. Before that, a replica may have to roll back.

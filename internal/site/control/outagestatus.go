@@ -24,13 +24,25 @@ func (m *shardMonitor) describeOutageLogs() *pb.OutageLogStatus {
 		}
 		usedBytes[open.Holder] = max(usedBytes[open.Holder], outage.report.GetNodeUsedBytes())
 		status.Full = status.Full || outage.report.GetIsFull()
-		for _, node := range m.state.Shards[shard].ListPossibleHosts() {
+		status.Stalled = status.Stalled || outage.report.GetIsTruncated()
+		if m.table[shard].GetHasDamagedOutageLog() {
+			status.DamagedShards = append(status.DamagedShards, uint32(shard))
+		}
+		nodes := m.state.Shards[shard].ListPossibleHosts()
+		for _, log := range m.state.ListOutageLogs(kv.ShardID(shard)) {
+			if m.state.FindMember(log.Holder) != nil {
+				nodes = append(nodes, log.Holder)
+			}
+		}
+		for _, node := range nodes {
 			if m.detector.IsDead(kv.NodeID(node)) && !slices.Contains(status.DeadNodes, node) {
 				status.DeadNodes = append(status.DeadNodes, node)
 			}
 		}
 	}
 	slices.Sort(status.DeadNodes)
+	// No round of refills runs beside outage logs.
+	status.Stalled = status.Stalled || m.logged.FetchingCount+m.logged.StagedCount > 0 && m.logged.HasCut(kv.Timestamp(m.progress.Cut))
 	for _, settings := range m.listLocalSettings() {
 		used, isHolder := usedBytes[settings.GetNode()]
 		if isHolder && float64(used)*float64(status.BudgetBytes) >= float64(status.UsedBytes)*float64(settings.OutageLogBytes) {

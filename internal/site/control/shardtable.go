@@ -105,6 +105,9 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector.Detector, r
 			shards.Recovered.HasFetchFailed = shards.Recovered.HasFetchFailed || entry.HasFetchFailed
 		}
 		shards.HasStaleBase = shards.HasStaleBase || entry.BaseStale
+		if entry.HasDamagedOutageLog {
+			shards.DamagedLogShards = append(shards.DamagedLogShards, shard)
+		}
 		shards.InDoubtCount += int(entry.InDoubtCount)
 		shards.LastCommit = max(shards.LastCommit, kv.Timestamp(entry.LastCommitTimestamp))
 		shards.HasData = shards.HasData || entry.ResolvedTimestamp != 0 || entry.LastCommitTimestamp != 0

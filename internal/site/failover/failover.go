@@ -58,6 +58,8 @@ type Shards struct {
 	LostBatchCount int
 	// HasStaleBase means that some shard resolves nothing until it is refilled.
 	HasStaleBase bool
+	// DamagedLogShards cannot reach the cut from their outage logs.
+	DamagedLogShards []kv.ShardID
 	// RestoredCount shards have most of their replicas on restored disks that nothing has checked.
 	RestoredCount int
 	// Restore is set if RestoredCount is not zero and NeedsRestoreComparison holds.

@@ -9,6 +9,10 @@ import (
 
 // requirePromotable refuses a site whose data may lack a part of the confirmed cut.
 func (t *transition) requirePromotable() error {
+	if shards := t.Shards.DamagedLogShards; len(shards) > 0 {
+		return fmt.Errorf("the outage logs of shards %v of site %q are damaged, so those shards need a refill from the primary. If that is lost, %s",
+			shards, t.state.Site, DetachAdvice)
+	}
 	if err := t.requireRowsOfLoggedShards(); err != nil {
 		return TransientError{err}
 	}

@@ -32,11 +32,15 @@ func (r *rereplicator) planEvacuation(v View, delay, now time.Duration) *wire.Si
 	if len(nodes) == 0 || len(lostNodes) == 0 && (!isSettled || !hasEmptyNode) {
 		return nil
 	}
+	if len(lostNodes) > 0 && !state.Allows(version.V5) {
+		r.obstacle = fmt.Sprintf("the shards of nodes %v are refilled elsewhere only after `plimsoll upgrade finalize` or `plimsoll node remove`", lostNodes)
+		return nil
+	}
 	if len(v.ListShardsWithUnexportedCommits(lostNodes)) > 0 || v.findSpoolHolder(lostNodes, nil) != 0 {
 		r.obstacle = fmt.Sprintf("nodes %v may hold lost commits that are not in the reconciliation log yet, which `plimsoll node remove` checks", lostNodes)
 		return nil
 	}
-	target.Lost, target.RequiresStagedRefills = append(target.Lost, lostNodes...), true
+	target.Lost = append(target.Lost, lostNodes...)
 	next := state.CloneSuccessor()
 	setMembershipTarget(state, next, target, nodes, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REREPLICATE})
 	if running := state.MembershipTarget; running != nil {

@@ -83,7 +83,7 @@ func (v View) AdvanceChange() *wire.SiteState {
 	}
 	moves := v.listMoves()
 	if !slices.ContainsFunc(moves, func(move groupMove) bool { return !move.isDone() }) {
-		if v.findLastSnapshotHolder() == 0 && v.findLeavingSpoolHolder() == 0 {
+		if v.findLastSnapshotHolder() == 0 && v.findLeavingSpoolHolder() == 0 && v.findLeavingOutageLog() == nil {
 			next := finishMembershipChange(v.State)
 			next.MembershipProcedure.Message += v.describeSkippedNodes(next)
 			return next
@@ -214,8 +214,12 @@ func (v View) describeMembershipStep() string {
 			waiting = fmt.Sprintf("; waiting for node %d, which does not answer: start it, or repeat `plimsoll node remove %[1]d` while it is stopped to give up its disk", node)
 		}
 	}
-	if target := v.State.MembershipTarget; waiting == "" && target.RequiresStagedRefills && len(target.Lost) > 0 && v.LeaderlessCount > 0 {
+	target := v.State.MembershipTarget
+	if isStaging := target.RequiresStagedRefills && len(target.Lost) > 0 || len(v.State.ListEvacuatedNodes()) > 0; waiting == "" && isStaging && v.LeaderlessCount > 0 {
 		waiting = fmt.Sprintf("; %d shards need their rows from the primary before the disks of nodes %v are given up", v.LeaderlessCount, target.Lost)
+	}
+	if log := v.findLeavingOutageLog(); log != nil && doneCount == len(moves) {
+		waiting = v.describeOutageLogWait(log)
 	}
 	if node := v.findLastSnapshotHolder(); node != 0 && doneCount == len(moves) {
 		waiting = v.describeSnapshotWait(node)

@@ -4,7 +4,7 @@
 // Invariants:
 //   - A group's placement changes by one replica at a time.
 //   - A shard on unchecked restored disks does not move.
-//   - A node with the last copy of a snapshot or of unexported commits leaves only if an operator gives up its disk.
+//   - A node with the last copy of a snapshot, of unexported commits or of an outage log leaves only if an operator gives up its disk.
 package membership
 
 import (

@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// A standby re-forms a shard only after its control group has recorded the new formation (O4). That commit is the one point at which the
+// old replicas are given up. Before it they may return and continue. After it the founder needs nothing but its own disk, even after a crash.
+
+// followFormation passes the recorded formation to the Raft replica. The shard's only possible host
+// can lack it only on a reverted disk. That replica is then the best one left, and maybeAdoptFormation records it.
+func (s *localShard) followFormation() {
+	group := s.site.Shards[s.shard]
+	var possibleHosts []uint32
+	if s.site.recordsFormations() {
+		possibleHosts = group.ListPossibleHosts()
+	}
+	s.raft.SetFormation(s.site.FindFormation(s.shard), possibleHosts)
+	if !group.IsOnlyPossibleHost(s.site.self) {
+		s.raft.MaybeMarkSuperseded()
+	}
+}
+
+func (s *siteView) recordsFormations() bool {
+	return s.GetMode().GetRole().IsStandby() && s.Allows(version.V5)
+}
+
+// isSuperseded reports whether the shard has continued without this replica, which must then neither report nor follow a stream or a Mode.
+func (s *localShard) isSuperseded() bool {
+	if s.site.FindFormation(s.shard) == nil {
+		return s.isEvacuated()
+	}
+	return s.raft.HasDiverged()
+}
+
+// getFormationTerm returns wire.ShardReport.FormationTerm.
+func (s *localShard) getFormationTerm() uint64 {
+	if s.raft.LacksFormation() {
+		return 0
+	}
+	return s.site.FindFormation(s.shard).GetTerm()
+}
+
+func (s *localShard) requestFormation(formation *wire.Formation) {
+	formation.Shard = uint32(s.shard)
+	s.env.Send(s.site.self, &wire.FormationRequest{Formation: formation, StateVersion: s.site.Version, Cut: s.site.progress.Cut})
+}
+
+// maybeAdoptFormation asks for a record of the leader's own lineage if the shard has no other possible host, and either the recorded
+// formation is lost, or deployment version 4 may have evacuated a node without a record.
+func (l *leader) maybeAdoptFormation() {
+	if !l.site.Allows(version.V5) || !l.site.Shards[l.shard].IsOnlyPossibleHost(l.site.self) || l.raft.IsPendingFounder() || l.isSuperseded() {
+		return
+	}
+	formation := l.site.FindFormation(l.shard)
+	isNeeded := l.raft.LacksFormation() || formation == nil && l.site.hasDeadEmptyNode()
+	if isNeeded && len(l.raft.AppliedPosition().Voters) == 1 && l.isCurrent() && !l.raft.RaiseTerm(formation.GetTerm()+1) {
+		l.requestFormation(&wire.Formation{Term: l.raft.Term()})
+	}
+}
+
+// hasDeadEmptyNode reports whether a dead member of a standby hosts no shard.
+func (s *siteView) hasDeadEmptyNode() bool {
+	return s.recordsFormations() && slices.ContainsFunc(s.Members, func(member *wire.Member) bool {
+		isOnMember := func(group *wire.Placement) bool { return slices.Contains(group.Nodes, member.Id) }
+		return member.Site == s.Site && s.isDead(kv.NodeID(member.Id)) && !slices.ContainsFunc(s.Shards, isOnMember)
+	})
+}
+
+// ignoresLeaderOn reports whether the replica drops the Raft messages of node. Once it has requested a formation, the request may
+// commit at any time, so no leader of the old one may replace its log or its staged rows until a later state has decided.
+func (r *replica) ignoresLeaderOn(node kv.NodeID) bool {
+	return r.raft.IsPendingFounder() || slices.Contains(r.site.MembershipTarget.GetLost(), uint32(node)) && r.imports.isReplacingRemovedNode()
+}
