@@ -50,25 +50,15 @@ func (s *localShard) requestFormation(formation *wire.Formation) {
 	s.env.Send(s.site.self, &wire.FormationRequest{Formation: formation, StateVersion: s.site.Version, Cut: s.site.progress.Cut})
 }
 
-// maybeAdoptFormation asks for a record of the leader's own lineage if the shard has no other possible host, and either the recorded
-// formation is lost, or deployment version 4 may have evacuated a node without a record.
+// maybeAdoptFormation asks for a record of the leader's own lineage, if the shard's only possible host has lost the recorded formation.
+// The new term is the higher one, so that no copy of the lost formation passes for a part of this one.
 func (l *leader) maybeAdoptFormation() {
-	if !l.site.Allows(version.V5) || !l.site.Shards[l.shard].IsOnlyPossibleHost(l.site.self) || l.raft.IsPendingFounder() || l.isSuperseded() {
+	if !l.raft.LacksFormation() || l.raft.IsPendingFounder() || l.isSuperseded() || !l.site.Shards[l.shard].IsOnlyPossibleHost(l.site.self) {
 		return
 	}
-	formation := l.site.FindFormation(l.shard)
-	isNeeded := l.raft.LacksFormation() || formation == nil && l.site.hasDeadEmptyNode()
-	if isNeeded && len(l.raft.AppliedPosition().Voters) == 1 && l.isCurrent() && !l.raft.RaiseTerm(formation.GetTerm()+1) {
+	if l.isCurrent() && !l.raft.RaiseTerm(l.site.FindFormation(l.shard).Term+1) {
 		l.requestFormation(&wire.Formation{Term: l.raft.Term()})
 	}
-}
-
-// hasDeadEmptyNode reports whether a dead member of a standby hosts no shard.
-func (s *siteView) hasDeadEmptyNode() bool {
-	return s.recordsFormations() && slices.ContainsFunc(s.Members, func(member *wire.Member) bool {
-		isOnMember := func(group *wire.Placement) bool { return slices.Contains(group.Nodes, member.Id) }
-		return member.Site == s.Site && s.isDead(kv.NodeID(member.Id)) && !slices.ContainsFunc(s.Shards, isOnMember)
-	})
 }
 
 // ignoresLeaderOn reports whether the replica drops the Raft messages of node. Once it has requested a formation, the request may

@@ -28,11 +28,16 @@ func (l *leader) maybeChangeFormations() {
 	if l.isProposingState || l.isProposingCut {
 		return
 	}
-	requests := slices.DeleteFunc(l.formationRequests, func(request *wire.FormationRequest) bool { return !l.isCurrentRequest(request) })
+	added := l.listUnrecordedFormations()
+	for _, request := range l.formationRequests {
+		if l.isCurrentRequest(request) {
+			added = append(added, request.Formation)
+		}
+	}
 	hasFounded := func(formation *wire.Formation) bool {
 		return formation.Founder != 0 && l.monitor.table[formation.Shard].GetFormationTerm() == formation.Term
 	}
-	if l.formationRequests = nil; len(requests) == 0 && !slices.ContainsFunc(l.state.Formations, hasFounded) {
+	if l.formationRequests = nil; len(added) == 0 && !slices.ContainsFunc(l.state.Formations, hasFounded) {
 		return
 	}
 	next := l.state.CloneSuccessor()
@@ -41,8 +46,7 @@ func (l *leader) maybeChangeFormations() {
 			formation.Founder, formation.KeepsRows = 0, false
 		}
 	}
-	for _, request := range requests {
-		formation := request.Formation
+	for _, formation := range added {
 		l.env.Logger().Info("recording a shard's formation", "shard", formation.Shard, "term", formation.Term, "founder", kv.NodeOfReplica(formation.Founder))
 		if next.SetFormation(formation); formation.Founder != 0 && next.MembershipTarget != nil {
 			next.Shards[formation.Shard].PreviousVoters = []uint32{uint32(kv.NodeOfReplica(formation.Founder))}
@@ -57,6 +61,26 @@ func (l *leader) isCurrentRequest(request *wire.FormationRequest) bool {
 	// Without an outage log, a higher cut comes from the old formation, and the founder lacks it.
 	hasCut := request.Cut >= l.group.machine.Cut || state.FindOpenOutageLog(shard) != nil || request.Formation.Founder == 0
 	return state.Allows(version.V5) && request.StateVersion == state.Version && hasCut && request.Formation.Term > state.FindFormation(shard).GetTerm()
+}
+
+// listUnrecordedFormations returns the formations of all shards if deployment version 4 may have evacuated a node that is still dead.
+func (l *leader) listUnrecordedFormations() (formations []*wire.Formation) {
+	state := l.state
+	isEvacuated := func(node uint32) bool {
+		return !slices.ContainsFunc(state.Shards, func(group *wire.Placement) bool { return slices.Contains(group.Nodes, node) })
+	}
+	isSettled := isStandby(state) && state.ReplicaCount == 1 && state.MembershipTarget == nil && len(l.monitor.shards.Leaderless) == 0
+	if !state.Allows(version.V5) || len(state.Formations) > 0 || !isSettled || !slices.ContainsFunc(l.detector.GetLiveness().Dead, isEvacuated) {
+		return nil
+	}
+	for shard, group := range state.Shards {
+		entry := &l.monitor.table[shard]
+		if !group.IsOnlyPossibleHost(entry.leader) {
+			return nil
+		}
+		formations = append(formations, &wire.Formation{Shard: uint32(shard), Term: entry.Term})
+	}
+	return formations
 }
 
 // isSuperseded reports whether the sender of report is not known to belong to the shard's recorded formation.

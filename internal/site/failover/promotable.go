@@ -7,6 +7,8 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
+var errStaleShard = errors.New("a shard has no valid rows, and serves nothing: `plimsoll status --shards` shows it; start the nodes with its other replicas")
+
 // requirePromotable refuses a site whose data may lack a part of the confirmed cut.
 func (t *transition) requirePromotable() error {
 	if shards := t.Shards.DamagedLogShards; len(shards) > 0 {

@@ -64,6 +64,8 @@ func (t *transition) confirmPrimary(request *pb.ProcedureRequest) (*pb.Procedure
 		return nil, TransientError{fmt.Errorf("site %q was the primary, but %w", t.state.Site, err)}
 	}
 	switch {
+	case t.Shards.HasStaleBase:
+		return nil, TransientError{fmt.Errorf("site %q is already the primary, but %w", t.state.Site, errStaleShard)}
 	case t.state.AwaitsRedundancy:
 		return t.repeatPromotionDuringWait(request)
 	case t.state.LeaseWaitMs != 0:
@@ -77,6 +79,11 @@ func (t *transition) confirmPrimary(request *pb.ProcedureRequest) (*pb.Procedure
 func (t *transition) finishPromotion() {
 	fork := kv.Timestamp(t.state.Mode.ForkTimestamp)
 	switch err := t.requireCurrentPrimary(); {
+	case t.Shards.HasStaleBase:
+		// Another replica of that shard may still repair it.
+		if t.ProcedureTime >= timing.RoleChangeTimeout {
+			t.finishProcedure(pb.Procedure_FAILED, "site %q became the primary at timestamp %v; %s; but %v", t.state.Site, fork, t.describePromotionLoss(), errStaleShard)
+		}
 	case err == nil || t.isOnRecoveryTimeline():
 		// `node recover` repairs the shards also for a site that has yet to suspend its standby.
 		t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q is the primary from timestamp %v; %s%s", t.state.Site, fork, t.describePromotionLoss(), t.describeRedundancy())

@@ -1,0 +1,251 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// With 7 shards, the second node leads the control group after the first, and another one gets shard 0. Only messages between nodes can be dropped.
+var evacuationOptions = Options{rereplicationDelay: 2 * time.Second, standbyShapes: []siteShape{{5, 1}}, shardCount: 7}
+
+// crashUntilPrimaryLoss stops m until requirePromotionWithoutPrimary or the end of the script.
+func (o standbyOutage) crashUntilPrimaryLoss(m *machine) {
+	m.crash(false)
+	o.faults.undos = append(o.faults.undos, m.start)
+}
+
+func (o standbyOutage) getHost() *machine {
+	return o.findMachineByID(kv.NodeID(o.getState().Shards[0].Nodes[0]))
+}
+
+func (o standbyOutage) waitForEvacuation(m *machine) {
+	o.waitForCondition(o.process, "the end of an evacuation", func() bool {
+		state := o.getState()
+		isOnMachine := func(group *wire.Placement) bool { return slices.Contains(group.Nodes, uint32(m.settings.ID)) }
+		return state.MembershipTarget == nil && len(state.OutageLogs) == 0 && !slices.ContainsFunc(state.Shards, isOnMachine)
+	})
+}
+
+// holdFormationRequest returns once shard 0 has staged rows. No request of it arrives until allow, except by deliver, which passes the first to every node.
+func (o standbyOutage) holdFormationRequest() (deliver, allow func()) {
+	var held *wire.FormationRequest
+	allow = o.dropMessages(func(_, _ *machine, message wire.Message) bool {
+		request, _ := message.(*wire.FormationRequest)
+		if held == nil && request != nil && request.Formation.Shard == 0 {
+			held = request
+		}
+		return request != nil && request.Formation.Shard == 0
+	})
+	o.waitForCondition(o.process, "a request for a formation", func() bool { return held != nil })
+	return func() {
+		for _, m := range o.listMachines(west) {
+			if m.instance != nil {
+				m.instance.deliver(kv.NodeOfReplica(held.Formation.Founder), held)
+			}
+		}
+	}, allow
+}
+
+func (m *machine) restartWithoutOutageLogs() {
+	m.crash(true)
+	m.deleteOutageLogs()
+	m.start()
+}
+
+func (o standbyOutage) getOutageLogStatus() *pb.OutageLogStatus {
+	return o.getHolder().instance.node.Agent.GetStatus().GetStandby().GetOutageLogs()
+}
+
+// The first node returns while the shard's current replica is down, and leads its old group.
+func TestEvacuatedNodeReturnsDuringSecondOutage(t *testing.T) {
+	runOutageScript(t, evacuationOptions, func(o standbyOutage) {
+		o.failed.crash(false)
+		o.waitForEvacuation(o.failed)
+		current := o.getHost()
+		o.crashUntilPrimaryLoss(current)
+		o.failed.start()
+		o.waitForEvacuation(current)
+		o.requireMovingCut()
+		o.requirePromotionWithoutPrimary(o.process)
+	})
+}
+
+func TestSecondEvacuationDoesNotAwaitFirstNode(t *testing.T) {
+	runOutageScript(t, evacuationOptions, func(o standbyOutage) {
+		o.crashUntilPrimaryLoss(o.failed)
+		o.waitForEvacuation(o.failed)
+		current := o.getHost()
+		o.crashUntilPrimaryLoss(current)
+		o.waitForEvacuation(current)
+		o.requirePromotionWithoutPrimary(o.process)
+	})
+}
+
+func TestNodeReturnsAsItsShardIsReformed(t *testing.T) {
+	for name, crashesFounder := range map[string]bool{"running founder": false, "crashed founder": true} {
+		t.Run(name, func(t *testing.T) {
+			runOutageScript(t, evacuationOptions, func(o standbyOutage) {
+				o.faults.undos = append(o.faults.undos, o.isolateFromSite(o.failed))
+				_, allow := o.holdFormationRequest()
+				o.process.sleep(time.Second)
+				allow()
+				o.waitForCondition(o.process, "the record of a formation", func() bool { return o.getState().FindFormation(0) != nil })
+				if crashesFounder {
+					o.crashUntilPrimaryLoss(o.getHost())
+				}
+				o.requirePromotionWithoutPrimary(o.process)
+			})
+		})
+	}
+}
+
+func TestFormationRequestEndsWithItsState(t *testing.T) {
+	runOutageScript(t, evacuationOptions, func(o standbyOutage) {
+		o.failed.crash(false)
+		deliver, _ := o.holdFormationRequest()
+		o.failed.start()
+		o.waitForCatchUp()
+		// The request is not older than a log that is open now.
+		o.crashUntilPrimaryLoss(o.failed)
+		o.getHolder()
+		deliver()
+		o.process.sleep(200 * time.Millisecond)
+		o.requirePromotionWithoutPrimary(o.process)
+	})
+}
+
+// The evacuated node counts as dead, but follows the cut and reads the outage log beyond the staged rows.
+func TestOldReplicaReleasesNoLogDuringEvacuation(t *testing.T) {
+	runOutageScript(t, evacuationOptions, func(o standbyOutage) {
+		o.scenario.paddingBytes = 4 << 10
+		o.faults.undos = append(o.faults.undos, o.dropMessages(func(from, to *machine, message wire.Message) bool {
+			return from == o.failed && to != from && !isMessageOfType[*wire.OutageLogRequest](message)
+		}))
+		_, allow := o.holdFormationRequest()
+		o.process.sleep(4 * time.Second)
+		allow()
+		o.waitForCondition(o.process, "the record of a formation", func() bool { return o.getState().FindFormation(0) != nil })
+		o.requirePromotionWithoutPrimary(o.process)
+	})
+}
+
+func TestRemovalAwaitsOutageLog(t *testing.T) {
+	runOutageScript(t, Options{standbyShapes: []siteShape{{5, 1}}}, func(o standbyOutage) {
+		o.crashUntilPrimaryLoss(o.failed)
+		holder := o.getHolder()
+		for o.getState().MembershipTarget == nil {
+			o.startRemoval(holder)
+			o.process.sleep(100 * time.Millisecond)
+		}
+		o.process.sleep(8 * time.Second)
+		o.requirePromotionWithoutPrimary(o.process)
+	})
+}
+
+// stallOutageLogs leaves the failed node down, and a primary that has none of the commits that follow the cut.
+func (o standbyOutage) stallOutageLogs() {
+	allowRefills := o.dropMessages(func(_, _ *machine, message wire.Message) bool { return isMessageOfType[*wire.DiffRequest](message) })
+	o.checkpointAboveCut(o.process, func() {
+		o.crashUntilPrimaryLoss(o.failed)
+		o.getHolder()
+		o.process.sleep(time.Second)
+	})
+	allowRefills()
+}
+
+func TestEvacuationKeepsStalledCut(t *testing.T) {
+	runOutageScript(t, Options{rereplicationDelay: 2 * time.Second, shardCount: 2}, func(o standbyOutage) {
+		o.stallOutageLogs()
+		for deadline := o.now + 8*time.Second; o.now < deadline && o.getState().FindFormation(0) == nil; {
+			o.process.sleep(time.Millisecond)
+		}
+		o.requirePromotionWithoutPrimary(o.process)
+	})
+}
+
+func TestForcedRemovalEndsStalledEvacuation(t *testing.T) {
+	runOutageScript(t, Options{rereplicationDelay: 2 * time.Second, shardCount: 2}, func(o standbyOutage) {
+		o.stallOutageLogs()
+		o.process.sleep(8 * time.Second)
+		failedID := uint32(o.failed.settings.ID)
+		if status := o.getOutageLogStatus(); !status.GetStalled() || !slices.Equal(status.DeadNodes, []uint32{failedID}) {
+			o.fail("status", "the outage logs are {%v}, expected a stall that names node %d", status, failedID)
+		}
+		o.runRequest(o.process, o.getHolder(), &pb.ProcedureRequest{Kind: pb.ProcedureKind_REMOVE_NODES, Force: true, Nodes: []*pb.NodeDescription{{Id: failedID}}})
+		o.waitForEvacuation(o.failed)
+		o.requireMovingCut()
+	})
+}
+
+func TestSilentHolderKeepsStalledCut(t *testing.T) {
+	runOutageScript(t, Options{}, func(o standbyOutage) {
+		o.stallOutageLogs()
+		o.faults.undos = append(o.faults.undos, o.dropMessages(func(_, _ *machine, message wire.Message) bool { return isMessageOfType[*wire.OutageLogPage](message) }))
+		o.failed.start()
+		o.waitForCondition(o.process, "a refill", func() bool { return o.counts[refillCountName] > 0 })
+		o.process.sleep(400 * time.Millisecond)
+		o.requirePromotionWithoutPrimary(o.process)
+	})
+}
+
+func TestLostOutageLogBelowStalledCutIsRefilled(t *testing.T) {
+	runOutageScript(t, Options{}, func(o standbyOutage) {
+		o.stallOutageLogs()
+		o.getHolder().restartWithoutOutageLogs()
+		o.failed.start()
+		o.waitForCatchUp()
+		o.requireMovingCut()
+	})
+}
+
+func TestDamagedOutageLogIsNamed(t *testing.T) {
+	runOutageScript(t, Options{}, func(o standbyOutage) {
+		o.failed.crash(false)
+		holder := o.getHolder()
+		o.process.sleep(2 * time.Second)
+		o.crashPrimary()
+		o.process.sleep(time.Second)
+		holder.restartWithoutOutageLogs()
+		o.failed.start()
+		o.waitForCondition(o.process, "the status of a damaged log", func() bool { return slices.Contains(o.getOutageLogStatus().GetDamagedShards(), 0) })
+		if procedure := o.runProcedure(o.process, holder, pb.ProcedureKind_PROMOTE); !strings.Contains(procedure.GetMessage(), "damaged") {
+			o.fail("procedure", "the promotion has ended as {%v}, expected a refusal that names the damage", procedure)
+		}
+	})
+}
+
+func TestEvacuationAwaitsVersion5(t *testing.T) {
+	options := evacuationOptions
+	options.initialBinaryVersion = version.V4
+	runOutageScript(t, options, func(o standbyOutage) {
+		o.crashUntilPrimaryLoss(o.failed)
+		if o.process.sleep(8 * time.Second); o.getHost() != o.failed {
+			o.fail("version", "shard 0 has moved to node %d without a recorded formation", o.getHost().settings.ID)
+		}
+	})
+}
+
+// The only host of a re-formed shard gets the disk back that it had before the formation. Its replica must continue the shard.
+func TestRevertedOnlyHostReplacesLostFormation(t *testing.T) {
+	runOutageScript(t, evacuationOptions, func(o standbyOutage) {
+		o.failed.crash(true)
+		oldDisk := o.failed.disk.clone()
+		diskLoss{machine: o.failed, kind: diskWiped}.replaceDisk()
+		o.failed.start()
+		o.waitForCondition(o.process, "a formation", func() bool { return o.getState().FindFormation(0).GetTerm() != 0 })
+		o.process.sleep(3 * time.Second)
+		lostTerm := o.getState().FindFormation(0).Term
+		diskLoss{machine: o.failed, kind: diskRolledBack, backup: oldDisk}.replaceDisk()
+		o.failed.start()
+		o.waitForCondition(o.process, "the next formation", func() bool { return o.getState().FindFormation(0).Term > lostTerm })
+		o.waitForCatchUp()
+		o.requireMovingCut()
+	})
+}
