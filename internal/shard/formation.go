@@ -61,8 +61,18 @@ func (l *leader) maybeAdoptFormation() {
 	}
 }
 
-// ignoresLeaderOn reports whether the replica drops the Raft messages of node. Once it has requested a formation, the request may
-// commit at any time, so no leader of the old one may replace its log or its staged rows until a later state has decided.
+// ignoresLeaderOn reports whether the replica drops the Raft messages of node, which may lead a formation that is given up.
+// A requested formation may be recorded at any time, so its founder's log and staged rows must stay from the request on.
 func (r *replica) ignoresLeaderOn(node kv.NodeID) bool {
-	return r.raft.IsPendingFounder() || slices.Contains(r.site.MembershipTarget.GetLost(), uint32(node)) && r.imports.isReplacingRemovedNode()
+	if !r.site.recordsFormations() {
+		return false
+	}
+	if r.raft.IsPendingFounder() || slices.Contains(r.site.MembershipTarget.GetLost(), uint32(node)) && r.imports.isReplacingRemovedNode() {
+		return true
+	}
+	if r.getFormationTerm() == 0 || r.site.mayHost(r.shard, node) {
+		return false
+	}
+	members := r.raft.ListMembers()
+	return !slices.Contains(members.Voters, uint32(node)) && !slices.Contains(members.Learners, uint32(node))
 }

@@ -112,7 +112,7 @@ func (l *standbyLeader) tickOutageReader(c *catchUp) {
 			l.env.Send(kv.NodeID(log.Holder), request)
 		}
 	}
-	l.hasReadOutageLogs = reader.hasGap || cut != 0 && position >= cut
+	l.hasReadOutageLogs = l.hasLostCut() || cut != 0 && position >= cut
 	l.maybeProposeMode()
 }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
@@ -60,8 +61,8 @@ func (i *importer) isRetainedRefillUseful(refill *refill) bool {
 	if !mode.Role.IsStandby() || mode.Timeline != refill.timeline || needsPeerDiff || i.raft.IsRemoved() {
 		return false
 	}
-	if !i.site.mayHost(i.shard, i.site.self) && !i.raft.AppliedPosition().HasMember(i.raft.ID()) {
-		// The returned replica releases the outage logs that would continue these rows.
+	if !i.site.mayHost(i.shard, i.site.self) && !slices.Contains(i.raft.AppliedPosition().Voters, i.raft.ID()) {
+		// An evacuation has been cancelled. The returned replica releases the outage logs that would continue these rows.
 		return false
 	}
 	if staleness := i.state.GetStaleness(); staleness != nil {

@@ -30,8 +30,8 @@ type groupMove struct {
 
 // isSettled reports whether the group's replicas match its current placement.
 func (m groupMove) isSettled() bool {
-	if m.awaitsRestoreCheck && len(m.current.PreviousVoters) > 0 {
-		// Only PreviousVoters shows where the new replicas were copied from.
+	if (m.awaitsRestoreCheck || !m.hasLeader) && len(m.current.PreviousVoters) > 0 {
+		// Only PreviousVoters shows where the new replicas were copied from. Without a leader, the voters may have changed since their report.
 		return false
 	}
 	return !m.hasLearners && len(m.voters) == len(m.current.Nodes) && len(m.listJoiningNodes()) == 0

@@ -37,6 +37,15 @@ var standbyNodeFaultKinds = []faultKind{
 	}},
 }
 
+// backgroundFaultKinds are the transient ones that schedule no further fault.
+var backgroundFaultKinds = []faultKind{
+	{"site crash", (*simulation).crashSite},
+	{"partition", (*simulation).partitionNodes},
+	{"unreliable network", (*simulation).degradeNetwork},
+	{"link cut", (*simulation).cutLink},
+	{"slow disk", (*simulation).slowDisk},
+}
+
 func (s *simulation) drawEvacuationTime() time.Duration {
 	return s.drawDuration(time.Second, drawElement(s, 5*time.Second, 15*time.Second))
 }
@@ -68,13 +77,12 @@ func (s *simulation) requirePromotionWithoutPrimary(p *process) {
 			return m.settings.Site == east || s.monitor.siteStates[west].IsRemoved(m.settings.ID)
 		})
 	})
-	undos := s.faults.undos
+	for _, undo := range s.faults.undos {
+		undo()
+	}
 	for _, m := range s.listMachines(east) {
 		m.crash(false)
 		s.faults.undos = append(s.faults.undos, m.start)
-	}
-	for _, undo := range undos {
-		undo()
 	}
 	var procedure *pb.Procedure
 	for deadline := s.now + recoveryTimeout; s.monitor.siteStates[west].Mode.Role != wire.Role_ROLE_PRIMARY; {
@@ -121,6 +129,9 @@ func TestPrimaryLossAmidEvacuations(t *testing.T) {
 				s.startRemoval(s.drawMachine(west))
 			}
 			s.waitForTermGrant(p, s.drawDuration(0, 8*time.Second))
+			if s.drawChance(0.4) {
+				s.injectFault(drawElement(s, backgroundFaultKinds...))
+			}
 			p.sleep(s.drawDuration(0, drawElement(s, 300*time.Millisecond, 1500*time.Millisecond, 4*time.Second)))
 		}
 		s.requirePromotionWithoutPrimary(p)
