@@ -5,11 +5,13 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // A resolution leaves an abort record on each participant that has not voted. Shards cannot refuse those, because
 // in-doubt transactions need them, and refuse every commit once the records fill their memory. So the gateway
 // limits the resolutions that a client causes. Those that a shard requests with wire.InDoubt are never limited.
+// A commit leaves a record of the same size, whatever its outcome. It counts while a participant is short of memory for those.
 
 const (
 	// abortRecordBytes is the approximate memory of a record in a replica.
@@ -19,6 +21,8 @@ const (
 	abortRecordMemoryDivisor = 8
 	// minAbortRecordLimit lets the clients of a site with little memory resolve the commits that a failed node had in flight.
 	minAbortRecordLimit = 1 << 15
+	// lowMemoryRecordWeight keeps a caller within half of what shards have left when they announce low outcome memory.
+	lowMemoryRecordWeight = 4
 )
 
 // abortRecordBucket is a leaky bucket that loses its limit once per timing.OutcomeRetention.
@@ -30,6 +34,7 @@ type abortRecordBucket struct {
 // abortRecordLimiter charges the resolutions of clients to their callers.
 type abortRecordLimiter struct {
 	view              *siteView
+	routes            []route
 	workerMemoryBytes int
 	// anonymousBucket is shared by the calls without a Caller.
 	anonymousBucket abortRecordBucket
@@ -44,9 +49,33 @@ func (l *abortRecordLimiter) computeLimit(maxBytesPerSecond uint32) float64 {
 	return limit
 }
 
-// chargeResolution charges one record per participant of t to the caller of origin, or returns a THROTTLED error.
+func (l *abortRecordLimiter) isOutcomeMemoryLow(t *transaction) bool {
+	for index := range t.participants {
+		if l.routes[t.participants[index].shard].announcement.GetIsOutcomeMemoryLow() {
+			return l.view.site.Allows(version.V5)
+		}
+	}
+	return false
+}
+
+// chargeCommit returns a THROTTLED error if call must not send the prepares of t. Without authentication, there is no other caller to protect.
+func (l *abortRecordLimiter) chargeCommit(call *Call, t *transaction, now time.Duration) *pb.Error {
+	if call.caller == nil || !l.isOutcomeMemoryLow(t) {
+		return nil
+	}
+	_, err := l.chargeRecords(call, t, now)
+	return err
+}
+
+// abortRecordCharge is what chargeRecords has added to a bucket.
+type abortRecordCharge struct {
+	bucket      *abortRecordBucket
+	recordCount float64
+}
+
+// chargeRecords charges one record per participant of t to the caller of origin, or returns a THROTTLED error.
 // A commit may use only half of the limit, so that retries of refused commits cannot exclude the caller's Resolve.
-func (l *abortRecordLimiter) chargeResolution(origin *Call, t *transaction, now time.Duration) *pb.Error {
+func (l *abortRecordLimiter) chargeRecords(origin *Call, t *transaction, now time.Duration) (*abortRecordCharge, *pb.Error) {
 	bucket, limit := &l.anonymousBucket, l.computeLimit(origin.maxBytesPerSecond)
 	if origin.caller != nil {
 		bucket = &origin.caller.abortRecords
@@ -57,22 +86,27 @@ func (l *abortRecordLimiter) chargeResolution(origin *Call, t *transaction, now 
 		limit /= 2
 	}
 	if bucket.recordCount >= limit {
-		return newError(pb.Error_THROTTLED, "the caller's refused commits and Resolve calls have reached its limit of %.0f abort records at this node", limit)
+		return nil, newError(pb.Error_THROTTLED, "the caller has used up its share of the shards' memory for outcomes and abort records")
 	}
-	bucket.recordCount, t.chargedBucket = bucket.recordCount+float64(len(t.participants)), bucket
-	return nil
+	charge := &abortRecordCharge{bucket, float64(len(t.participants))}
+	if l.isOutcomeMemoryLow(t) {
+		charge.recordCount *= lowMemoryRecordWeight
+	}
+	bucket.recordCount += charge.recordCount
+	return charge, nil
 }
 
 // refundAbortRecords cancels the charge for t unless it has aborted. Clients repeat a Resolve for as long as a shard is unavailable.
 func (t *transaction) refundAbortRecords() {
-	if t.chargedBucket != nil && (t.outcome.err == nil || t.outcome.err.Code == pb.Error_OUTCOME_UNKNOWN) {
-		t.chargedBucket.recordCount -= float64(len(t.participants))
+	if t.charge != nil && (t.outcome.err == nil || t.outcome.err.Code == pb.Error_OUTCOME_UNKNOWN) {
+		t.charge.bucket.recordCount -= t.charge.recordCount
 	}
 }
 
 // startChargedResolution makes call wait for the resolution of t, or fails it if the caller of origin has reached its limit.
 func (s *services) startChargedResolution(call, origin *Call, t *transaction) {
-	if err := s.abortRecords.chargeResolution(origin, t, s.env.Now()); err != nil {
+	var err *pb.Error
+	if t.charge, err = s.abortRecords.chargeRecords(origin, t, s.env.Now()); err != nil {
 		s.calls.finishCall(call, err)
 		return
 	}

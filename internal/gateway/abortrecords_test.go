@@ -89,3 +89,24 @@ func TestThrottledCommitsAreChargedForTheirAbortRecords(t *testing.T) {
 	queryCount, _ := h.resolveNewIDs(options, testRecordLimit, aborted)
 	require.Equal(t, testRecordLimit/2, queryCount, "the half that is left for Resolve")
 }
+
+func TestCommitsAreChargedOnlyWhileOutcomeMemoryIsLow(t *testing.T) {
+	const commitCount, admittedCount = 1100, minAbortRecordLimit / 2 / lowMemoryRecordWeight / 4
+	h := newHarness(t)
+	countAdmitted := func(name string) (count int) {
+		for range commitCount {
+			key, commit := h.newCommit(0, 1, 2, 3)
+			result := h.submitWithOptions(commit, CallOptions{Caller: h.gateway.GetCallers().GetCaller(name)})
+			for _, sent := range actortest.Take[*wire.Prepare](h.env) {
+				h.deliverVote(key, sent.Message.Shard, prepared, uint64(h.epoch.Timestamp()))
+			}
+			if actortest.Take[*wire.Decide](h.env); result.Error == nil {
+				count++
+			}
+		}
+		return count
+	}
+	require.Equal(t, commitCount, countAdmitted("customs"))
+	h.deliver(2, &wire.Leaders{Shards: []uint32{3}, Terms: []uint64{1}, IsOutcomeMemoryLow: true})
+	require.Equal(t, []int{admittedCount, 0, admittedCount}, []int{countAdmitted("customs"), countAdmitted("customs"), countAdmitted("billing")})
+}

@@ -119,6 +119,9 @@ func (commit *commitOperation) prepare(s *services, call *Call) {
 	if !call.ignoresLag {
 		err := s.admission.checkArchiveSpace(t.id, commit.prepares)
 		if err == nil {
+			err = s.abortRecords.chargeCommit(call, t, s.env.Now())
+		}
+		if err == nil {
 			err = s.admission.admitCommit(commit.prepares, s.router.routes)
 		}
 		if err != nil {

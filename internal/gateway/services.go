@@ -48,7 +48,7 @@ func newServices(env actor.Env, config Config, bypass *ReadBypass) *services {
 	s.requests = requestTable{router: s.router, view: &s.siteView, byID: make(map[uint64]*shardRequest), lastID: env.Random()}
 	s.proofWaiters.timeout = timing.LeaseWaitTimeout
 	s.sequences = sequenceGenerator{env: env, node: config.NodeID}
-	s.abortRecords = abortRecordLimiter{view: &s.siteView, workerMemoryBytes: config.WorkerMemoryBytes}
+	s.abortRecords = abortRecordLimiter{view: &s.siteView, routes: s.router.routes, workerMemoryBytes: config.WorkerMemoryBytes}
 	s.calls = newCallTable(env, config, &s.stats, &s.requests)
 	s.timestamps = timestampSource{view: &s.siteView, epochs: s.epochs, bypass: bypass, calls: s.calls, resume: s.resumeCall}
 	return s

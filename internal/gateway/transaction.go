@@ -57,8 +57,8 @@ type transaction struct {
 	refusalTimestamp kv.Timestamp
 	// hasUncheckedVote is passed on with the decision (H8).
 	hasUncheckedVote bool
-	// chargedBucket is nil unless this is a resolution that a client has caused.
-	chargedBucket *abortRecordBucket
+	// charge is nil unless this is a resolution that a client has caused.
+	charge *abortRecordCharge
 }
 
 type participant struct {

@@ -141,7 +141,7 @@ func (b *budgets) checkCapacity(hasMutations bool) wire.Failure {
 	switch {
 	case hasMutations && b.isDiskSpaceLow:
 		return wire.Failure_FAILURE_LOW_DISK_SPACE
-	case hasMutations && b.isDeltaFull() || b.outcomeBytes > b.totalBytes/2:
+	case hasMutations && b.isDeltaFull() || b.outcomeBytes > b.getOutcomeLimit():
 		return wire.Failure_FAILURE_OVERLOADED
 	}
 	return wire.Failure_FAILURE_NONE

@@ -221,13 +221,13 @@ func TestAbortRecordsStopWhileWatermarkIsHeldBack(t *testing.T) {
 		}
 		c.advance(time.Second)
 	}
-	if byteCount := leader.stats.OutcomeBytes.Load(); byteCount > memoryBytes*3/5 || announced.WriteFailure != wire.Failure_FAILURE_OVERLOADED {
+	if byteCount := leader.stats.OutcomeBytes.Load(); byteCount > memoryBytes*3/5 || announced.WriteFailure != wire.Failure_FAILURE_OVERLOADED || !announced.IsOutcomeMemoryLow {
 		t.Fatalf("the outcomes take %d bytes with a budget of %d, and the announcement is {%v}", byteCount, memoryBytes, announced)
 	}
 
 	c.decide(undecided, vote)
 	c.waitUntil("the leader announces capacity", time.Minute, func() bool {
-		return announced.WriteFailure == noFailure && announced.ValidationFailure == noFailure
+		return announced.WriteFailure == noFailure && announced.ValidationFailure == noFailure && !announced.IsOutcomeMemoryLow
 	})
 	c.inbox = nil
 	c.commit(newPut("key", "2"))

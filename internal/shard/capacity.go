@@ -13,17 +13,25 @@ const (
 	largeWritePercent  = 75
 	// concurrentLargeWriteCount is the number of writes that gateways may admit before they hear of the first one's effect.
 	concurrentLargeWriteCount = 8
+	// Above lowOutcomeMemoryPercent of the outcomes' budget, gateways keep the rest for the callers that use little.
+	lowOutcomeMemoryPercent = 75
 )
 
 // capacity is what a worker's leaders accept. Its fields are those of wire.Leaders.
 type capacity struct {
-	writeFailure, validationFailure wire.Failure
-	acceptsDeletes                  bool
-	maxWriteBytes                   uint32
+	writeFailure, validationFailure    wire.Failure
+	acceptsDeletes, isOutcomeMemoryLow bool
+	maxWriteBytes                      uint32
 }
 
 func (b *budgets) getCapacity() capacity {
-	return capacity{b.checkCapacity(true), b.checkCapacity(false), b.acceptsOnlyDeletes(), b.getMaxWriteBytes()}
+	return capacity{b.checkCapacity(true), b.checkCapacity(false), b.acceptsOnlyDeletes(), b.isOutcomeMemoryLow(), b.getMaxWriteBytes()}
+}
+
+func (b *budgets) getOutcomeLimit() int { return b.totalBytes / 2 }
+
+func (b *budgets) isOutcomeMemoryLow() bool {
+	return b.outcomeBytes > b.getOutcomeLimit()/100*lowOutcomeMemoryPercent
 }
 
 // acceptsOnlyDeletes lets an operator free the disk space whose lack refuses other writes.

@@ -54,7 +54,10 @@ func (p *reporter) sendReports(replicas []*replica) {
 
 func (p *reporter) announceLeaders(replicas []*replica, nodes []kv.NodeID) {
 	c := p.capacity
-	leaders := &wire.Leaders{WriteFailure: c.writeFailure, ValidationFailure: c.validationFailure, AcceptsDeletes: c.acceptsDeletes, MaxWriteBytes: c.maxWriteBytes}
+	leaders := &wire.Leaders{
+		WriteFailure: c.writeFailure, ValidationFailure: c.validationFailure, AcceptsDeletes: c.acceptsDeletes, MaxWriteBytes: c.maxWriteBytes,
+		IsOutcomeMemoryLow: c.isOutcomeMemoryLow,
+	}
 	for _, r := range replicas {
 		if r.leader != nil && !r.isSuperseded() {
 			leaders.Shards, leaders.Terms = append(leaders.Shards, uint32(r.shard)), append(leaders.Terms, r.raft.Term())

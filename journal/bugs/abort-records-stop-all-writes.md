@@ -13,7 +13,10 @@ The limit follows from a worker's memory and the number of gateways, and from th
 - Commits may use half of the limit, so that a caller's retries leave room for its `Resolve`.
 - The bucket is separate from the byte debt. That can reach 64 MiB, and would delay a `Resolve` until the outcome is forgotten.
 
-**Cost.** Beyond the limit, a refused repeatable commit gets `OUTCOME_UNKNOWN`, because no abort may be reported without its record. The commit path has one more pointer per transaction and one nil check, and its speed was not measured.
-Commits that reach their shards are still bounded only by the byte rate and overload control.
+A token without a byte limit still stopped all writes for 10 s, with 31,000 range deletes that committed: their outcomes are as large. From version 5, a worker announces when its outcomes take 3/4 of their budget.
+Commits to its shards are then charged to the same bucket, and every record counts fourfold. The rest of the budget thus goes to the callers that use little, and one that needs more is slowed like the heavy one.
 
-**Test.** `TestResolveIsChargedToItsCaller`, `TestAbortRecordLimitCountsOnlyRecentAborts` and `TestThrottledCommitsAreChargedForTheirAbortRecords`.
+**Cost.** With TLS, a caller can use only 3/4 of the outcomes' budget at full speed. Beyond the limit, a refused repeatable commit gets `OUTCOME_UNKNOWN`, because no abort may be reported without its record.
+The commit path has one more pointer and nil check per transaction and, with TLS, one flag check per participant. Its speed was not measured.
+
+**Test.** `TestResolveIsChargedToItsCaller`, `TestAbortRecordLimitCountsOnlyRecentAborts`, `TestThrottledCommitsAreChargedForTheirAbortRecords` and `TestCommitsAreChargedOnlyWhileOutcomeMemoryIsLow`.

@@ -30,6 +30,11 @@ var callerMutants = []mutant{
 		replacement: `if bucket.recordCount >= limit && limit < 0 {`,
 	},
 	{
+		name: "one caller's commits may fill the memory for outcomes", test: "TestCommitsAreChargedOnlyWhileOutcomeMemoryIsLow",
+		original:    `if call.caller == nil || !l.isOutcomeMemoryLow(t) {`,
+		replacement: `if true {`,
+	},
+	{
 		name: "a caller's unread responses count as every caller's", test: "TestOneCallerCannotUseUpAnotherCallersShareOfResponses",
 		original:    `b.unsentBytes.Load() + b.getCallerBytes(usage).Load() +`,
 		replacement: `2*b.unsentBytes.Load() +`,
