@@ -116,9 +116,11 @@ func TestReleaseBelowOldestVersionRefusesRollingUpgrade(t *testing.T) {
 	previous.waitForOutput("are equal", "verify")
 }
 
-// The previous release ignores the fields of a reverse scan and of a range delete.
+// Release cf0baf1d ignores the fields of a reverse scan and of a range delete.
 func TestReleaseRefusesRangeFeaturesWithUpgradeSteps(t *testing.T) {
-	skipWithoutRollingUpgrade(t)
+	if getReleaseVersion(t) != version.V3 || (commandLine{t: t, directory: t.TempDir(), binary: *releaseBinary}).getBinaryVersion() != version.V3 {
+		t.Skip("needs a deployment of cf0baf1d")
+	}
 	previous, current := startRelease(t, "--primary-nodes", "1", "--no-standby")
 	previous.run("txn", "put row/1 first", "put row/2 second")
 	current.expectFailure("has no reverse scans: upgrade all nodes", "scan", "row/", "--reverse")
@@ -141,21 +143,18 @@ func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
 	return hashes
 }
 
-func TestReleaseStandbyIsPromotedAfterItsOwnFinalization(t *testing.T) {
+func TestReleaseStandbyIsPromotedWithoutFinalization(t *testing.T) {
 	previous, current := startRelease(t, "--standby-replicas", "3")
 	historyScenario{commandLine: previous}.putInBothSites("common")
 	previous.run("local", "kill", "west", "east")
 	current.run("local", "restart", "west")
-	current.waitForOutput("1", "get", "--standby", "common")
-	promotion := []string{"promote", "--force", "--allow-unreported-loss"}
-	current.expectFailure("plimsoll upgrade finalize --site west", promotion...)
-	current.run("upgrade", "finalize", "--force")
-	current.expectOutput("is the primary", promotion...)
+	current.waitForOutput("is the primary", "promote", "--force", "--allow-unreported-loss")
 	current.run("put", "later", "1")
 	current.run("local", "restart", "east")
 	current.waitForOutput("Done", "rejoin", "--site", "east")
 	current.waitForOutput("are equal", "verify")
 	current.expectOutput("common\t1\nlater\t1\n", "scan")
+	current.waitForOutput("on both sites", "upgrade", "finalize")
 	current.waitForOutput("No problems", "status", "--check", "--strict")
 }
 
@@ -193,6 +192,8 @@ func TestReleaseStandbyCatchesUpAfterForcedFinalization(t *testing.T) {
 	previous.run("put", "key0", "unshipped")
 	previous.run("local", "kill", "east")
 	current.run("local", "restart", "east")
+	// A site that starts alone waits for the other site's observers.
+	current.run("standby", "suspend", "--allow-unreported-loss")
 	current.run("upgrade", "finalize", "--force")
 	current.run("local", "restart", "west")
 	current.waitForOutput("unshipped", "get", "--standby", "key0")
@@ -318,7 +319,7 @@ func TestReleaseDataOpensAndItsCommandsWork(t *testing.T) {
 	current.run("local", "up")
 	entries = advanceCommitTimes(t, entries, exportEntries(current), timeBeforeLoss)
 	expectContents(current)
-	current.run("upgrade", "finalize")
+	current.waitForOutput("on both sites", "upgrade", "finalize")
 	current.waitForOutput("", "status", "--check")
 	expectContents(current)
 	previous.run("backup", backups[1])

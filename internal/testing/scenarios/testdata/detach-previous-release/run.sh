@@ -4,7 +4,7 @@ source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$(dirname "$0")/../lib/detach.sh" || exit 2
 
 current_binary=$binary binary=$directory/previous
-build_release "${release:-cf0baf1d}" "$binary"
+build_release "${release:-4ec7aff2}" "$binary"
 run_step run_cli local up --shards 4 --memory 512MiB --standby-nodes 1
 seq --format 'put order/%g accepted' 2000 >"$directory/statements"
 run_step run_cli txn --timeout 60s <"$directory/statements"

@@ -6,7 +6,7 @@ cli_timeout_seconds=90
 has_all_rows() { run_cli scan order/ --timeout 5s >"$directory/rows" && [ "$(grep -c accepted "$directory/rows")" = 32 ]; }
 
 run_step mv "$binary" "$directory/current"
-build_release cf0baf1d "$binary"
+build_release 4ec7aff2 "$binary"
 run_step run_cli local up --memory 256MiB --shards 3
 run_step run_cli put replication-marker value
 wait_until has_value replication-marker value --standby

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# A `delete --prefix` is interrupted before `upgrade finalize`, and the nodes then return to cf0baf1d. CONTROL=1 omits the rollback.
+# A `delete --prefix` is interrupted before `upgrade finalize`, and the nodes then return to 4ec7aff2. CONTROL=1 omits the rollback.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 previous_binary=$directory/plimsoll-previous
-build_release cf0baf1d "$previous_binary"
+build_release 4ec7aff2 "$previous_binary"
 restart_all_nodes() {
 	for node_id in 4 1 2 3; do
 		binary=$1 run_step run_cli local restart $node_id

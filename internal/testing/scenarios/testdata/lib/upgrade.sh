@@ -24,3 +24,11 @@ record_east_answers() {
 	[ "$(send_http_request 1 /v1/keys/order/1 --fail --max-time 4 2>/dev/null)" != accepted ] || record_failure "east returns the overwritten value \"accepted\""
 	! send_http_request 1 /v1/keys/order/2 --fail --max-time 4 --request PUT --data east >/dev/null 2>&1 || record_failure "east acknowledges a write beside the primary west"
 }
+# promote_migrated_standby stops both sites under a lifted lag limit, migrates and promotes west, and overwrites order/1 there.
+promote_migrated_standby() {
+	run_step run_previous_cli standby suspend
+	run_step run_cli local kill east west
+	run_step run_cli local restart west
+	check_step "the migrated standby cannot be promoted" poll_until 30 run_cli promote --force --allow-unreported-loss
+	wait_until run_cli put order/1 cancelled
+}

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# The upgrade is finalized with --force while the standby is down. The standby returns with cf0baf1d, and its rolling upgrade
+# The upgrade is finalized with --force while the standby is down. The standby returns with 4ec7aff2, and its rolling upgrade
 # begins with node 4. Its other nodes must keep running, and it must catch up once they are upgraded. CONTROL=1 omits the finalization.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 previous_binary=$directory/plimsoll-previous
-build_release cf0baf1d "$previous_binary"
+build_release 4ec7aff2 "$previous_binary"
 binary=$previous_binary run_step run_cli local up --shards 4 --memory 400MiB --standby-replicas 3
 for node_id in 1 2 3; do
 	run_step run_cli local restart $node_id
@@ -24,7 +24,7 @@ for index in $(seq 40); do
 done
 # An error that names the version is a correct refusal.
 if grep -h '^Error\|^panic' "$cluster"/logs/node-[56].log | grep -v version >"$directory/step.log"; then
-	report_failure "a node of cf0baf1d got data in a newer format from its own site: $(get_last_line)"
+	report_failure "a node of 4ec7aff2 got data in a newer format from its own site: $(get_last_line)"
 fi
 run_step run_cli local restart 5
 run_step run_cli local restart 6

@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# The upgrade is finalized with --force while the standby is down, and the standby then boots with release cf0baf1d.
+# The upgrade is finalized with --force while the standby is down, and the standby then boots with release 4ec7aff2.
 # The primary must be able to go on without it. CONTROL=1 leaves the standby stopped.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
-previous_binary=$directory/plimsoll-cf0baf1d
+previous_binary=$directory/plimsoll-4ec7aff2
 are_reads_refused() { send_http_request 1 /v1/keys/order/1 | grep 'no read lease'; }
 
-build_release cf0baf1d "$previous_binary"
+build_release 4ec7aff2 "$previous_binary"
 binary=$previous_binary run_step run_cli local up --memory 512MiB --shards 4 --standby-nodes 1
 run_step run_cli put order/1 accepted
 for node in 1 2 3; do
