@@ -11,7 +11,7 @@ import (
 const maxLinearSearchCount = 16
 
 // encodeParticipants returns kv.Commit.Participants for request. The result may alias buffer.
-func encodeParticipants(buffer []byte, request *wire.Prepare, site *wire.SiteState) kv.ShardList {
+func encodeParticipants(buffer []byte, request *wire.Prepare) kv.ShardList {
 	dependency := kv.Conditional
 	switch {
 	case len(request.ReadKeys)+len(request.ReadRanges)+len(request.Conditions)+len(request.CheckedKeys) == 0:

@@ -8,7 +8,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -17,20 +16,19 @@ func TestDependencySaysWhetherAllReadKeysAreWritten(t *testing.T) {
 	manyWritten := slices.Repeat(written, maxLinearSearchCount+1)
 	for index, test := range []struct {
 		request  *wire.Prepare
-		version  version.Deployment
 		expected kv.Dependency
 	}{
-		{&wire.Prepare{}, version.V4, kv.Unconditional},
-		{&wire.Prepare{ReadKeys: written, Conditions: []*pb.Condition{{Key: written[0]}}}, version.V4, kv.ConditionalOnWrittenKeys},
-		{&wire.Prepare{CheckedKeys: written}, version.V4, kv.ConditionalOnWrittenKeys},
-		{&wire.Prepare{ReadKeys: manyWritten}, version.V4, kv.ConditionalOnWrittenKeys},
-		{&wire.Prepare{ReadKeys: slices.Concat(written, other)}, version.V4, kv.Conditional},
-		{&wire.Prepare{ReadKeys: slices.Concat(manyWritten, other)}, version.V4, kv.Conditional},
-		{&wire.Prepare{Conditions: []*pb.Condition{{Key: other[0]}}}, version.V4, kv.Conditional},
-		{&wire.Prepare{ReadRanges: []*pb.KeyRange{{Start: written[0]}}}, version.V4, kv.Conditional},
+		{&wire.Prepare{}, kv.Unconditional},
+		{&wire.Prepare{ReadKeys: written, Conditions: []*pb.Condition{{Key: written[0]}}}, kv.ConditionalOnWrittenKeys},
+		{&wire.Prepare{CheckedKeys: written}, kv.ConditionalOnWrittenKeys},
+		{&wire.Prepare{ReadKeys: manyWritten}, kv.ConditionalOnWrittenKeys},
+		{&wire.Prepare{ReadKeys: slices.Concat(written, other)}, kv.Conditional},
+		{&wire.Prepare{ReadKeys: slices.Concat(manyWritten, other)}, kv.Conditional},
+		{&wire.Prepare{Conditions: []*pb.Condition{{Key: other[0]}}}, kv.Conditional},
+		{&wire.Prepare{ReadRanges: []*pb.KeyRange{{Start: written[0]}}}, kv.Conditional},
 	} {
 		test.request.Mutations = kv.Mutations(nil).Append(kv.Mutation{Kind: kv.Put, Key: written[0]})
-		participants := encodeParticipants(nil, test.request, &wire.SiteState{DeploymentVersion: uint32(test.version)})
+		participants := encodeParticipants(nil, test.request)
 		require.Equal(t, test.expected, participants.Dependency(), "case %d", index)
 	}
 }

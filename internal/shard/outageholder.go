@@ -5,7 +5,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/shard/outagelog"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
@@ -36,7 +35,7 @@ func (s *siteView) mayHost(shard kv.ShardID, node kv.NodeID) bool {
 // That outlasts a promotion of the site, and a later placement on this node, which needs a new replica.
 // It is for the evacuations of deployment version 4, which has recorded no formation.
 func (s *localShard) isEvacuated() bool {
-	if s.site.isPlacedHere(s.shard) && len(s.site.evacuatedReplicas) == 0 || !s.state.Mode().Role.IsStandby() || !s.site.Allows(version.V4) {
+	if s.site.isPlacedHere(s.shard) && len(s.site.evacuatedReplicas) == 0 || !s.state.Mode().Role.IsStandby() {
 		return false
 	}
 	if members := s.raft.AppliedPosition(); !slices.Equal(members.Voters, []uint64{s.raft.ID()}) || len(members.Learners) > 0 {

@@ -4,20 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// A refill below version 4 leaves no digest, so the finalization makes the shard refill again. The primary's
+// A refill below version 4 leaves no digest, so the migration makes the shard refill again. The primary's
 // checkpoint cannot pass the standby's cut, and therefore has only the rows that the shard has installed already.
 func TestRefillWithoutRoundPassesPreviousRefill(t *testing.T) {
 	c := newCluster(t, 1)
-	setVersion := func(deployment version.Deployment) {
-		for _, site := range []*testSite{c.standby, c.primary} {
-			c.updateSite(site, func(state *wire.SiteState) { state.DeploymentVersion = uint32(deployment) })
-		}
-	}
-	setVersion(version.V3)
 	c.crash(c.getNode(4))
 	limitState := c.primary.state.LimitState
 	c.liftLimit()
@@ -25,6 +18,9 @@ func TestRefillWithoutRoundPassesPreviousRefill(t *testing.T) {
 	c.advance(7 * time.Minute)
 	c.updateSite(c.primary, func(state *wire.SiteState) { state.LimitState, state.LimitLiftedReason = limitState, "" })
 	c.drops = func(_ *testNode, message wire.Message) bool {
+		if response, isResponse := message.(*wire.DiffResponse); isResponse && response.History != nil {
+			response.History.EndDigest = 0
+		}
 		batch, isBatch := message.(*wire.ChangeBatch)
 		return isBatch && batch.UpTo > batch.After
 	}
@@ -32,7 +28,6 @@ func TestRefillWithoutRoundPassesPreviousRefill(t *testing.T) {
 	c.advance(5 * time.Second)
 	c.requireStandbyValue(c.waitForLeader(c.standby), "key", "refilled")
 
-	setVersion(version.V4)
 	c.drops = nil
 	timestamp := c.commit(newPut("key", "streamed"))
 	c.waitUntil("the cut passes the commit", 10*time.Second, func() bool { return c.standby.progress.VisibleCut >= uint64(timestamp) })

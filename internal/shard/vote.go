@@ -181,7 +181,7 @@ func (l *primaryLeader) voteYes(t *transaction, vote kv.Timestamp) {
 	t.stageStart, l.unproposed, l.hasUnproposedVotes = l.env.Now(), append(l.unproposed, t), true
 	l.closing.unusedCount = 0
 	l.expediteGrant(t)
-	participants := encodeParticipants(make([]byte, 0, 16), t.request, l.site.SiteState)
+	participants := encodeParticipants(make([]byte, 0, 16), t.request)
 	commit := kv.Commit{Timestamp: vote, ID: t.id, Fingerprint: t.fingerprint, Participants: participants, Mutations: t.claim.Mutations}
 	if t.isCrossShard() {
 		l.appendRecords().AddPrepare(commit, &t.claim)

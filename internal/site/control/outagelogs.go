@@ -7,7 +7,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -59,7 +58,7 @@ func (l *leader) maybeChangeOutageLogs() {
 // mayOpenOutageLogs requires a cut that the primary has confirmed on this timeline. Before that, a replica may have to roll back.
 func (l *leader) mayOpenOutageLogs() bool {
 	state := l.state
-	hasLayout := state.Allows(version.V4) && state.GetEffectiveReplicaCount() == 1 && len(l.localNodes) >= minOutageLogNodeCount
+	hasLayout := state.GetEffectiveReplicaCount() == 1 && len(l.localNodes) >= minOutageLogNodeCount
 	isPromoting := wire.IsRunning(state.SiteProcedure) && state.SiteProcedure.Kind == pb.ProcedureKind_PROMOTE
 	isFollowing := state.Mode.Role == wire.Role_ROLE_STANDBY && !isPromoting && state.RecoveryHold == nil && l.progress.RefillTimestamp == 0
 	confirmedCut := l.getPrimaryProgress().GetCut()

@@ -21,7 +21,7 @@ func (r *rereplicator) planEvacuation(v View, delay, now time.Duration) *wire.Si
 	if state.ReplicaCount != 1 {
 		return nil
 	}
-	if r.obstacle = ""; delay == 0 || state.Mode.Role != wire.Role_ROLE_STANDBY || !state.Allows(version.V4) {
+	if r.obstacle = ""; delay == 0 || state.Mode.Role != wire.Role_ROLE_STANDBY {
 		return nil
 	}
 	target, shardCounts := continueRemoval(state.MembershipTarget.CloneVT()), countReplicas(state.Shards)

@@ -10,7 +10,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 )
@@ -179,10 +178,10 @@ func (c *client) scanRange(point *pb.ReadPoint, keys kv.Range, pageRowCount uint
 	return c.scanInDirection(point, keys, pageRowCount, kv.Ascending)
 }
 
-// selectScanDirection reverses every second scan, once the deployment version permits that.
+// selectScanDirection reverses every second scan.
 func (c *client) selectScanDirection() kv.Direction {
 	c.scanCount++
-	return kv.Direction(c.scanCount%2 == 1 && c.sim.monitor.siteStates[c.primarySite].Allows(version.V4))
+	return kv.Direction(c.scanCount%2 == 1)
 }
 
 func (c *client) scanInDirection(point *pb.ReadPoint, keys kv.Range, pageRowCount uint32, direction kv.Direction) (rows []*pb.Row, _ *pb.ReadPoint) {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -16,9 +15,7 @@ func (s *simulation) observeClientTimelines(from *machine, message wire.Message)
 			}
 		}
 	case *wire.Prepare:
-		if state := from.instance.gatewayState; state.Allows(version.V4) {
-			s.checkTimelineOfPrepare(from, state, message.TxnID())
-		}
+		s.checkTimelineOfPrepare(from, from.instance.gatewayState, message.TxnID())
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // history records every call at its gateway. That interval lies inside the
@@ -53,8 +52,6 @@ type call struct {
 	replacedTimeline uint64
 	// precedesLoss means that the primary had lost no history when the request arrived.
 	precedesLoss bool
-	// precedesVersion4 means that the gateway was below deployment version 4 when the request arrived.
-	precedesVersion4 bool
 }
 
 type timelineProgress struct {
@@ -114,7 +111,6 @@ func (c *call) getProgress(t *timeline) timelineProgress {
 
 func (s *simulation) recordRequest(m *machine, request *pb.Request) *call {
 	c := &call{machine: m, request: request, neededLease: s.isLeasePromised(m), precedesLoss: s.faults.historyLoss == nil}
-	c.precedesVersion4 = !m.instance.gatewayState.Allows(version.V4)
 	c.replacedTimeline = s.findReplacedTimeline(m.settings.Site)
 	for _, t := range s.monitor.timelineOrder {
 		c.before = append(c.before, timelineProgress{t, t.completed, t.isSuperseded, t.isReplaced})
@@ -164,11 +160,6 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 	case s.faults.historyLoss.isEarlier(t):
 		s.recordRepeatedCall(c)
 	case s.isRefusedForLostEpoch(c):
-	case code == pb.Error_INVALID_ARGUMENT && c.request.Scan.GetReverse() && c.isUnfinalized():
-	case code == pb.Error_INVALID_ARGUMENT && hasRangeDelete(c.request.Commit) && c.isUnfinalized():
-		if response.Error.Aborted {
-			s.recordAbort(c, response)
-		}
 	case code == pb.Error_INVALID_ARGUMENT && t != nil && s.history.requestCounts[t.id] > 1:
 		s.counts["request refused for a reused ID"]++
 		s.recordAbort(c, response)
@@ -191,12 +182,6 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 	case c.request.Commit.GetRepeatable() && response.Error.GetAborted():
 		s.recordAbort(c, response)
 	}
-}
-
-// isUnfinalized reports whether the gateway may have refused c for a deployment version below 4.
-// The refusal of a repeatable commit is sent only after its resolution, during which the version can rise.
-func (c *call) isUnfinalized() bool {
-	return !c.machine.instance.gatewayState.Allows(version.V4) || c.request.Commit.GetRepeatable() && c.precedesVersion4
 }
 
 // getReadPoints returns the requested and the used read point of a successful read.

@@ -3,14 +3,13 @@ package sim
 import (
 	"slices"
 
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diffpb"
 )
 
 const missingProofCheck = "H12 missing proof"
 
-// proofMonitor checks that a missing proof never counts as equality, from deployment version 4. Its zero value is empty.
+// proofMonitor checks that a missing proof never counts as equality. Its zero value is empty.
 type proofMonitor struct {
 	timelines map[uint64]*timelineProofs
 	// refills has the row diffs between the sites, by transfer ID.
@@ -35,7 +34,6 @@ type shardDigest struct {
 }
 
 type refillProof struct {
-	isRequired                 bool
 	targetDigest, sourceDigest uint64
 }
 
@@ -64,14 +62,6 @@ func (t *timelineProofs) addReport(report *wire.ShardReport, isStandby bool) {
 	}
 	t.standbyReports[report.Shard] = report
 	t.addStandbyPosition(report.Shard, report.RefillTimestamp, report.RefillDigest)
-}
-
-func (t *timelineProofs) findLowestReceived(shardCount int) uint64 {
-	lowest := t.standbyReports[0].GetResolvedTimestamp()
-	for shard := range uint32(shardCount) {
-		lowest = min(lowest, t.standbyReports[shard].GetResolvedTimestamp())
-	}
-	return lowest
 }
 
 // needsRefill reports whether the checkpoint of some shard's leader is above what its standby has received.
@@ -120,11 +110,7 @@ func (s *simulation) observeProofs(from *machine, message wire.Message) {
 		}
 	case *wire.ShardReports:
 		for _, report := range message.Reports {
-			t := m.getTimeline(report.Timeline)
-			// A cut that is proposed below version 4 can be published after the raise.
-			if t.addReport(report, isStandby); isStandby && !s.monitor.siteStates[state.Site].Allows(version.V4) {
-				t.checkedUpTo = max(t.checkedUpTo, t.findLowestReceived(len(state.Shards)))
-			}
+			m.getTimeline(report.Timeline).addReport(report, isStandby)
 		}
 	case *wire.SiteProgress:
 		if isStandby && message.Timeline == state.Mode.Timeline {
@@ -146,7 +132,7 @@ func (s *simulation) observeProofs(from *machine, message wire.Message) {
 
 func (s *simulation) checkCutProof(state *wire.SiteState, name string, timestamp uint64) {
 	t := s.network.proofs.getTimeline(state.Mode.Timeline)
-	if state.Allows(version.V4) && timestamp > state.Mode.ForkTimestamp && !t.isProven(timestamp) {
+	if timestamp > state.Mode.ForkTimestamp && !t.isProven(timestamp) {
 		s.fail(missingProofCheck, "the %s of site %q is at %d, and its shards match no digest vector that reaches it", name, state.Site, timestamp)
 	}
 	t.checkedUpTo = max(t.checkedUpTo, timestamp)
@@ -162,12 +148,12 @@ func (s *simulation) observeRefillRequest(from *machine, state *wire.SiteState, 
 	}
 	refill := m.refills[request.TransferId]
 	if refill == nil {
-		m.refills[request.TransferId] = &refillProof{isRequired: state.Allows(version.V4), targetDigest: request.History.GetEndDigest()}
+		m.refills[request.TransferId] = &refillProof{targetDigest: request.History.GetEndDigest()}
 		return
 	}
 	body := &diffpb.Request{}
 	usesKeyLists := body.UnmarshalVT(request.Body) == nil && body.GetChangedRows() != nil
-	if usesKeyLists && refill.isRequired && (refill.targetDigest == 0 || refill.targetDigest != refill.sourceDigest) {
+	if usesKeyLists && (refill.targetDigest == 0 || refill.targetDigest != refill.sourceDigest) {
 		s.fail(missingProofCheck, "node %d refills shard %d from the lists of changed keys, with the commit digests %x and %x",
 			from.settings.ID, request.Shard, refill.targetDigest, refill.sourceDigest)
 	}

@@ -7,7 +7,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 const (
@@ -43,9 +42,6 @@ func (c *client) insertIntoRanges() { c.commit(&pb.CommitRequest{Mutations: c.dr
 // deleteRange deletes the rows of one tag or of all, possibly between Puts to them, after a read or on a condition.
 func (c *client) deleteRange() {
 	s := c.sim
-	if !s.monitor.siteStates[c.primarySite].Allows(version.V4) {
-		return
-	}
 	keys := kv.PrefixRange(drawElement(s, c.drawKeys(rangePrefix, 1)[0], []byte(rangePrefix)))
 	deletion := []*pb.Mutation{{Kind: pb.Mutation_DELETE_RANGE, Range: &pb.KeyRange{Start: keys.Start, End: keys.End}}}
 	request := &pb.CommitRequest{Mutations: slices.Concat(drawElement(s, nil, c.drawRangePuts(2)), deletion, drawElement(s, nil, c.drawRangePuts(2)))}

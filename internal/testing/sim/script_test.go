@@ -9,7 +9,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // runScriptOnSeed runs script as the first phase of a deployment, which then gets all usual checks.
@@ -77,9 +76,7 @@ func (s *simulation) mayPromotionNeedOverride(site string) bool {
 	}
 	hasRestarted := slices.ContainsFunc(s.listMachines(site), func(m *machine) bool { return m.startCount > 1 })
 	state := s.monitor.siteStates[site]
-	// Version 3 has no arbiter record, and announces a suspension instead.
-	hasAnnouncement := !state.Allows(version.V4) && state.Remote.GetSuspension().GetAnnouncementId() != 0
-	return hasRestarted || hasAnnouncement || state.GetArbiterRecord().GetIsLimitLifted()
+	return hasRestarted || state.GetArbiterRecord().GetIsLimitLifted()
 }
 
 // runExactRequest sends request to m, and returns its procedure once that has finished, or nil after a refusal.
