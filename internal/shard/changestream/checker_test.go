@@ -52,8 +52,10 @@ func TestDeposedLeaderReportsNoLoss(t *testing.T) {
 
 func TestReceiverRejectsOverlappingBatchOfOtherHistory(t *testing.T) {
 	receiver := NewReceiver(actortest.NewEnv(1), &fakeLeadership{1}, 0, testTimeline, 10, newHistory(1, 10))
+	receiver.acceptedDigest = emptyDigest
 	for expectedCount, id := range []uint64{2, 1} {
 		batch := &wire.ChangeBatch{Timeline: testTimeline, After: 5, UpTo: 20, History: newHistory(id, 20), FencingToken: receiver.token.current}
+		batch.AfterDigest, batch.UpToDigest = emptyDigest, emptyDigest
 		if accepted := receiver.Accept(primaryNode, batch); len(accepted) != expectedCount {
 			t.Fatalf("%d batches of incarnation %d were accepted, expected %d", len(accepted), id, expectedCount)
 		}

@@ -160,9 +160,9 @@ func (r *Receiver) checkDigest(batch *wire.ChangeBatch) bool {
 	case r.matchesFirstBatch(batch):
 		return true
 	}
-	// Below version 4, refills and forks leave no digest.
-	r.isUnproven = r.version >= version.V4
-	return !r.isUnproven
+	// Before a migration, refills and forks have left no digest.
+	r.isUnproven = true
+	return false
 }
 
 // matchesFirstBatch reports whether batch starts the shard's history and contains the accepted commits. A new leader
@@ -282,10 +282,8 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID, RefillTimestamp: uint64(r.refillTimestamp), FencingToken: r.token.announced,
 		ReceivedDigest: r.receivedDigest, LastCommits: r.lastCommits,
 	}
-	if r.version >= version.V4 {
-		ack.StateVersion, ack.IsPassive, ack.StartsOutageLog = r.stateVersion, r.isPassive, r.isOutageLogStart(log.ResolvedTimestamp())
-	}
-	if r.version >= version.V4 && r.siteCut > log.ResolvedTimestamp() {
+	ack.StateVersion, ack.IsPassive, ack.StartsOutageLog = r.stateVersion, r.isPassive, r.isOutageLogStart(log.ResolvedTimestamp())
+	if r.siteCut > log.ResolvedTimestamp() {
 		ack.MissingCut = uint64(r.siteCut)
 	}
 	ack.History.EndDigest = r.historyEndDigest

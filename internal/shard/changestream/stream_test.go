@@ -12,12 +12,15 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 )
 
 const (
 	testTimeline           = 7
 	primaryNode  kv.NodeID = 1
 	standbyNode  kv.NodeID = 4
+	// emptyDigest is the commit digest of a history without commits.
+	emptyDigest = 7
 )
 
 // fakeSource holds commits in commit order.
@@ -56,6 +59,10 @@ func (s *fakeSource) ListCommits(after, upTo kv.Timestamp) iter.Seq[kv.Commit] {
 	return slices.Values(slices.DeleteFunc(slices.Clone(s.commits), func(commit kv.Commit) bool {
 		return commit.Timestamp <= after || commit.Timestamp > upTo
 	}))
+}
+
+func (s *fakeSource) computeDigest(timestamp kv.Timestamp) uint64 {
+	return emptyDigest + incarnation.DigestCommitsAbove(s.commits, 0) - incarnation.DigestCommitsAbove(s.commits, timestamp)
 }
 
 // resolveNext resolves one more timestamp, with commitCount commits at it.
@@ -132,8 +139,10 @@ func (s *stream) injectFaults(random *rand.Rand) {
 	switch random.IntN(50) {
 	case 0:
 		s.replaceSender()
+		s.sender.SetDigestSource(s.source.computeDigest)
 	case 1:
-		s.receiver = NewReceiver(s.env, &fakeLeadership{1}, 0, testTimeline, s.receiver.GetAccepted(), nil)
+		s.receiver = NewReceiver(s.env, &fakeLeadership{1}, 0, testTimeline, s.receiver.GetAccepted(), s.source.DescribeHistory(0, s.receiver.GetAccepted()))
+		s.receiver.acceptedDigest = s.source.computeDigest(s.receiver.GetAccepted())
 		s.copyToken()
 	}
 }
@@ -142,6 +151,7 @@ func TestStreamHasNoGapDespiteFaults(t *testing.T) {
 	const faultyTickCount, healedTickCount = 300, int(4 * time.Second / timing.TickInterval)
 	for seed := range uint64(40) {
 		s, random := newStream(seed), rand.New(rand.NewPCG(seed, 1))
+		s.sender.SetDigestSource(s.source.computeDigest)
 		var logged []kv.Commit
 		for tick := range faultyTickCount + healedTickCount {
 			s.env.Clock += timing.TickInterval
@@ -173,7 +183,10 @@ func TestStreamHasNoGapDespiteFaults(t *testing.T) {
 func TestOnlyALastingGapRestartsTheStream(t *testing.T) {
 	s := newStream(1)
 	deliverBatch := func(after uint64) []*wire.ChangeBatch {
-		return s.receiver.Accept(primaryNode, &wire.ChangeBatch{Timeline: testTimeline, After: after, UpTo: after + 1, FencingToken: s.receiver.token.current})
+		return s.receiver.Accept(primaryNode, &wire.ChangeBatch{
+			Timeline: testTimeline, After: after, UpTo: after + 1, AfterDigest: emptyDigest, UpToDigest: emptyDigest,
+			History: newHistory(1, after+1), FencingToken: s.receiver.token.current,
+		})
 	}
 	getStreamIDAfter := func(duration time.Duration) uint64 {
 		s.env.Clock += duration

@@ -9,7 +9,8 @@ import (
 
 func TestReceiverRejectsTheTokenThatItHasReplaced(t *testing.T) {
 	const replacement = 5
-	receiver := NewReceiver(actortest.NewEnv(1), &fakeLeadership{1}, 0, testTimeline, 10, nil)
+	receiver := NewReceiver(actortest.NewEnv(1), &fakeLeadership{1}, 0, testTimeline, 10, newHistory(1, 10))
+	receiver.acceptedDigest = emptyDigest
 	outdated := receiver.token.announced
 	for index, step := range []struct {
 		batch         *wire.ChangeBatch
@@ -22,7 +23,8 @@ func TestReceiverRejectsTheTokenThatItHasReplaced(t *testing.T) {
 		{&wire.ChangeBatch{After: 20, UpTo: 30, FencingToken: outdated, NextFencingToken: replacement}, 1},
 		{&wire.ChangeBatch{After: 30, UpTo: 40, FencingToken: replacement}, 1},
 	} {
-		step.batch.Timeline = testTimeline
+		step.batch.Timeline, step.batch.AfterDigest, step.batch.UpToDigest = testTimeline, emptyDigest, emptyDigest
+		step.batch.History = newHistory(1, step.batch.UpTo)
 		if accepted := receiver.Accept(primaryNode, step.batch); len(accepted) != step.expectedCount {
 			t.Fatalf("step %d: %d batches were accepted, expected %d", index, len(accepted), step.expectedCount)
 		}

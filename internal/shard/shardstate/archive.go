@@ -7,7 +7,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
@@ -32,7 +31,7 @@ func (s *State) beginStoreCheckpoint(timestamp kv.Timestamp, metadata []storage.
 	}
 	times, scratch := &wallTimeIndex{slices.Clone(s.wallTimes)}, s.scratch.Clone()
 	digester := &archiveDigester{last: DigestPoint{Timestamp: after}}
-	if s.digests.sum != 0 && s.scratch.Version >= version.V4 && after < timestamp {
+	if s.digests.sum != 0 && after < timestamp {
 		digester.last.Digest = s.digests.sum - s.digestCommits(after, kv.MaxTimestamp)
 	}
 	s.store.ArchiveCommits(checkpoint, storage.ArchiveOptions{

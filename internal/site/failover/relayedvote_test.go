@@ -18,3 +18,17 @@ func TestRelayedVoteDoesNotCountBesideAWitnessBeforeTheFirstRecord(t *testing.T)
 		require.Equal(t, witness != nil, err != nil, "witness {%v}: %v", witness, err)
 	}
 }
+
+// A primary without an arbiter record lifts its limit once the standby has returned the announcement.
+func TestAnnouncedSuspensionOpensLossWindow(t *testing.T) {
+	east, west := newSites(t)
+	getBound := func() pb.LossWindow_Bound {
+		return (&transition{Observation: west.observe(), state: west.state}).computeLossWindow().Bound
+	}
+	require.Equal(t, pb.LossWindow_LAG_LIMIT, getBound())
+	announcing := &transition{state: east.state}
+	announcing.editSuspension().AnnouncementId = 7
+	east.commitState(announcing.state)
+	west.step()
+	require.Equal(t, pb.LossWindow_OPEN_ENDED, getBound())
+}

@@ -88,7 +88,7 @@ var mutants = []mutant{
 		replacement: `&& !isApplyMark && len(mutation.Payload) == 1 {`,
 	},
 	{
-		name: "P10 a site runs at a stored version below 4", test: "TestStoredVersion2RunsAtOldestVersion",
+		name: "P10 a site runs at a stored version below 4", test: "TestLowerStoredVersionRunsAtOldest",
 		original:    `max(version.Deployment(field), version.Oldest)`,
 		replacement: `max(version.Deployment(field), version.V1)`,
 	},
@@ -306,7 +306,7 @@ var mutants = []mutant{
 		replacement: `true`,
 	},
 	{
-		name: "P7 a standby ignores the announcement of a suspension", test: "TestSuspensionOverLinkOpensWindowFirst",
+		name: "P7 a standby ignores the announcement of a suspension", test: "TestAnnouncedSuspensionOpensLossWindow",
 		original:    `remote.GetAnnouncementId() != 0 ||`,
 		replacement: ``,
 	},
@@ -1073,7 +1073,7 @@ var mutants = []mutant{
 	{
 		name: "P10 a lifted limit waives the check of restored disks", test: "TestRestoredDisksWithLiftedLimitServeOnlyAfterNewSuspension",
 		original:    `&& failover.IsRestoreWaived(state.WaivedProcessIds, processIDs)`,
-		replacement: ``,
+		replacement: `&& (true || failover.IsRestoreWaived(state.WaivedProcessIds, processIDs))`,
 	},
 	{
 		name: "S5 a stale replica deletes its archive", test: "TestArchivedCommitsAreExportedWhole",

@@ -66,8 +66,8 @@ var proofMutants = []mutant{
 	},
 	{
 		name: "H12 a standby accepts a batch without a digest", test: "TestStandbyLogsNoBatchWithoutDigest",
-		original:    `r.isUnproven = r.version >= version.V4`,
-		replacement: ``,
+		original:    `r.isUnproven = true return false`,
+		replacement: `return true`,
 	},
 	{
 		name: "F3 a fork is named without its proof", test: "TestForkIsNamedOnlyIfTheProofHoldsThere",
