@@ -231,6 +231,11 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 		// The request is for the opposite direction, so it does not repeat the running procedure.
 		return nil, nil, TransientError{fmt.Errorf("site %q is still taking over in the previous switchover", state.Site)}
 	}
+	if request.Kind == pb.ProcedureKind_PROMOTE && t.getRole() == wire.Role_ROLE_PRIMARY {
+		if err := t.requireCurrentPrimary(); err != nil {
+			return nil, nil, TransientError{fmt.Errorf("site %q was the primary, but %w", state.Site, err)}
+		}
+	}
 	if request.Kind == pb.ProcedureKind_PROMOTE && t.isRunning(request.Kind) {
 		if t.addOverride(request); request.AllowFewerReplicas {
 			return t.allowFewerReplicas(request)

@@ -58,11 +58,8 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 	return procedure, nil
 }
 
-// confirmPrimary answers a promotion request on a site whose stored role is already that of the primary.
+// confirmPrimary answers a promotion request on a site that is already the current primary.
 func (t *transition) confirmPrimary(request *pb.ProcedureRequest) (*pb.Procedure, error) {
-	if err := t.requireCurrentPrimary(); err != nil {
-		return nil, TransientError{fmt.Errorf("site %q was the primary, but %w", t.state.Site, err)}
-	}
 	switch {
 	case t.Shards.HasStaleBase:
 		return nil, TransientError{fmt.Errorf("site %q is already the primary, but %w", t.state.Site, errStaleShard)}

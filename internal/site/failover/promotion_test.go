@@ -100,3 +100,17 @@ func TestRunningPromotionSucceedsOnlyWithCurrentGrant(t *testing.T) {
 		require.Equal(t, expected, cmp.Or(Advance(east.state, observation), east.state).SiteProcedure.State, "%+v", arbiters)
 	}
 }
+
+// A command also succeeds if the running promotion awaits an operator, such as for more nodes.
+func TestRequestJoinsPromotionOfPrimaryOnlyWithCurrentGrant(t *testing.T) {
+	east, _ := newSites(t)
+	east.state.Members = []*wire.Member{{Id: 1, Site: "east"}, {Id: 2, Site: "west"}}
+	east.state.SiteProcedure, east.state.AwaitsRedundancy = &pb.Procedure{Id: 1, Kind: promote, State: pb.Procedure_RUNNING}, true
+	east.requireRefusal(promote, "no arbiter grants it a read lease")
+
+	observation := east.observe()
+	observation.Arbiters.HasCurrentGrant = true
+	_, procedure, err := Start(east.state, &pb.ProcedureRequest{Kind: promote, Force: true}, observation)
+	require.NoError(t, err)
+	require.Same(t, east.state.SiteProcedure, procedure)
+}
