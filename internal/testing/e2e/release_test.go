@@ -194,6 +194,7 @@ func TestReleaseStandbyCatchesUpAfterForcedFinalization(t *testing.T) {
 	current.run("local", "restart", "east")
 	// A site that starts alone waits for the other site's observers.
 	current.run("standby", "suspend", "--allow-unreported-loss")
+	current.run("standby", "resume")
 	current.run("upgrade", "finalize", "--force")
 	current.run("local", "restart", "west")
 	current.waitForOutput("unshipped", "get", "--standby", "key0")

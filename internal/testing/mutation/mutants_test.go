@@ -581,7 +581,7 @@ var mutants = []mutant{
 		replacement: `if false {`,
 	},
 	{
-		name: "H8 a shard ships an unchecked decision", test: "TestStandbyStaysAtomicIfOneRolledBackNodeIsUnheard",
+		name: "H8 a shard ships an unchecked decision", test: "TestUncheckedDecisionIsShippedOnlyAfterChallenge",
 		original:    `|| s.state.GetUncheckedEpoch() != 0`,
 		replacement: ``,
 	},
@@ -1071,7 +1071,7 @@ var mutants = []mutant{
 		replacement: `return kv.MaxTimestamp`,
 	},
 	{
-		name: "P10 a lifted limit waives the check of restored disks", test: "TestRestoredDisksWithLiftedLimitServeOnlyAfterNewSuspension",
+		name: "P10 a lifted limit waives the check of restored disks", test: "TestLiftedLimitAloneWaivesNoRestoredProcess",
 		original:    `&& failover.IsRestoreWaived(state.WaivedProcessIds, processIDs)`,
 		replacement: `&& (true || failover.IsRestoreWaived(state.WaivedProcessIds, processIDs))`,
 	},

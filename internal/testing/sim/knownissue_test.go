@@ -2,7 +2,6 @@ package sim
 
 import (
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
@@ -73,15 +71,9 @@ func (s *simulation) rollBackBesideUndecidedShard(p *process, losesHeartbeats bo
 	})
 	first := s.monitor.timelineOrder[0]
 	s.recordHistoryLoss(&historyLoss{survivor: west, cut: first.cut, sequencerTerm: first.sequencerTerm, thirdNode: thirdNode})
-	// The observers would notice the rollback, so an operator overrides them while their replies are lost.
-	s.dropMessages(func(_, to *machine, message wire.Message) bool {
-		_, isReply := message.(*wire.ObserverReply)
-		return isReply && slices.Contains(majority, to)
-	})
 	startFromBackups(majority, diskRolledBack, backups)
-	s.overrideStartWaits(east)
 	allowResolution()
-	p.sleep(4*time.Second + timing.ObserverReplyTimeout)
+	p.sleep(4 * time.Second)
 	allowFence()
 	s.requireFence(p)
 	thirdNode.start()
