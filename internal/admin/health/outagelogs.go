@@ -12,6 +12,12 @@ func hasOutageLogs(site *pb.SiteStatus) bool {
 	return site.GetRole() == pb.SiteRole_STANDBY && site.GetStandby().GetOutageLogs() != nil && site.GetControlLeader() != 0
 }
 
+// isStalledByDeadNodes reports whether a standby starts and installs no refill, because the disks of its dead nodes still have the cut.
+func isStalledByDeadNodes(site *pb.SiteStatus) bool {
+	logs := site.GetStandby().GetOutageLogs()
+	return hasOutageLogs(site) && logs.Stalled && len(logs.DeadNodes) > 0
+}
+
 // GetOutageLogUsage returns the share of its budget that the fullest holder of a standby's outage logs has used.
 func GetOutageLogUsage(site *pb.SiteStatus) float64 {
 	logs := site.GetStandby().GetOutageLogs()
@@ -45,11 +51,10 @@ func checkOutageLogs(site *pb.SiteStatus) (predicate, nextStep string) {
 	if len(logs.DeadNodes) == 0 {
 		return fmt.Sprintf("cannot be promoted until %d shards have caught up from their outage logs: %s", logs.ShardCount, describeOutageLogUsage(logs)), catchUpStep
 	}
-	if logs.Stalled {
+	if isStalledByDeadNodes(site) {
 		predicate = fmt.Sprintf("cannot be promoted until the disk of node %s returns; it logs %d shards without their rows, and stays behind, because a refill would end its cut",
 			FormatIDs(logs.DeadNodes), logs.ShardCount)
-		return predicate, fmt.Sprintf("start node %s, or %s with --force, after which the site has no cut until its refills end",
-			FormatIDs(logs.DeadNodes), formatRemovalStep(site, logs.DeadNodes))
+		return predicate, formatRestartStep(site, logs.DeadNodes)
 	}
 	predicate = fmt.Sprintf("cannot be promoted until the disk of node %s returns or its shards are refilled; it logs %d shards without their rows: %s",
 		FormatIDs(logs.DeadNodes), logs.ShardCount, describeOutageLogUsage(logs))

@@ -9,7 +9,7 @@ import (
 
 func checkRefill(site *pb.SiteStatus) (predicate, nextStep string) {
 	refill := site.GetStandby().GetRefill()
-	if refill == nil || site.GetRole() != pb.SiteRole_STANDBY {
+	if refill == nil || site.GetRole() != pb.SiteRole_STANDBY || isStalledByDeadNodes(site) {
 		return "", ""
 	}
 	return fmt.Sprintf("is refilling %d shards on node %s: %s", refill.ShardCount, FormatIDs(refill.Nodes), wire.DescribeTransfer(refill)),

@@ -58,7 +58,11 @@ func formatRemovalStep(site *pb.SiteStatus, nodes []uint32) string {
 	if adminclient.CheckRemoval(site, nodes) != nil {
 		return "add a replacement with `plimsoll node add ID` before you remove it"
 	}
-	return fmt.Sprintf("run `plimsoll node remove %s`", strings.ReplaceAll(FormatIDs(nodes), ",", " "))
+	ids := strings.ReplaceAll(FormatIDs(nodes), ",", " ")
+	if isStalledByDeadNodes(site) {
+		return fmt.Sprintf("run `plimsoll node remove %s --force`, after which the site has no cut until its refills end", ids)
+	}
+	return fmt.Sprintf("run `plimsoll node remove %s`", ids)
 }
 
 // getMajorityStep returns the next step for a group without a leader.

@@ -217,6 +217,9 @@ func (v View) describeMembershipStep() string {
 	target := v.State.MembershipTarget
 	if isStaging := target.RequiresStagedRefills && len(target.Lost) > 0 || len(v.State.ListEvacuatedNodes()) > 0; waiting == "" && isStaging && v.LeaderlessCount > 0 {
 		waiting = fmt.Sprintf("; %d shards need their rows from the primary before the disks of nodes %v are given up", v.LeaderlessCount, target.Lost)
+		if len(v.State.OutageLogs) > 0 {
+			waiting += "; `plimsoll status` says if it no longer has those of the cut"
+		}
 	}
 	if log := v.findLeavingOutageLog(); log != nil && doneCount == len(moves) {
 		waiting = v.describeOutageLogWait(log)
