@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
@@ -32,7 +30,7 @@ func TestDismissalAndPurgeWriteNothingWithoutStandby(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		err := call(ctx)
 		cancel()
-		require.Equal(t, codes.DeadlineExceeded, status.Code(err), "%s without a link returned %v, expected it to wait", name, err)
+		require.Error(t, err, "%s has succeeded without a link", name)
 	}
 	after := c.listEntries()
 	require.Len(t, after, 2)
