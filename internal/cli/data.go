@@ -199,5 +199,13 @@ func (a *app) commitAndPrint(ctx context.Context, db *client.Client, transaction
 		return err
 	}
 	output := newCommitOutput(result)
-	return a.print(output, output.writeText)
+	return output.explainPrintError(a.print(output, output.writeText))
+}
+
+// explainPrintError keeps a failure of stdout from suggesting that the transaction should be repeated.
+func (output commitOutput) explainPrintError(err error) error {
+	if err == nil || output.CommitTimestamp == 0 {
+		return err
+	}
+	return fmt.Errorf("the transaction has committed at timestamp %d, but its result cannot be printed: %w", output.CommitTimestamp, err)
 }

@@ -98,6 +98,21 @@ func TestDataCommands(t *testing.T) {
 	}
 }
 
+func TestFailureOfStdoutDoesNotHideACommit(t *testing.T) {
+	d := startDataCommands(t)
+	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer full.Close()
+	for _, arguments := range [][]string{{"put", "key", "value"}, {"txn", "add counter 1"}} {
+		var stderr strings.Builder
+		if cli.Run(t.Context(), append(arguments, "--dir", d.directory), nil, full, &stderr); !strings.Contains(stderr.String(), "has committed") {
+			t.Errorf("%q printed the error %q, expected one that names the commit", arguments, stderr.String())
+		}
+	}
+}
+
 func TestRangeDeletionCommands(t *testing.T) {
 	t.Parallel()
 	d := startDataCommands(t)

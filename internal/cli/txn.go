@@ -77,7 +77,7 @@ func (a *app) runScript(ctx context.Context, db *client.Client, script txnscript
 			output.Reads[index].Value = nil
 		}
 	}
-	return a.print(output, func(w io.Writer) {
+	return output.explainPrintError(a.print(output, func(w io.Writer) {
 		for _, read := range reads {
 			if read.Found {
 				fmt.Fprintf(w, "%s\t%s\n", formatField(read.Key), formatField(read.Data))
@@ -86,5 +86,5 @@ func (a *app) runScript(ctx context.Context, db *client.Client, script txnscript
 			}
 		}
 		output.writeText(w)
-	})
+	}))
 }
