@@ -17,9 +17,10 @@ const (
 
 	// A connection is stalled if its peer receives less than minProgressBytes, which exceeds any keepalive, in stalledCheckCount checks.
 	// Counting checks, not time, spares the clients of a node that was paused itself.
+	// The checks span 512 KiB at the minimum rate, because a receiver reopens its window only by a sixteenth of its buffer of up to 6 MiB.
 	minProgressBytes   = 16 << 10
-	stalledCheckCount  = 8
-	stallCheckInterval = timing.OverloadedSendTimeout / stalledCheckCount
+	stalledCheckCount  = 20
+	stallCheckInterval = timing.TransferChunkTimeout / 2 / stalledCheckCount
 )
 
 // responseBudget bounds the responses that clients have not read. Each caller has a share, and within
