@@ -23,5 +23,9 @@ func (t *transition) finalizeBothSites(request *pb.ProcedureRequest) (*pb.Proced
 		procedure.Message += "; " + warning
 		return procedure, nil
 	}
-	return nil, TransientError{fmt.Errorf("site %q has deployment version %d, but %s: repeat the command once the link works", t.state.Site, local, warning)}
+	condition := "the link works"
+	if t.Nodes.LowestVersion < local {
+		condition = fmt.Sprintf("node %d runs the new binary", t.Nodes.Oldest)
+	}
+	return nil, TransientError{fmt.Errorf("site %q has deployment version %d, but %s: repeat the command once %s", t.state.Site, local, warning, condition)}
 }

@@ -10,7 +10,8 @@ start_previous_cluster
 promote_migrated_standby
 is_control_run || run_step run_cli local link --cut
 run_cli local restart east >"$directory/step.log" 2>&1
-wait_until is_site_matching east '.control_leader > 0'
+# This exceeds the lag limit, and so every lease.
+sleep 15
 record_east_answers
 [ -z "$failures" ] || report_failure "$failures"
 run_step run_cli local link --heal

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The upgrade is finalized with --force while the standby is down, and the standby then boots with release 4ec7aff2.
-# The primary must be able to go on without it. CONTROL=1 leaves the standby stopped.
+# It gets no rows. It must grant leases, and vote for a suspension without the override. CONTROL=1 boots it with the new binary.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 previous_binary=$directory/plimsoll-4ec7aff2
@@ -15,9 +15,10 @@ for node in 1 2 3; do
 done
 run_step run_cli local kill west
 wait_until run_cli upgrade finalize --force
-is_control_run || binary=$previous_binary run_step run_cli local restart west
 wait_until are_reads_refused
-sleep 3
-cli_timeout_seconds=60 check_step "the primary refuses reads and writes, and cannot be suspended" run_cli standby suspend --allow-unreported-loss
+if is_control_run; then run_step run_cli local restart west; else binary=$previous_binary run_step run_cli local restart west; fi
+check_step "the standby grants no lease" poll_until 20 send_http_request 1 /v1/keys/order/1 --fail
+cli_timeout_seconds=60 check_step "the primary cannot be suspended" run_cli standby suspend
+check_step "east accepts no write after the suspension" poll_until 10 run_cli put order/2 accepted
 check_step "east serves no read after the suspension" poll_until 10 send_http_request 1 /v1/keys/order/1 --fail
-report_success "the suspension has resumed reads"
+report_success "the standby has resumed reads, and the suspension writes"
