@@ -16,9 +16,13 @@ type leaseProbe struct {
 	// A lease request that was sent after confirmedAt has been granted, if isConfirmed is set.
 	confirmedAt time.Duration
 	isConfirmed bool
-	// requestIDs has the latest promotion requests, of which the last one first arrived at requestedAt.
-	requestIDs  []uint64
-	requestedAt time.Duration
+	// arrivals has the latest promotion requests, which their nodes repeat until they are answered.
+	arrivals []requestArrival
+}
+
+type requestArrival struct {
+	requestID uint64
+	firstTime time.Duration
 }
 
 // update takes zero for nextEpoch while the site asks for no lease.
@@ -35,16 +39,18 @@ func (p *leaseProbe) update(grantedEpoch, nextEpoch uint64, now time.Duration) {
 	p.epoch, p.startedAt = nextEpoch, now
 }
 
-// recordRequest takes each arrival of a promotion request, which its node repeats until it is answered.
-func (p *leaseProbe) recordRequest(requestID uint64, now time.Duration) {
-	if !slices.Contains(p.requestIDs, requestID) {
-		p.requestIDs, p.requestedAt = append(p.requestIDs[max(len(p.requestIDs)+1-maxPendingCalls, 0):], requestID), now
+// recordRequest returns the time at which the request first arrived.
+func (p *leaseProbe) recordRequest(requestID uint64, now time.Duration) time.Duration {
+	if index := slices.IndexFunc(p.arrivals, func(arrival requestArrival) bool { return arrival.requestID == requestID }); index >= 0 {
+		return p.arrivals[index].firstTime
 	}
+	p.arrivals = append(p.arrivals[max(len(p.arrivals)+1-maxPendingCalls, 0):], requestArrival{requestID, now})
+	return now
 }
 
-// isCurrent returns failover.Arbiters.HasCurrentGrant.
-func (p *leaseProbe) isCurrent(now time.Duration) bool {
-	return p.isConfirmed && p.confirmedAt > p.requestedAt && now-p.confirmedAt < timing.WitnessLeaseDuration
+// isGrantedAfter reports whether the site has a lease that it has requested recently, and after instant.
+func (p *leaseProbe) isGrantedAfter(instant, now time.Duration) bool {
+	return p.isConfirmed && p.confirmedAt > instant && now-p.confirmedAt < timing.WitnessLeaseDuration
 }
 
 // getWaitTime returns failover.Arbiters.GrantWaitTime.

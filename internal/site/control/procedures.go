@@ -194,13 +194,13 @@ func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wi
 	if request.Kind == pb.ProcedureKind_SUSPEND_STANDBY || request.Kind == pb.ProcedureKind_ATTACH_STANDBY {
 		l.leases.requestPendingUntil = l.env.Now() + timing.PendingRequestTimeout
 	}
-	if request.Kind == pb.ProcedureKind_PROMOTE {
-		l.leases.probe.recordRequest(request.RequestId, l.env.Now())
-	}
 	l.monitor.aggregateShards()
 	l.updateProgress()
 	observation := l.observe()
 	observation.MayWait, observation.Nodes.LowOnDiskSpace = mayWait, l.listNodesLowOnDiskSpace()
+	if probe, now := &l.leases.probe, l.env.Now(); request.Kind == pb.ProcedureKind_PROMOTE {
+		observation.Arbiters.HasCurrentGrant = probe.isGrantedAfter(probe.recordRequest(request.RequestId, now), now)
+	}
 	return failover.Start(l.state, request, observation)
 }
 

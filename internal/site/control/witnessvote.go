@@ -73,7 +73,7 @@ func (l *leader) receiveWitnessReply(reply *wire.ArbiterReply) {
 func (l *leader) observeArbiters() failover.Arbiters {
 	now := l.env.Now()
 	arbiters := failover.Arbiters{HasRecentGrant: now < l.leases.grantRecentUntil, IsRequestPending: now < l.leases.requestPendingUntil}
-	arbiters.HasCurrentGrant, arbiters.GrantWaitTime = l.leases.probe.isCurrent(now), l.leases.probe.getWaitTime(now)
+	arbiters.HasCurrentGrant, arbiters.GrantWaitTime = l.leases.probe.isGrantedAfter(0, now), l.leases.probe.getWaitTime(now)
 	// No disk has the progress: a started process gets it only from one that runs.
 	arbiters.HasRunSinceGrant = l.progress.LeaseEpoch != 0
 	if l.followWitnessAddress(); now-l.leases.witness.minSendTime < timing.LinkTimeout {

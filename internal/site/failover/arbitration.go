@@ -18,7 +18,7 @@ type Arbiters struct {
 	Witness *wire.ArbiterReply
 	// HasRecentGrant means that one of them has granted a lease to this leader within timing.LinkTimeout.
 	HasRecentGrant bool
-	// HasCurrentGrant means that this primary has a lease that it has requested recently, and after the latest promotion request.
+	// HasCurrentGrant means that this primary has a lease that it has requested recently, and after any promotion request that is being started.
 	HasCurrentGrant bool
 	// GrantWaitTime is how long this primary has been waiting for the next such lease.
 	GrantWaitTime time.Duration

@@ -26,7 +26,7 @@ var replacedSiteMutants = []mutant{
 	},
 	{
 		name: "A6 a grant from before the request confirms a promotion", test: "TestLeaseProbeNeedsGrantAfterRequest",
-		original:    `p.isConfirmed && p.confirmedAt > p.requestedAt`,
+		original:    `p.isConfirmed && p.confirmedAt > instant`,
 		replacement: `p.isConfirmed`,
 	},
 	{
