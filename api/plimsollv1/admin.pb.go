@@ -1256,9 +1256,12 @@ type StandbyStatus struct {
 	// On a primary: DISCARD_COMMIT_ARCHIVE has run since the lag limit was lifted.
 	CommitArchiveDiscarded bool `protobuf:"varint,220,opt,name=commit_archive_discarded,json=commitArchiveDiscarded,proto3" json:"commit_archive_discarded,omitempty"`
 	// Set while the standby logs some shards without their rows. It cannot be promoted meanwhile.
-	OutageLogs    *OutageLogStatus `protobuf:"bytes,470,opt,name=outage_logs,json=outageLogs,proto3" json:"outage_logs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OutageLogs *OutageLogStatus `protobuf:"bytes,470,opt,name=outage_logs,json=outageLogs,proto3" json:"outage_logs,omitempty"`
+	// How long the standby has not been promotable, or zero. Without outage logs, a restarted control
+	// leader can start it again. A primary repeats the standby's last report.
+	UnpromotableMs uint64 `protobuf:"varint,471,opt,name=unpromotable_ms,json=unpromotableMs,proto3" json:"unpromotable_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StandbyStatus) Reset() {
@@ -1394,6 +1397,13 @@ func (x *StandbyStatus) GetOutageLogs() *OutageLogStatus {
 		return x.OutageLogs
 	}
 	return nil
+}
+
+func (x *StandbyStatus) GetUnpromotableMs() uint64 {
+	if x != nil {
+		return x.UnpromotableMs
+	}
+	return 0
 }
 
 // OutageLogStatus describes the logs that standby nodes keep for the shards of a dead one. A primary sets only shard_count.
@@ -2119,7 +2129,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\blearners\x18\x05 \x03(\rR\blearners\x12\"\n" +
 	"\fsynchronized\x18\x06 \x03(\rR\fsynchronized\x12-\n" +
 	"\x12complete_timestamp\x18\a \x01(\x04R\x11completeTimestamp\x12$\n" +
-	"\x0ein_doubt_count\x18\b \x01(\rR\finDoubtCount\"\x8e\x05\n" +
+	"\x0ein_doubt_count\x18\b \x01(\rR\finDoubtCount\"\xb8\x05\n" +
 	"\rStandbyStatus\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x1f\n" +
 	"\vvisible_cut\x18\x02 \x01(\x04R\n" +
@@ -2138,7 +2148,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x1dnodes_without_auto_suspension\x18> \x03(\rR\x1anodesWithoutAutoSuspension\x129\n" +
 	"\x18commit_archive_discarded\x18\xdc\x01 \x01(\bR\x16commitArchiveDiscarded\x12>\n" +
 	"\voutage_logs\x18\xd6\x03 \x01(\v2\x1c.plimsoll.v1.OutageLogStatusR\n" +
-	"outageLogs\"\x8b\x02\n" +
+	"outageLogs\x12(\n" +
+	"\x0funpromotable_ms\x18\xd7\x03 \x01(\x04R\x0eunpromotableMs\"\x8b\x02\n" +
 	"\x0fOutageLogStatus\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\x1d\n" +

@@ -370,6 +370,7 @@ func (m *StandbyStatus) CloneVT() *StandbyStatus {
 	r.AutoSuspensionEnabled = m.AutoSuspensionEnabled
 	r.CommitArchiveDiscarded = m.CommitArchiveDiscarded
 	r.OutageLogs = m.OutageLogs.CloneVT()
+	r.UnpromotableMs = m.UnpromotableMs
 	if rhs := m.NodesWithoutAutoSuspension; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1817,6 +1818,13 @@ func (m *StandbyStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnpromotableMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpromotableMs))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.OutageLogs != nil {
 		size, err := m.OutageLogs.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3057,6 +3065,9 @@ func (m *StandbyStatus) SizeVT() (n int) {
 	if m.OutageLogs != nil {
 		l = m.OutageLogs.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnpromotableMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnpromotableMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6883,6 +6894,25 @@ func (m *StandbyStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 471:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpromotableMs", wireType)
+			}
+			m.UnpromotableMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpromotableMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12064,6 +12094,25 @@ func (m *StandbyStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 471:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpromotableMs", wireType)
+			}
+			m.UnpromotableMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpromotableMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -402,6 +402,8 @@ type Heartbeat struct {
 	IsForwarded bool `protobuf:"varint,521,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
 	// As in plimsoll.v1.NodeStatus.
 	ForwardedPeers []uint32 `protobuf:"varint,522,rep,packed,name=forwarded_peers,json=forwardedPeers,proto3" json:"forwarded_peers,omitempty"`
+	// The time since the sender's last LinkProbe from the other site. Absent before the first one, and from 4ec7aff2.
+	LinkProbeAgeMs *uint64 `protobuf:"varint,523,opt,name=link_probe_age_ms,json=linkProbeAgeMs,proto3,oneof" json:"link_probe_age_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -721,6 +723,13 @@ func (x *Heartbeat) GetForwardedPeers() []uint32 {
 		return x.ForwardedPeers
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetLinkProbeAgeMs() uint64 {
+	if x != nil && x.LinkProbeAgeMs != nil {
+		return *x.LinkProbeAgeMs
+	}
+	return 0
 }
 
 // NodeSettings is what a node's binary and configuration file say about matters that concern all nodes.
@@ -1273,6 +1282,8 @@ type CrossSiteDetails struct {
 	UnreportedShardCount uint32 `protobuf:"varint,61,opt,name=unreported_shard_count,json=unreportedShardCount,proto3" json:"unreported_shard_count,omitempty"`
 	// Set with members while the link is silent, because the receiver's site may have lost all disks.
 	ReceiverRecord *SiteRecord `protobuf:"bytes,110,opt,name=receiver_record,json=receiverRecord,proto3" json:"receiver_record,omitempty"`
+	// From a standby: as in plimsoll.v1.StandbyStatus. 4ec7aff2 does not send it.
+	UnpromotableMs uint64 `protobuf:"varint,111,opt,name=unpromotable_ms,json=unpromotableMs,proto3" json:"unpromotable_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1354,6 +1365,13 @@ func (x *CrossSiteDetails) GetReceiverRecord() *SiteRecord {
 		return x.ReceiverRecord
 	}
 	return nil
+}
+
+func (x *CrossSiteDetails) GetUnpromotableMs() uint64 {
+	if x != nil {
+		return x.UnpromotableMs
+	}
+	return 0
 }
 
 // SiteRecord is what a site has replicated about the membership of the other one.
@@ -2151,7 +2169,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\x12)\n" +
 	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xd7\x0e\n" +
+	"\x16ControlSnapshotRequest\"\x9e\x0f\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -2197,7 +2215,9 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x17has_uncompared_replicas\x18\xae\x03 \x01(\bR\x15hasUncomparedReplicas\x12(\n" +
 	"\x0fsuspected_links\x18\x88\x04 \x03(\rR\x0esuspectedLinks\x12\"\n" +
 	"\fis_forwarded\x18\x89\x04 \x01(\bR\visForwarded\x12(\n" +
-	"\x0fforwarded_peers\x18\x8a\x04 \x03(\rR\x0eforwardedPeersJ\x04\b\x14\x10\x15\"\xc8\x03\n" +
+	"\x0fforwarded_peers\x18\x8a\x04 \x03(\rR\x0eforwardedPeers\x12/\n" +
+	"\x11link_probe_age_ms\x18\x8b\x04 \x01(\x04H\x00R\x0elinkProbeAgeMs\x88\x01\x01B\x14\n" +
+	"\x12_link_probe_age_msJ\x04\b\x14\x10\x15\"\xc8\x03\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +
@@ -2247,7 +2267,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x05empty\x18\b \x01(\bR\x05empty\x12-\n" +
 	"\x06sender\x18n \x01(\v2\x15.plimsoll.wire.MemberR\x06sender\x12%\n" +
 	"\x0estandby_behind\x18\v \x01(\bR\rstandbyBehind\x12.\n" +
-	"\x13matched_vector_hash\x18\x0f \x01(\x06R\x11matchedVectorHashJ\x04\b\x14\x10\x15\"\xff\x02\n" +
+	"\x13matched_vector_hash\x18\x0f \x01(\x06R\x11matchedVectorHashJ\x04\b\x14\x10\x15\"\xa8\x03\n" +
 	"\x10CrossSiteDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
 	"\x03pin\x18\x02 \x01(\v2\x15.plimsoll.wire.CutPinR\x03pin\x12<\n" +
@@ -2255,7 +2275,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x03(\v2\x1b.plimsoll.wire.NodeSettingsR\bsettings\x12\x1a\n" +
 	"\btimeline\x18< \x01(\x06R\btimeline\x124\n" +
 	"\x16unreported_shard_count\x18= \x01(\rR\x14unreportedShardCount\x12B\n" +
-	"\x0freceiver_record\x18n \x01(\v2\x19.plimsoll.wire.SiteRecordR\x0ereceiverRecordJ\x04\b\x04\x10\x05\"\x87\x01\n" +
+	"\x0freceiver_record\x18n \x01(\v2\x19.plimsoll.wire.SiteRecordR\x0ereceiverRecord\x12'\n" +
+	"\x0funpromotable_ms\x18o \x01(\x04R\x0eunpromotableMsJ\x04\b\x04\x10\x05\"\x87\x01\n" +
 	"\n" +
 	"SiteRecord\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12#\n" +
@@ -2424,6 +2445,7 @@ func file_internal_base_wire_control_proto_init() {
 	}
 	file_internal_base_wire_raft_proto_init()
 	file_internal_base_wire_site_proto_init()
+	file_internal_base_wire_control_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_base_wire_control_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -186,6 +186,10 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 		copy(tmpContainer, rhs)
 		r.ForwardedPeers = tmpContainer
 	}
+	if rhs := m.LinkProbeAgeMs; rhs != nil {
+		tmpVal := *rhs
+		r.LinkProbeAgeMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -356,6 +360,7 @@ func (m *CrossSiteDetails) CloneVT() *CrossSiteDetails {
 	r.Timeline = m.Timeline
 	r.UnreportedShardCount = m.UnreportedShardCount
 	r.ReceiverRecord = m.ReceiverRecord.CloneVT()
+	r.UnpromotableMs = m.UnpromotableMs
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -908,6 +913,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LinkProbeAgeMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LinkProbeAgeMs))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xd8
 	}
 	if len(m.ForwardedPeers) > 0 {
 		var pksize2 int
@@ -1906,6 +1918,13 @@ func (m *CrossSiteDetails) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnpromotableMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpromotableMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.ReceiverRecord != nil {
 		size, err := m.ReceiverRecord.MarshalToSizedBufferVT(dAtA[:i])
@@ -2952,6 +2971,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.LinkProbeAgeMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.LinkProbeAgeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3180,6 +3202,9 @@ func (m *CrossSiteDetails) SizeVT() (n int) {
 	if m.ReceiverRecord != nil {
 		l = m.ReceiverRecord.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnpromotableMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnpromotableMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5268,6 +5293,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForwardedPeers", wireType)
 			}
+		case 523:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkProbeAgeMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LinkProbeAgeMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6748,6 +6793,25 @@ func (m *CrossSiteDetails) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpromotableMs", wireType)
+			}
+			m.UnpromotableMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpromotableMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10230,6 +10294,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForwardedPeers", wireType)
 			}
+		case 523:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkProbeAgeMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LinkProbeAgeMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11711,6 +11795,25 @@ func (m *CrossSiteDetails) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpromotableMs", wireType)
+			}
+			m.UnpromotableMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpromotableMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

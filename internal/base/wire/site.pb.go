@@ -1439,9 +1439,11 @@ type OutageLog struct {
 	Shard  uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	Holder uint32 `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	// The cut when the log was opened.
-	Start         uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Start uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	// A time at which the shard already lacked its rows, in Unix nanoseconds. Zero below deployment version 5.
+	OutageWallTime int64 `protobuf:"varint,5,opt,name=outage_wall_time,json=outageWallTime,proto3" json:"outage_wall_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OutageLog) Reset() {
@@ -1498,6 +1500,13 @@ func (x *OutageLog) GetHolder() uint32 {
 func (x *OutageLog) GetStart() uint64 {
 	if x != nil {
 		return x.Start
+	}
+	return 0
+}
+
+func (x *OutageLog) GetOutageWallTime() int64 {
+	if x != nil {
+		return x.OutageWallTime
 	}
 	return 0
 }
@@ -3908,12 +3917,13 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"keeps_rows\x18\x04 \x01(\bR\tkeepsRows\"c\n" +
 	"\x12AutoFailoverPolicy\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\x04R\adelayMs\x122\n" +
-	"\x15allows_fewer_replicas\x18\x02 \x01(\bR\x13allowsFewerReplicas\"_\n" +
+	"\x15allows_fewer_replicas\x18\x02 \x01(\bR\x13allowsFewerReplicas\"\x89\x01\n" +
 	"\tOutageLog\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"C\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\x12(\n" +
+	"\x10outage_wall_time\x18\x05 \x01(\x03R\x0eoutageWallTime\"C\n" +
 	"\fRecoveryHold\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12!\n" +
 	"\fis_unchecked\x18\x02 \x01(\bR\visUnchecked\"\xbb\x02\n" +

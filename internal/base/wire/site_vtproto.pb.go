@@ -358,6 +358,7 @@ func (m *OutageLog) CloneVT() *OutageLog {
 	r.Shard = m.Shard
 	r.Holder = m.Holder
 	r.Start = m.Start
+	r.OutageWallTime = m.OutageWallTime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2229,6 +2230,11 @@ func (m *OutageLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutageWallTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageWallTime))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Start != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Start))
@@ -4964,6 +4970,9 @@ func (m *OutageLog) SizeVT() (n int) {
 	}
 	if m.Start != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Start))
+	}
+	if m.OutageWallTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageWallTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8838,6 +8847,25 @@ func (m *OutageLog) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Start |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageWallTime", wireType)
+			}
+			m.OutageWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17434,6 +17462,25 @@ func (m *OutageLog) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Start |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageWallTime", wireType)
+			}
+			m.OutageWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
