@@ -42,7 +42,8 @@ func (a *Acceptor) AnswerRequest(request *wire.ArbiterRequest, now time.Duration
 	if isFirstEnrollment || Compare(vote.GetRecord(), a.record) > 0 {
 		a.adoptRecord(vote.Record, now)
 	}
-	if a.IsEnrolled() && vote.GetProposal() != nil && Compare(vote.Record, a.record) == 0 && !changesWitness(vote) && !isLateClaim(request, now) {
+	if a.IsEnrolled() && vote.GetProposal() != nil && Compare(vote.Record, a.record) == 0 && !changesWitness(vote) && !isLateClaim(request, now) &&
+		isProposerInRecord(vote) {
 		a.adoptRecord(vote.Proposal, now)
 	}
 	reply := &wire.ArbiterReply{
@@ -81,4 +82,14 @@ func isLateClaim(request *wire.ArbiterRequest, now time.Duration) bool {
 // the standby could learn of a removal and decide alone, while the primary has yielded and goes on with this witness.
 func changesWitness(vote *wire.ArbiterVote) bool {
 	return vote.Proposal.WitnessSession != vote.Record.WitnessSession
+}
+
+// isProposerInRecord is false if the proposal in vote would replace the primary, and comes from an instance that vote.Record does not name.
+// `standby attach` may have replaced that instance, whose successor knows nothing of the proposal and goes on granting leases.
+func isProposerInRecord(vote *wire.ArbiterVote) bool {
+	proposerID := vote.Proposal.PrimaryInstanceId
+	if isReinstatement := vote.Proposal.ClaimId != vote.ClaimId; isReinstatement {
+		proposerID = vote.Proposal.StandbyInstanceId
+	}
+	return vote.Proposal.ClaimId == vote.Record.ClaimId || NamesInstance(vote.Record, proposerID)
 }

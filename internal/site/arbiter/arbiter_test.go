@@ -89,3 +89,19 @@ func TestRemovalOfWitnessNeedsOtherSiteAndYieldsToClaim(t *testing.T) {
 	require.Nil(t, FindDecision(west, GetVote(east)))
 	require.Zero(t, Compare(west.Proposal, FindDecision(east, GetVote(west))))
 }
+
+func TestWitnessAcceptsOnlyProposerInRecord(t *testing.T) {
+	const eastID, westID, northID = 3, 5, 9
+	for _, isReinstatement := range []bool{false, true} {
+		for standbyID, isAccepted := range map[uint64]bool{westID: true, northID: false, 0: false} {
+			_, west := newRacingSites()
+			west.Record.PrimaryInstanceId, west.Record.StandbyInstanceId = eastID, standbyID
+			west.Proposal.PrimaryInstanceId, west.Proposal.StandbyInstanceId = westID, eastID
+			if isReinstatement {
+				west.ClaimId, west.Proposal.PrimaryInstanceId, west.Proposal.StandbyInstanceId = 0, eastID, westID
+			}
+			record := requestLease(NewAcceptor(session, nil), west, 0).Record
+			require.Equal(t, isAccepted, Compare(west.Proposal, record) == 0, "standby %d, isReinstatement %v", standbyID, isReinstatement)
+		}
+	}
+}

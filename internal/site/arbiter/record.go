@@ -8,6 +8,7 @@
 //   - An arbiter's record only rises in the order of Compare.
 //   - No site acts on a proposal before it has it as its record.
 //   - The witness votes and grants leases only while the record names its process, so no disk of it needs to be trusted.
+//   - The witness lets only an instance that its record names replace the primary.
 //   - Nobody grants a lease for a record that it knows to be outdated.
 package arbiter
 
@@ -36,6 +37,11 @@ func (change Change) IsApplied(record *wire.ArbiterRecord) bool {
 	changed := record.CloneVT()
 	change(changed)
 	return proto.Equal(changed, record)
+}
+
+// NamesInstance reports whether instanceID is that of the primary or the standby in record.
+func NamesInstance(record *wire.ArbiterRecord, instanceID uint64) bool {
+	return record.PrimaryInstanceId == instanceID || record.StandbyInstanceId == instanceID
 }
 
 // GetLastVote returns the latest record for which the sender of vote has voted. vote may be nil.
