@@ -68,6 +68,9 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus, availability str
 		writeField("Watermark", "%v, %d prepares in doubt", kv.Timestamp(site.GetWatermark()), inDoubtCount)
 		writeField("Standby lag", "%s", describeLag(standby))
 	}
+	if unpromotable := health.DescribeUnpromotableTime(site); unpromotable != "" {
+		writeField("Promotion", "%s", unpromotable)
+	}
 	if witness := health.DescribeWitness(site); witness != "" {
 		writeField("Witness", "%s", witness)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
@@ -82,6 +83,15 @@ func checkPromotability(site *pb.SiteStatus) (predicate, nextStep string) {
 	}
 	return "cannot take over from the primary: " + site.GetPromotionObstacle(),
 		"keep the primary and the link running until the copy has ended, and follow it with `plimsoll status`"
+}
+
+// DescribeUnpromotableTime returns how long the standby, which site is or feeds, has not been promotable, or "".
+func DescribeUnpromotableTime(site *pb.SiteStatus) string {
+	duration := time.Duration(site.GetStandby().GetUnpromotableMs()) * time.Millisecond
+	if duration == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the standby has not been promotable for %v", duration.Round(100*time.Millisecond))
 }
 
 func checkPrimaryCount(sites []*pb.SiteStatus) (message, nextStep string) {

@@ -27,6 +27,7 @@ func (s scrape) collectSite(status *pb.SiteStatus) {
 	s.addGauge("commit_archive_remaining_seconds", "Time until a full commit archive stops writes; +Inf while none grows.", health.GetArchiveSecondsLeft(fullest),
 		"site", status.Site)
 	s.addGauge("outage_log_usage_ratio", "Share of its budget that the fullest holder of outage logs has used.", health.GetOutageLogUsage(status), "site", status.Site)
+	s.addGauge("standby_unpromotable_seconds", "How long the standby has not been promotable, or 0.", convertMilliseconds(status.Standby.GetUnpromotableMs()))
 	s.addFlag("auto_failover_armed", "1 on a standby that would promote itself.", status.AutoFailover.GetArmed())
 	s.addGauge("auto_failover_timestamp_seconds", "When an automatic failover has started the current timeline, or 0.",
 		float64(status.LastAutoFailover.GetUnixMs())/1000)

@@ -26,6 +26,7 @@ type siteView struct {
 	IsFromNonMember  bool   `json:"from_non_member"`
 	Pin              string `json:"pin"`
 	LossWindow       string `json:"loss_window"`
+	Unpromotable     string `json:"unpromotable"`
 	Witness          string `json:"witness"`
 	AutoFailover     string `json:"auto_failover"`
 	LastAutoFailover string `json:"last_auto_failover"`
@@ -86,7 +87,7 @@ func newSiteView(document siteDocument) siteView {
 		Name: status.Site, siteDocument: document, IsFromNonMember: health.IsFromNonMember(status),
 		IsServing: health.IsServing(status), Pin: health.DescribePin(status.Standby), LossWindow: health.DescribeLossWindow(status),
 		Witness: health.DescribeWitness(status), AutoFailover: health.DescribeAutoFailover(status),
-		LastAutoFailover: health.DescribeLastAutoFailover(status),
+		LastAutoFailover: health.DescribeLastAutoFailover(status), Unpromotable: health.DescribeUnpromotableTime(status),
 	}
 	for _, node := range status.Nodes {
 		view.NodeStates = append(view.NodeStates, health.DescribeNode(status, node))

@@ -41,6 +41,9 @@ type leader struct {
 	standbyStall stallTimer
 
 	fullArchiveNode kv.NodeID
+	// promotableAt is the time of the last status without a promotion obstacle, and unpromotableMs its age in the latest status.
+	promotableAt   time.Duration
+	unpromotableMs uint64
 
 	// isStale means that something has happened since lastEvaluation.
 	isStale                               bool
@@ -75,7 +78,7 @@ type leader struct {
 func newLeader(node *nodeView, g *group) *leader {
 	l := &leader{nodeView: node, group: g, term: g.replica.Term(), startedAt: node.env.Now(), isStale: true}
 	l.sequencer = sequencer.New(node.env, g.replica, g.propose)
-	l.continuity = node.takeContinuity(l.term)
+	l.continuity, l.promotableAt = node.takeContinuity(l.term), node.findLastPromotableTime()
 	l.monitor = shardMonitor{nodeView: node, group: g, table: make(shardTable, len(node.state.Shards))}
 	l.merges = mergeSupervisor{nodeView: node, monitor: &l.monitor, term: l.term}
 	l.sequencer.RaiseFloor(kv.Epoch(max(g.machine.EpochCeiling, l.state.EpochFloor, l.state.RestoredEpoch)))
@@ -214,7 +217,7 @@ func (l *leader) observe() failover.Observation {
 		RemoteCut: kv.Timestamp(l.link.getStandbyProgress(l.state.Mode.Timeline).GetCut()), DivergedShards: l.monitor.listDivergedShards(),
 		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.monitor.shards.StagedCount > 0,
 		Remote:              remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),
-		RemoteNodeSilence:  l.detector.GetClock() - l.link.probedAt,
+		RemoteNodeSilence:  l.detector.GetOtherSiteSilence(),
 		HasLostAttachment:  remote != nil && failover.HasLostAttachment(l.state, l.link.heartbeat),
 		RemoteUnreadyCount: int(l.link.heartbeat.GetUnreadyGroupCount()), IsStandbyEmpty: l.link.heartbeat.GetEmpty(),
 		Nodes: l.nodes, IsBehind: l.link.heartbeat.GetStandbyBehind(), StandbyStallTime: l.standbyStall.update(l.progress, now),

@@ -32,8 +32,6 @@ type link struct {
 	unknownSiteHeardAt time.Duration
 	// nextLinkProbe is the earliest time of this node's next wire.LinkProbe.
 	nextLinkProbe time.Duration
-	// probedAt is the arrival of the other site's last wire.LinkProbe, on the detector's clock, which excludes stalls of this process.
-	probedAt time.Duration
 }
 
 type crossSiteHeartbeatSchedule struct {
@@ -205,7 +203,7 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 func (l *leader) takeCrossSiteDetails() *wire.CrossSiteDetails {
 	now, schedule := l.env.Now(), &l.crossSiteHeartbeats
 	schedule.nextDetails, schedule.lostBatchCount = now+timing.CrossSiteDetailsInterval, l.monitor.shards.LostBatchCount
-	details := &wire.CrossSiteDetails{Pin: l.monitor.findShardPin(), LostSources: l.monitor.listLocalLostSources()}
+	details := &wire.CrossSiteDetails{Pin: l.monitor.findShardPin(), LostSources: l.monitor.listLocalLostSources(), UnpromotableMs: l.unpromotableMs}
 	details.Timeline, details.UnreportedShardCount = l.state.Mode.Timeline, l.monitor.countUnreportedShards()
 	if now >= schedule.nextMembers || l.state.Version != schedule.membersVersion {
 		details.Members, schedule.nextMembers, schedule.membersVersion = l.state.ListMembers(true), now+timing.CrossSiteMembersInterval, l.state.Version

@@ -36,7 +36,7 @@ func (a *Agent) receiveLinkProbe(from kv.NodeID, probe *wire.LinkProbe) {
 			a.detector.RecordStandbyNode(from)
 		}
 	} else {
-		a.link.probedAt = a.detector.GetClock()
+		a.detector.RecordLinkProbe()
 		a.env.Send(from, &wire.LinkProbe{IsReply: true})
 	}
 }

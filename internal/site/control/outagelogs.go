@@ -40,7 +40,7 @@ func (l *leader) maybeChangeOutageLogs() {
 			}
 			if holder := selectHolder(holders, l.state.FindOpenOutageLog(shard).GetHolder()); holder != 0 {
 				kept = slices.DeleteFunc(slices.Clone(kept), func(log *wire.OutageLog) bool { return log.Start >= cut })
-				kept = append(kept, &wire.OutageLog{Id: l.env.Random() | 1, Shard: uint32(shard), Holder: holder, Start: cut})
+				kept = append(kept, &wire.OutageLog{Id: l.env.Random() | 1, Shard: uint32(shard), Holder: holder, Start: cut, OutageWallTime: l.getOutageWallTime()})
 			}
 		}
 		logs = append(logs, kept...)

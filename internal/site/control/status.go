@@ -73,6 +73,9 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 		standby.PinningShard, standby.PinningNode = 0, 0
 		standby.PinningCause = fmt.Sprintf("node %d knows no leader of the control group of site %q", a.config.Self, state.Site)
 	}
+	if status.ControlLeader == 0 && status.Role == pb.SiteRole_STANDBY {
+		standby.UnpromotableMs = a.getLeaderlessUnpromotableMs()
+	}
 	a.addStartWaits(status)
 	return status
 }
@@ -168,6 +171,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 	status.Standby.NodesWithoutAutoSuspension = listNodesWithoutAutoSuspension(l.nodes.Live)
 	status.RereplicationObstacle, status.DifferingSettings = l.membership.GetRereplicationObstacle(), l.listDifferingSettings()
 	status.PromotionObstacle = failover.DescribePromotionObstacle(l.state, l.observe())
+	status.Standby.UnpromotableMs = l.measureUnpromotableMs(status.PromotionObstacle)
 	status.RedundancyWait = failover.DescribeRedundancyWait(l.state, l.observe())
 	status.AutoFailover = failover.DescribeAutoFailover(l.state, l.observe())
 	status.AwaitsRecoveryCut = failover.AwaitsRecoveryCut(l.state, l.monitor.shards)

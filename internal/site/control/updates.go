@@ -22,8 +22,9 @@ type leaderView struct {
 	heardAt time.Duration
 	// leadershipID is from the last update of another node, or zero if this one has led since.
 	leadershipID uint64
-	// status is the last update that had a status, or nil.
-	status *wire.SiteUpdate
+	// status is the last update that had a status, or nil, and statusAt its time.
+	status   *wire.SiteUpdate
+	statusAt time.Duration
 }
 
 type updateSchedule struct {
@@ -66,7 +67,7 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 	a.view.leader, a.view.term, a.view.heardAt = from, update.Term, a.env.Now()
 	a.view.leadershipID = update.LeadershipId
 	if len(update.Status) > 0 {
-		a.view.status = update
+		a.view.status, a.view.statusAt = update, a.env.Now()
 	}
 	// The cut may come from an outage log that only a later state has. A replica would apply its own batches up to it (O2).
 	if !isStandby(a.state) || update.StateVersion <= a.state.Version {
@@ -145,6 +146,6 @@ func (l *leader) sendStatus() {
 	interval := max(timing.MaxUpdateInterval, time.Duration(len(l.localNodes)*len(l.monitor.table))*statusCostPerShard)
 	update := l.newUpdate()
 	update.Status = wire.Marshal(l.buildStatus())
-	l.view.status, l.updates.nextStatus = update, l.env.Now()+interval
+	l.view.status, l.view.statusAt, l.updates.nextStatus = update, l.env.Now(), l.env.Now()+interval
 	l.broadcast(update)
 }

@@ -201,6 +201,7 @@ func (d *Detector) RecordHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) bo
 		p.restartCount++
 	}
 	p.last = heartbeat
+	d.recordPeerContact(heartbeat)
 	p.timer.recordHeartbeat(heartbeat, d.env.Now())
 	if heartbeat.IsForwarded {
 		d.updateIntermediate(p)
@@ -232,7 +233,7 @@ func (d *Detector) NewHeartbeat(node kv.NodeID) *wire.Heartbeat {
 		ExtraIntervalMs: uint32(extraInterval.Milliseconds()), HearsReceiver: d.clock < p.direct.heardUntil && !d.isExcluded(p),
 		Draining: d.liveness.Draining, Withdrawn: d.liveness.Withdrawn, Dead: d.liveness.Dead,
 		PartitionRole: p.partitionRole, HasDataStall: d.hasDataStall(p),
-		SuspectedLinks: d.suspectedLinks, ForwardedPeers: d.forwardedPeers,
+		SuspectedLinks: d.suspectedLinks, ForwardedPeers: d.forwardedPeers, LinkProbeAgeMs: d.getLinkProbeAge(),
 		ReachableStandbyNodes: d.otherSite.reachableNodes, HearsOtherSite: d.hearsOtherSite(), HasLostOtherSite: d.HasLostOtherSite(),
 		WriteLatencyMs: uint32(d.disk.getReportedLatency().Milliseconds()), SlowDisk: d.HasSlowDisk(),
 		SendTimeNs: int64(now), EchoTimeNs: int64(p.timer.getEchoTime(now)),

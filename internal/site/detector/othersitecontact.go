@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // otherSiteContact detects that this node alone has lost the other site, or one of the standby's nodes. Its
@@ -19,6 +20,32 @@ type otherSiteContact struct {
 	// unsuspectedAt is the last time at which no peer had better contact.
 	unsuspectedAt time.Duration
 	isLostAlone   bool
+	// probedAt is the arrival of the other site's last wire.LinkProbe, if wasProbed. peerProbedAt is the latest that a peer has reported.
+	probedAt, peerProbedAt time.Duration
+	wasProbed              bool
+}
+
+// RecordLinkProbe notes that a node of the other site has probed this node.
+func (d *Detector) RecordLinkProbe() { d.otherSite.probedAt, d.otherSite.wasProbed = d.clock, true }
+
+// GetOtherSiteSilence returns a lower bound on the time since the other site has probed this node, or a peer that has reported it.
+func (d *Detector) GetOtherSiteSilence() time.Duration {
+	return d.clock - max(d.otherSite.probedAt, d.otherSite.peerProbedAt)
+}
+
+// getLinkProbeAge returns wire.Heartbeat.LinkProbeAgeMs. It omits peerProbedAt, which the peers would renew by echoing it.
+func (d *Detector) getLinkProbeAge() *uint64 {
+	if !d.otherSite.wasProbed {
+		return nil
+	}
+	return new(uint64((d.clock - d.otherSite.probedAt).Milliseconds()))
+}
+
+func (d *Detector) recordPeerContact(heartbeat *wire.Heartbeat) {
+	// 4ec7aff2 sends only HearsOtherSite, which counts as an age of zero.
+	if heartbeat.LinkProbeAgeMs != nil || heartbeat.HearsOtherSite {
+		d.otherSite.peerProbedAt = max(d.otherSite.peerProbedAt, d.clock-time.Duration(heartbeat.GetLinkProbeAgeMs())*time.Millisecond)
+	}
 }
 
 // RecordOtherSite notes that the other site has replied to this node.

@@ -127,7 +127,7 @@ type Observation struct {
 	Remote        *wire.SiteSummary
 	RemoteMembers []*wire.Member
 	LinkSilence   time.Duration
-	// RemoteNodeSilence is a lower bound on the time since any node of a primary has reached this one.
+	// RemoteNodeSilence is a lower bound on the time since any node of a primary has reached this node, or a peer that has reported it.
 	RemoteNodeSilence time.Duration
 	Arbiters          Arbiters
 	// HasLostAttachment is the result of that function for the sender of Remote.

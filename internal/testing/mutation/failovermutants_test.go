@@ -9,8 +9,8 @@ func init() {
 		},
 		{
 			name: "A5 a failover counts only the control leader's messages", test: "TestPrimaryThatIsHeardIsNotReplaced",
-			original:    `a.link.probedAt = a.detector.GetClock()`,
-			replacement: `a.link.probedAt = 0`,
+			original:    `d.otherSite.probedAt, d.otherSite.wasProbed = d.clock, true`,
+			replacement: `d.otherSite.wasProbed = false`,
 		},
 		{
 			name: "A5 the witness counts its own outage as silence", test: "TestPrimaryThatIsHeardIsNotReplaced",

@@ -109,6 +109,12 @@ func TestPrimaryThatIsHeardIsNotReplaced(t *testing.T) {
 				m.crash(true)
 			}
 		},
+		"only the standby's control leader loses the primary": func(s *simulation, _ *process) {
+			// No node gets replies to its own probes, so the leader does not drain.
+			s.network.addRule(newRouteCut([][2]string{{east, witnessLocation}, {west, east}}))
+			leader := s.findControlLeader(west)
+			s.dropMessages(func(from, to *machine, _ wire.Message) bool { return from.settings.Site == east && to == leader })
+		},
 		"the witness returns to the standby first": func(s *simulation, p *process) {
 			s.cutLocations(east, west)
 			s.schedule(2*autoFailoverDelay, s.cutLocations(west, witnessLocation))

@@ -60,6 +60,7 @@ type instance struct {
 	// pendingRequestCount is the number of the operator's requests that the agent has not answered.
 	pendingRequestCount int
 	start               startObservation
+	contact             instanceContact
 }
 
 func newMachine(s *simulation, settings config.Node, initialState *wire.SiteState) *machine {
@@ -260,6 +261,7 @@ func (l *loop) runBatch(eventCount int) {
 		actor.Prefetch(l.actor, []wire.Message{event.message})
 		l.actor.Receive(event.from, event.message)
 	}
+	l.observeContact(events)
 	if l.isTickDue {
 		l.isTickDue = false
 		l.actor.Tick()

@@ -27,6 +27,7 @@ type monitor struct {
 	// sheddingOffers has the latest offer of each shard whose leadership has not returned.
 	sheddingOffers map[siteShard]*sheddingOffer
 	arbitration    arbitrationMonitor
+	contact        contactMonitor
 }
 
 // timeline is what the monitor and the history know about one timeline.
@@ -73,7 +74,7 @@ func newMonitor() monitor {
 	return monitor{
 		siteStates: map[string]*wire.SiteState{}, nodeStates: map[kv.NodeID]*wire.SiteState{},
 		seenVersions: map[siteVersion]bool{}, sheddingOffers: map[siteShard]*sheddingOffer{},
-		timelines: map[uint64]*timeline{}, inDoubtSince: map[requestKey]time.Duration{},
+		timelines: map[uint64]*timeline{}, inDoubtSince: map[requestKey]time.Duration{}, contact: newContactMonitor(),
 	}
 }
 
@@ -118,6 +119,8 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 		s.observeSiteState(from, message)
 	case *wire.ArbiterReply:
 		s.observeVote(witnessLocation, message.Record)
+	case *wire.Heartbeat:
+		s.observeHeartbeatContact(from, message)
 	case *wire.EpochResponse:
 		s.observeEpoch(message)
 	case *wire.SiteProgress:
@@ -160,6 +163,7 @@ func (s *simulation) observeSiteState(m *machine, state *wire.SiteState) {
 	// A restored disk may publish an old state that no node has published before.
 	if !s.hasNodeWithNewerState(state) {
 		m.logger.Info("new site state", "state", state)
+		s.checkPrimarySilence(state)
 		if procedure := state.MembershipProcedure; procedure.GetKind() == pb.ProcedureKind_REREPLICATE && procedure.Id == state.Version {
 			s.counts["re-replication"]++
 		}

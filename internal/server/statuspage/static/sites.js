@@ -10,7 +10,7 @@ function drawFacts(attributes, facts) {
   return createElement("dl", attributes, ...facts.flatMap(([term, value]) => [createElement("dt", {}, term), createElement("dd", {}, value)]));
 }
 
-function listSiteFacts({ status, pin, loss_window, witness, auto_failover, last_auto_failover }) {
+function listSiteFacts({ status, pin, loss_window, unpromotable, witness, auto_failover, last_auto_failover }) {
   const facts = [
     ["Timeline", BigInt(status.timeline).toString(16).padStart(16, "0")],
     ["Control leader", status.control_leader ? `node ${status.control_leader}` : "none"],
@@ -20,6 +20,7 @@ function listSiteFacts({ status, pin, loss_window, witness, auto_failover, last_
   if (Number(status.standby?.cut)) facts.push(["Cut", `${formatTimestamp(status.standby.cut)}, visible ${formatTimestamp(status.standby.visible_cut)}`]);
   facts.push(["Cut pinned", pin || "no"]);
   if (witness) facts.push(["Witness", witness]);
+  if (unpromotable) facts.push(["Promotion", unpromotable]);
   if (auto_failover) facts.push(["Auto failover", auto_failover]);
   if (last_auto_failover) facts.push(["Last failover", last_auto_failover]);
   if (loss_window) facts.push(["Loss window", loss_window]);
