@@ -16,6 +16,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/server"
 	"github.com/jinhai-freight/plimsoll/internal/server/detach"
@@ -60,8 +61,7 @@ copy OUTPUT_DIRECTORY and repeat it. Repeat it after an interruption too.`,
 	flags := command.Flags()
 	flags.UintSliceVar(&d.lostNodes, "lost", nil, "`IDs` of the site's nodes whose disks are gone or are not to be used")
 	flags.BoolVar(&d.isForced, "force", false, "convert the data directories")
-	flags.BoolVar(&d.allowsUnreportedLoss, "allow-unreported-loss", false,
-		"state that the lost nodes, a silent other site and its witness are stopped, and have neither been promoted nor continued alone")
+	flags.BoolVar(&d.allowsUnreportedLoss, "allow-unreported-loss", false, wire.OverrideUsage)
 	flags.BoolVar(&d.allowsConfirmedLoss, "allow-confirmed-loss", false, "give up confirmed commits that are only in outage logs, or only on a diverged replica")
 	flags.BoolVar(&d.allowsFewerReplicas, "allow-fewer-replicas", false, "accept writes at once, with one replica per shard until site set-replicas")
 	return command
@@ -103,7 +103,8 @@ func (d *detachCommand) checkRepeat(decision *detachDecision) error {
 	}
 	if d.allowsUnreportedLoss && !decision.AllowsUnreportedLoss && decision.Plan.AuthorizationObstacle != "" {
 		return fmt.Errorf("the plan in %s is final, and is read-only: finish it without --allow-unreported-loss, "+
-			"and then detach that deployment with the flag, --config %s and a new output directory", d.workspace.directory, d.workspace.getConfigPath())
+			"and then detach that deployment with the flag, --config %s and a new output directory, if %s",
+			d.workspace.directory, d.workspace.getConfigPath(), wire.OverrideCondition)
 	}
 	return nil
 }

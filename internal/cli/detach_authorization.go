@@ -12,7 +12,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
-const detachOverrideAdvice = "; if whatever does not answer is stopped, and has neither been promoted nor continued alone, pass --allow-unreported-loss"
+const detachOverrideAdvice = "; " + wire.OverrideAdvice
 
 // authorize returns why the old deployment may accept writes beside the new one, or "". state is the newest on the disks.
 // Unless isDryRun is set, a running other site records that it must not be promoted.

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 func newStandbyCommand(a *app) *cobra.Command {
@@ -111,9 +112,9 @@ func newPromoteCommand(a *app) *cobra.Command {
 The old primary is fenced if it answers. Commits that the standby does not have
 whole are left out, and go to the reconciliation log. The result names the time
 window that contains them. Run "plimsoll rejoin" when the old primary is back.
-Unless the old primary or the witness answers, the command needs
---allow-unreported-loss if that site may be running without a read lease.
-It refuses that flag while it reaches that site as a working primary.
+Unless the old primary or the witness answers, the command needs the override
+below if that site may be running without a read lease. It refuses the override,
+and a dry run warns, while it reaches that site as a working primary.
 
 A site with fewer replicas per shard than the old primary serves only reads until
 it has grown to that count. The command prints the window at once, and returns
@@ -183,6 +184,5 @@ have started with empty disks, or have been removed.`,
 
 // addUnreportedLossFlag adds the override of a command that needs the arbiters.
 func (p *procedureCommand) addUnreportedLossFlag(command *cobra.Command) {
-	command.Flags().BoolVar(&p.request.AllowUnreportedLoss, "allow-unreported-loss", false,
-		"state that whoever does not answer is stopped, and has neither been promoted nor continued alone since the last contact")
+	command.Flags().BoolVar(&p.request.AllowUnreportedLoss, "allow-unreported-loss", false, wire.OverrideUsage)
 }

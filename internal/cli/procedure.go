@@ -88,12 +88,23 @@ func (p *procedureCommand) run(ctx context.Context, site string) error {
 		return err
 	}
 	if p.request.DryRun {
+		if p.request.Kind == pb.ProcedureKind_PROMOTE && procedure.State == pb.Procedure_PLANNED {
+			procedure.Message += formatWorkingPrimaryWarning(adminclient.FindWorkingPrimary(ctx, clientConfig, site))
+		}
 		return p.printLine(procedure, "Dry run: %s.", procedure.Message)
 	}
 	if err = p.printLine(procedure, "Done: %s.", procedure.Message); err == nil && p.onSuccess != nil {
 		p.onSuccess(ctx)
 	}
 	return err
+}
+
+// formatWorkingPrimaryWarning returns the last clause of a promotion's plan, or "" if primary is nil.
+func formatWorkingPrimaryWarning(primary *pb.SiteStatus) string {
+	if primary == nil {
+		return ""
+	}
+	return fmt.Sprintf("; warning: site %q is not lost: its node %d answers as a working primary, which this promotion would depose", primary.Site, primary.NodeId)
 }
 
 // removeRepeatedClauses returns message without those of its parts between semicolons that one of previous has.

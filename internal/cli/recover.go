@@ -14,6 +14,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/admin/health"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
@@ -59,8 +60,7 @@ are running, some of them with empty or rolled-back disks.`,
 	}
 	command.Flags().StringSliceVar(&lost, "lost", nil, "`IDs` of the nodes whose disks are gone")
 	command.Flags().BoolVar(&r.isForced, "force", false, "accept the loss of acknowledged commits")
-	command.Flags().BoolVar(&r.allowsUnreportedLoss, "allow-unreported-loss", false,
-		"state that whoever does not answer is stopped, and has neither been promoted nor continued alone since the last contact")
+	command.Flags().BoolVar(&r.allowsUnreportedLoss, "allow-unreported-loss", false, wire.OverrideUsage)
 	command.Flags().BoolVar(&r.isDry, "dry-run", false, "list the affected groups, but change nothing")
 	return command
 }

@@ -42,7 +42,7 @@ func (r *recoverCommand) endStartWaits(ctx context.Context, survivors []admincli
 	}
 	if index := slices.IndexFunc(survivors, isWaitingForObservers); index >= 0 {
 		predicate, _ := wire.DescribeStartWait(survivors[index].Status)
-		return nil, fmt.Errorf("site %q %s: start them or, if they are stopped, pass --allow-unreported-loss", survivors[index].Status.Site, predicate)
+		return nil, fmt.Errorf("site %q %s: start them or, %s", survivors[index].Status.Site, predicate, wire.OverrideAdvice)
 	}
 	return survivors, nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 const (
@@ -26,7 +27,7 @@ func formatSuspensionAdvice(site *pb.SiteStatus) string {
 		return ""
 	case site.GetLinkSilent() && !IsWitnessVoting(site.GetWitness()):
 		return fmt.Sprintf("; if you are sure that site %s has not been promoted, `plimsoll standby suspend` keeps writes going, with an unbounded loss window; "+
-			"it needs --allow-unreported-loss if that site does not answer", site.GetOtherSite())
+			"if it is refused, and %s", site.GetOtherSite(), wire.OverrideAdvice)
 	default:
 		return "; `plimsoll standby suspend` keeps writes going, with an unbounded loss window"
 	}
@@ -45,10 +46,14 @@ func checkLink(site *pb.SiteStatus) (predicate, nextStep string) {
 	if isPrimary(site) {
 		return predicate + ", so new commits have no second copy", "start that site's nodes with `plimsoll start`, or repair the link" + formatSuspensionAdvice(site)
 	}
+	if site.GetRole() == pb.SiteRole_FENCED {
+		// checkFence names the step that ends the fence.
+		return predicate, "repair the link"
+	}
 	if site.GetAutoFailover().GetArmed() {
 		return predicate, "repair the link; this site takes over by itself if the witness does not hear the primary either"
 	}
-	return predicate, fmt.Sprintf("repair the link or, if the primary is lost, run `plimsoll promote --dry-run --site %s`", site.GetSite())
+	return predicate, fmt.Sprintf("repair the link; if the primary is lost, run `plimsoll promote --dry-run --site %s`", site.GetSite())
 }
 
 func checkHighLag(site *pb.SiteStatus) (predicate, nextStep string) {

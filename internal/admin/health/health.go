@@ -78,6 +78,9 @@ func CheckDeployment(sites []*pb.SiteStatus) []Finding {
 				// Whatever lets the site accept more writes adds to the lost commits.
 				finding.NextStep = twoPrimariesStep
 			}
+			if primary := findServingPrimary(site, sites); primary != nil {
+				finding = removeTakeoverAdvice(finding, primary)
+			}
 			findings = append(findings, finding)
 		}
 	}

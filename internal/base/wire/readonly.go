@@ -7,7 +7,7 @@ func (state *SiteState) DescribeReadOnlyCause() string {
 		return ""
 	case ReadOnlyCause_READ_ONLY_NOT_AUTHORIZED:
 		return "the deployment is read-only, because the one that `site detach` has taken it from may still accept writes; " +
-			"export its data or, if that one is stopped, detach this one again with --allow-unreported-loss"
+			"export its data, or detach this one again: " + OverrideAdvice
 	default:
 		return "the deployment is read-only, because `site detach` has found no common cut, so it may have partial transactions; " +
 			"copy its data with `plimsoll export` or `plimsoll backup`"

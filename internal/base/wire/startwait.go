@@ -24,7 +24,7 @@ func DescribeStartWait(site *pb.SiteStatus) (predicate, nextStep string) {
 		command = "promote --force --site " + site.Site
 	}
 	return fmt.Sprintf("does not use %s until more observers vouch that no disk was reverted, and waits for %s", formatNodes(waiting), formatNodes(awaited)),
-		fmt.Sprintf("start or reconnect those observers. If they are stopped, and no disk was reverted, run `plimsoll %s --allow-unreported-loss`", command)
+		"start or reconnect those observers; " + FormatOverrideCommand(command)
 }
 
 // formatNodes sorts ids, which may repeat and include the witness.

@@ -28,15 +28,6 @@ const maxUnusedClaimCount = 3
 
 var errAwaitingWitness = TransientError{errors.New("the witness has not recorded the change yet: repeat the command")}
 
-// describeOverride is the end of an OverrideError.
-func (t *transition) describeOverride() string {
-	subject := "that site is"
-	if t.getRecord().HasEnrolledWitness() && t.Arbiters.Witness == nil {
-		subject = "that site and the witness are"
-	}
-	return fmt.Sprintf("If %s stopped, and that site has neither been promoted nor continued alone since the last contact, pass --allow-unreported-loss", subject)
-}
-
 // describeMissingVotes says why no other arbiter decides.
 func (t *transition) describeMissingVotes() string {
 	const siteSilence = "the other site does not answer"
@@ -127,7 +118,7 @@ func (t *transition) authorizeChange(request *pb.ProcedureRequest, change arbite
 }
 
 func (t *transition) newLiftError() error {
-	return fmt.Errorf("site %q cannot continue alone, because %s. %s", t.state.Site, t.describeMissingVotes(), t.describeOverride())
+	return fmt.Errorf("site %q cannot continue alone, because %s; %s", t.state.Site, t.describeMissingVotes(), wire.OverrideAdvice)
 }
 
 // isVoteRelayed reports whether the operator has carried the pending lift to the standby, which then no longer
@@ -151,8 +142,7 @@ func (t *transition) isOnlyArbiter() bool {
 
 // mayWitnessAcceptClaim is false on a site that `standby attach` has replaced. Its successor may grant leases.
 func (t *transition) mayWitnessAcceptClaim() bool {
-	record, instanceID := t.getRecord(), t.state.InstanceId
-	return t.isWitnessVoting() && (record.StandbyInstanceId == instanceID || record.PrimaryInstanceId == instanceID)
+	return t.isWitnessVoting() && arbiter.NamesInstance(t.getRecord(), t.state.InstanceId)
 }
 
 // requireArbiters refuses a promotion that nobody could decide.
@@ -172,8 +162,8 @@ func (t *transition) newTakeoverError() error {
 	if t.getRole().IsStandby() && !t.getRecord().HasEnrolledWitness() {
 		risk = "may be running without a lease: its lag limit was lifted, or this site has been down since their last contact"
 	}
-	return OverrideError{error: fmt.Errorf("site %q cannot take over, because %s. The other site %s. %s",
-		t.state.Site, t.describeMissingVotes(), risk, t.describeOverride())}
+	return OverrideError{error: fmt.Errorf("site %q cannot take over, because %s. The other site %s; %s",
+		t.state.Site, t.describeMissingVotes(), risk, wire.OverrideAdvice)}
 }
 
 // authorizeTakeover reports whether the running procedure may start a timeline now, and otherwise asks the arbiters.
@@ -184,7 +174,7 @@ func (t *transition) authorizeTakeover(liftsLimit bool) bool {
 		isRemoteFenced := t.hasHandoverOffer() || t.state.Remote.GetFence() != nil && t.requireLink() == nil
 		return t.getRole().IsPrimary() || t.isOnlyArbiter() || isRemoteFenced || mayOverride
 	}
-	isAnswered := t.LinkSilence < timing.PrimarySilenceTimeout || t.mayWitnessAcceptClaim()
+	isAnswered := t.LinkSilence < timing.PrimarySilenceTimeout && !t.isDetached() || t.mayWitnessAcceptClaim()
 	hasClaim := t.hasUnusedClaim() && t.getRecord().IsLimitLifted == liftsLimit
 	switch timeline := t.state.Mode.Timeline; {
 	case hasClaim && t.isRecordConfirmed():
@@ -224,7 +214,12 @@ func (t *transition) authorizePromotion() bool {
 	}
 	// The promotion that completes `node recover` has no command that could be repeated.
 	mayFail := t.getProposal() == nil || t.state.Arbitration.PromotionLeadershipId != 0
-	if mayFail && t.areArbitersSilent() {
+	switch err := t.requireAttachment(pb.ProcedureKind_PROMOTE); {
+	case !mayFail:
+	case err != nil && !t.mayWitnessAcceptClaim():
+		// `standby attach` has replaced the site since the command. The other site keeps answering, and never votes.
+		t.failPromotion(err)
+	case t.areArbitersSilent():
 		t.failPromotion(t.newTakeoverError())
 	}
 	return false
@@ -286,5 +281,5 @@ func (t *transition) describeArbiterWait() string {
 	if !t.areArbitersSilent() {
 		return "waiting for the vote of a second arbiter"
 	}
-	return fmt.Sprintf("waiting for a second vote, but %s. %s to `plimsoll promote --force`", t.describeMissingVotes(), t.describeOverride())
+	return fmt.Sprintf("waiting for a second vote, but %s; %s", t.describeMissingVotes(), wire.FormatOverrideCommand("promote --force"))
 }

@@ -44,6 +44,9 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 	procedure.Message = fmt.Sprintf("site %q becomes the primary at timestamp %v or later; %s",
 		t.state.Site, t.Shards.ResolvedTimestamp, describeLoss(procedure.LossWindow))
 	procedure.Message += rollbackPlan
+	if other := t.getRecord().GetPrimarySite(); request.DryRun && t.getRole().IsPrimary() && other != "" && other != t.state.Site {
+		procedure.Message += fmt.Sprintf("; warning: site %q has replaced this one, which should rejoin unless that site is lost", other)
+	}
 	procedure.AllowsFewerReplicas, procedure.AllowsUnreportedLoss = request.AllowFewerReplicas, request.AllowUnreportedLoss
 	if wait := t.describeRedundancyWait(); wait != "" && !request.AllowFewerReplicas && request.DryRun {
 		procedure.Message += "; " + wait

@@ -46,8 +46,7 @@ func CheckStandbyRecoveryOrder(state *wire.SiteState, isSilent func(kv.NodeID) b
 	if allowsUnreportedLoss || !placement.IsMajority(state.Control, isSilent) {
 		return nil
 	}
-	return OverrideError{error: fmt.Errorf("the silent nodes of site %q are a majority, and may have been promoted. "+
-		"If they are stopped and have not been, pass --allow-unreported-loss", state.Site)}
+	return OverrideError{error: fmt.Errorf("the silent nodes of site %q are a majority, and may have been promoted; %s", state.Site, wire.OverrideAdvice)}
 }
 
 // canRevokeLeases reports whether a second majority needs leases, and the other site, if any, can stop granting them.
@@ -56,8 +55,8 @@ func canRevokeLeases(state *wire.SiteState, hasLink bool) bool {
 }
 
 func newRecoveryOverrideError(state *wire.SiteState) error {
-	return OverrideError{error: fmt.Errorf("site %q cannot rule out that its silent nodes still serve, which takes a lease that every arbiter can revoke. "+
-		"If whoever does not answer is stopped, and has neither been promoted nor continued alone since the last contact, pass --allow-unreported-loss", state.Site)}
+	return OverrideError{error: fmt.Errorf("site %q cannot rule out that its silent nodes still serve, which takes a lease that every arbiter can revoke; %s",
+		state.Site, wire.OverrideAdvice)}
 }
 
 // fenceForRecovery stops a primary with recovered groups. Without another cause for a fence, it starts the promotion that ends it.
@@ -141,7 +140,7 @@ func (t *transition) requireRevocableLeases(allowsUnreportedLoss bool) error {
 	mayLackLease := t.getReplacedRecord().IsLeaseWaived() && len(t.state.Remote.GetFence().GetSplitShards()) == 0
 	if t.mayRemoteHaveSecondMajority() && (lacksWitness || mayLackLease) && !allowsUnreportedLoss {
 		return OverrideError{error: fmt.Errorf("site %q cannot take over, because nodes that the other site has given up may still serve, "+
-			"and no witness ends their leases. If they are stopped, pass --allow-unreported-loss", t.state.Site)}
+			"and no witness ends their leases; %s", t.state.Site, wire.OverrideAdvice)}
 	}
 	if allowsUnreportedLoss || !t.mayHaveSecondMajority() || hasWitnessVote && canRevokeLeases(t.state, t.requireLink() == nil) {
 		return nil

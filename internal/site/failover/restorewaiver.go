@@ -84,14 +84,14 @@ func (t *transition) isPartlyRestored() bool {
 func (t *transition) requireWaivableRestore(isOverridden bool) error {
 	// Copies from before `standby attach` know of no standby, which has later commits and may have been promoted.
 	if t.Nodes.MayHaveMissedAttachment && t.Shards.RestoredCount > 0 && t.hasUnwaivedRestore() && !isOverridden {
-		return errors.New("the restored disks may be older than `plimsoll standby attach`, so promote the other site. If that is stopped or " +
-			"was never attached, and has not been promoted, run `plimsoll standby suspend --allow-unreported-loss`")
+		return errors.New("the restored disks may be older than `plimsoll standby attach`, so promote the other site, unless it was never attached; " +
+			wire.FormatOverrideCommand("standby suspend"))
 	}
 	// The disks may have lost this site's vote for a promotion or for the witness's removal, of which the witness need not have heard.
 	isUnchecked := t.Shards.RestoredCount > 0 && t.hasUnwaivedRestore() && t.requireLink() != nil
 	if isUnchecked && t.getRecord().HasEnrolledWitness() && !isOverridden {
-		return OverrideError{error: fmt.Errorf("site %q is on restored disks, so only the other site can tell that it has not been promoted. If that site is stopped, "+
-			"and has neither been promoted nor continued alone, run `plimsoll standby suspend --allow-unreported-loss`", t.state.Site)}
+		return OverrideError{error: fmt.Errorf("site %q is on restored disks, so only the other site can tell that it has not been promoted; %s",
+			t.state.Site, wire.FormatOverrideCommand("standby suspend"))}
 	}
 	return t.requireWholeRestore()
 }

@@ -186,5 +186,5 @@ func (t *transition) isSwitchoverStalled() bool {
 func describeHandoverRemedy(state *wire.SiteState) string {
 	other := cmp.Or(state.GetOtherSiteName(), "SITE")
 	return fmt.Sprintf("to accept writes without the link, run `plimsoll promote --force --site %[1]s` and `plimsoll standby suspend --site %[1]s`, "+
-		"because that site has confirmed the last commit; if it is lost, run `plimsoll promote --force --site %[2]s --allow-unreported-loss`", other, state.Site)
+		"because that site has confirmed the last commit; if it is lost, and %[2]s", other, wire.FormatOverrideCommand("promote --force --site "+state.Site))
 }

@@ -35,7 +35,7 @@ func (t *transition) removeWitness(request *pb.ProcedureRequest) (*pb.Procedure,
 	if err := t.changeWitness(nil, request.DryRun); err != nil {
 		return nil, err
 	}
-	return newSuccess("the deployment has no witness, so continuing without a site can need --allow-unreported-loss"), nil
+	return newSuccess("the deployment has no witness, so continuing without a site can need the operator's statement that it is stopped"), nil
 }
 
 // changeWitness returns an error until the record has address. That takes the standby's vote, unless this site is the only arbiter.

@@ -223,3 +223,16 @@ func TestReinitializedPrimaryCannotBypassTheWitness(t *testing.T) {
 	reinitializePrimary(t, cluster)
 	c.expectFailure("--allow-unreported-loss", "standby", "suspend", "--site", "east")
 }
+
+func TestFencedSiteIsNotAdvisedToDeposeServingPrimary(t *testing.T) {
+	_, c := startWitnessCluster(t, localcluster.Options{HasWitness: true})
+	c.waitForVotingWitness()
+	c.waitForOutput(`warning: site "east" is not lost`, "promote", "--dry-run", "--site", "west")
+	c.run("local", "link", "--cut")
+	c.run("promote", "--force", "--allow-fewer-replicas", "--site", "west")
+	c.waitForOutput("Site east: fenced", "status")
+	c.waitForOutput("site east has lost contact with site west", "status")
+	require.NotContains(t, c.run("status"), "plimsoll promote")
+	c.waitForOutput(`warning: site "west" has replaced this one`, "promote", "--dry-run", "--site", "east")
+	c.waitForOutput(`warning: site "west" is not lost`, "promote", "--dry-run", "--site", "east")
+}
