@@ -64,6 +64,9 @@ func TestVoterThatDivergedUnderEqualTermIsRebuilt(t *testing.T) {
 // runIsolated precedes the primary's own commit.
 func newResumedCluster(t *testing.T, runIsolated func(*testCluster)) (resumed *testCluster, standbyCut uint64) {
 	original, resumed := newClusterAtVersion4(t), newClusterAtVersion4(t)
+	// The histories diverge in an incarnation that starts above the standby's cut, so that an archive can cover it.
+	original.restartAll(original.primary)
+	resumed.restartAll(resumed.primary)
 	original.advance(time.Second)
 	original.commit(newPut("order", "accepted"))
 	original.advance(time.Second)

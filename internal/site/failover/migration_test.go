@@ -51,3 +51,14 @@ func TestNewPrimaryCreatesItsRecordWhenItStartsToServe(t *testing.T) {
 	require.EqualValues(t, version.Latest, next.DeploymentVersion)
 	require.True(t, arbiter.IsPrimaryAlone(next, observation.Nodes.Live))
 }
+
+// A reinstatement after the standby's failed promotion must be able to name the site's claim.
+func TestPrimaryThatWasMigratedWhileFencedGetsClaimID(t *testing.T) {
+	east, _ := newSites(t)
+	observation := east.observeWithoutLink(version.V3, wire.LimitState_LIMIT_ENFORCED)
+	fenced := &transition{Observation: observation, state: east.state}
+	fenced.fence(wire.Fence_SWITCHOVER)
+	fenced.adoptRecord(&wire.ArbiterRecord{Term: 2, Generation: 1, ClaimId: 9, PrimarySite: "west"})
+	require.NotZero(t, fenced.state.Arbitration.ClaimId)
+	require.False(t, arbiter.IsHolder(fenced.state))
+}

@@ -34,7 +34,8 @@ func (c intactReplicaCase) writeAndCrash(s *simulation, p *process, intact *mach
 		p.sleep(200 * time.Millisecond)
 	} else {
 		s.requirePut(p, intact, key)
-		for range 4 {
+		committed := s.monitor.timelineOrder[0].completed
+		for count := 0; count < 4 || c.hasCheckpoint && count < 20 && s.readBaseTimestamp(intact, 0) < committed; count++ {
 			if p.sleep(time.Second); c.hasCheckpoint {
 				s.skipped += 6 * time.Minute
 			}

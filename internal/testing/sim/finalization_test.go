@@ -25,7 +25,7 @@ func (s *simulation) waitForSetup(p *process, description string, condition func
 func (s *simulation) failPromotionDuringSwitchover(p *process, finalizesWhileFenced bool) {
 	states := s.monitor.siteStates
 	finalizeUpgrade := func() {
-		s.startProcedure(east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_FINALIZE_UPGRADE})
+		s.startProcedure(east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_FINALIZE_UPGRADE, Force: finalizesWhileFenced})
 		s.waitForSetup(p, "the latest deployment version", func() bool { return states[west].Allows(version.Latest) })
 	}
 	for _, m := range append(s.listMembers(east), s.listMembers(west)...) {

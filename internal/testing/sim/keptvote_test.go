@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -29,8 +30,22 @@ func TestRejoinExportsLonePrepareOfOverwrittenTransaction(t *testing.T) {
 	require.NoError(t, checkExportOfLonePrepare(true, true))
 }
 
-func checkExportOfLonePrepare(isLost, isOverwritten bool) error {
-	return checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
+// missedForkCheck ends a run that has passed the other checks, but whose fork is not between the two votes.
+const missedForkCheck = "setup of the fork"
+
+// checkExportOfLonePrepare runs seeds until one has that fork, which depends on the timing of the streams.
+func checkExportOfLonePrepare(isLost, isOverwritten bool) (err error) {
+	for seed := range uint64(64) {
+		err = checkExportOfLonePrepareAtSeed(seed, isLost, isOverwritten)
+		if violation, isViolation := errors.AsType[*Violation](err); !isViolation || violation.Check != missedForkCheck {
+			break
+		}
+	}
+	return err
+}
+
+func checkExportOfLonePrepareAtSeed(seed uint64, isLost, isOverwritten bool) error {
+	return checkScriptAlone(Options{Seed: seed, standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
 		keys := [][]byte{s.findKeyOfFirstShard(paddingPrefix)}
 		for tag := 0; len(keys) == 1; tag++ {
 			if key := formatKey(paddingPrefix, tag); kv.ShardOfKey(key, s.scenario.deployment.ShardCount) == 1 {
@@ -93,7 +108,7 @@ func checkExportOfLonePrepare(isLost, isOverwritten bool) error {
 			}
 			chunk := &wire.LostChunk{}
 			if err := chunk.UnmarshalVT(final.reconciliationRows[0].Value); err != nil || chunk.VoteTimestamp > s.monitor.siteStates[west].Mode.ForkTimestamp {
-				s.fail("setup", "the exported part is {%v} with the error %v, expected a vote at or below the fork", chunk, err)
+				s.fail(missedForkCheck, "the exported part is {%v} with the error %v, expected a vote at or below the fork", chunk, err)
 			}
 			return
 		}
