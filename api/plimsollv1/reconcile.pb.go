@@ -117,8 +117,10 @@ type LostTransaction struct {
 	Purged bool `protobuf:"varint,25,opt,name=purged,proto3" json:"purged,omitempty"`
 	// The transaction ran on a primary that had lost earlier commits of its timeline, so it may not have seen that timeline's other entries.
 	FollowsLostHistory bool `protobuf:"varint,26,opt,name=follows_lost_history,json=followsLostHistory,proto3" json:"follows_lost_history,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only the standby has exported a part of the transaction, so the entries that its primary exports may not have seen it. From deployment version 5.
+	OnlyFromStandby bool `protobuf:"varint,27,opt,name=only_from_standby,json=onlyFromStandby,proto3" json:"only_from_standby,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LostTransaction) Reset() {
@@ -280,6 +282,13 @@ func (x *LostTransaction) GetPurged() bool {
 func (x *LostTransaction) GetFollowsLostHistory() bool {
 	if x != nil {
 		return x.FollowsLostHistory
+	}
+	return false
+}
+
+func (x *LostTransaction) GetOnlyFromStandby() bool {
+	if x != nil {
+		return x.OnlyFromStandby
 	}
 	return false
 }
@@ -1144,7 +1153,7 @@ var File_api_plimsollv1_reconcile_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\n" +
-	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xc4\x06\n" +
+	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xf0\x06\n" +
 	"\x0fLostTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x12\x1a\n" +
@@ -1166,7 +1175,8 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\x17reads_only_written_keys\x18\x17 \x01(\bR\x14readsOnlyWrittenKeys\x12+\n" +
 	"\x11settled_timestamp\x18\x18 \x01(\x04R\x10settledTimestamp\x12\x16\n" +
 	"\x06purged\x18\x19 \x01(\bR\x06purged\x120\n" +
-	"\x14follows_lost_history\x18\x1a \x01(\bR\x12followsLostHistory\"G\n" +
+	"\x14follows_lost_history\x18\x1a \x01(\bR\x12followsLostHistory\x12*\n" +
+	"\x11only_from_standby\x18\x1b \x01(\bR\x0fonlyFromStandby\"G\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\v\n" +

@@ -40,6 +40,7 @@ func (m *LostTransaction) CloneVT() *LostTransaction {
 	r.SettledTimestamp = m.SettledTimestamp
 	r.Purged = m.Purged
 	r.FollowsLostHistory = m.FollowsLostHistory
+	r.OnlyFromStandby = m.OnlyFromStandby
 	if rhs := m.TransactionId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -410,6 +411,18 @@ func (m *LostTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyFromStandby {
+		i--
+		if m.OnlyFromStandby {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.FollowsLostHistory {
 		i--
@@ -1441,6 +1454,9 @@ func (m *LostTransaction) SizeVT() (n int) {
 	if m.FollowsLostHistory {
 		n += 3
 	}
+	if m.OnlyFromStandby {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2242,6 +2258,26 @@ func (m *LostTransaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FollowsLostHistory = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyFromStandby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyFromStandby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4484,6 +4520,26 @@ func (m *LostTransaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FollowsLostHistory = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyFromStandby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyFromStandby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

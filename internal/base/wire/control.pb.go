@@ -1799,7 +1799,11 @@ type LostChunk struct {
 	// See LostBatch.uncertain. It implies outcome_unknown, until another part proves the commit.
 	Uncertain bool `protobuf:"varint,13,opt,name=uncertain,proto3" json:"uncertain,omitempty"`
 	// From deployment version 4: the history contains vote_timestamp, and the primary's rows have proved that no commit above the fork followed it.
-	LossRefuted   bool `protobuf:"varint,14,opt,name=loss_refuted,json=lossRefuted,proto3" json:"loss_refuted,omitempty"`
+	LossRefuted bool `protobuf:"varint,14,opt,name=loss_refuted,json=lossRefuted,proto3" json:"loss_refuted,omitempty"`
+	// From deployment version 5: LostBatch.from_standby. A primary's copy of the row replaces this one, and never the reverse.
+	FromStandby bool `protobuf:"varint,15,opt,name=from_standby,json=fromStandby,proto3" json:"from_standby,omitempty"`
+	// With timeline_abandoned: the first_epoch of the last timeline that both histories share, if the fork precedes it. 4ec7aff2 ignores it.
+	ParentEpoch   uint64 `protobuf:"varint,16,opt,name=parent_epoch,json=parentEpoch,proto3" json:"parent_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1930,6 +1934,20 @@ func (x *LostChunk) GetLossRefuted() bool {
 		return x.LossRefuted
 	}
 	return false
+}
+
+func (x *LostChunk) GetFromStandby() bool {
+	if x != nil {
+		return x.FromStandby
+	}
+	return false
+}
+
+func (x *LostChunk) GetParentEpoch() uint64 {
+	if x != nil {
+		return x.ParentEpoch
+	}
+	return 0
 }
 
 // ApplyReceipt is a system row that every `reconcile apply` to one key writes, on the condition of the row's version.
@@ -2310,7 +2328,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
 	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\x12W\n" +
 	"\x13finished_tombstones\x18\x03 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\x12finishedTombstones\x12#\n" +
-	"\rpending_count\x18( \x01(\x04R\fpendingCount\"\x88\x04\n" +
+	"\rpending_count\x18( \x01(\x04R\fpendingCount\"\xce\x04\n" +
 	"\tLostChunk\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12%\n" +
@@ -2327,7 +2345,9 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\rrestore_count\x18\v \x01(\rR\frestoreCount\x12-\n" +
 	"\x12timeline_abandoned\x18\f \x01(\bR\x11timelineAbandoned\x12\x1c\n" +
 	"\tuncertain\x18\r \x01(\bR\tuncertain\x12!\n" +
-	"\floss_refuted\x18\x0e \x01(\bR\vlossRefuted\"\xc7\x02\n" +
+	"\floss_refuted\x18\x0e \x01(\bR\vlossRefuted\x12!\n" +
+	"\ffrom_standby\x18\x0f \x01(\bR\vfromStandby\x12!\n" +
+	"\fparent_epoch\x18\x10 \x01(\x04R\vparentEpoch\"\xc7\x02\n" +
 	"\fApplyReceipt\x12%\n" +
 	"\x0eclient_version\x18\x01 \x01(\x04R\rclientVersion\x124\n" +
 	"\x16client_version_unknown\x18\x02 \x01(\bR\x14clientVersionUnknown\x121\n" +

@@ -559,6 +559,8 @@ func (m *LostChunk) CloneVT() *LostChunk {
 	r.TimelineAbandoned = m.TimelineAbandoned
 	r.Uncertain = m.Uncertain
 	r.LossRefuted = m.LossRefuted
+	r.FromStandby = m.FromStandby
+	r.ParentEpoch = m.ParentEpoch
 	if rhs := m.Participants; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2409,6 +2411,23 @@ func (m *LostChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ParentEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParentEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.FromStandby {
+		i--
+		if m.FromStandby {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.LossRefuted {
 		i--
 		if m.LossRefuted {
@@ -3403,6 +3422,12 @@ func (m *LostChunk) SizeVT() (n int) {
 	}
 	if m.LossRefuted {
 		n += 2
+	}
+	if m.FromStandby {
+		n += 2
+	}
+	if m.ParentEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ParentEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8030,6 +8055,45 @@ func (m *LostChunk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LossRefuted = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromStandby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FromStandby = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParentEpoch", wireType)
+			}
+			m.ParentEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ParentEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13030,6 +13094,45 @@ func (m *LostChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LossRefuted = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromStandby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FromStandby = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParentEpoch", wireType)
+			}
+			m.ParentEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ParentEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

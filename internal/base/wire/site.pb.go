@@ -492,6 +492,10 @@ type Timeline struct {
 	AutoFailover *plimsollv1.AutoFailover `protobuf:"bytes,320,opt,name=auto_failover,json=autoFailover,proto3" json:"auto_failover,omitempty"`
 	// It began at deployment version 5 or later. Deleted ranges then leave tombstones too, and a row marks the end of the recording.
 	HasRangeTombstones bool `protobuf:"varint,540,opt,name=has_range_tombstones,json=hasRangeTombstones,proto3" json:"has_range_tombstones,omitempty"`
+	// Its epochs are at or above this one. Zero if a binary below version 5 has started it.
+	FirstEpoch uint64 `protobuf:"varint,541,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	// On the first timeline of a detached site: the history that it has left. Only reconciliation uses it. From deployment version 5.
+	InheritedTimelines []*Timeline `protobuf:"bytes,542,rep,name=inherited_timelines,json=inheritedTimelines,proto3" json:"inherited_timelines,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -608,6 +612,20 @@ func (x *Timeline) GetHasRangeTombstones() bool {
 		return x.HasRangeTombstones
 	}
 	return false
+}
+
+func (x *Timeline) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *Timeline) GetInheritedTimelines() []*Timeline {
+	if x != nil {
+		return x.InheritedTimelines
+	}
+	return nil
 }
 
 // Continuation is a timeline that a primary starts without a fork, where it may have lost commits unnoticed. Clients see
@@ -3810,7 +3828,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x10exports_prepares\x18\x05 \x01(\bR\x0fexportsPrepares\x12\x1f\n" +
 	"\vis_diverged\x18d \x01(\bR\n" +
 	"isDiverged\x12<\n" +
-	"\x1akeeps_partial_transactions\x18e \x01(\bR\x18keepsPartialTransactions\"\xe7\x04\n" +
+	"\x1akeeps_partial_transactions\x18e \x01(\bR\x18keepsPartialTransactions\"\xd4\x05\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x12\x1a\n" +
@@ -3826,7 +3844,10 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0finherited_up_to\x18\x91\x03 \x01(\x04R\rinheritedUpTo\x12+\n" +
 	"\x11keeps_all_commits\x18\xad\x02 \x01(\bR\x0fkeepsAllCommits\x12?\n" +
 	"\rauto_failover\x18\xc0\x02 \x01(\v2\x19.plimsoll.v1.AutoFailoverR\fautoFailover\x121\n" +
-	"\x14has_range_tombstones\x18\x9c\x04 \x01(\bR\x12hasRangeTombstones\"7\n" +
+	"\x14has_range_tombstones\x18\x9c\x04 \x01(\bR\x12hasRangeTombstones\x12 \n" +
+	"\vfirst_epoch\x18\x9d\x04 \x01(\x04R\n" +
+	"firstEpoch\x12I\n" +
+	"\x13inherited_timelines\x18\x9e\x04 \x03(\v2\x17.plimsoll.wire.TimelineR\x12inheritedTimelines\"7\n" +
 	"\x0eTombstoneState\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bOBSOLETE\x10\x01\x12\r\n" +
@@ -4239,56 +4260,57 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	4,  // 1: plimsoll.wire.Timeline.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
 	8,  // 2: plimsoll.wire.Timeline.continuations:type_name -> plimsoll.wire.Continuation
 	37, // 3: plimsoll.wire.Timeline.auto_failover:type_name -> plimsoll.v1.AutoFailover
-	6,  // 4: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
-	7,  // 5: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
-	9,  // 6: plimsoll.wire.SiteState.members:type_name -> plimsoll.wire.Member
-	10, // 7: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
-	10, // 8: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
-	2,  // 9: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
-	20, // 10: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
-	1,  // 11: plimsoll.wire.SiteState.read_only_cause:type_name -> plimsoll.wire.ReadOnlyCause
-	38, // 12: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
-	21, // 13: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
-	22, // 14: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
-	7,  // 15: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
-	39, // 16: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	39, // 17: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	39, // 18: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
-	23, // 19: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
-	18, // 20: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
-	16, // 21: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
-	19, // 22: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
-	15, // 23: plimsoll.wire.SiteState.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	40, // 24: plimsoll.wire.SiteState.arbitration:type_name -> plimsoll.wire.Arbitration
-	13, // 25: plimsoll.wire.SiteState.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
-	14, // 26: plimsoll.wire.SiteState.outage_logs:type_name -> plimsoll.wire.OutageLog
-	12, // 27: plimsoll.wire.SiteState.formations:type_name -> plimsoll.wire.Formation
-	36, // 28: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
-	5,  // 29: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 30: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	7,  // 31: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	10, // 32: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	2,  // 33: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	21, // 34: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	20, // 35: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
-	17, // 36: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
-	19, // 37: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
-	15, // 38: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	41, // 39: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
-	13, // 40: plimsoll.wire.SiteSummary.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
-	10, // 41: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	10, // 42: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	26, // 43: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	25, // 44: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
-	3,  // 45: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	42, // 46: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	43, // 47: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
-	34, // 48: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	7,  // 4: plimsoll.wire.Timeline.inherited_timelines:type_name -> plimsoll.wire.Timeline
+	6,  // 5: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
+	7,  // 6: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
+	9,  // 7: plimsoll.wire.SiteState.members:type_name -> plimsoll.wire.Member
+	10, // 8: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
+	10, // 9: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
+	2,  // 10: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
+	20, // 11: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
+	1,  // 12: plimsoll.wire.SiteState.read_only_cause:type_name -> plimsoll.wire.ReadOnlyCause
+	38, // 13: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
+	21, // 14: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
+	22, // 15: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
+	7,  // 16: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
+	39, // 17: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	39, // 18: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	39, // 19: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
+	23, // 20: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	18, // 21: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
+	16, // 22: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
+	19, // 23: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
+	15, // 24: plimsoll.wire.SiteState.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
+	40, // 25: plimsoll.wire.SiteState.arbitration:type_name -> plimsoll.wire.Arbitration
+	13, // 26: plimsoll.wire.SiteState.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
+	14, // 27: plimsoll.wire.SiteState.outage_logs:type_name -> plimsoll.wire.OutageLog
+	12, // 28: plimsoll.wire.SiteState.formations:type_name -> plimsoll.wire.Formation
+	36, // 29: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	5,  // 30: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 31: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	7,  // 32: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	10, // 33: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	2,  // 34: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	21, // 35: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	20, // 36: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
+	17, // 37: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
+	19, // 38: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
+	15, // 39: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
+	41, // 40: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
+	13, // 41: plimsoll.wire.SiteSummary.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
+	10, // 42: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	10, // 43: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	26, // 44: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	25, // 45: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
+	3,  // 46: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	42, // 47: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	43, // 48: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
+	34, // 49: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }

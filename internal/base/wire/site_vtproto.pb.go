@@ -60,6 +60,7 @@ func (m *Timeline) CloneVT() *Timeline {
 	r.InheritedUpTo = m.InheritedUpTo
 	r.KeepsAllCommits = m.KeepsAllCommits
 	r.HasRangeTombstones = m.HasRangeTombstones
+	r.FirstEpoch = m.FirstEpoch
 	if rhs := m.Continuations; rhs != nil {
 		tmpContainer := make([]*Continuation, len(rhs))
 		for k, v := range rhs {
@@ -75,6 +76,13 @@ func (m *Timeline) CloneVT() *Timeline {
 		} else {
 			r.AutoFailover = proto.Clone(rhs).(*plimsollv1.AutoFailover)
 		}
+	}
+	if rhs := m.InheritedTimelines; rhs != nil {
+		tmpContainer := make([]*Timeline, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.InheritedTimelines = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1127,6 +1135,27 @@ func (m *Timeline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.InheritedTimelines) > 0 {
+		for iNdEx := len(m.InheritedTimelines) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.InheritedTimelines[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x21
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
+	if m.FirstEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEpoch))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.HasRangeTombstones {
 		i--
@@ -4590,6 +4619,15 @@ func (m *Timeline) SizeVT() (n int) {
 	if m.HasRangeTombstones {
 		n += 3
 	}
+	if m.FirstEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstEpoch))
+	}
+	if len(m.InheritedTimelines) > 0 {
+		for _, e := range m.InheritedTimelines {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6267,6 +6305,59 @@ func (m *Timeline) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRangeTombstones = bool(v != 0)
+		case 541:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpoch", wireType)
+			}
+			m.FirstEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 542:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedTimelines", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InheritedTimelines = append(m.InheritedTimelines, &Timeline{})
+			if err := m.InheritedTimelines[len(m.InheritedTimelines)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14854,6 +14945,59 @@ func (m *Timeline) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasRangeTombstones = bool(v != 0)
+		case 541:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpoch", wireType)
+			}
+			m.FirstEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 542:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedTimelines", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InheritedTimelines = append(m.InheritedTimelines, &Timeline{})
+			if err := m.InheritedTimelines[len(m.InheritedTimelines)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -483,8 +483,10 @@ type LostBatch struct {
 	Uncertain bool `protobuf:"varint,102,opt,name=uncertain,proto3" json:"uncertain,omitempty"`
 	// From deployment version 4: a later Rollback has found that the commits' history equals the kept one only up to this timestamp.
 	CommonTimestamp *uint64 `protobuf:"varint,103,opt,name=common_timestamp,json=commonTimestamp,proto3,oneof" json:"common_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A standby has received the commits, so their primary may have lost them unnoticed. Used from deployment version 5.
+	FromStandby   bool `protobuf:"varint,104,opt,name=from_standby,json=fromStandby,proto3" json:"from_standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostBatch) Reset() {
@@ -571,6 +573,13 @@ func (x *LostBatch) GetCommonTimestamp() uint64 {
 		return *x.CommonTimestamp
 	}
 	return 0
+}
+
+func (x *LostBatch) GetFromStandby() bool {
+	if x != nil {
+		return x.FromStandby
+	}
+	return false
 }
 
 // FetchLost asks a shard leader for its first lost batches above a sequence
@@ -933,7 +942,7 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"is_passive\x18\xd7\x03 \x01(\bR\tisPassiveJ\x04\bf\x10g\">\n" +
 	"\vLastCommits\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
-	"\bhash_sum\x18\x02 \x01(\x06R\ahashSum\"\xd8\x02\n" +
+	"\bhash_sum\x18\x02 \x01(\x06R\ahashSum\"\xfb\x02\n" +
 	"\tLostBatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x120\n" +
@@ -942,7 +951,8 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\bdiverged\x18d \x01(\bR\bdiverged\x12.\n" +
 	"\x06origin\x18e \x01(\v2\x16.plimsoll.wire.HistoryR\x06origin\x12\x1c\n" +
 	"\tuncertain\x18f \x01(\bR\tuncertain\x12.\n" +
-	"\x10common_timestamp\x18g \x01(\x04H\x00R\x0fcommonTimestamp\x88\x01\x01B\x13\n" +
+	"\x10common_timestamp\x18g \x01(\x04H\x00R\x0fcommonTimestamp\x88\x01\x01\x12!\n" +
+	"\ffrom_standby\x18h \x01(\bR\vfromStandbyB\x13\n" +
 	"\x11_common_timestamp\"\x87\x02\n" +
 	"\tFetchLost\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +

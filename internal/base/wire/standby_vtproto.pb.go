@@ -138,6 +138,7 @@ func (m *LostBatch) CloneVT() *LostBatch {
 	r.Diverged = m.Diverged
 	r.Origin = m.Origin.CloneVT()
 	r.Uncertain = m.Uncertain
+	r.FromStandby = m.FromStandby
 	if rhs := m.CommonTimestamp; rhs != nil {
 		tmpVal := *rhs
 		r.CommonTimestamp = &tmpVal
@@ -700,6 +701,18 @@ func (m *LostBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FromStandby {
+		i--
+		if m.FromStandby {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.CommonTimestamp != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CommonTimestamp))
 		i--
@@ -1235,6 +1248,9 @@ func (m *LostBatch) SizeVT() (n int) {
 	}
 	if m.CommonTimestamp != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CommonTimestamp))
+	}
+	if m.FromStandby {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2624,6 +2640,26 @@ func (m *LostBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CommonTimestamp = &v
+		case 104:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromStandby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FromStandby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4544,6 +4580,26 @@ func (m *LostBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CommonTimestamp = &v
+		case 104:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromStandby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FromStandby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
