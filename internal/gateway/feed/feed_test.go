@@ -196,6 +196,20 @@ func TestTokenDoesNotExpireWhileMostReplicasAreSilent(t *testing.T) {
 	f.requireNext(f.open(&pb.WatchRequest{Timeline: testTimeline}), 0, pb.Error_UNAVAILABLE)
 }
 
+func TestSilentStandbyIsASourceOnlyIfItsCutCoversTheGap(t *testing.T) {
+	for gapEnd, isSource := range map[uint64]bool{100: true, 101: false} {
+		f := newFixture(t)
+		f.editReply = func(node kv.NodeID, _ *wire.FetchChanges, reply *wire.Changes) bool {
+			reply.Status, reply.UpTo = wire.Changes_EXPIRED, gapEnd
+			return node != remoteNode
+		}
+		opened := f.open(&pb.WatchRequest{Timeline: testTimeline, Unconfirmed: true})
+		if f.requireNext(opened, 0, pb.Error_HISTORY_EXPIRED); opened.failure.HasUnreachableSource != isSource {
+			t.Errorf("with a gap up to %d and the cut 100, has_unreachable_source is %t", gapEnd, !isSource)
+		}
+	}
+}
+
 func TestReadAheadOfSlowConsumerIsBounded(t *testing.T) {
 	f := newFixture(t)
 	f.editReply = func(_ kv.NodeID, request *wire.FetchChanges, reply *wire.Changes) bool {

@@ -135,10 +135,16 @@ func (f *fetcher) checkSources() *pb.Error {
 		return nil
 	case f.selector.expiredCount > 0 && 2*len(f.selector.listUndecided(replicas)) < len(replicas):
 		failure := newError(pb.Error_HISTORY_EXPIRED, expired+", unless it is on the unavailable nodes %v", f.shard, undecided)
-		failure.HasUnreachableSource = true
+		failure.HasUnreachableSource = slices.ContainsFunc(undecided, f.mayFillGap)
 		return failure
 	}
 	return newError(pb.Error_UNAVAILABLE, "nodes %v do not serve the changes of shard %d above %v", undecided, f.shard, f.fetched)
+}
+
+// mayFillGap is false for a node of a standby whose cut has not reached the end of what the local replicas lack.
+func (f *fetcher) mayFillGap(node kv.NodeID) bool {
+	cut := f.view.progress.GetCut()
+	return !f.isRemote(node) || !f.view.site.Mode.Role.IsPrimary() || cut == 0 || cut >= f.gap.GetUpTo()
 }
 
 // release drops the replies that the consumer has merged, which are those up to position.
