@@ -29,10 +29,13 @@ check_variant 0 FIRST_SESSION=1 &
 with_witness_pid=$!
 check_variant 0 FIRST_SESSION=0 &
 without_witness_pid=$!
+check_variant 0 ATTACH &
+with_attachment_pid=$!
 status=0
 for macro in $(grep -oE 'BROKEN_[A-Z_]+' "$model" | sort -u); do
   check_variant 1 "$macro" || status=1
 done
 wait "$with_witness_pid" || status=1
 wait "$without_witness_pid" || status=1
+wait "$with_attachment_pid" || status=1
 exit "$status"

@@ -6,6 +6,9 @@
  * expire at any time, and a lease wait ends only the leases that were granted before the wait began.
  * Automatic steps have no delay either, so every false suspicion is covered.
  *
+ * With ATTACH, site 0 may replace site 1 with a third site, which grants every lease and accepts every proposal of site 0.
+ * That variant has no handover.
+ *
  * Each BROKEN_ macro removes one rule, and the checker must then find a violation.
  */
 
@@ -17,12 +20,18 @@
 #define FIRST_SESSION 1
 #endif
 #define MAX_SESSION 2
+#ifdef BROKEN_WITNESS_ACCEPTS_ANY_CLAIMANT
+#define ATTACH
+#endif
 
 /* A record is one integer, so that its order is that of (term, generation). */
 #define RECORD(term, generation, primary, session, lifted, waived, cancelled) \
-	(((term) << 11) | ((generation) << 6) | ((primary) << 5) | ((session) << 3) | ((lifted) << 2) | ((waived) << 1) | (cancelled))
+	(((term) << 11) | ((generation) << 7) | ((primary) << 5) | ((session) << 3) | ((lifted) << 2) | ((waived) << 1) | (cancelled))
 #define TERM(r) ((r) >> 11)
-#define GENERATION(r) (((r) >> 6) & 31)
+#define GENERATION(r) (((r) >> 7) & 15)
+/* This bit is set if the record does not name site 1. */
+#define EXCLUSION 64
+#define IS_EXCLUDED(s, r) ((s) == 1 && ((r) & EXCLUSION) != 0)
 #define PRIMARY(r) (((r) >> 5) & 1)
 #define SESSION(r) (((r) >> 3) & 3)
 #define IS_LIFTED(r) (((r) >> 2) & 1)
@@ -42,6 +51,8 @@ short proposal[2];
 mtype role[2] = STANDBY;
 bool is_lifted[2];
 bool has_returned_claim[2];
+/* Site 0 has attached the third site, and exchanges no more votes or leases with site 1. */
+bool has_attached;
 /* The sites' volatile state. is_continuous: the site has run since it last heard the other one. */
 bool is_running[2] = true;
 bool is_continuous[2] = true;
@@ -101,12 +112,18 @@ bool has_offered, is_handover_accepted, has_overridden_since_contact[2];
 #else
 #define MAY_BE_AUTOMATIC (SESSION(own) != 0 && PRIMARY(own) != self && !IS_LIFTED(own))
 #endif
+/* A site ignores a record from a process on which it no longer counts (A2). Only an attachment depends on that. */
+#ifdef ATTACH
+#define MAY_LEARN_FROM_WITNESS (SESSION(sent_witness_record) == SESSION(own) || SESSION(sent_witness_record) == witness_session)
+#else
+#define MAY_LEARN_FROM_WITNESS true
+#endif
 #define SKIPPED_TERMS RECORD(3, 0, 0, 0, 0, 0, 0)
 #define SKIPPED_GENERATIONS (proposal[self] != 0 -> RECORD(0, 1, 0, 0, 0, 0, 0) : 0)
 /* A later record that names the other site is compatible with the override if that site has not used the claim. */
 #define IS_HARMLESS(r) ((r) <= own || PRIMARY(r) == self || TERM(r) > claim_term[other])
-/* What --allow-unreported-loss states. A witness that cannot vote may answer. */
-#define IS_OVERRIDE_TRUE (!is_running[other] && !has_overridden_since_contact[other] && \
+/* What --allow-unreported-loss states. A witness that cannot vote may answer. A site that has attached another has continued alone. */
+#define IS_OVERRIDE_TRUE (!is_running[other] && !has_attached && !has_overridden_since_contact[other] && \
 	!(is_witness_running && (IS_ENROLLED || SESSION(own) == witness_session) && !(proposal[self] != 0 && CHANGES_WITNESS(proposal[self], own))) && \
 	claim_term[other] <= TERM(own) && IS_HARMLESS(record[other]) && IS_HARMLESS(witness_record) && IS_HARMLESS(sent_witness_record))
 
@@ -155,12 +172,16 @@ inline override() {
 }
 
 /* Without an enrolled witness, a primary whose lease is waived is the only arbiter. */
-inline update(session, lifted, cancelled) {
-	scratch = UPDATE(session, lifted, cancelled);
+inline request_change() {
 	if
 	:: is_exempt[self] -> decide_alone()
 	:: else -> proposal[self] = scratch; scratch = 0
 	fi
+}
+
+inline update(session, lifted, cancelled) {
+	scratch = UPDATE(session, lifted, cancelled) + (has_attached && self == 0 -> EXCLUSION : 0);
+	request_change()
 }
 
 proctype site(bit self) {
@@ -169,8 +190,8 @@ proctype site(bit self) {
 end:
 	do
 	:: d_step { is_running[self] -> sent_record[self] = own; sent_proposal[self] = proposal[self] }
-	:: d_step { is_running[self] -> adopt(sent_witness_record) }
-	:: d_step { is_running[self] ->
+	:: d_step { is_running[self] && MAY_LEARN_FROM_WITNESS -> adopt(sent_witness_record) }
+	:: d_step { is_running[self] && !(has_attached && self == 0) ->
 		adopt(sent_record[other]);
 		if
 #ifdef BROKEN_BOTH_YIELD
@@ -181,13 +202,13 @@ end:
 		:: else
 		fi }
 	/* The other site returns a notice, in a summary that has its record and proposal. */
-	:: d_step { is_running[self] && is_running[other] && own == record[other] && proposal[other] == 0 ->
+	:: d_step { is_running[self] && is_running[other] && !has_attached && own == record[other] && proposal[other] == 0 ->
 		is_continuous[self] = true; has_overridden_since_contact[other] = false }
 
 	/* Leases. A replaced primary's gateways learn of its fence at any later time. */
 	:: d_step { is_running[self] && IS_PRIMARY(self) && PRIMARY(own) == self && (is_exempt[self] ||
 			is_witness_running && IS_ENROLLED && witness_record == LAST_VOTE) -> lease[self] = NEW_LEASE }
-	:: d_step { is_running[self] && IS_PRIMARY(self) && PRIMARY(own) == self && is_running[other] && record[other] <= own &&
+	:: d_step { is_running[self] && IS_PRIMARY(self) && PRIMARY(own) == self && is_running[other] && !has_attached && record[other] <= own &&
 			proposal[other] == 0 && !IS_PRIMARY(other) -> lease[self] = NEW_LEASE; is_exempt[self] = IS_WAIVED(own) && proposal[self] == 0 }
 	:: d_step { IS_PRIMARY(self) && PRIMARY(own) != self -> role[self] = STANDBY; lease[self] = NO_LEASE; is_lifted[self] = false }
 	:: d_step { is_running[self] && role[self] == LEASE_WAIT ->
@@ -229,12 +250,12 @@ end:
 #ifndef BROKEN_RESTARTED_PRIMARY_ENROLLS
 			&& lease[self] != NO_LEASE
 #endif
-			-> scratch = UPDATE(witness_session, IS_LIFTED(own), IS_CANCELLED(own)) + SKIPPED_GENERATIONS; decide_alone() }
+			-> scratch = UPDATE(witness_session, IS_LIFTED(own), IS_CANCELLED(own)) + (own & EXCLUSION) + SKIPPED_GENERATIONS; decide_alone() }
 
 	/* Promotion. Without an enrolled witness, a standby that has not stopped is the only arbiter of a primary that needs its lease. */
 	:: d_step { MAY_PROPOSE && role[self] == STANDBY && !HAS_UNUSED_CLAIM -> role[self] = MANUAL_CLAIM;
 		if
-		:: SESSION(own) == 0 && PRIMARY(own) != self
+		:: SESSION(own) == 0 && PRIMARY(own) != self && !IS_EXCLUDED(self, own)
 #ifndef BROKEN_PROMOTION_IGNORES_WAIVER
 			&& !IS_WAIVED(own)
 #endif
@@ -260,6 +281,14 @@ end:
 #endif
 		proposal[self] = RECORD(TERM(own) + 1, NEXT_GENERATION(own), other, SESSION(own), 1, SESSION(own) == 0, 1) }
 
+#ifdef ATTACH
+	/* `standby attach` first takes site 1 out of the record, and then needs a lease for that record. */
+	:: d_step { self == 0 && MAY_PROPOSE && IS_PRIMARY(self) && PRIMARY(own) == self && !IS_EXCLUDED(1, own) ->
+		scratch = UPDATE(SESSION(own), 1, IS_CANCELLED(own)) + EXCLUSION; request_change() }
+	:: d_step { self == 0 && IS_SERVING(self) && PRIMARY(own) == self && IS_EXCLUDED(1, own) && proposal[self] == 0 -> has_attached = true }
+	:: d_step { self == 0 && has_attached && is_running[self] && IS_PRIMARY(self) && PRIMARY(own) == self -> lease[self] = NEW_LEASE }
+	:: d_step { self == 0 && has_attached && is_running[self] && proposal[self] != 0 -> scratch = proposal[self]; adopt(scratch); scratch = 0 }
+#else
 	/* One handover from site 0, which cancels it through the record. */
 	:: d_step { self == 0 && is_running[self] && role[self] == WRITABLE && !has_offered && claim_term[self] == 1 ->
 		role[self] = HANDOVER_OFFERED; has_offered = true }
@@ -271,6 +300,7 @@ end:
 			&& IS_CANCELLED(own)
 #endif
 			-> role[self] = WRITABLE }
+#endif
 
 	/* The override, for a suspension or a promotion. It skips the generation of a proposal that another arbiter may have accepted. */
 	:: d_step { MAY_CHANGE && IS_OVERRIDE_TRUE && !IS_WITNESS_ANSWERING && IS_PRIMARY(self) && PRIMARY(own) == self ->
@@ -305,6 +335,9 @@ inline receive_request(sender) {
 	:: IS_ENROLLED && sent_proposal[sender] > witness_record -> witness_record = sent_proposal[sender]
 #else
 	:: IS_ENROLLED && sent_proposal[sender] != 0 && sent_record[sender] == witness_record &&
+#ifndef BROKEN_WITNESS_ACCEPTS_ANY_CLAIMANT
+			!IS_EXCLUDED(sender, witness_record) &&
+#endif
 			!CHANGES_WITNESS(sent_proposal[sender], witness_record) -> witness_record = sent_proposal[sender]
 #endif
 	:: else
