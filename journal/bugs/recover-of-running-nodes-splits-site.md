@@ -13,7 +13,7 @@ It served stale reads, and the majority's acknowledged write was rolled back int
 
 **Cost.** If an omitted node stops or is cut off during the command, the command can time out and need a repeat.
 
-**Limits.** The command still trusts `--lost` for a node that it cannot reach or that has no control leader. Commands of earlier releases, and direct calls of `ReformGroups`, omit no node.
+**Limits.** The command still trusts `--lost` for a node that it cannot reach, or that has no control leader and [is not heard by the survivors](recover-omits-running-lost-node.md). Commands of earlier releases, and direct calls of `ReformGroups`, omit no node.
 
 **Test.** `recover-of-running-nodes-splits-site`.
 

@@ -11,6 +11,6 @@
 **A lost node that runs again.** Its replica can be a group's best survivor, because it answers surveys. It got no order, so nobody re-formed the group. The command now sends it one as soon as it has a control leader.
 Ignoring its replica was rejected: an overlapping command without `--lost` would let two replicas re-form the group.
 
-**What remains.** If that replica is the control group's, its node has no control leader and gets no order. The command times out, and must be repeated without that node in `--lost`.
+That was not enough for [the control group's replica](recover-omits-running-lost-node.md).
 
 **Tests.** `TestSurvivorThatRestartsDuringRecoveryKeepsItsVotes`, with a mutant, and `TestRecoveryOrderReachesActiveLostNode`.

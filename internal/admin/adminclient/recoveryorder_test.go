@@ -23,16 +23,13 @@ func (r orderRecorder) ReformGroups(_ context.Context, order *plimsollv1.ReformG
 	return &plimsollv1.ReformGroupsResponse{}, nil
 }
 
-// The nodes 2 and 3 are declared lost, and run again. Only node 2 has a control leader.
-func TestRecoveryOrderReachesActiveLostNode(t *testing.T) {
-	t.Parallel()
+// recordOrders runs RecoverQuorums with the lost nodes 2 and 3 against nodes with statuses. It returns each node's order, or nil.
+func recordOrders(t *testing.T, statuses ...*plimsollv1.SiteStatus) (lostNodesByOrder [][]uint32) {
 	var config client.Config
 	var recorders []orderRecorder
-	for index, controlLeader := range []uint32{1, 1, 0} {
-		recorder := orderRecorder{orders: make(chan *plimsollv1.ReformGroupsRequest, 2), primaryStub: primaryStub{status: &plimsollv1.SiteStatus{
-			Site: "east", Role: plimsollv1.SiteRole_PRIMARY, NodeId: uint32(index + 1), ControlLeader: controlLeader,
-			Nodes: []*plimsollv1.NodeStatus{{Id: 1}, {Id: 2}, {Id: 3}},
-		}}}
+	for index, status := range statuses {
+		status.Site, status.NodeId = "east", uint32(index+1)
+		recorder := orderRecorder{orders: make(chan *plimsollv1.ReformGroupsRequest, 2), primaryStub: primaryStub{status: status}}
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		server := grpc.NewServer()
@@ -42,9 +39,35 @@ func TestRecoveryOrderReachesActiveLostNode(t *testing.T) {
 		config.Endpoints, recorders = append(config.Endpoints, listener.Addr().String()), append(recorders, recorder)
 	}
 	require.NoError(t, RecoverQuorums(t.Context(), config, &plimsollv1.ReformGroupsRequest{LostNodes: []uint32{2, 3}}, time.Time{}, func(Reply) bool { return true }))
-	for _, recorder := range recorders[:2] {
-		require.Len(t, recorder.orders, 1, "node %d", recorder.status.NodeId)
-		require.Equal(t, []uint32{3}, (<-recorder.orders).LostNodes)
+	for _, recorder := range recorders {
+		var lostNodes []uint32
+		if len(recorder.orders) > 0 {
+			lostNodes = (<-recorder.orders).LostNodes
+		}
+		lostNodesByOrder = append(lostNodesByOrder, lostNodes)
 	}
-	require.Empty(t, recorders[2].orders)
+	return lostNodesByOrder
+}
+
+// The nodes 2 and 3 are declared lost, and run again.
+func TestRecoveryOrderReachesActiveLostNode(t *testing.T) {
+	t.Parallel()
+	newStatus := func(controlLeader uint32, second, third *plimsollv1.NodeStatus) *plimsollv1.SiteStatus {
+		second, third = second.CloneVT(), third.CloneVT()
+		second.Id, third.Id = 2, 3
+		return &plimsollv1.SiteStatus{Role: plimsollv1.SiteRole_PRIMARY, ControlLeader: controlLeader, Nodes: []*plimsollv1.NodeStatus{{Id: 1}, second, third}}
+	}
+	heard, dead, neverHeard := &plimsollv1.NodeStatus{Alive: true, UptimeMs: 1}, &plimsollv1.NodeStatus{UptimeMs: 1}, &plimsollv1.NodeStatus{Alive: true}
+	leaderless, expected := func() *plimsollv1.SiteStatus { return newStatus(0, heard, heard) }, [][]uint32{{3}, {3}, nil}
+	require.Equal(t, expected, recordOrders(t, newStatus(1, dead, dead), newStatus(1, heard, heard), leaderless()), "only node 2 has a control leader")
+	require.Equal(t, expected, recordOrders(t, newStatus(0, heard, dead), leaderless(), leaderless()), "node 3 is cut off")
+	require.Equal(t, expected, recordOrders(t, newStatus(0, heard, neverHeard), leaderless(), leaderless()), "node 3 has sent no heartbeat")
+	require.Equal(t, expected, recordOrders(t, leaderless(), leaderless(), &plimsollv1.SiteStatus{}), "node 3 has no state")
+}
+
+func TestRecoveryTimeoutNamesDeadNodesOutsideOrder(t *testing.T) {
+	t.Parallel()
+	site := &plimsollv1.SiteStatus{Nodes: []*plimsollv1.NodeStatus{{Id: 1, Alive: true}, {Id: 2}, {Id: 3}}}
+	require.ErrorContains(t, newRecoveryTimeoutError(site, []uint32{3}), "the nodes [2] do not answer")
+	require.NotContains(t, newRecoveryTimeoutError(site, []uint32{2, 3}).Error(), "--lost")
 }

@@ -72,12 +72,17 @@ func SendQuorumRecoveryOrder(ctx context.Context, config client.Config, endpoint
 	return response, nil
 }
 
-// omitActiveNodes returns lostNodes without those that reply and have a control leader. Such a node answers surveys itself,
-// and may host voters. If an order declared it lost, a partition would let the minority recover their groups.
-func omitActiveNodes(replies []Reply, lostNodes []uint32) []uint32 {
+// omitActiveNodes returns lostNodes without those that reply with the site's state, and have a control leader or are heard by all survivors.
+// Such a node answers surveys itself, and may host voters. If an order declared it lost, a partition would let the minority recover their groups.
+func omitActiveNodes(replies, survivors []Reply, lostNodes []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(lostNodes), func(node uint32) bool {
+		isUnheardBy := func(survivor Reply) bool {
+			// A node counts as alive before its first heartbeat, which has its uptime.
+			return !slices.ContainsFunc(survivor.Status.Nodes, func(peer *plimsollv1.NodeStatus) bool { return peer.Id == node && peer.Alive && peer.UptimeMs > 0 })
+		}
 		return slices.ContainsFunc(replies, func(reply Reply) bool {
-			return reply.Status.GetNodeId() == node && reply.Status.GetControlLeader() != 0
+			hasState := reply.Status.GetNodeId() == node && reply.Status.GetRole() != plimsollv1.SiteRole_SITE_ROLE_UNSPECIFIED
+			return hasState && (reply.Status.ControlLeader != 0 || !slices.ContainsFunc(survivors, isUnheardBy))
 		})
 	})
 }
@@ -88,14 +93,15 @@ func RecoverQuorums(ctx context.Context, config client.Config, order *plimsollv1
 	order = order.CloneVT()
 	order.RequestId = rand.Uint64() | 1
 	lostNodes := order.LostNodes
+	var survivors []Reply
 	for deadline := time.Now().Add(timing.NodeRecoveryTimeout); time.Now().Before(deadline); time.Sleep(timing.NodeRecoveryPollInterval) {
 		isConclusive := time.Now().After(notBefore)
 		replies := FetchAllStatuses(ctx, AddMissingNodes(ctx, config))
-		survivors, err := requireSurvivors(replies, lostNodes)
-		if err != nil {
+		var err error
+		if survivors, err = requireSurvivors(replies, lostNodes); err != nil {
 			return err
 		}
-		order.LostNodes = omitActiveNodes(replies, order.LostNodes)
+		order.LostNodes = omitActiveNodes(replies, survivors, order.LostNodes)
 		for _, survivor := range survivors {
 			if _, err := SendQuorumRecoveryOrder(ctx, config, survivor.Endpoint, order); err != nil {
 				return err
@@ -114,7 +120,22 @@ func RecoverQuorums(ctx context.Context, config client.Config, order *plimsollv1
 			return nil
 		}
 	}
-	return fmt.Errorf("the site is still unavailable after %v: every node other than %v must be running; see `plimsoll status`", timing.NodeRecoveryTimeout, order.LostNodes)
+	return newRecoveryTimeoutError(survivors[0].Status, order.LostNodes)
+}
+
+// newRecoveryTimeoutError names the dead nodes of site for which the surveys wait, because the order does not list them in lostNodes.
+func newRecoveryTimeoutError(site *plimsollv1.SiteStatus, lostNodes []uint32) error {
+	var deadNodes []uint32
+	for _, node := range site.Nodes {
+		if !node.Alive && !slices.Contains(lostNodes, node.Id) {
+			deadNodes = append(deadNodes, node.Id)
+		}
+	}
+	if len(deadNodes) == 0 {
+		return fmt.Errorf("the site is still unavailable after %v: see `plimsoll status`", timing.NodeRecoveryTimeout)
+	}
+	return fmt.Errorf("the site is still unavailable after %v, and the nodes %v do not answer: start them, or repeat the command with them in --lost",
+		timing.NodeRecoveryTimeout, deadNodes)
 }
 
 // PrepareRemoval precedes a REMOVE_NODES request to site. If that names dead nodes without which the standby cannot follow,
