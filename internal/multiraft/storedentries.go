@@ -23,7 +23,6 @@ type StoredEntry struct {
 	Data []byte
 	// IsCommitted is false if the replica has not logged that the entry is.
 	IsCommitted bool
-	ReplicaID   uint64
 	// Voters are those before the entry.
 	Voters []uint64
 }
@@ -60,7 +59,7 @@ func visitStoredEntries(log wal.Log, group kv.ShardID, applied *wire.LogPosition
 			return err
 		}
 		for _, entry := range entries {
-			stored := StoredEntry{entry.Index, entry.Term, entry.Data, entry.Index <= state.HardState.Commit, state.ReplicaID, voters}
+			stored := StoredEntry{entry.Index, entry.Term, entry.Data, entry.Index <= state.HardState.Commit, voters}
 			if raftpb.EntryType(entry.Type) != raftpb.EntryNormal {
 				stored.Data = nil
 				if voters, err = changeVoters(voters, entry.Data); err != nil {

@@ -12,7 +12,7 @@ import (
 // addRecoveryRecords adds what a primary's replica logs first when it becomes the only voter of its group.
 func (s *localShard) addRecoveryRecords(entry *shardstate.EntryBuilder) {
 	descendants, _ := wire.ListDescendants(s.site.Timelines, s.state.Mode().Timeline)
-	record := s.state.NewRecovery(s.raft.AppliedPosition().Voters, s.raft.ID())
+	record := s.state.NewRecovery()
 	record.Timeline, record.MissedFork = s.site.Mode.Timeline, uint64(wire.FindLowestFork(descendants))
 	if s.state.Mode().Version == 0 {
 		// A replica that has applied nothing has no timeline yet.

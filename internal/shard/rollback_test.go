@@ -83,3 +83,38 @@ func TestRecoveryDistrustsUncommittedCloseOfDeposedLeader(t *testing.T) {
 	c.drops = nil
 	require.Less(t, c.recoverFrom(survivor), lost)
 }
+
+// A leader sends an entry before its own sync, and loses it in a crash. The only follower that has it is down while the others abort the transaction.
+func TestRecoveryDistrustsUncommittedEntriesOfFollower(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	leader, survivor, third := c.waitForLeader(c.primary), c.getNode(2), c.getNode(3)
+	c.commit(newPut("key", "1"))
+	c.advance(time.Second)
+	loseUnsyncedEntries := c.saveDisk(leader)
+	c.crash(third)
+	c.drops = func(from *testNode, _ wire.Message) bool { return from == survivor }
+	prepare := c.newPrepare(newPut("aborted", "1"))
+	require.Nil(t, c.requestVote(prepare))
+	c.advance(100 * time.Millisecond)
+	c.crash(survivor)
+	loseUnsyncedEntries(false)
+	c.drops = nil
+	c.start(leader)
+	c.start(third)
+	c.advance(5 * time.Second)
+	require.Equal(t, wire.TxnState_TXN_STATE_ABORTED, c.requestVote(newQuery(prepare)).GetState())
+
+	c.crash(leader)
+	c.crash(third)
+	c.start(survivor)
+	recovered := c.recoverFrom(survivor)
+	require.Equal(t, wire.TxnState_TXN_STATE_LOST, c.requestVote(newQuery(prepare)).GetState())
+	c.forkPrimary(firstTimeline+1, recovered)
+	c.requireValue("key", "1")
+	c.requireValue("aborted", "")
+	c.send(survivor, &wire.FetchLost{Timeline: uint64(c.issueTimestamp())})
+	lost := take[*wire.FetchLostResult](c).GetLost()
+	require.Len(t, lost, 1)
+	require.True(t, lost[0].Uncertain)
+}

@@ -96,7 +96,7 @@ func (r *replica) applyLog(disk Disk, shard kv.ShardID, position *wire.LogPositi
 			break
 		}
 		if !entry.IsCommitted && recovery == nil {
-			recovery = r.state.NewRecovery(entry.Voters, entry.ReplicaID)
+			recovery = r.state.NewRecovery()
 		}
 		if !entry.IsCommitted {
 			r.tailVoters = slices.CompactFunc(append(r.tailVoters, entry.Voters), slices.Equal)

@@ -79,19 +79,12 @@ func (s *State) raiseLostForks(d Detachment) {
 	}
 }
 
-// maxBlockedVoterCount is the largest group in which any two voters block every majority.
-const maxBlockedVoterCount = 4
-
-// NewRecovery returns the record that must follow the rest of the log of the replica self, which has applied
-// only committed entries, if it continues without the other voters. The caller sets what depends on the site's timelines.
-func (s *State) NewRecovery(voters []uint64, self uint64) *wire.Recovery {
-	record := &wire.Recovery{
+// NewRecovery returns the record that must follow the rest of the log of a replica that has applied only
+// committed entries, if it continues without the other voters. The caller sets what depends on the site's timelines.
+func (s *State) NewRecovery() *wire.Recovery {
+	return &wire.Recovery{
 		CommittedUpTo: uint64(s.GetCompleteTimestamp()), LastCommittedVote: uint64(s.GetLastVote()), MissedFork: uint64(kv.MaxTimestamp),
 	}
-	if len(voters) <= maxBlockedVoterCount && slices.Contains(voters, self) {
-		record.BlockingVoter = uint32(kv.NodeOfReplica(self))
-	}
-	return record
 }
 
 // GetCompleteTimestamp returns how far the applied log or the base has every commit.

@@ -57,8 +57,8 @@ func (s *State) GetLastVote() kv.Timestamp {
 
 // applyRecovery follows the survivor's whole log, whose last entries may never have been committed.
 //
-// A deposed leader can close a timestamp above the votes of its successor. That is impossible
-// if the leader and the survivor, which accepted the entry in the leader's term, block every election.
+// That holds for a follower too, because a leader sends an entry before its own sync. Only earlier releases set
+// BlockingVoter, and all replicas must apply their records alike.
 func (s *State) applyRecovery(record *wire.Recovery) {
 	s.updateResolved()
 	complete, lastCertainVote := kv.Timestamp(record.CommittedUpTo), kv.Timestamp(record.LastCommittedVote)

@@ -642,8 +642,13 @@ var mutants = []mutant{
 	},
 	{
 		name: "H7 a survivor trusts its own close record", test: "TestRecoveryDistrustsUncommittedCloseOfDeposedLeader",
-		original:    `&& last.LeaderNode != record.BlockingVoter`,
-		replacement: ``,
+		original:    `record.BlockingVoter != 0 && last.LeaderNode != 0`,
+		replacement: `last.LeaderNode != 0`,
+	},
+	{
+		name: "H7 a follower trusts the end of its log", test: "TestRecoveryDistrustsUncommittedEntriesOfFollower",
+		original:    `LastCommittedVote: uint64(s.GetLastVote())`,
+		replacement: `LastCommittedVote: uint64(kv.MaxTimestamp)`,
 	},
 	{
 		name: "H7 the shards fork above a recovered one", test: "TestRecoveryForksAtOrAboveConfirmedCut",
