@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -75,19 +76,33 @@ type shardReplica struct {
 	shard   uint32
 }
 
+type observedPrepare struct {
+	id   kv.TxnID
+	time time.Duration
+}
+
 func (s *simulation) observePrepare(to *machine, prepare *wire.Prepare) {
 	if prepares, recipient := s.faults.preparesByReplica, (shardReplica{to, prepare.Shard}); prepares != nil {
-		prepares[recipient] = append(prepares[recipient], prepare.TxnID())
+		prepares[recipient] = append(prepares[recipient], observedPrepare{prepare.TxnID(), s.now})
 	}
 }
 
-// mayHaveUncertainVote reports whether entry has all of its parts, of which the survivor of `node recover` can have voted on one itself.
+// mayHaveUncertainVote reports whether entry has all of its parts, of which the survivor of `node recover`
+// can have voted on one itself, or can have received one without its commit index.
 func (s *simulation) mayHaveUncertainVote(entry *pb.LostTransaction) bool {
+	if loss := s.faults.historyLoss; loss == nil || !loss.isRecovery || len(entry.MissingShards) > 0 {
+		return false
+	}
 	id, _ := kv.DecodeTxnID(entry.TransactionId)
-	loss := s.faults.historyLoss
-	return loss != nil && loss.isRecovery && len(entry.MissingShards) == 0 && slices.ContainsFunc(s.faults.survivingLeaders, func(survivor shardReplica) bool {
-		return slices.Contains(s.faults.preparesByReplica[survivor], id)
-	})
+	for recipient, prepares := range s.faults.preparesByReplica {
+		tailStart, isRecovered := s.faults.uncommittedTailStarts[recipient.shard]
+		for _, prepare := range prepares {
+			if prepare.id == id && (slices.Contains(s.faults.survivingLeaders, recipient) || isRecovered && prepare.time >= tailStart) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // lacksDestroyedPart reports whether a destroyed shard explains why entry is incomplete. The

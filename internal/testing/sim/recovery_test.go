@@ -69,7 +69,9 @@ func (s *simulation) retainLogs(site string, retainsLog bool) {
 }
 
 func (s *simulation) loseMajority(p *process) {
-	s.faults.preparesByReplica = map[shardReplica][]kv.TxnID{}
+	// maxCommitIndexDelay bounds the time from a prepare until a follower has stored that its vote is committed.
+	const maxCommitIndexDelay = 100 * time.Millisecond
+	s.faults.preparesByReplica, s.faults.uncommittedTailStarts = map[shardReplica][]observedPrepare{}, map[uint32]time.Duration{}
 	leadersByShard, stopRecording := s.recordLeaders()
 	s.retainLogs(west, s.drawChance(0.7))
 	p.sleep(s.drawDuration(2*time.Second, 4*time.Second))
@@ -77,9 +79,9 @@ func (s *simulation) loseMajority(p *process) {
 	replicas := append([]*machine{leader}, followers...)
 	s.random.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	survivor, lost := replicas[0], replicas[1:]
-	endAbsence := func() {}
+	endAbsence, absenceStart := func() {}, time.Duration(0)
 	if s.drawChance(0.7) {
-		endAbsence = s.startAbsence(survivor)
+		endAbsence, absenceStart = s.startAbsence(survivor), s.now
 		p.sleep(s.drawDuration(0, 2*time.Second))
 	}
 	if s.drawChance(0.3) {
@@ -93,6 +95,10 @@ func (s *simulation) loseMajority(p *process) {
 	for shard, group := range s.monitor.siteStates[east].Shards {
 		if slices.Contains(group.Nodes, order.LostNodes[0]) && slices.Contains(group.Nodes, order.LostNodes[1]) {
 			s.faults.destroyedShards = append(s.faults.destroyedShards, uint32(shard))
+			s.faults.uncommittedTailStarts[uint32(shard)] = s.now - maxCommitIndexDelay
+			if absenceStart > 0 && slices.Contains(group.Nodes, uint32(survivor.settings.ID)) {
+				s.faults.uncommittedTailStarts[uint32(shard)] = absenceStart - maxCommitIndexDelay
+			}
 			for _, m := range leadersByShard[uint32(shard)] {
 				if !slices.Contains(lost, m) {
 					s.faults.survivingLeaders = append(s.faults.survivingLeaders, shardReplica{m, uint32(shard)})
