@@ -12,13 +12,15 @@ import (
 
 // rowComparison finds the rows and deletions of a base that a refill would undo, by range digests. It serves
 // a base without a proven common timestamp, all of whose rows would otherwise count as lost, and
-// one whose key lists lack deletions.
+// one whose key lists lack deletions. For a divergedExport, the kept history takes the role of the primary.
 type rowComparison struct {
 	*localShard
 	pacers *rowdiff.Pacers
 	stats  *Stats
 	// findSource returns the node of the primary to compare with, or zero.
 	findSource func() kv.NodeID
+	// isSameSite means that the source is a replica of this site.
+	isSameSite bool
 	snapshot   *storage.Snapshot
 	// lostTimeline has written snapshot.
 	lostTimeline uint64
@@ -63,12 +65,13 @@ func (c *rowComparison) startTransfer() {
 			c.keys = append(c.keys, differentKey{bytes.Clone(key), isAdded})
 		}
 	})
+	request, pacer := &wire.DiffRequest{Shard: uint32(c.shard), Timestamp: uint64(c.maxTimestamp), IsComparison: true}, c.pacers.GetSameSite()
+	if !c.isSameSite {
+		request.Timeline, request.Timestamp, request.History = c.state.Mode().Timeline, uint64(c.chooseTimestamp()), c.describeHistoryEnd()
+		pacer = c.pacers.GetCrossSite()
+	}
 	c.fetcher = rowdiff.StartFetcher(c.env, c.jobs.runInfallible, rowdiff.Transfer{
-		Source: c.findSource(), Import: c.target, Pacer: c.pacers.GetCrossSite(),
-		Request: &wire.DiffRequest{
-			Shard: uint32(c.shard), Timeline: c.state.Mode().Timeline, Timestamp: uint64(c.chooseTimestamp()), History: c.describeHistoryEnd(),
-			IsComparison: true,
-		},
+		Source: c.findSource(), Import: c.target, Pacer: pacer, Request: request,
 		OnResponse: func(response *wire.DiffResponse) { c.stats.CatchUpBytes.Add(uint64(response.SizeVT())) },
 		OnPause:    func() { c.onCompared() },
 		OnDone: func(err error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
 )
 
 // divergedExport hands the commits of a primary's replica to a leader with another history, which logs them
@@ -19,9 +20,12 @@ import (
 // second majority, by an operator. Nothing is stored: a restart repeats the export, which is harmless.
 //
 // The commits come from the delta and, below the checkpoint, from the archive or the log. The changed rows that those lack follow.
+// A comparison with the leader's rows finds the deletions that the key lists lack too, and all changes if the histories do not overlap.
 // A stopped replica adds the entries that it has not applied, because it may have acknowledged them.
 type divergedExport struct {
 	*localShard
+	pacers *rowdiff.Pacers
+	stats  *Stats
 	// onFinished is called when the leader has applied the last page.
 	onFinished func()
 	// unappliedEntries is nil for a running replica, whose own majority decides about them.
@@ -41,10 +45,13 @@ type divergedExport struct {
 	// tail has the next pages. lastVote is the highest timestamp in the first ones.
 	tail     []*wire.LostBatch
 	lastVote kv.Timestamp
-	// commits and rows are nil unless they have further pages. snapshot is not nil exactly if rows is not.
-	commits  *changehistory.LostReader
-	rows     changeReader
-	snapshot *storage.Snapshot
+	// commits, rows and comparison are nil unless they have further pages, and at most one is not. The last two read snapshot.
+	commits    *changehistory.LostReader
+	rows       *changehistory.RowReader
+	comparison *rowComparison
+	snapshot   *storage.Snapshot
+	// isExportedWhole reports whether a change of comparison repeats one of commits.
+	isExportedWhole func(storage.Change) bool
 	// unknownUpTo is the highest version of a row whose commit the leader's history may have.
 	unknownUpTo kv.Timestamp
 }
@@ -60,8 +67,8 @@ func (s *localShard) hasPrimaryCommits() bool {
 }
 
 // newDivergedExport needs a replica that starts no checkpoint until onFinished.
-func newDivergedExport(local *localShard, unappliedEntries [][]byte, onFinished func()) *divergedExport {
-	e := &divergedExport{localShard: local, unappliedEntries: unappliedEntries, onFinished: onFinished}
+func newDivergedExport(r *replica, unappliedEntries [][]byte, onFinished func()) *divergedExport {
+	e := &divergedExport{localShard: r.localShard, pacers: r.imports.pacers, stats: r.imports.stats, unappliedEntries: unappliedEntries, onFinished: onFinished}
 	e.restart()
 	return e
 }
@@ -74,10 +81,23 @@ func (e *divergedExport) restart() {
 
 // close accepts a nil export. No job may be running.
 func (e *divergedExport) close() {
-	if e != nil && e.snapshot != nil {
-		e.snapshot.Close()
-		e.snapshot, e.rows = nil, nil
+	if e == nil || e.snapshot == nil {
+		return
 	}
+	if fetcher := e.getFetcher(); fetcher != nil {
+		fetcher.Stop()
+		e.comparison.close()
+	}
+	e.snapshot.Close()
+	e.snapshot, e.rows, e.comparison = nil, nil, nil
+}
+
+// getFetcher returns the transfer of the comparison, or nil. It accepts a nil export.
+func (e *divergedExport) getFetcher() *rowdiff.Fetcher {
+	if e == nil || e.comparison == nil {
+		return nil
+	}
+	return e.comparison.fetcher
 }
 
 func (e *divergedExport) setRequest(batches []*wire.LostBatch) {
@@ -86,6 +106,9 @@ func (e *divergedExport) setRequest(batches []*wire.LostBatch) {
 
 // tick accepts a nil export.
 func (e *divergedExport) tick() {
+	if fetcher := e.getFetcher(); fetcher != nil {
+		fetcher.Tick()
+	}
 	if e == nil || e.request == nil || e.env.Now() < e.nextSend {
 		return
 	}
@@ -118,10 +141,10 @@ func (e *divergedExport) receiveResult(from kv.NodeID, result *wire.DivergedExpo
 		return
 	}
 	e.leader, e.answeredAt = from, e.env.Now()
-	if result.History != nil && e.origin != nil {
+	if result.History != nil && len(e.request.Batches) > 0 {
 		return
 	}
-	if result.History != nil {
+	if result.History != nil && e.origin == nil {
 		logTail, err := e.state.ReadLogTail(e.unappliedEntries)
 		if err != nil {
 			e.jobs.fail(fmt.Errorf("decode the unapplied entries: %w", err))
@@ -171,20 +194,17 @@ func (e *divergedExport) openSources(logTail *shardstate.LogTail, kept *wire.His
 	}
 	switch {
 	case e.state.CheckpointTimestamp() <= e.common:
-	case isUnknown && (!e.isClosed || e.raft.HasDiverged()):
-		// The collector omits the rows that the kept history has too.
-		e.openRows()
 	case isUnknown:
-		// Without evidence of a divergence, the replica has only been away for long, and its rows are outdated.
-		e.env.Logger().Warn("the diverged replica's tables are not exported, because its history and the leader's do not overlap", "shard", e.shard)
+		// Nothing tells a lost row from one that is outdated because the replica has been away for long.
+		e.snapshot = e.store.Freeze()
+		e.openComparison(min(e.snapshot.Timestamp(), kv.Timestamp(kept.End)))
 	default:
 		e.commits = changehistory.NewLostReader(e.state.NewPassedFork(e.common), e.store, e.raft.GetAppliedLog(), e.scratch.Clone())
 	}
 	return nil
 }
 
-// mayLackDeletions reports whether a gap below the checkpoint could hide a deletion. The delta is sent
-// before any gap is known, and this export has no comparison with the leader's rows.
+// mayLackDeletions reports whether a gap below the checkpoint could hide a deletion. The delta is sent before any gap is known.
 func (e *divergedExport) mayLackDeletions() bool {
 	snapshot := e.store.Freeze()
 	defer snapshot.Close()
@@ -235,19 +255,46 @@ func (e *divergedExport) readPage() {
 			e.queuePage(wrapBatches(batches))
 		})
 	case e.rows != nil:
-		e.startRowPageJob()
+		e.startRowPageJob(e.rows.ReadPage)
+	case e.comparison != nil:
+		e.comparison.compareNextRange(e.readComparedPage)
 	default:
 		e.env.Logger().Warn("the commits of another history have been handed to the shard's leader", "shard", e.shard, "leader", e.leader, "common_timestamp", e.common)
 		e.onFinished()
 	}
 }
 
-func (e *divergedExport) startRowPageJob() {
+// openComparison takes over from rows, if there are any. The leader's rows must not precede timestamp.
+func (e *divergedExport) openComparison(timestamp kv.Timestamp) {
+	e.comparison = &rowComparison{
+		localShard: e.localShard, pacers: e.pacers, stats: e.stats, findSource: func() kv.NodeID { return e.leader }, isSameSite: true,
+		snapshot: e.snapshot, maxTimestamp: timestamp, onlyUnlistedDeletions: e.rows != nil,
+	}
+	if e.isExportedWhole = func(storage.Change) bool { return false }; e.rows != nil {
+		e.isExportedWhole, e.rows = e.rows.IsExportedWhole, nil
+	}
+}
+
+// readComparedPage follows each exchange of the comparison. After a failed one, it first looks for the leader again.
+func (e *divergedExport) readComparedPage() {
+	if e.getFetcher() == nil && len(e.comparison.keys) == 0 {
+		e.setRequest(nil)
+		e.leader, e.nextSend = 0, e.env.Now()+timing.DivergedExportInterval
+		return
+	}
+	comparison, isExportedWhole := e.comparison, e.isExportedWhole
+	e.startRowPageJob(func(byteLimit int) ([]storage.Change, bool, error) {
+		changes, hasMore, err := comparison.ReadPage(byteLimit)
+		return slices.DeleteFunc(changes, isExportedWhole), hasMore, err
+	})
+}
+
+func (e *divergedExport) startRowPageJob(readChanges func(byteLimit int) (changes []storage.Change, hasMore bool, err error)) {
 	var page []*wire.LostBatch
 	var hasMore bool
 	wallTime, scratch := e.state.GetWallTime(e.snapshot.Timestamp()), e.scratch.Clone()
 	e.jobs.run(func() error {
-		changes, more, err := e.rows.ReadPage(lostRowPageBytes)
+		changes, more, err := readChanges(lostRowPageBytes)
 		lost, unknown := splitUnknownChanges(changes, e.unknownUpTo)
 		for index, part := range [][]storage.Change{lost, unknown} {
 			if encoded := encodeLostChanges(part); len(encoded) > 0 {
@@ -257,7 +304,11 @@ func (e *divergedExport) startRowPageJob() {
 		hasMore = more
 		return err
 	}, func() {
-		if !hasMore {
+		switch {
+		case hasMore:
+		case e.rows != nil && e.rows.MayLackDeletions():
+			e.openComparison(e.common)
+		default:
 			e.close()
 		}
 		e.queuePage(page)
@@ -270,11 +321,6 @@ func (e *divergedExport) endCommits() {
 	}
 	e.snapshot = e.store.Freeze()
 	e.rows, e.commits = e.commits.NewRowReader(e.snapshot, e.common), nil
-}
-
-func (e *divergedExport) openRows() {
-	e.snapshot = e.store.Freeze()
-	e.rows = e.snapshot.NewChangeReader(e.common)
 }
 
 func (e *divergedExport) queuePage(page []*wire.LostBatch) {
@@ -292,7 +338,7 @@ func (r *replica) tickSplitExport() {
 	switch e := r.exports.diverged; {
 	case r.jobs.count > 0:
 	case e == nil && isSplit:
-		r.exports.diverged = newDivergedExport(r.localShard, nil, func() {})
+		r.exports.diverged = newDivergedExport(r, nil, func() {})
 	case e == nil:
 	case !isSplit || e.origin != nil && e.lastVote != r.state.GetLastVote():
 		e.close()
@@ -316,7 +362,7 @@ func (s *replicaSet) exportBeforeDeletion(r *replica, done func()) {
 			unappliedEntries, err = r.raft.ReadUnappliedEntries()
 			return err
 		}, func() {
-			r.exports.diverged = newDivergedExport(r.localShard, unappliedEntries, func() {
+			r.exports.diverged = newDivergedExport(r, unappliedEntries, func() {
 				s.diverged = slices.DeleteFunc(slices.Clone(s.diverged), func(other *replica) bool { return other == r })
 				s.spool.pageCount.Add(-1)
 				r.jobs.run(r.store.Close, done)
@@ -357,6 +403,17 @@ func (s *replicaSet) receiveExportResult(from kv.NodeID, result *wire.DivergedEx
 			r.exports.diverged.receiveResult(from, result)
 		}
 	}
+}
+
+// receiveDiffResponse passes response to the comparisons too. Each fetcher ignores the other transfers.
+func (s *replicaSet) receiveDiffResponse(from kv.NodeID, response *wire.DiffResponse) {
+	shard := kv.ShardID(response.Shard)
+	for _, r := range append(s.listStoppedDiverged(), s.byShard[shard]) {
+		if r != nil && r.shard == shard && r.exports.diverged.getFetcher() != nil {
+			r.exports.diverged.getFetcher().Receive(response)
+		}
+	}
+	s.receive(from, response)
 }
 
 func (s *replicaSet) listStoppedDiverged() []*replica {

@@ -12,7 +12,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // rollBackMajority runs loseHistory while the standby is cut off. It then crashes node 1, and restarts nodes 2 and 3 with their earlier disks.
@@ -140,23 +139,52 @@ func TestDivergedReplicaExportsUndecidedPrepareAsUncertain(t *testing.T) {
 	require.Equal(t, []string{"in-doubt uncertain=true"}, c.describeLostCommits())
 }
 
+// exceedIncarnationChain changes the leader between the first two of nodes until the shard has dropped every earlier incarnation.
+func (c *testCluster) exceedIncarnationChain(nodes ...uint32) {
+	const leaderChangeCount = 1100
+	for range leaderChangeCount {
+		nodes = slices.Concat([]uint32{nodes[1], nodes[0]}, nodes[2:])
+		c.updateSite(c.primary, func(state *wire.SiteState) { state.Shards[0].Nodes = nodes })
+		c.waitUntil("the leader change", 10*time.Second, func() bool { return c.findLeader(c.primary) == c.getNode(kv.NodeID(nodes[0])) })
+	}
+}
+
 // The lost history has had so many leaders that node 1 has dropped every incarnation of the kept one.
 func TestDivergedReplicaWithoutCommonIncarnationExportsItsRows(t *testing.T) {
 	slowtest.Require(t)
 	t.Parallel()
-	const leaderChangeCount = 1100
 	c := newCluster(t, 1)
 	c.rollBackMajority(func() {
 		c.liftLimit()
 		c.commit(newPut("order", "1"))
-		for index := range leaderChangeCount {
-			nodes := [][]uint32{{2, 1, 3}, {1, 2, 3}}[index%2]
-			c.updateSite(c.primary, func(state *wire.SiteState) { state.Shards[0].Nodes = nodes })
-			c.waitUntil("the leader change", 10*time.Second, func() bool { return c.findLeader(c.primary) == c.getNode(kv.NodeID(nodes[0])) })
-		}
+		c.exceedIncarnationChain(1, 2, 3)
 		c.advance(timing.LiftedRetention + 2*timing.IdleCheckpointInterval)
 	})
 	require.Contains(t, c.describeLostCommits(), "order uncertain=false")
+}
+
+// The kept history has had so many leaders that nothing tells node 1 from a replica that has only been away.
+func TestRemovedReplicaWithoutEvidenceOfDivergenceExportsDifferingRows(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	c := newClusterAtVersion4(t)
+	c.rollBackMajority(func() {
+		c.liftLimit()
+		c.commit(newPut("order", "1"))
+		c.advance(timing.LiftedRetention + 2*timing.IdleCheckpointInterval)
+	})
+	c.updateSite(c.primary, func(state *wire.SiteState) { state.Shards[0].Nodes = []uint32{2, 3} })
+	c.waitForVoters(c.primary, 2, 3)
+	c.exceedIncarnationChain(2, 3)
+	c.writeRows(0, 100)
+	c.truncateLogs()
+	// A leader remembers the terms of deleted entries until it restarts.
+	for _, n := range c.primary.nodes[1:] {
+		c.crash(n)
+		c.start(n)
+	}
+	c.advance(5 * time.Second)
+	require.Equal(t, []string{"order uncertain=false"}, c.describeLostCommits())
 }
 
 func TestDivergedCommitMayHaveReadUnlistedDeletion(t *testing.T) {
@@ -184,8 +212,8 @@ func TestDivergedCommitMayHaveReadUnlistedDeletion(t *testing.T) {
 	}
 }
 
-// checkDivergedDeletion requires a diverged replica to export a deletion that is below its checkpoint and no longer in its log.
-func checkDivergedDeletion(t *testing.T, hasArchive, hasKeyLists bool) error {
+// loseDeletion leaves node 1 with a deletion that is below its checkpoint and no longer in its log.
+func loseDeletion(t *testing.T, hasArchive, hasKeyLists bool) *testCluster {
 	c := newClusterAtVersion4(t)
 	c.setArchiveDiscarded(!hasArchive)
 	if !hasKeyLists {
@@ -197,15 +225,40 @@ func checkDivergedDeletion(t *testing.T, hasArchive, hasKeyLists bool) error {
 		c.advance(12 * time.Minute)
 		c.truncateLogs()
 	})
-	if exported := c.describeLostCommits(); !slices.Contains(exported, "common uncertain=false") {
-		return fmt.Errorf("the export lacks the deletion of the key common, and has %q", exported)
-	}
-	return nil
+	return c
 }
 
 func TestDivergedReplicaExportsUnlistedDeletion(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkDivergedDeletion(t, true, false))
-	require.NoError(t, checkDivergedDeletion(t, false, true))
-	knownissue.RequireFailure(t, "^the export lacks the deletion", checkDivergedDeletion(t, false, false))
+	for _, sources := range []struct{ hasArchive, hasKeyLists bool }{{true, false}, {false, true}, {false, false}} {
+		c := loseDeletion(t, sources.hasArchive, sources.hasKeyLists)
+		require.Equal(t, []string{"common uncertain=false"}, c.describeLostCommits(), "%+v", sources)
+		c.waitForVoters(c.primary, 1, 2, 3)
+	}
+}
+
+func TestDivergedComparisonContinuesWithNextLeader(t *testing.T) {
+	t.Parallel()
+	c := loseDeletion(t, false, false)
+	source, isComparing := c.waitForLeader(c.primary), false
+	c.drops = func(from *testNode, message wire.Message) bool {
+		_, isResponse := message.(*wire.DiffResponse)
+		isComparing = isComparing || isResponse && from == source
+		return isResponse && from == source
+	}
+	c.start(c.getNode(1))
+	c.waitUntil("the comparison", 10*time.Second, func() bool { return isComparing })
+	c.advance(2 * timing.DivergedExportTimeout)
+	require.True(t, source.report.AwaitsLostBatches, "the log must not count as complete during the comparison")
+	// The IDs of the other voters add up to 5.
+	c.updateSite(c.primary, func(state *wire.SiteState) {
+		state.Shards[0].Nodes = []uint32{5 - uint32(source.id), uint32(source.id), 1}
+	})
+	c.advance(2 * timing.DiffStallTimeout)
+	c.inbox = nil
+	c.send(c.waitForLeader(c.primary), &wire.FetchLost{Timeline: uint64(c.issueTimestamp())})
+	lost := take[*wire.FetchLostResult](c).GetLost()
+	require.Len(t, lost, 1)
+	require.Equal(t, []string{"common"}, c.decodeLostKeys(lost[0]))
+	require.True(t, lost[0].OutcomeUnknown)
 }

@@ -21,7 +21,7 @@ func (l *leader) receiveDivergedExport(from kv.NodeID, request *wire.DivergedExp
 		return
 	}
 	if len(request.Batches) > 0 {
-		l.nextPageDeadline = l.env.Now() + timing.DivergedExportTimeout
+		l.expectDivergedPage()
 	}
 	result := &wire.DivergedExportResult{Shard: request.Shard, RequestId: request.RequestId}
 	switch page := l.divergedPages[from]; {
@@ -38,6 +38,11 @@ func (l *leader) receiveDivergedExport(from kv.NodeID, request *wire.DivergedExp
 		}
 		l.divergedPages[from] = divergedPage{request.RequestId, l.AppendBarrier()}
 	}
+}
+
+// expectDivergedPage keeps the reconciliation log from counting as complete while an export sends pages or compares rows.
+func (l *leader) expectDivergedPage() {
+	l.nextPageDeadline = l.env.Now() + timing.DivergedExportTimeout
 }
 
 // appendDivergedBatch omits a batch that this leader has appended before. Each replica of a history sends the same ones.

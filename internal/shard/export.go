@@ -33,6 +33,9 @@ func (e *exporter) serveDiff(from kv.NodeID, request *wire.DiffRequest) {
 		if request.Timeline != 0 {
 			return e.offerRefill(request)
 		}
+		if request.IsComparison {
+			return e.offerComparison(kv.Timestamp(request.Timestamp))
+		}
 		// A log of another history can reach MinIndex without the record that has saved the target's lost commits.
 		if request.MinIndex > 0 && (!e.raft.MayAnswer() || e.raft.AppliedPosition().Term != e.raft.Term()) {
 			return rowdiff.Offer{}, false
@@ -53,6 +56,15 @@ func (e *exporter) serveDiff(from kv.NodeID, request *wire.DiffRequest) {
 			OnProgress: func() { e.raft.Supervisor.HoldLog(from, replayIndex) },
 		}, true
 	})
+}
+
+// offerComparison serves a divergedExport the rows at requested or, if those are gone, at the checkpoint.
+// Earlier rows would lack a key that both histories have written, and only the other one has deleted.
+func (e *exporter) offerComparison(requested kv.Timestamp) (rowdiff.Offer, bool) {
+	if max(e.state.Applied(), e.store.CheckpointTimestamp()) < requested {
+		return rowdiff.Offer{}, false
+	}
+	return rowdiff.Offer{Snapshot: e.store.Pin(max(requested, e.store.CheckpointTimestamp()), ""), OnProgress: func() {}}, true
 }
 
 // offerRefill serves the rows at the requested timestamp or, if those are gone,

@@ -142,6 +142,9 @@ func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 	r.assertOwnsRequest(message)
 	switch request := message.(type) {
 	case *wire.DiffRequest:
+		if request.IsComparison && request.Timeline == 0 && request.Sequence != 0 && r.leader != nil {
+			r.leader.expectDivergedPage()
+		}
 		r.exports.serveDiff(from, request)
 		return true
 	case *wire.DiffResponse:

@@ -178,6 +178,8 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 		}
 	case *wire.DivergedExportResult:
 		w.replicas.receiveExportResult(from, message)
+	case *wire.DiffResponse:
+		w.replicas.receiveDiffResponse(from, message)
 	case *wire.ChangeBatch:
 		w.outageLogs.ReceiveBatch(from, message)
 		w.replicas.receive(from, message)
