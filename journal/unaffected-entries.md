@@ -53,10 +53,8 @@ that includes the keys that it has created since, [as in any comparison](bugs/co
 **A second cause.** The shard test then passed, and the script still failed. The log took every row with an unknown outcome for a kept vote, because both name the control group
 as a participant, so it neither listed nor counted the row. That hid such rows of every other export too, except diverged ones (`TestRowWithUnknownOutcomeIsNoKeptVote`).
 
-A diverged replica (H9) has no comparison, and still omits such a deletion. It sends its delta itself, so it marks those commits if its key lists
+A diverged replica (H9) [compares its rows too](bugs/diverged-export-omits-changes.md). It sends its delta first, so it marks those commits if its key lists
 do not reach the common timestamp (`TestDivergedCommitMayHaveReadUnlistedDeletion`).
-The omission breaks P8, and is a known issue (`TestDivergedReplicaExportsUnlistedDeletion`). The replica has no trace of the key, and the leader's answers to an export carry no rows.
-A fix needs a comparison between the two, which is a change of the peer protocol.
 
 ## Remembering settled entries
 

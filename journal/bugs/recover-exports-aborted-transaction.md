@@ -15,7 +15,7 @@ An uncertain part has keys of its own, so it cannot replace that copy.
 **Cost.** A commit that was acknowledged just before its leader failed, and that only this survivor has, is uncertain too: `reconcile apply` refuses it, and an operator must decide.
 The record's field and the mark need deployment version 3.
 
-**What remains.** From reading the code, and not reproduced: a follower's last entries count as committed. If their leader crashed before its own sync, and the follower stayed down from that moment, an aborted transaction among them can be live.
+**Since then.** [A follower's last votes are uncertain too](recover-trusts-follower-tail.md).
 
 **Tests.** `TestRecoveryExportsNoAbortedTransactionAsCommitted` with its two mutants, `TestUncertainVoteNeedsProofOfItsCommit` and `TestUncertainCommitKeepsItsCertainCopy`.
 `TestRecoveryKeepsTransactionsWhole` no longer excepts the case.

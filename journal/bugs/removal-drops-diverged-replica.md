@@ -8,7 +8,7 @@
 
 **Fix.** Until its export ends, the replica counts as one [spooled page](removal-drops-spooled-commits.md). The removal's messages call it that too.
 
-**What remains.** A replica counts only once it has detected the divergence and stopped, which it does again after each restart.
+A replica counts only once it has detected the divergence, so a started node [also stays](removal-drops-spooled-commits.md) until it has compared each replica with its group.
 
 **Cost.** The removal takes as long as the export. It needs `--force` if the node has died during the export.
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // Shard 0 has moved off two nodes. They start on reverted disks under a false override, and are asked about a later commit.
@@ -43,7 +45,15 @@ func TestFormerMajorityDeniesCommitOnlyWithoutEvidence(t *testing.T) {
 				s.resolveOnFormerMajority(p, test.reachesObserver, test.isDelivered)
 				denialCount = s.counts[excusedAbortCount]
 			}))
-			require.Equal(t, test.expectsDenial, denialCount > 0, "%d denials", denialCount)
+			var failure error
+			if denialCount > 0 {
+				failure = fmt.Errorf("an acknowledged commit was denied %d times", denialCount)
+			}
+			if test.expectsDenial {
+				knownissue.RequireFailure(t, "^an acknowledged commit was denied", failure)
+			} else {
+				require.NoError(t, failure)
+			}
 		})
 	}
 }

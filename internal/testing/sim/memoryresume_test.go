@@ -188,13 +188,14 @@ func TestResumedPrimaryFillsNoShardBelowTheCutOfLostHistory(t *testing.T) {
 	})
 }
 
+func promoteStandbyWithoutLink(s *simulation, p *process) {
+	s.dropMessages(isBetweenSites)
+	defer s.startWriter()()
+	s.promoteAndWrite(p)
+}
+
 // Nothing tells a primary with a restored clock that time has passed, so it can only stop when the lease in its memory ends.
 func TestResumedPrimaryServesAtMostItsRemainingLease(t *testing.T) {
-	promoteStandby := func(s *simulation, p *process) {
-		s.dropMessages(isBetweenSites)
-		defer s.startWriter()()
-		s.promoteAndWrite(p)
-	}
 	requireNoRead := func(s *simulation, p *process) {
 		for _, m := range s.listMachines(east) {
 			if response := s.callOnce(p, m, newFreshRead()); response.GetGet() != nil {
@@ -203,13 +204,13 @@ func TestResumedPrimaryServesAtMostItsRemainingLease(t *testing.T) {
 		}
 	}
 	t.Run("isolated", func(t *testing.T) {
-		runMemoryResume(t, promoteStandby, func(s, _ *simulation, p *process) {
+		runMemoryResume(t, promoteStandbyWithoutLink, func(s, _ *simulation, p *process) {
 			p.sleep(s.scenario.deployment.LagLimit.Duration)
 			requireNoRead(s, p)
 		})
 	})
 	t.Run("connected", func(t *testing.T) {
-		runMemoryResume(t, promoteStandby, func(s, _ *simulation, p *process) {
+		runMemoryResume(t, promoteStandbyWithoutLink, func(s, _ *simulation, p *process) {
 			s.startStandbyAfter(p, 0)
 			s.waitForCondition(p, "the primary's fence", func() bool { return s.monitor.siteStates[east].Fence != nil })
 			p.sleep(100 * time.Millisecond)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // checkRemovalOfSpoolHolders removes the nodes that have spooled a commit of a given-up majority, and stops them for good
@@ -103,4 +106,52 @@ func TestRolledBackMajorityAlwaysSpoolsItsCommits(t *testing.T) {
 		}
 	}
 	require.Equal(t, expectedCount, checkedCount)
+}
+
+// checkRejoinAfterSpoolLoss deletes the pages that the kept majority has spooled. The operator follows the runbook, which empties no disk.
+func checkRejoinAfterSpoolLoss(seed uint64) (deletedCount int, err error) {
+	options := Options{Seed: seed, hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{1, 1}}}
+	err = checkScriptAlone(options, func(s *simulation, p *process) {
+		key := s.findKeyOfFirstShard(paddingPrefix)
+		majority := s.splitFirstShard(p, func(rollBack func() *machine) { s.requirePut(p, rollBack(), key) })
+		for _, m := range s.listMachines(east) {
+			if pages, _ := m.disk.engine.ListSpoolPages(); len(pages) > 0 && !slices.Contains(majority, m) {
+				m.crash(true)
+				for _, id := range pages {
+					if err := m.disk.engine.DeleteSpoolPage(id); err != nil {
+						s.fail("setup", "delete the page %v: %v", id, err)
+					}
+				}
+				deletedCount += len(pages)
+				m.start()
+			}
+		}
+		s.giveUpMajority(p, nil)
+		if final := s.readConvergedState(p); !final.hasRow(key) && len(s.listEntriesOfKeys(final, key)) == 0 {
+			s.fail("P8 export", "the acknowledged row %q is neither live nor exported", key)
+		}
+	})
+	return deletedCount, err
+}
+
+// A spool is only a second copy, so a rejoin that ends has lost nothing. In about one deployment of four,
+// the two majorities keep deposing each other's leaders, and it does not end.
+func TestSiteWithTwoMajoritiesRejoinsWithoutItsSpool(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	const expectedCount = 3
+	var stall error
+	exportCount := 0
+	for seed := uint64(0); seed < 64 && (stall == nil || exportCount < expectedCount); seed++ {
+		switch deletedCount, err := checkRejoinAfterSpoolLoss(seed); {
+		case err == nil:
+			exportCount += min(deletedCount, 1)
+		case strings.HasPrefix(err.Error(), "progress of REJOIN"):
+			stall = err
+		default:
+			require.ErrorContains(t, err, "has not acknowledged a put", "seed %d", seed)
+		}
+	}
+	require.GreaterOrEqual(t, exportCount, expectedCount)
+	knownissue.RequireFailure(t, "^progress of REJOIN .*split_shards", stall)
 }
