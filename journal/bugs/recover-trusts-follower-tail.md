@@ -12,6 +12,7 @@ They lost their disks, and the recovered follower reported the transaction as co
 **Rejected.** A sync before each send, which would slow every commit. The follower's disk is the same whether or not the leader had synced.
 
 **Cost.** The last acknowledged commits that only a follower has, without their commit index, get an entry with an unknown outcome. With a standby, they are above its cut.
+If that site rejoins instead, such a prepare of a live transaction gets an entry too, because rows cannot refute an uncertain vote. `TestRejoinExportsNoLonePrepareOfLiveTransaction` now lets the commit index arrive first.
 The simulator's check now allows that for prepares from the last 100 ms that the survivor could hear of.
 
 **Test.** `TestRecoveryDistrustsUncommittedEntriesOfFollower`, with a mutant.

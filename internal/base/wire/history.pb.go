@@ -859,7 +859,7 @@ type Recovery struct {
 	Timeline uint64 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// The survivor has every commit up to this timestamp, by the entries that it knew to be committed.
 	CommittedUpTo uint64 `protobuf:"varint,2,opt,name=committed_up_to,json=committedUpTo,proto3" json:"committed_up_to,omitempty"`
-	// The survivor's node, if every majority includes it or any one other voter. Otherwise zero.
+	// Only earlier releases set it: to the survivor's node, if every majority includes it or any one other voter.
 	BlockingVoter uint32 `protobuf:"varint,3,opt,name=blocking_voter,json=blockingVoter,proto3" json:"blocking_voter,omitempty"`
 	// The lowest fork that the survivor has missed, or the highest timestamp.
 	MissedFork uint64 `protobuf:"varint,4,opt,name=missed_fork,json=missedFork,proto3" json:"missed_fork,omitempty"`

@@ -15,28 +15,34 @@ import (
 // The only survivor has one shard's prepare, and neither the other vote nor a decision. It can fetch no commit.
 func TestRejoinExportsNoLonePrepareOfLiveTransaction(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkExportOfLonePrepare(false, false))
+	require.NoError(t, checkExportOfLonePrepare(lonePrepare{knowsCommitIndex: true}))
 }
 
 // The other vote is late, so the standby's cut lies between the two. The standby receives no part of the commit.
 func TestRejoinExportsLonePrepareOfLostTransaction(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkExportOfLonePrepare(true, false))
+	require.NoError(t, checkExportOfLonePrepare(lonePrepare{isLost: true}))
 }
 
 // Clients write all keys of the lost commit before the rejoin, so the rows are those that a live commit would leave.
 func TestRejoinExportsLonePrepareOfOverwrittenTransaction(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkExportOfLonePrepare(true, true))
+	require.NoError(t, checkExportOfLonePrepare(lonePrepare{isLost: true, isOverwritten: true}))
+}
+
+type lonePrepare struct {
+	isLost, isOverwritten bool
+	// knowsCommitIndex delays the decision until the survivor has stored that the entry of its prepare is committed.
+	knowsCommitIndex bool
 }
 
 // missedForkCheck ends a run that has passed the other checks, but whose fork is not between the two votes.
 const missedForkCheck = "setup of the fork"
 
 // checkExportOfLonePrepare runs seeds until one has that fork, which depends on the timing of the streams.
-func checkExportOfLonePrepare(isLost, isOverwritten bool) (err error) {
+func checkExportOfLonePrepare(prepare lonePrepare) (err error) {
 	for seed := range uint64(64) {
-		err = checkExportOfLonePrepareAtSeed(seed, isLost, isOverwritten)
+		err = checkExportOfLonePrepareAtSeed(seed, prepare)
 		if violation, isViolation := errors.AsType[*Violation](err); !isViolation || violation.Check != missedForkCheck {
 			break
 		}
@@ -44,7 +50,8 @@ func checkExportOfLonePrepare(isLost, isOverwritten bool) (err error) {
 	return err
 }
 
-func checkExportOfLonePrepareAtSeed(seed uint64, isLost, isOverwritten bool) error {
+func checkExportOfLonePrepareAtSeed(seed uint64, prepare lonePrepare) error {
+	isLost := prepare.isLost
 	return checkScriptAlone(Options{Seed: seed, standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
 		keys := [][]byte{s.findKeyOfFirstShard(paddingPrefix)}
 		for tag := 0; len(keys) == 1; tag++ {
@@ -56,6 +63,7 @@ func checkExportOfLonePrepareAtSeed(seed uint64, isLost, isOverwritten bool) err
 		lost := slices.DeleteFunc(s.listMembers(east), func(m *machine) bool { return m == survivor })
 		isDecided, isWiped, isExported := false, false, false
 		isPrepareDelayed, lastEpochTime := false, s.now+80*time.Millisecond
+		firstVoteTime := s.now + 100*time.Millisecond
 		s.dropMessages(func(_, to *machine, message wire.Message) bool {
 			switch message := message.(type) {
 			case *wire.Prepare:
@@ -70,6 +78,8 @@ func checkExportOfLonePrepareAtSeed(seed uint64, isLost, isOverwritten bool) err
 				return isLost && !isWiped && len(message.Commits) > 0
 			case *wire.Decide:
 				isDecided = true
+			case *wire.Vote:
+				return prepare.knowsCommitIndex && message.Shard == 1 && s.now < firstVoteTime
 			case *wire.Raft:
 				return to == survivor && !isWiped && (message.Shard == 1 || isDecided)
 			case *wire.RecoveryChanges:
@@ -95,7 +105,7 @@ func checkExportOfLonePrepareAtSeed(seed uint64, isLost, isOverwritten bool) err
 		s.faults.historyLoss.survivor = west
 		s.promoteSurvivor(p)
 		expectedRowCount := 0
-		if isOverwritten {
+		if prepare.isOverwritten {
 			s.requirePut(p, s.listMembers(west)[0], keys...)
 			expectedRowCount = len(keys)
 		}

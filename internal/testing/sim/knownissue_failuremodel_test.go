@@ -88,8 +88,8 @@ func TestLostMajorityKeepsAcknowledgedCommit(t *testing.T) {
 	}))
 }
 
-// The rows are those that TestRejoinExportsLonePrepareOfOverwrittenTransaction leaves, but the commit is live. See journal/undecided-prepares.md.
-func TestOverwrittenLiveTransactionHasNoEntry(t *testing.T) {
+// The only survivor does not know that its prepare is committed, so the live rows could be those of another transaction. See journal/undecided-prepares.md.
+func TestUncertainPrepareOfLiveTransactionHasNoEntry(t *testing.T) {
 	t.Parallel()
-	knownissue.RequireFailure(t, "^P8 export at .*the live rows .* have the entries", checkExportOfLonePrepare(false, true))
+	knownissue.RequireFailure(t, "^P8 export at .*the live rows .* have the entries", checkExportOfLonePrepare(lonePrepare{}))
 }
