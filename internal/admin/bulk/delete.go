@@ -25,6 +25,10 @@ func DeleteRange(ctx context.Context, owner *job.Job, keyRange client.Range, pro
 	position := kv.EncodeDeletedRange(kv.Range{Start: keyRange.Start, End: keyRange.End})
 	return forEachShard(ctx, owner.DB(), func(ctx context.Context, shard int) error {
 		cursor := owner.OpenCursor(shard, 0)
+		// A tombstone precedes the first scan, or `reconcile apply` could insert a row behind it.
+		if err := cursor.Commit(ctx, &client.OneShot{}, position); err != nil {
+			return err
+		}
 		err := visitPages(ctx, owner.DB(), keyRange.InShard(shard), progress, owner.RecordRead, func(keys [][]byte) error {
 			var deletion client.OneShot
 			for _, key := range keys {

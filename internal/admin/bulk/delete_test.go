@@ -42,3 +42,13 @@ func TestDeleteJobFailsIfAFailoverHasLostWhatItRead(t *testing.T) {
 	runCommand("status", "--check")
 	require.ErrorIs(t, running.Finish(t.Context(), nil), job.ErrProgressLost)
 }
+
+func TestDeleteJobRecordsItsRangeBeforeItsFirstScan(t *testing.T) {
+	cluster := localclustertest.Start(t, localcluster.Options{PrimaryNodeCount: 1, OmitStandby: true, ShardCount: 1})
+	running, err := job.Start(t.Context(), job.Target{DB: localclustertest.OpenClient(t, cluster)}, job.Definition{Name: "delete"}, nil)
+	require.NoError(t, err)
+	// The scan fails, because its start is longer than any key.
+	unscannable := client.Range{Start: make([]byte, 2*client.MaxKeyBytes)}
+	require.ErrorIs(t, DeleteRange(t.Context(), running, unscannable, new(Progress)), client.ErrLimitExceeded)
+	require.NotEmpty(t, running.OpenCursor(0, 0).Position())
+}
