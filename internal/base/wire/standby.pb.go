@@ -51,6 +51,8 @@ type ChangeBatch struct {
 	// those. Each is a distance below up_to or wall_time. Earlier releases ignore them, and date those timestamps by wall_time.
 	SampleTimestampOffsets []uint64 `protobuf:"varint,111,rep,packed,name=sample_timestamp_offsets,json=sampleTimestampOffsets,proto3" json:"sample_timestamp_offsets,omitempty"`
 	SampleWallTimeOffsets  []int64  `protobuf:"zigzag64,112,rep,packed,name=sample_wall_time_offsets,json=sampleWallTimeOffsets,proto3" json:"sample_wall_time_offsets,omitempty"`
+	// No close record has up_to, so wall_time is that of a later one. Earlier releases ignore it.
+	EndsBetweenCloses bool `protobuf:"varint,113,opt,name=ends_between_closes,json=endsBetweenCloses,proto3" json:"ends_between_closes,omitempty"`
 	// The commit digests at after and at up_to, or zero (H12). They need deployment version 3.
 	AfterDigest uint64 `protobuf:"fixed64,12,opt,name=after_digest,json=afterDigest,proto3" json:"after_digest,omitempty"`
 	UpToDigest  uint64 `protobuf:"fixed64,13,opt,name=up_to_digest,json=upToDigest,proto3" json:"up_to_digest,omitempty"`
@@ -203,6 +205,13 @@ func (x *ChangeBatch) GetSampleWallTimeOffsets() []int64 {
 		return x.SampleWallTimeOffsets
 	}
 	return nil
+}
+
+func (x *ChangeBatch) GetEndsBetweenCloses() bool {
+	if x != nil {
+		return x.EndsBetweenCloses
+	}
+	return false
 }
 
 func (x *ChangeBatch) GetAfterDigest() uint64 {
@@ -895,7 +904,7 @@ var File_internal_base_wire_standby_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\x97\x06\n" +
+	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\xc7\x06\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x14\n" +
@@ -913,7 +922,8 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\ais_full\x18n \x01(\bR\x06isFull\x12-\n" +
 	"\x12deployment_version\x18\x0e \x01(\rR\x11deploymentVersion\x128\n" +
 	"\x18sample_timestamp_offsets\x18o \x03(\x04R\x16sampleTimestampOffsets\x127\n" +
-	"\x18sample_wall_time_offsets\x18p \x03(\x12R\x15sampleWallTimeOffsets\x12!\n" +
+	"\x18sample_wall_time_offsets\x18p \x03(\x12R\x15sampleWallTimeOffsets\x12.\n" +
+	"\x13ends_between_closes\x18q \x01(\bR\x11endsBetweenCloses\x12!\n" +
 	"\fafter_digest\x18\f \x01(\x06R\vafterDigest\x12 \n" +
 	"\fup_to_digest\x18\r \x01(\x06R\n" +
 	"upToDigest\x12-\n" +

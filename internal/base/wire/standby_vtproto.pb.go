@@ -38,6 +38,7 @@ func (m *ChangeBatch) CloneVT() *ChangeBatch {
 	r.NextFencingToken = m.NextFencingToken
 	r.IsFull = m.IsFull
 	r.DeploymentVersion = m.DeploymentVersion
+	r.EndsBetweenCloses = m.EndsBetweenCloses
 	r.AfterDigest = m.AfterDigest
 	r.UpToDigest = m.UpToDigest
 	r.CheckedUpTo = m.CheckedUpTo
@@ -322,6 +323,18 @@ func (m *ChangeBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.EndsBetweenCloses {
+		i--
+		if m.EndsBetweenCloses {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.SampleWallTimeOffsets) > 0 {
 		var pksize4 int
@@ -1127,6 +1140,9 @@ func (m *ChangeBatch) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.EndsBetweenCloses {
+		n += 3
+	}
 	if len(m.OmittedTimestamps) > 0 {
 		l = 0
 		for _, e := range m.OmittedTimestamps {
@@ -1836,6 +1852,26 @@ func (m *ChangeBatch) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SampleWallTimeOffsets", wireType)
 			}
+		case 113:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsBetweenCloses", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsBetweenCloses = bool(v != 0)
 		case 120:
 			if wireType == 0 {
 				var v uint64
@@ -3776,6 +3812,26 @@ func (m *ChangeBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SampleWallTimeOffsets", wireType)
 			}
+		case 113:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsBetweenCloses", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsBetweenCloses = bool(v != 0)
 		case 120:
 			if wireType == 0 {
 				var v uint64

@@ -37,7 +37,8 @@ func (t *wallTimeTable) addSamples(replies []*wire.Changes) {
 		if count > 0 {
 			// Without the previous sample, a vote may be as late as the first one.
 			previous := cmp.Or(reply.PreviousWallTime, reply.SampleWallTimes[0]-int64(timing.MaxCloseGap))
-			t.latest = append(append(t.latest, wallTimeSample{kv.Timestamp(reply.After), previous}), t.samples[len(t.samples)-count:]...)
+			// The last sample may be no close record. If it is one, the next reply names it as its previous one.
+			t.latest = append(append(t.latest, wallTimeSample{kv.Timestamp(reply.After), previous}), t.samples[len(t.samples)-count:len(t.samples)-1]...)
 		}
 	}
 	slices.SortFunc(t.samples, compareSamples)
@@ -94,7 +95,11 @@ func (t *wallTimeTable) findTimestamp(wallTime int64) (highest kv.Timestamp) {
 		highest = t.samples[count-1].timestamp
 	}
 	if count := countUpToWallTime(t.latest, wallTime-int64(timing.MaxCloseGap)); count > 0 {
-		highest = max(highest, t.latest[min(count, len(t.latest)-1)].timestamp)
+		if count < len(t.latest) {
+			highest = max(highest, t.latest[count].timestamp)
+		} else if len(t.samples) > 0 {
+			highest = t.samples[len(t.samples)-1].timestamp
+		}
 	}
 	return highest
 }

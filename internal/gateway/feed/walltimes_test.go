@@ -40,3 +40,14 @@ func TestReplyWithoutPreviousSampleDatesNoCommitEarly(t *testing.T) {
 	table.addSamples([]*wire.Changes{newRestartedReply(crashTime), newRestartedReply(0)})
 	require.Equal(t, restartTime, table.getWallTime(11))
 }
+
+func TestReplyThatEndsBetweenClosesKeepsTheBound(t *testing.T) {
+	first := &wire.Changes{After: 10, PreviousWallTime: crashTime, SampleTimestamps: []uint64{15}, SampleWallTimes: []int64{restartTime}}
+	second := newRestartedReply(crashTime)
+	second.After = 15
+	var table wallTimeTable
+	table.addSamples([]*wire.Changes{first})
+	require.Equal(t, kv.Timestamp(15), table.findTimestamp((crashTime+restartTime)/2))
+	table.addSamples([]*wire.Changes{second})
+	require.Equal(t, crashTime+int64(timing.MaxCloseGap), table.getWallTime(16))
+}

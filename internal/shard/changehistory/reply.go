@@ -39,7 +39,7 @@ func selectCommits(state *shardstate.State, request *wire.FetchChanges, reply *w
 		}
 	}
 	reply.PreviousWallTime = state.GetPreviousWallTime(after)
-	for timestamp, wallTime := range state.ListWallTimes(after) {
+	for timestamp, wallTime := range state.ListCloses(after, upTo) {
 		reply.SampleTimestamps, reply.SampleWallTimes = append(reply.SampleTimestamps, uint64(timestamp)), append(reply.SampleWallTimes, wallTime)
 		if timestamp >= upTo || len(reply.SampleTimestamps) == maxSampleCount {
 			upTo = min(upTo, timestamp)

@@ -230,6 +230,7 @@ func (s *Sender) limitSamples(upTo kv.Timestamp) kv.Timestamp {
 func (s *Sender) addSamples(batch *wire.ChangeBatch) {
 	for timestamp, wallTime := range s.source.ListWallTimes(s.sent) {
 		if uint64(timestamp) >= batch.UpTo {
+			batch.EndsBetweenCloses = uint64(timestamp) > batch.UpTo
 			break
 		}
 		batch.AddSample(timestamp, wallTime)

@@ -108,7 +108,7 @@ func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error)
 	s.closed, s.resolved = kv.Timestamp(state.ClosedTimestamp), kv.Timestamp(state.ResolvedTimestamp)
 	s.lastCommit, s.gcThreshold = kv.Timestamp(state.LastCommitTimestamp), kv.Timestamp(state.GcThreshold)
 	s.applied = s.resolved
-	s.wallTimes = []wallTimeSample{{s.resolved, state.EarliestWallTime, state.WallTime}}
+	s.wallTimes = []wallTimeSample{{s.resolved, state.EarliestWallTime, state.WallTime, false}}
 	s.refillWallTime, s.incarnations = state.RefillWallTime, state.Incarnations
 	s.logIndex, s.uncheckedEpoch = decodeLogIndex(state.LogIndex), kv.Epoch(state.UncheckedEpoch)
 	s.digests = decodeCommitDigests(state.CommitDigests)
@@ -227,7 +227,7 @@ func (s *State) BeginCheckpoint(timestamp kv.Timestamp, retention Retention) (ch
 	metadata = s.persisted.updateLost(metadata, newest.lost)
 	// A mark from the replay after a restart can be below the checkpoint that it started from.
 	checkpoint = s.beginStoreCheckpoint(max(timestamp, s.store.CheckpointTimestamp()), metadata, retention)
-	s.wallTimes = slices.Delete(s.wallTimes, 0, max(s.findWallTimeIndex(timestamp)-1, 0))
+	s.discardWallTimes(timestamp)
 	s.persisted.outcomeChunks.add(checkpoint, marks)
 	return checkpoint, newest.state.Position.Index
 }

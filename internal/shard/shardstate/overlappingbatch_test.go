@@ -11,7 +11,7 @@ import (
 func TestOverlappingBatchKeepsTimeOfRepeatedCommit(t *testing.T) {
 	const second = int64(time.Second)
 	state := &State{}
-	state.mode, state.resolved, state.wallTimes = &wire.Mode{Role: wire.Role_ROLE_STANDBY}, 20, []wallTimeSample{{20, second, second}}
+	state.mode, state.resolved, state.wallTimes = &wire.Mode{Role: wire.Role_ROLE_STANDBY}, 20, []wallTimeSample{{20, second, second, false}}
 	state.applyChangeBatch(&wire.ChangeBatch{After: 20, UpTo: 30, WallTime: second + 1})
 	state.applyChangeBatch(&wire.ChangeBatch{After: 30, UpTo: 40, WallTime: 2 * second})
 	state.applyChangeBatch(&wire.ChangeBatch{After: 20, UpTo: 50, WallTime: 2*second + 1})

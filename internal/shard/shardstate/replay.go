@@ -3,7 +3,6 @@ package shardstate
 import (
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -83,7 +82,7 @@ func (r *Replay) Discard(end kv.Timestamp) {
 	// A fork below the discarded commits would take them for a checkpoint.
 	end = min(end, r.getNextFork())
 	s.store.DiscardCommits(end)
-	s.wallTimes = slices.Delete(s.wallTimes, 0, max(s.findWallTimeIndex(end)-1, 0))
+	s.discardWallTimes(end)
 	// The outcomes serve only to override votes, and skippedVotes has those.
 	s.outcomes, s.lost, s.incarnations = outcomeTable{}, nil, nil
 }

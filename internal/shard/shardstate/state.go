@@ -144,7 +144,7 @@ func (s *State) applyRecord(reader *recordReader, observe func(kv.TxnID, Status)
 		id := reader.readTxnID()
 		observe(id, s.applyDecision(id, reader.readTimestamp()))
 	case recordClose:
-		s.applyClose(wallTimeSample{reader.readTimestamp(), int64(reader.readUint64()), int64(reader.readUint64())})
+		s.applyClose(wallTimeSample{reader.readTimestamp(), int64(reader.readUint64()), int64(reader.readUint64()), false})
 	case recordGCThreshold:
 		s.gcThreshold = max(s.gcThreshold, reader.readTimestamp())
 		s.outcomes.forget(s.gcThreshold)

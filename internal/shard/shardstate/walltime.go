@@ -15,6 +15,8 @@ import (
 type wallTimeSample struct {
 	timestamp                  kv.Timestamp
 	earliestWallTime, wallTime int64
+	// isInterpolated means that no close record has timestamp, so votes above it may long precede wallTime.
+	isInterpolated bool
 }
 
 // maxIdleSampleCount bounds the samples after a primary's last commit or vote. They
@@ -45,15 +47,15 @@ func (w *wallTimeIndex) addBatchSamples(batch *wire.ChangeBatch) {
 	earliest := w.GetEarliestWallTime(kv.Timestamp(batch.After))
 	for index := range min(len(batch.SampleTimestampOffsets), len(batch.SampleWallTimeOffsets)) {
 		if offset := batch.SampleTimestampOffsets[index]; offset < batch.UpTo-batch.After {
-			w.wallTimes = append(w.wallTimes, wallTimeSample{kv.Timestamp(batch.UpTo - offset), earliest, batch.WallTime - batch.SampleWallTimeOffsets[index]})
+			w.wallTimes = append(w.wallTimes, wallTimeSample{kv.Timestamp(batch.UpTo - offset), earliest, batch.WallTime - batch.SampleWallTimeOffsets[index], false})
 		}
 	}
-	w.wallTimes = append(w.wallTimes, wallTimeSample{kv.Timestamp(batch.UpTo), batch.EarliestWallTime, batch.WallTime})
+	w.wallTimes = append(w.wallTimes, wallTimeSample{kv.Timestamp(batch.UpTo), batch.EarliestWallTime, batch.WallTime, batch.EndsBetweenCloses})
 }
 
 // truncateWallTimes makes end the timestamp of the last sample.
 func (w *wallTimeIndex) truncateWallTimes(end kv.Timestamp) {
-	last := wallTimeSample{end, w.GetEarliestWallTime(end), w.GetWallTime(end)}
+	last := wallTimeSample{end, w.GetEarliestWallTime(end), w.GetWallTime(end), false}
 	w.wallTimes = append(slices.DeleteFunc(w.wallTimes, func(sample wallTimeSample) bool { return sample.timestamp >= end }), last)
 }
 
@@ -66,24 +68,40 @@ func (w *wallTimeIndex) findWallTimeIndex(timestamp kv.Timestamp) int {
 	return min(index, len(w.wallTimes)-1)
 }
 
-// findPreviousSample returns the last sample at or below timestamp, or the zero sample.
-func (w *wallTimeIndex) findPreviousSample(timestamp kv.Timestamp) wallTimeSample {
-	for index := w.findWallTimeIndex(timestamp); index >= 0; index-- {
-		if w.wallTimes[index].timestamp <= timestamp {
-			return w.wallTimes[index]
-		}
-	}
-	return wallTimeSample{}
-}
-
 // GetEarliestWallTime returns a wall time before which no commit above timestamp was made, or zero.
 func (w *wallTimeIndex) GetEarliestWallTime(timestamp kv.Timestamp) int64 {
-	return w.findPreviousSample(timestamp).earliestWallTime
+	for index := w.findWallTimeIndex(timestamp); index >= 0; index-- {
+		if w.wallTimes[index].timestamp <= timestamp {
+			return w.wallTimes[index].earliestWallTime
+		}
+	}
+	return 0
 }
 
-// GetPreviousWallTime returns the wall time of the last sample at or below timestamp, or zero.
+// findPreviousClose returns the index of the last close record at or below timestamp, or -1.
+func (w *wallTimeIndex) findPreviousClose(timestamp kv.Timestamp) int {
+	index := w.findWallTimeIndex(timestamp)
+	for index >= 0 && (w.wallTimes[index].timestamp > timestamp || w.wallTimes[index].isInterpolated) {
+		index--
+	}
+	return index
+}
+
+// GetPreviousWallTime returns the wall time of the last close record at or below timestamp, or zero.
 func (w *wallTimeIndex) GetPreviousWallTime(timestamp kv.Timestamp) int64 {
-	return w.findPreviousSample(timestamp).wallTime
+	if index := w.findPreviousClose(timestamp); index >= 0 {
+		return w.wallTimes[index].wallTime
+	}
+	return 0
+}
+
+// discardWallTimes drops the samples that date no timestamp from end on.
+func (w *wallTimeIndex) discardWallTimes(end kv.Timestamp) {
+	first := w.findWallTimeIndex(end) - 1
+	if previous := w.findPreviousClose(end); previous >= 0 {
+		first = min(first, previous)
+	}
+	w.wallTimes = slices.Delete(w.wallTimes, 0, max(first, 0))
 }
 
 // GetWallTime returns the primary's approximate wall time at timestamp, in Unix nanoseconds.
@@ -121,9 +139,15 @@ func (w *wallTimeIndex) addCommitTimes(batch receivedBatch) {
 
 // ListWallTimes iterates over the timestamps above after that have a wall time of their own.
 func (w *wallTimeIndex) ListWallTimes(after kv.Timestamp) iter.Seq2[kv.Timestamp, int64] {
+	return w.ListCloses(after, 0)
+}
+
+// ListCloses is ListWallTimes without the interpolated samples below upTo.
+func (w *wallTimeIndex) ListCloses(after, upTo kv.Timestamp) iter.Seq2[kv.Timestamp, int64] {
 	return func(yield func(kv.Timestamp, int64) bool) {
 		for _, sample := range w.wallTimes[max(w.findWallTimeIndex(after), 0):] {
-			if sample.timestamp > after && sample.wallTime != 0 && !yield(sample.timestamp, sample.wallTime) {
+			isListed := sample.timestamp > after && sample.wallTime != 0 && (!sample.isInterpolated || sample.timestamp >= upTo)
+			if isListed && !yield(sample.timestamp, sample.wallTime) {
 				return
 			}
 		}
