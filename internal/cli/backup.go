@@ -64,10 +64,7 @@ continue meanwhile. With --continuous, keep running and store every commit too, 
 				return fmt.Errorf("--%s needs --continuous", name)
 			}
 			return a.withSource(command.Context(), source, func(ctx context.Context, db *client.Client, snapshotOptions client.SnapshotOptions) error {
-				return a.runBackupTransfer("backed up", func(progress *bulk.Progress) (result backup.Result, err error) {
-					result.Summary, err = backup.Create(ctx, db, store, snapshotOptions, progress)
-					return result, err
-				})
+				return a.backUpOnce(ctx, db, store, snapshotOptions)
 			})
 		}),
 	}
@@ -77,12 +74,31 @@ continue meanwhile. With --continuous, keep running and store every commit too, 
 	return command
 }
 
+// backUpOnce writes the backup even if a merge has stalled, because the rows may be about to be lost too.
+func (a *app) backUpOnce(ctx context.Context, db *client.Client, store objectstore.Store, options client.SnapshotOptions) error {
+	missingBatchCount, err := a.countBatchesOutsideBackup(ctx, db, options)
+	if err != nil {
+		return err
+	}
+	err = a.runBackupTransfer("backed up", func(progress *bulk.Progress) (result backup.Result, err error) {
+		result.Summary, err = backup.Create(ctx, db, store, options, progress)
+		return result, err
+	})
+	if err == nil && missingBatchCount > 0 {
+		return fmt.Errorf("the backup has all rows, but may lack the reconciliation entries of %d batches of lost commits, whose merge has stalled; "+
+			"see `plimsoll status`, and back up again once they are merged", missingBatchCount)
+	}
+	return err
+}
+
 func (a *app) backUpContinuously(ctx context.Context, store objectstore.Store, options continuous.Options, metrics metricsFlags) error {
 	if metrics.certificatePath != "" && metrics.address == "" {
 		return errors.New("--metrics-cert needs --metrics-address")
 	}
 	a.enterServiceMode()
 	options.Logger = a.newLogger(slog.LevelInfo)
+	// After a stall or an error, the later segments have the entries that the base lacks.
+	options.WaitForMerge = func(ctx context.Context, isStandby bool) { _, _ = a.waitForMerge(ctx, isStandby, nil) }
 	if metrics.address != "" {
 		registry := prometheus.NewRegistry()
 		options.Metrics = registry

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,13 +27,7 @@ func (a *app) withReconciliationLog(ctx context.Context, action func(*adminclien
 	if err != nil {
 		return err
 	}
-	lastProgress := time.Now()
-	connection, err := adminclient.ConnectToReconciliationLog(ctx, clientConfig, func(batchCount uint64) {
-		if time.Since(lastProgress) >= time.Second {
-			lastProgress = time.Now()
-			a.reportProgress("merging lost commits into the reconciliation log: %d batches remain", batchCount)
-		}
-	})
+	connection, err := adminclient.ConnectToReconciliationLog(ctx, clientConfig, a.newMergeReporter())
 	if err != nil {
 		return err
 	}
@@ -45,6 +40,26 @@ func (a *app) withReconciliationLog(ctx context.Context, action func(*adminclien
 		return errors.New(rpcStatus.Message())
 	}
 	return err
+}
+
+// newMergeReporter returns a function that reports the remaining batches of a merge, at most once a second.
+func (a *app) newMergeReporter() func(batchCount uint64) {
+	lastProgress := time.Now()
+	return func(batchCount uint64) {
+		if time.Since(lastProgress) >= time.Second {
+			lastProgress = time.Now()
+			a.reportProgress("merging lost commits into the reconciliation log: %d batches remain", batchCount)
+		}
+	}
+}
+
+// summarizeLog also warns of entries that the summary's read repair could not join.
+func (a *app) summarizeLog(ctx context.Context, connection *adminclient.Connection) (*pb.LostTransactionSummary, error) {
+	summary, err := connection.SummarizeLostTransactions(ctx, &pb.SummarizeLostTransactionsRequest{})
+	if reason := summary.GetIncompleteReason(); strings.HasPrefix(reason, reconcile.UnjoinedReason) {
+		a.reportProgress("Warning: %s.", reason)
+	}
+	return summary, err
 }
 
 // reportLostTransactions writes the size of the log to stderr.
@@ -77,7 +92,7 @@ func newReconcileListCommand(a *app) *cobra.Command {
 			ctx := command.Context()
 			request.PendingOnly = !includesSettled
 			return a.withReconciliationLog(ctx, func(connection *adminclient.Connection) error {
-				summary, err := connection.SummarizeLostTransactions(ctx, &pb.SummarizeLostTransactionsRequest{})
+				summary, err := a.summarizeLog(ctx, connection)
 				if err != nil {
 					return err
 				}
@@ -111,7 +126,7 @@ func newReconcileExportCommand(a *app) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return a.withReconciliationLog(command.Context(), func(connection *adminclient.Connection) error {
-				summary, err := connection.SummarizeLostTransactions(command.Context(), &pb.SummarizeLostTransactionsRequest{})
+				summary, err := a.summarizeLog(command.Context(), connection)
 				if err != nil {
 					return err
 				}

@@ -14,6 +14,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/health"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/server/access"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
@@ -26,6 +27,9 @@ func (a adminService) openReconciliationLog(ctx context.Context, retryTimeout ti
 		return reconcile.Log{
 			Call: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 				return a.server.frontend.callGateway(ctx, request, true)
+			},
+			CallForRepair: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+				return a.server.frontend.callGatewayWithOptions(ctx, request, gateway.CallOptions{Internal: true, IgnoresLag: true})
 			},
 			GetTimelines: func(ctx context.Context) ([]*wire.Timeline, error) {
 				return queryAgent(ctx, a.server, func(agent *control.Agent) []*wire.Timeline { return agent.GetState().GetTimelines() })

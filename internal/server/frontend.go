@@ -137,9 +137,14 @@ func (f *frontend) callGateway(ctx context.Context, request *pb.Request, interna
 	}
 	options := origin.newCallOptions(f.runtime.Now())
 	options.Internal = internal
+	return f.callGatewayWithOptions(ctx, request, options)
+}
+
+// callGatewayWithOptions is callGateway for a request that needs no authorization, or has it.
+func (f *frontend) callGatewayWithOptions(ctx context.Context, request *pb.Request, options gateway.CallOptions) (*pb.Response, error) {
 	responses := make(chan *pb.Response, 1)
 	sink := gateway.SinkFunc(func(response *pb.Response) {
-		if !internal {
+		if !options.Internal {
 			response = f.chargeResponse(ctx, response)
 		}
 		responses <- response

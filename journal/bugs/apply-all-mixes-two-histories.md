@@ -1,6 +1,6 @@
 # `reconcile apply --all` applied conflicting commits of two histories
 
-**Status.** Fixed, apart from the case below, from deployment version 4. **Found by** a test of the runbook "Repair lost history" on real processes.
+**Status.** Fixed from deployment version 4, and for [an unnoticed revert](failback-before-merge-mixes-histories.md) from version 5. **Found by** a test of the runbook "Repair lost history" on real processes.
 
 **Symptom.** The standby had received a conditional booking above its cut. The primary was restored from copies, and booked the same berth again.
 The repair exported both, and `apply --all` applied both.
@@ -14,10 +14,6 @@ If the copy is newer than the standby's cut, the forks are equal. So a rejoining
 
 A memory snapshot from above the cut starts no continuation, and no rollback follows. If the promotion knew of the lost history, the collector gives the other site's batches
 a common timestamp just below the fork. Their entries on absent keys then need a review too.
-
-**Open.** If the standby is promoted before the sites meet, nothing compares the histories above the fork, and `apply --all` applies both bookings, against P8.
-By reading, so it does if a switchover precedes the merge of the former primary's batches. `TestUnnoticedRevertKeepsEntriesOfTwoHistoriesApart` is the expected failure.
-Lowering the fork after every promotion would send each lost insert to a review. A fix needs each row to record which sites have exported it.
 
 **Wrong guess.** The comparison alone changed nothing: a pass did not remember applied entries while all had one timeline. That test now uses the same origin.
 

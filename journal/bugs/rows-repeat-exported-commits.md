@@ -10,6 +10,7 @@
 
 **Cost.** An export with a gap decodes its commits once more.
 
-**What remains.** A key with a retained `Add` still gets a row, whose value may include `Add`s from the gap. So do keys whose hash collides with such a key's, deleted keys beyond 64 KiB per shard, and all keys if a gap appears during the export.
+**What remains.** A key with a retained `Add` still gets a row, whose value may include `Add`s from the gap.
+Other repeats, as after an export that has restarted without its archive, are deleted when the log is summarized: a row entry with the timestamp, timeline and change of a transaction's entry is redundant. That fails only if the transaction's entry has been purged.
 
-**Test.** `shard`: `TestArchiveWithLateStartIsExportedWithRows`, which had asserted the redundant row.
+**Test.** `shard`: `TestArchiveWithLateStartIsExportedWithRows`, which had asserted the redundant row. `reconcile`: `TestRowThatRepeatsTransactionIsNoEntry`.

@@ -22,24 +22,33 @@ func ConnectToReconciliationLog(ctx context.Context, config client.Config, onPro
 	if err != nil {
 		return nil, err
 	}
+	if err := connection.WaitForMerge(ctx, false, onProgress); err != nil {
+		connection.Close()
+		return nil, err
+	}
+	return connection, nil
+}
+
+// WaitForMerge updates c.Status, which is the primary's, until its reconciliation log has every lost commit that the reachable
+// shards hold, or merging stalls. With includesStandby, it waits until the standby has the merged entries. onProgress may be nil.
+func (c *Connection) WaitForMerge(ctx context.Context, includesStandby bool, onProgress func(batchCount uint64)) (err error) {
 	for lastProgress := time.Now(); time.Since(lastProgress) < timing.MergeStallTimeout; {
-		remaining := connection.Status.UnmergedLostBatchCount
-		if DescribeMissingEntries(connection.Status) == "" {
+		previous := c.Status
+		if includesStandby && previous.LostBatchCount == 0 || !includesStandby && DescribeMissingEntries(previous) == "" {
 			break
 		}
 		if onProgress != nil {
-			onProgress(remaining)
+			onProgress(previous.UnmergedLostBatchCount)
 		}
 		time.Sleep(timing.MergePollInterval)
-		if connection.Status, err = connection.GetStatus(ctx, &plimsollv1.GetStatusRequest{}); err != nil {
-			connection.Close()
-			return nil, fmt.Errorf("wait for the reconciliation log: %w", err)
+		if c.Status, err = c.GetStatus(ctx, &plimsollv1.GetStatusRequest{}); err != nil {
+			return fmt.Errorf("wait for the reconciliation log: %w", err)
 		}
-		if connection.Status.UnmergedLostBatchCount != remaining {
+		if c.Status.UnmergedLostBatchCount != previous.UnmergedLostBatchCount || c.Status.LostBatchCount < previous.LostBatchCount {
 			lastProgress = time.Now()
 		}
 	}
-	return connection, nil
+	return nil
 }
 
 // DescribeMissingEntries returns why the primary's log may lack lost commits that its site or its standby holds, or "".

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -88,4 +89,26 @@ func (s *State) checkReconciliationLog(ctx context.Context, db *client.Client) e
 		}
 		return err
 	})
+}
+
+// requireNoPendingEntry refuses a target whose own lost transactions could be applied to the restored rows. It accepts the
+// steps of jobs, which need a review, because a failover can lose an earlier attempt of the restore together with its definition.
+func requireNoPendingEntry(txn *client.Txn) error {
+	keys := reconcile.KeyRange()
+	rows := func(yield func(*pb.Row, error) bool) {
+		for row, err := range txn.Scan(client.Range{Start: keys.Start, End: keys.End}) {
+			if !yield(&pb.Row{Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value)}, err) {
+				return
+			}
+		}
+	}
+	for entry, err := range reconcile.DecodeEntryStream(rows) {
+		if err != nil {
+			return err
+		}
+		if entry.State == pb.LostTransaction_PENDING && !entry.FromJob {
+			return fmt.Errorf("the deployment is not empty (its reconciliation log has the pending entry %s): restore into a new deployment", entry.Id)
+		}
+	}
+	return nil
 }

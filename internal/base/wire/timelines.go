@@ -13,6 +13,15 @@ func ListDescendants(history []*Timeline, id uint64) ([]*Timeline, bool) {
 	return history[index+1:], index >= 0
 }
 
+// IncludeInheritedTimelines returns history with the timelines that a detached site has left in place of its first one.
+// The result says where a lost commit belongs. It does not say that a commit is live, because the shards may have had no common cut.
+func IncludeInheritedTimelines(history []*Timeline) []*Timeline {
+	if len(history) == 0 || len(history[0].InheritedTimelines) == 0 {
+		return history
+	}
+	return slices.Concat(history[0].InheritedTimelines, history[1:])
+}
+
 // FindLowestFork returns the timestamp up to which the last of descendants has
 // its ancestor's commits. It considers all of them, because a standby that is
 // promoted while it catches up forks below the start of its own timeline.

@@ -51,6 +51,7 @@ func (p *Plan) newSiteState(deployment *config.Config) *wire.SiteState {
 	}
 	return failover.StartDetachedSite(state, failover.DetachedSite{
 		Timeline: p.Timeline, Cut: p.Cut, Start: p.Start, ReplicaCount: p.ReplicaCount, ReadOnlyCause: p.GetReadOnlyCause(),
+		PreviousTimelines: p.PreviousTimelines, AbandonedTimelines: p.AbandonedTimelines,
 	})
 }
 

@@ -114,7 +114,7 @@ func (s *outageSpooler) spoolSegment(id storage.OutageSegmentID, liveUpTo uint64
 		}
 		if err == nil && len(batch.Commits) > 0 && batch.UpTo > liveUpTo {
 			batch.History = nil
-			page = append(page, &wire.LostBatch{ForkTimestamp: liveUpTo, Batch: batch})
+			page = append(page, &wire.LostBatch{ForkTimestamp: liveUpTo, Batch: batch, FromStandby: true})
 			if byteCount += len(record); byteCount >= outagePageBytes {
 				writePage()
 			}

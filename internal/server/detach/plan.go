@@ -18,6 +18,8 @@ type Plan struct {
 	Timeline uint64 `json:"timeline,string"`
 	// PreviousTimelines is the site's history.
 	PreviousTimelines []*wire.Timeline `json:"previous_timelines"`
+	// AbandonedTimelines are those of the site's newest state.
+	AbandonedTimelines []*wire.Timeline `json:"abandoned_timelines,omitempty"`
 	// LogPositions has each node's Report.LogPosition.
 	LogPositions map[kv.NodeID]uint64 `json:"log_positions"`
 	// Shards is indexed by shard.
@@ -107,6 +109,7 @@ func NewPlan(reports Reports, shardCount int, timeline uint64) *Plan {
 	plan := &Plan{Timeline: max(timeline, 1), LogPositions: map[kv.NodeID]uint64{}, Shards: make([]ShardPlan, shardCount)}
 	if state != nil {
 		plan.PreviousTimelines, plan.ReplicaCount = state.Timelines, max(state.ReplicaCount, state.RequiredReplicaCount, failover.FindRequiredReplicaCount(state))
+		plan.AbandonedTimelines = state.AbandonedTimelines
 	}
 	candidates := make([][]*ReplicaReport, shardCount)
 	for _, report := range reports {

@@ -45,7 +45,7 @@ func (s *State) Detach(d Detachment) ([]storage.Meta, error) {
 		}
 	}
 	s.raiseLostForks(d)
-	cause := loss{timeline: s.mode.Timeline, forkTimestamp: d.Cut}
+	cause := loss{timeline: s.mode.Timeline, forkTimestamp: d.Cut, isFromStandby: s.mode.Role.IsStandby()}
 	s.savePrepares(s.CheckpointTimestamp(), d.Cut)
 	end := max(d.Cut, s.CheckpointTimestamp())
 	s.saveCommits(s.store.Rollback(end), cause)

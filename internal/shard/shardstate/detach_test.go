@@ -26,3 +26,17 @@ func TestDetachExportsNoCommitThatARejoinedShardHasReceivedAgain(t *testing.T) {
 	require.Len(t, state.LostBatches(), 1)
 	require.EqualValues(t, siteFork, state.LostBatches()[0].ForkTimestamp)
 }
+
+func TestLostBatchSaysWhetherAStandbyHasReceivedIt(t *testing.T) {
+	const fork = 100
+	state, commit := openPrimary(t), kv.Commit{Timestamp: 150, ID: kv.NewTxnID(1, 0, 1)}
+	apply(t, state, func(b *shardstate.EntryBuilder) {
+		b.AddCommit(commit)
+		b.AddMode(&wire.Mode{Version: 2, Role: wire.Role_ROLE_STANDBY, Timeline: 2, ForkTimestamp: fork})
+		b.AddChangeBatch(&wire.ChangeBatch{Timeline: 2, After: fork, UpTo: 200, Commits: new(wire.Scratch).Compress(nil, kv.AppendCommit(nil, commit))})
+		b.AddMode(&wire.Mode{Version: 3, Role: wire.Role_ROLE_PRIMARY, Timeline: 3, ForkTimestamp: fork})
+	})
+	require.Len(t, state.LostBatches(), 2)
+	require.False(t, state.LostBatches()[0].FromStandby)
+	require.True(t, state.LostBatches()[1].FromStandby)
+}

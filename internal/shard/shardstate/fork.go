@@ -99,7 +99,7 @@ func (s *State) fork(passed *PassedFork, next *wire.Mode) error {
 	if err != nil {
 		return err
 	}
-	cause := loss{timeline: s.mode.Timeline, forkTimestamp: forkTimestamp, isDiverged: next.IsDiverged}
+	cause := loss{timeline: s.mode.Timeline, forkTimestamp: forkTimestamp, isDiverged: next.IsDiverged, isFromStandby: s.mode.Role.IsStandby()}
 	s.saveCommits(s.removeCommitsAbove(forkTimestamp), cause)
 	for _, batch := range s.backlog.batches {
 		if len(batch.Commits) > 0 {

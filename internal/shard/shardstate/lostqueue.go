@@ -19,6 +19,7 @@ type loss struct {
 	timeline                                  uint64
 	forkTimestamp                             kv.Timestamp
 	isOutcomeUnknown, isDiverged, isUncertain bool
+	isFromStandby                             bool
 }
 
 // LostBatches returns the commits that forks have moved out of the live state,
@@ -30,7 +31,7 @@ func (q *lostQueue) saveLost(batch *wire.ChangeBatch, cause loss) {
 	// Appending leaves the elements that a mark refers to unchanged.
 	q.lost = append(q.lost, &wire.LostBatch{
 		Sequence: q.lastLostSequence, ForkTimestamp: uint64(cause.forkTimestamp), Batch: batch, OutcomeUnknown: cause.isOutcomeUnknown, Diverged: cause.isDiverged,
-		Uncertain: cause.isUncertain,
+		Uncertain: cause.isUncertain, FromStandby: cause.isFromStandby,
 	})
 }
 

@@ -20,6 +20,21 @@ type DetachedSite struct {
 	// ReplicaCount is what the site grows to before it accepts writes.
 	ReplicaCount  uint32
 	ReadOnlyCause wire.ReadOnlyCause
+	// PreviousTimelines and AbandonedTimelines are those of the site's last state.
+	PreviousTimelines, AbandonedTimelines []*wire.Timeline
+}
+
+// listInheritedTimelines returns the site's history, in which a fork counts as recording only if the data proves
+// it: the shards have every commit from that fork to the cut, among which a row would mark the recording's end.
+func (site DetachedSite) listInheritedTimelines() (inherited []*wire.Timeline) {
+	for _, previous := range wire.IncludeInheritedTimelines(site.PreviousTimelines) {
+		timeline := previous.CloneVT()
+		if !timeline.HasRangeTombstones || timeline.ForkTimestamp > uint64(site.Cut) || site.ReadOnlyCause == wire.ReadOnlyCause_READ_ONLY_NO_COMMON_CUT {
+			timeline.Tombstones = wire.Timeline_NONE
+		}
+		inherited = append(inherited, timeline)
+	}
+	return inherited
 }
 
 // StartDetachedSite returns the successor of initial, a new deployment's state, in which it has been promoted with the data of site.
@@ -28,11 +43,12 @@ func StartDetachedSite(initial *wire.SiteState, site DetachedSite) *wire.SiteSta
 	t.setRole(wire.Role_ROLE_PRIMARY)
 	state := t.edit()
 	state.Timelines = []*wire.Timeline{
-		{Id: initial.Mode.Timeline, InheritedUpTo: uint64(GetParentTimestampLimit(site.Start))},
+		{Id: initial.Mode.Timeline, InheritedUpTo: uint64(GetParentTimestampLimit(site.Start)), InheritedTimelines: site.listInheritedTimelines()},
 		{Id: site.Timeline, ForkTimestamp: uint64(site.Cut), Tombstones: wire.Timeline_RECORDING, HasRangeTombstones: true},
 	}
 	state.Mode.Timeline, state.Mode.ForkTimestamp = site.Timeline, uint64(site.Cut)
-	state.EpochFloor = uint64(t.findOwnStripe(site.Start.Epoch() + epochGap))
+	state.AbandonedTimelines = site.AbandonedTimelines
+	t.assignFirstEpoch(site.Start.Epoch())
 	state.DeploymentVersion, state.ReadOnlyCause = uint32(version.Latest), site.ReadOnlyCause
 	if site.ReplicaCount > state.ReplicaCount {
 		// A read-only site keeps the count too, because a second detachment can make it writable.

@@ -60,3 +60,20 @@ func lacksLastContinuation(kept, history []*wire.Timeline) bool {
 	_, isKept := wire.ListDescendants(kept, last.GetId())
 	return last != nil && !isKept
 }
+
+// beginsAbove reports whether the last timeline of history has issued no timestamp up to fork.
+func beginsAbove(history []*wire.Timeline, fork kv.Timestamp) bool {
+	return len(history) > 0 && kv.Epoch(history[len(history)-1].FirstEpoch) > fork.Epoch()
+}
+
+// FindAbandonedParentEpoch returns the first epoch of the last of timelines that the abandoned ones descend from, or zero if that is unknown.
+// Their commits follow those of that timeline, even if the fork precedes it. abandoned is as in FindOriginTimeline.
+func FindAbandonedParentEpoch(timelines, abandoned []*wire.Timeline) kv.Epoch {
+	if len(abandoned) == 0 {
+		return 0
+	}
+	if _, isKept := wire.ListDescendants(timelines, abandoned[0].Id); !isKept {
+		return 0
+	}
+	return kv.Epoch(abandoned[0].FirstEpoch)
+}

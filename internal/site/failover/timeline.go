@@ -81,7 +81,20 @@ func (t *transition) startTimeline(isLossless bool) {
 	}
 	t.enterTimeline(wire.Role_ROLE_PRIMARY, append(slices.Clone(t.state.Timelines), timeline), fork)
 	highest := max(t.EpochCeiling, fork.Epoch(), t.Shards.LastCommit.Epoch(), kv.Epoch(t.state.EpochFloor))
-	t.edit().EpochFloor = uint64(t.findOwnStripe(highest + epochGap))
+	t.assignFirstEpoch(highest)
+}
+
+// assignFirstEpoch starts the current timeline above highest and above all of its ancestors. A standby
+// may have received no timestamp of those, and their primary's reservations do not survive its restart.
+func (t *transition) assignFirstEpoch(highest kv.Epoch) {
+	for _, timeline := range wire.IncludeInheritedTimelines(t.state.Timelines) {
+		highest = max(highest, kv.Epoch(timeline.FirstEpoch), kv.Timestamp(timeline.ForkTimestamp).Epoch())
+		for _, continuation := range timeline.Continuations {
+			highest = max(highest, kv.Timestamp(continuation.StartTimestamp).Epoch())
+		}
+	}
+	first := uint64(t.findOwnStripe(highest + epochGap))
+	t.editCurrentTimeline().FirstEpoch, t.edit().EpochFloor = first, first
 }
 
 // findOwnStripe returns the start of the site's first stripe above epoch. The site whose name sorts first has the even ones.
@@ -107,7 +120,8 @@ func (t *transition) followRemote() {
 	}
 	// A shard labels its lost commits with the last of these. See FindOriginTimeline.
 	commonCount := countCommonTimelines(t.state.Timelines, t.state.Remote.Timelines)
-	if abandoned := t.state.Timelines[commonCount:]; lacksLastContinuation(t.state.Remote.Timelines, t.state.Timelines[:commonCount]) {
+	common, abandoned := t.state.Timelines[:commonCount], t.state.Timelines[commonCount:]
+	if lacksLastContinuation(t.state.Remote.Timelines, common) || len(abandoned) > 0 && beginsAbove(common, divergence) {
 		t.edit().AbandonedTimelines = t.state.Timelines[commonCount-1:]
 	} else if len(abandoned) > 1 {
 		t.edit().AbandonedTimelines = abandoned

@@ -160,6 +160,7 @@ func (log Log) readTombstoneCoverage(ctx context.Context, entries []*pb.LostTran
 	if err != nil {
 		return err
 	}
+	timelines = wire.IncludeInheritedTimelines(timelines)
 	var highestFork, tombstoneStart uint64
 	for _, timeline := range timelines {
 		highestFork = max(highestFork, timeline.ForkTimestamp)

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
@@ -254,11 +255,15 @@ func (c *Collector) decodeBatches(s *source, batches []*wire.LostBatch) {
 	var checks []*keptVoteCheck
 	var err error
 	shard, isRemote, timelines, abandoned := s.Shard, s.Remote, c.state.Timelines, s.AbandonedTimelines
+	recordsExporters := c.state.Allows(version.V5)
 	s.sequence, s.batchCount, s.isBusy = batches[len(batches)-1].Sequence, uint32(len(batches)), true
 	c.env.Go(func() {
 		converted := batches
+		if !recordsExporters {
+			converted = clearExporters(converted)
+		}
 		if isRemote {
-			converted = markSecondHistory(batches, timelines)
+			converted = markSecondHistory(converted, wire.IncludeInheritedTimelines(timelines))
 		}
 		if rows, err = convertBatches(shard, converted, timelines, abandoned); err == nil {
 			divergedRows = listDivergedRows(batches)
@@ -288,6 +293,7 @@ func listDigests(batches []*wire.LostBatch) (digests []uint64) {
 // convertBatches returns the rows for the commits in batches that timelines does not contain.
 func convertBatches(shard uint32, batches []*wire.LostBatch, timelines, abandoned []*wire.Timeline) ([]*pb.Mutation, error) {
 	var rows []*pb.Mutation
+	history := wire.IncludeInheritedTimelines(timelines)
 	for _, lost := range batches {
 		if lost.Batch == nil {
 			return nil, fmt.Errorf("lost batch %d has no change batch", lost.Sequence)
@@ -317,14 +323,15 @@ func convertBatches(shard uint32, batches []*wire.LostBatch, timelines, abandone
 				rows = appendMergedRows(rows, lost, timelines, commit)
 			case isLive:
 			case lost.Diverged:
-				rows = appendRows(rows, shard, lost, timelines, lost.Batch.Timeline, commit)
+				rows = appendRows(rows, shard, lost, history, lost.Batch.Timeline, commit)
 			default:
-				origin := failover.FindOriginTimeline(timelines, abandoned, lost.Batch.Timeline, divergence, commit.Timestamp)
+				origin := failover.FindOriginTimeline(history, abandoned, lost.Batch.Timeline, divergence, commit.Timestamp)
 				origin = failover.FindOriginContinuation(abandoned, lost.Batch.Timeline, origin, commit.Timestamp)
-				rows = appendRows(rows, shard, moved, timelines, origin, commit)
+				rows = appendRows(rows, shard, moved, history, origin, commit)
 			}
 		}
 	}
+	recordParentEpoch(rows, abandoned, failover.FindAbandonedParentEpoch(history, abandoned))
 	return rows, nil
 }
 

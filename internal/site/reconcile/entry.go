@@ -32,6 +32,34 @@ func DecodeEntries(rows []*pb.Row) ([]*pb.LostTransaction, error) {
 	return entries, nil
 }
 
+// DecodeEntryStream is DecodeEntries for the rows of a scan. It holds one entry at a time, and ends with the first error.
+func DecodeEntryStream(rows iter.Seq2[*pb.Row, error]) iter.Seq2[*pb.LostTransaction, error] {
+	return func(yield func(*pb.LostTransaction, error) bool) {
+		var group []*pb.Row
+		yieldGroup := func() bool {
+			if len(group) == 0 || !isEntry(group) {
+				return true
+			}
+			entry, err := decodeEntry(group)
+			return yield(entry, err) && err == nil
+		}
+		for row, err := range rows {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if len(group) > 0 && !isSameEntry(group[0].Key, row.Key) {
+				if !yieldGroup() {
+					return
+				}
+				group = nil
+			}
+			group = append(group, row)
+		}
+		yieldGroup()
+	}
+}
+
 // groupRowsByID iterates over the runs of rows that share an entry ID.
 func groupRowsByID(rows []*pb.Row) iter.Seq[[]*pb.Row] {
 	return func(yield func([]*pb.Row) bool) {
@@ -76,7 +104,8 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	hasDecidedPart, hasUncertainPart := false, false
 	for index, row := range rows {
 		if isMark(row) {
-			entry.State, entry.SettledTimestamp, entry.Purged = pb.LostTransaction_State(row.Value[0]), row.Version, len(rows) == 1
+			entry.SettledTimestamp, entry.Purged = row.Version, len(rows) == 1
+			entry.State, entry.OnlyFromStandby = decodeMark(row.Value)
 			continue
 		}
 		chunk, err := decodeChunk(row)
@@ -135,6 +164,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	}
 	entry.OrderGroup = computeOrderGroup(chunks, entry.CommitTimestamp)
 	entry.FollowsLostHistory = slices.ContainsFunc(chunks, func(chunk *wire.LostChunk) bool { return mayFollowLostHistory(chunk, entry.CommitTimestamp) })
+	entry.OnlyFromStandby = entry.Purged && entry.OnlyFromStandby || slices.ContainsFunc(chunks, (*wire.LostChunk).GetFromStandby)
 	entry.OutcomeUnknown = entry.OutcomeUnknown && !entry.Complete
 	entry.Conditional = combineDependencies(dependencies, entry.Complete)
 	// The progress row of a job is written, but is not among the entry's keys.

@@ -15,6 +15,7 @@
 //   - A shard discards a lost batch only after both sites hold its rows. It replaces
 //     a base with lost rows only by one that makes its site's next cut include them.
 //   - An entry's fork is below the first commit on its shards that the kept history has and its own lacks.
+//   - Entries count as one history only if their primary has exported all of them, or their standby has.
 //   - An entry's mutations and its mark are written in one transaction, on the
 //     condition that neither it nor its request has a mark.
 //   - The entries that write one key are applied in commit order, unless the writes are Adds.
@@ -56,6 +57,8 @@ const (
 	// markSuffix takes the place of the shard and the chunk index in the row that
 	// holds the state of a settled entry, as one byte.
 	markSuffix = "\xff\xff\xff\xff"
+	// fromStandbyMarkBit is set in the mark of a purged, applied entry that only the standby has exported.
+	fromStandbyMarkBit = 0x80
 
 	// uncertainIndexBit is set in the chunk index of an uncertain part, which must not replace a certain copy.
 	uncertainIndexBit = 0x8000
@@ -114,6 +117,18 @@ func (id entryID) getPrefix() []byte {
 }
 
 func (id entryID) getMarkKey() []byte { return append(id.getPrefix(), markSuffix...) }
+
+func encodeMark(state pb.LostTransaction_State, isOnlyFromStandby bool) []byte {
+	if isOnlyFromStandby && state == pb.LostTransaction_APPLIED {
+		return []byte{byte(state) | fromStandbyMarkBit}
+	}
+	return []byte{byte(state)}
+}
+
+// decodeMark is the inverse of encodeMark.
+func decodeMark(value []byte) (_ pb.LostTransaction_State, isOnlyFromStandby bool) {
+	return pb.LostTransaction_State(value[0] &^ fromStandbyMarkBit), value[0]&fromStandbyMarkBit != 0
+}
 
 func decodeKey(key []byte) (entryID, error) {
 	if len(key) == keyBytes {
@@ -188,6 +203,7 @@ func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, timelin
 			FormatVersion: formatVersion, Timeline: timeline, ForkTimestamp: lost.ForkTimestamp, WallTime: lost.Batch.FindWallTime(commit.Timestamp),
 			Participants: commit.Participants, ChunkCount: uint32(len(chunks)), Data: data, VoteTimestamp: uint64(vote),
 			OutcomeUnknown: lost.OutcomeUnknown || lost.Uncertain, Uncertain: lost.Uncertain, TimelineAbandoned: isAbandoned(timelines, timeline),
+			FromStandby: lost.FromStandby,
 		}
 		lowerForkToCommon(chunk, getCommonTimestamp(lost))
 		rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: wire.Marshal(chunk)})

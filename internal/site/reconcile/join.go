@@ -78,6 +78,45 @@ func (f *splitFinder) listSplits() []splitEntry {
 	return splits
 }
 
+func isPendingAndUndecided(entry *pb.LostTransaction) bool {
+	id, _ := parseEntryID(entry.Id) // The log has formatted it.
+	return entry.State == pb.LostTransaction_PENDING && !isDecided(id, entry)
+}
+
+// getRepairLog returns the Log whose commits use log.CallForRepair.
+func (log Log) getRepairLog() Log {
+	if call, callForRepair := log.Call, log.CallForRepair; callForRepair != nil {
+		log.Call = func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+			if request.Commit != nil {
+				return callForRepair(ctx, request)
+			}
+			return call(ctx, request)
+		}
+	}
+	return log
+}
+
+// ignoreFailedCondition returns nil if err means that a concurrent request has made the same repair, or has settled the entry.
+func ignoreFailedCondition(err error) error {
+	if getFailure(err).GetCode() == pb.Error_CONDITION_FAILED {
+		return nil
+	}
+	return err
+}
+
+// repairSplits marks the entries that finder has found unmarked, and then joins splits.
+func (log Log) repairSplits(ctx context.Context, finder *splitFinder, splits []splitEntry) error {
+	err := repairAll(ctx, log, finder.unmarked, func(ctx context.Context, id entryID) error {
+		return ignoreFailedCondition(log.copyMark(ctx, id.getRequestID(), id, encodeMark(finder.requestStates[id.getRequestID()], false)))
+	})
+	if err != nil {
+		return err
+	}
+	return repairAll(ctx, log, splits, func(ctx context.Context, split splitEntry) error {
+		return ignoreFailedCondition(log.joinEntry(ctx, split))
+	})
+}
+
 // repairAll calls repair concurrently for items, and returns the first error.
 func repairAll[Item any](ctx context.Context, log Log, items []Item, repair func(context.Context, Item) error) error {
 	for batch := range slices.Chunk(items, settleConcurrency) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/status"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -16,6 +18,8 @@ const (
 	defaultPageSize = 1000
 	// MaxPageSize bounds the entries of one list or settle request.
 	MaxPageSize = 10_000
+	// UnjoinedReason starts the incomplete_reason of a summary whose read repair has failed.
+	UnjoinedReason = "some entries may be parts of one transaction, and cannot be joined now"
 )
 
 // Log reads and settles the reconciliation log. It is safe for concurrent use.
@@ -23,6 +27,8 @@ type Log struct {
 	// Call serves one request on the primary, with access to system keys. A
 	// response with an error comes back as a gRPC status error.
 	Call func(context.Context, *pb.Request) (*pb.Response, error)
+	// CallForRepair, unless it is nil, replaces Call in read repairs. Like a merge, it commits while the site refuses clients' writes.
+	CallForRepair func(context.Context, *pb.Request) (*pb.Response, error)
 	// GetTimelines returns the site's history.
 	GetTimelines func(context.Context) ([]*wire.Timeline, error)
 	ShardCount   int
@@ -61,7 +67,14 @@ func (log Log) List(ctx context.Context, request *pb.ListLostTransactionsRequest
 	if err != nil {
 		return nil, err
 	}
-	entries, hasMore, err := log.readEntries(ctx, keys, int(cmp.Or(request.Limit, defaultPageSize)))
+	limit := int(cmp.Or(request.Limit, defaultPageSize))
+	entries, hasMore, err := log.readEntries(ctx, keys, limit)
+	// A join moves an undecided entry to a later ID, so no earlier page has listed a part of it.
+	if err == nil && !log.MayLackDismissals && slices.ContainsFunc(entries, isPendingAndUndecided) {
+		if _, err = log.Summarize(ctx); err == nil {
+			entries, hasMore, err = log.readEntries(ctx, keys, limit)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -98,26 +111,31 @@ func getRangeAfter(id string) (kv.Range, error) {
 	return keys, nil
 }
 
-// Summarize counts all entries. As a read repair, it joins those that are parts of one transaction.
+// Summarize counts all entries. As a read repair, it joins those that are parts of one transaction, and deletes the rows that repeat one.
 func (log Log) Summarize(ctx context.Context) (*pb.LostTransactionSummary, error) {
-	// The log stays readable on a primary that refuses writes, and the next call repeats the repairs.
-	_ = log.joinRepeatedCommits(ctx, KeyRange())
-	finder := newSplitFinder()
-	summary, err := log.countEntries(ctx, finder.addEntry)
+	repairs := log.getRepairLog()
+	repairErr := ignoreFailedCondition(repairs.joinRepeatedCommits(ctx, KeyRange()))
+	finder, rowFinder := newSplitFinder(), &redundantRowFinder{}
+	summary, err := log.countEntries(ctx, func(entry *pb.LostTransaction) {
+		finder.addEntry(entry)
+		rowFinder.addEntry(entry)
+	})
+	rowFinder.finishTimestamp()
 	var splits []splitEntry
+	var redundantRows []entryID
 	// A dismissal that is merged after a join would name an ID that no longer exists.
 	if !log.MayLackDismissals {
-		splits = finder.listSplits()
+		splits, redundantRows = finder.listSplits(), rowFinder.redundant
 	}
-	if err != nil || len(splits)+len(finder.unmarked) == 0 {
-		return summary, err
+	if err == nil && len(splits)+len(finder.unmarked)+len(redundantRows) > 0 {
+		repairErr = cmp.Or(repairs.repairSplits(ctx, finder, splits), repairAll(ctx, repairs, redundantRows, repairs.deleteRowEntry), repairErr)
+		summary, err = log.countEntries(ctx, func(*pb.LostTransaction) {})
 	}
-	if repairAll(ctx, log, finder.unmarked, func(ctx context.Context, id entryID) error {
-		return log.copyMark(ctx, id.getRequestID(), id, finder.requestStates[id.getRequestID()])
-	}) == nil {
-		_ = repairAll(ctx, log, splits, log.joinEntry)
+	// The log stays readable on a primary that cannot write, and the next call repeats the repairs.
+	if err == nil && repairErr != nil {
+		summary.IncompleteReason = cmp.Or(summary.IncompleteReason, UnjoinedReason+": "+status.Convert(repairErr).Message())
 	}
-	return log.countEntries(ctx, func(*pb.LostTransaction) {})
+	return summary, err
 }
 
 // countEntries also passes each entry to visit, even a purged one or a kept vote.

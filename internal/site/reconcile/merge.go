@@ -20,9 +20,9 @@ func getMarkKeyOfRow(key []byte) []byte {
 }
 
 // planMerge returns the commit that writes rows, except those that would replace a mark or
-// undo a purge. Its conditions fail if settled is outdated.
+// undo a purge. Its conditions fail if settled is outdated, or if a standby's chunk would replace a row.
 func planMerge(rows []*pb.Mutation, settled settledEntries) (mutations []*pb.Mutation, conditions []*pb.Condition) {
-	dismissed := map[string]bool{}
+	dismissed, written := map[string]bool{}, map[string]bool{}
 	for _, row := range rows {
 		mark := getMarkKeyOfRow(row.Key)
 		if bytes.Equal(row.Key, mark) {
@@ -40,7 +40,13 @@ func planMerge(rows []*pb.Mutation, settled settledEntries) (mutations []*pb.Mut
 		default:
 			conditions = append(conditions, &pb.Condition{Kind: pb.Condition_PRESENT, Key: chunk})
 		}
-		mutations = append(mutations, row)
+		if isStandbyChunk(row.Key, row.Value) {
+			if written[string(row.Key)] {
+				continue
+			}
+			conditions = append(conditions, &pb.Condition{Kind: pb.Condition_ABSENT, Key: row.Key})
+		}
+		mutations, written[string(row.Key)] = append(mutations, row), true
 	}
 	return mutations, conditions
 }
@@ -60,7 +66,8 @@ func (c *Collector) commitRows(s *source) {
 		case response.Error == nil:
 			s.rows, s.settled = s.rows[rowCount:], nil
 		case response.Error.Code == pb.Error_CONDITION_FAILED:
-			c.findSettledEntries(s, s.rows[:rowCount])
+			rows := s.rows[:rowCount]
+			c.dropMergedStandbyChunks(s, rows, func() { c.findSettledEntries(s, rows) })
 		}
 	})
 }
@@ -230,7 +237,7 @@ func moveChunk(row *pb.Row, lost *wire.LostBatch, timelines []*wire.Timeline) (v
 	if isKept && !mayBeLive(chunk) {
 		chunk.Participants = markPossiblyLive(chunk.Participants)
 	}
-	chunk.ForkTimestamp, chunk.TimelineAbandoned = min(chunk.ForkTimestamp, fork), isAbandoned(timelines, chunk.Timeline)
+	chunk.ForkTimestamp, chunk.TimelineAbandoned = min(chunk.ForkTimestamp, fork), isAbandoned(wire.IncludeInheritedTimelines(timelines), chunk.Timeline)
 	chunk.OriginalForkTimestamp = min(chunk.OriginalForkTimestamp, fork)
 	lowerForkToCommon(chunk, getCommonTimestamp(lost))
 	return wire.Marshal(chunk), true

@@ -45,6 +45,30 @@ func getChunkOrigin(chunk *wire.LostChunk) (restoreCount uint32, fork uint64) {
 	return max(chunk.RestoreCount, 1), chunk.OriginalForkTimestamp
 }
 
+// getOrderFork returns the fork by which chunk is ordered. An abandoned timeline follows its parent, even if the fork precedes that.
+func getOrderFork(chunk *wire.LostChunk) kv.Timestamp {
+	_, fork := getChunkOrigin(chunk)
+	return max(kv.Timestamp(fork), kv.Epoch(chunk.ParentEpoch).Timestamp())
+}
+
+// recordParentEpoch sets LostChunk.ParentEpoch in those of rows that are from one of abandoned, and whose fork precedes parentEpoch.
+func recordParentEpoch(rows []*pb.Mutation, abandoned []*wire.Timeline, parentEpoch kv.Epoch) {
+	if parentEpoch == 0 {
+		return
+	}
+	for _, mutation := range rows {
+		row := &pb.Row{Key: mutation.Key, Value: mutation.Value}
+		chunk, err := decodeChunk(row)
+		if err != nil || isMark(row) || !chunk.TimelineAbandoned || getOrderFork(chunk).Epoch() >= parentEpoch {
+			continue
+		}
+		if _, isDescendant := wire.ListDescendants(abandoned, chunk.Timeline); isDescendant {
+			chunk.ParentEpoch = uint64(parentEpoch)
+			mutation.Value = wire.Marshal(chunk)
+		}
+	}
+}
+
 // lowerForkToCommon makes chunk count every change above common, up to which its history equals the kept one.
 // Its order group still depends on the timeline's fork, and the fork stays above zero, which would mean a restore.
 func lowerForkToCommon(chunk *wire.LostChunk, common uint64) (isLowered bool) {
@@ -62,7 +86,7 @@ func markSecondHistory(batches []*wire.LostBatch, timelines []*wire.Timeline) []
 	marked := slices.Clone(batches)
 	for index, lost := range batches {
 		descendants, isAncestor := wire.ListDescendants(timelines, lost.Batch.GetTimeline())
-		if isAncestor && len(descendants) > 0 && descendants[0].FollowsLostHistory && descendants[0].ForkTimestamp > 0 {
+		if !lost.FromStandby && isAncestor && len(descendants) > 0 && descendants[0].FollowsLostHistory && descendants[0].ForkTimestamp > 0 {
 			marked[index] = lost.CloneVT()
 			marked[index].CommonTimestamp = new(min(getCommonTimestamp(lost), descendants[0].ForkTimestamp-1))
 		}
@@ -74,7 +98,7 @@ func markSecondHistory(batches []*wire.LostBatch, timelines []*wire.Timeline) []
 func mayFollowLostHistory(chunk *wire.LostChunk, commitTimestamp uint64) bool {
 	_, fork := getChunkOrigin(chunk)
 	// An abandoned timeline has later epochs than its parent's continuations.
-	isFromParent := kv.Timestamp(commitTimestamp) <= failover.GetParentTimestampLimit(kv.Timestamp(fork))
+	isFromParent := kv.Timestamp(commitTimestamp) <= failover.GetParentTimestampLimit(getOrderFork(chunk))
 	return chunk.ForkTimestamp != 0 && chunk.ForkTimestamp < fork || chunk.TimelineAbandoned && isFromParent
 }
 
@@ -89,8 +113,8 @@ func getCommonTimestamp(lost *wire.LostBatch) uint64 {
 // computeOrderGroup returns the order group of an entry with the given chunks. Each restore moves it before the groups of one more deployment.
 func computeOrderGroup(chunks []*wire.LostChunk, commitTimestamp uint64) (group int64) {
 	for index, chunk := range chunks {
-		restoreCount, fork := getChunkOrigin(chunk)
-		chunkGroup := failover.GetOrderGroup(kv.Timestamp(fork), kv.Timestamp(commitTimestamp), chunk.TimelineAbandoned) - int64(restoreCount)*orderGroupsPerDeployment
+		restoreCount, _ := getChunkOrigin(chunk)
+		chunkGroup := failover.GetOrderGroup(getOrderFork(chunk), kv.Timestamp(commitTimestamp), chunk.TimelineAbandoned) - int64(restoreCount)*orderGroupsPerDeployment
 		if index == 0 || chunkGroup < group {
 			group = chunkGroup
 		}

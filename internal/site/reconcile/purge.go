@@ -1,8 +1,10 @@
 package reconcile
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
@@ -18,7 +20,7 @@ func (log Log) Purge(ctx context.Context, request *pb.PurgeLostTransactionsReque
 	if err != nil {
 		return nil, err
 	}
-	deletions, purgedCount := planPurge(rows)
+	mutations, purgedCount := planPurge(rows)
 	response := &pb.PurgeLostTransactionsResponse{PurgedCount: purgedCount}
 	if hasMore {
 		last, err := decodeKey(rows[len(rows)-1].Key)
@@ -31,7 +33,7 @@ func (log Log) Purge(ctx context.Context, request *pb.PurgeLostTransactionsReque
 		return response, nil
 	}
 	// The marks are conditions, because a failover may have lost them since the scan.
-	commit := &pb.CommitRequest{Mutations: deletions}
+	commit := &pb.CommitRequest{Mutations: mutations}
 	for _, row := range rows {
 		if isMark(row) {
 			commit.Conditions = append(commit.Conditions, &pb.Condition{Kind: pb.Condition_PRESENT, Key: row.Key})
@@ -40,8 +42,8 @@ func (log Log) Purge(ctx context.Context, request *pb.PurgeLostTransactionsReque
 	return response, log.commitWithRetries(ctx, commit)
 }
 
-// planPurge returns the deletions for rows, which are whole entries, and the number of entries that they purge.
-func planPurge(rows []*pb.Row) (deletions []*pb.Mutation, purgedCount uint64) {
+// planPurge returns the mutations for rows, which are whole entries, and the number of entries that they purge.
+func planPurge(rows []*pb.Row) (mutations []*pb.Mutation, purgedCount uint64) {
 	first := 0
 	for index, row := range rows {
 		if !isSameEntry(rows[first].Key, row.Key) {
@@ -51,9 +53,14 @@ func planPurge(rows []*pb.Row) (deletions []*pb.Mutation, purgedCount uint64) {
 		if isMark(row) && index > first {
 			purgedCount++
 			for _, chunk := range rows[first:index] {
-				deletions = append(deletions, &pb.Mutation{Kind: pb.Mutation_DELETE, Key: chunk.Key})
+				mutations = append(mutations, &pb.Mutation{Kind: pb.Mutation_DELETE, Key: chunk.Key})
+			}
+			isOnlyFromStandby := slices.ContainsFunc(rows[first:index], func(chunk *pb.Row) bool { return isStandbyChunk(chunk.Key, chunk.Value) })
+			state, _ := decodeMark(row.Value)
+			if mark := encodeMark(state, isOnlyFromStandby); !bytes.Equal(mark, row.Value) {
+				mutations = append(mutations, &pb.Mutation{Kind: pb.Mutation_PUT, Key: row.Key, Value: mark})
 			}
 		}
 	}
-	return deletions, purgedCount
+	return mutations, purgedCount
 }

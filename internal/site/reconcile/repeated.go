@@ -138,7 +138,7 @@ func (log Log) joinRequestEntries(ctx context.Context, ids []entryID) error {
 		case source.id == target.id || source.State != pb.LostTransaction_PENDING || isPrepareOfTarget:
 		case target.Purged:
 			// A join would undo the purge.
-			err = log.copyMark(ctx, target.id, source.id, target.State)
+			err = log.copyMark(ctx, target.id, source.id, encodeMark(target.State, target.OnlyFromStandby))
 		default:
 			err = log.joinEntry(ctx, splitEntry{source: source.id, target: target.id, isDecided: true})
 		}

@@ -23,9 +23,8 @@ func isDecided(id entryID, entry *pb.LostTransaction) bool {
 	return !entry.OutcomeUnknown && entry.CommitTimestamp == uint64(id.timestamp)
 }
 
-// copyMark gives the pending entry id the state of settled, which is its request or another entry of it.
-func (log Log) copyMark(ctx context.Context, settled, id entryID, state pb.LostTransaction_State) error {
-	value := []byte{byte(state)}
+// copyMark gives the pending entry id the mark value of settled, which is its request or another entry of it.
+func (log Log) copyMark(ctx context.Context, settled, id entryID, value []byte) error {
 	return log.commitWithRetries(ctx, &pb.CommitRequest{
 		Conditions: []*pb.Condition{
 			{Kind: pb.Condition_ABSENT, Key: id.getMarkKey()}, {Kind: pb.Condition_VALUE_EQUALS, Key: settled.getMarkKey(), Value: value},

@@ -1,7 +1,6 @@
 package reconcile
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,23 +10,33 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
-// collectBookings merges one batch of a site, which has a conditional booking at each of timestamps, and returns the last entry's ID.
-func (s *memorySite) collectBookings(isRemote bool, timestamps ...kv.Timestamp) string {
+// bookingExport is one site's batch of lost commits.
+type bookingExport struct {
+	isRemote, isFromStandby bool
+	version                 version.Deployment
+	// isBlind replaces the conditional Adds by unconditional puts.
+	isBlind bool
+}
+
+// collectBookings merges the batch, which has a booking at each of timestamps, and returns the last entry's ID.
+func (s *memorySite) collectBookings(export bookingExport, timestamps ...kv.Timestamp) string {
 	var commits []byte
 	for _, timestamp := range timestamps {
-		commit := newWrite(timestamp, "add bookings 1")
-		commit.Participants = kv.ShardList(nil).WithDependency(nil, kv.ConditionalOnWrittenKeys)
+		commit, dependency := newWrite(timestamp, "add bookings 1"), kv.ConditionalOnWrittenKeys
+		if export.isBlind {
+			commit, dependency = newWrite(timestamp, "put bookings "+timestamp.String()), kv.Unconditional
+		}
+		commit.Participants = kv.ShardList(nil).WithDependency(nil, dependency)
 		commits = kv.AppendCommit(commits, commit)
 	}
 	env := actortest.NewEnv(1)
 	collector := NewCollector(env, 1, nil)
-	collector.state = &wire.SiteState{DeploymentVersion: uint32(version.V4), Timelines: s.timelines}
+	collector.state = &wire.SiteState{DeploymentVersion: uint32(export.version), Timelines: s.timelines}
 	// The collector has no sources, so it commits nothing.
-	fetched := &source{LostSource: &wire.LostSource{Remote: isRemote}}
-	collector.decodeBatches(fetched, []*wire.LostBatch{{Sequence: 1, ForkTimestamp: firstFork, Batch: &wire.ChangeBatch{
+	fetched := &source{LostSource: &wire.LostSource{Remote: export.isRemote}}
+	collector.decodeBatches(fetched, []*wire.LostBatch{{Sequence: 1, ForkTimestamp: firstFork, FromStandby: export.isFromStandby, Batch: &wire.ChangeBatch{
 		Timeline: 1, After: firstFork, UpTo: uint64(timestamps[len(timestamps)-1]), Commits: new(wire.Scratch).Compress(nil, commits),
 	}}})
 	env.Flush(collector)
@@ -40,30 +49,73 @@ func (s *memorySite) collectBookings(isRemote bool, timestamps ...kv.Timestamp) 
 	return id.String()
 }
 
+// applyUnaffected applies the entries as `apply --all --include-inserts` does, and returns their refusals.
+func (s *memorySite) applyUnaffected(ids ...string) []string {
+	request := newUnaffectedRequest(ids...)
+	request.State = pb.LostTransaction_APPLIED
+	response, err := s.log.Settle(s.t.Context(), request)
+	require.NoError(s.t, err)
+	return response.Errors
+}
+
 // applyBookings applies the standby's booking at 110 and the former primary's last one. It returns the refusal of the latter, or "".
 // The primary's batch lacks the first booking if the primary has resumed from a memory snapshot from between the fork and 110.
-func applyBookings(t *testing.T, isLossKnown bool, primaryTimestamps ...kv.Timestamp) (refusal string) {
+func applyBookings(t *testing.T, isLossKnown bool, primary bookingExport, primaryTimestamps ...kv.Timestamp) (refusal string) {
 	s := newMemorySite(t)
 	s.timelines[1].FollowsLostHistory = isLossKnown
 	s.setRow("bookings", "0", 10)
-	request := newUnaffectedRequest(s.collectBookings(false, 110), s.collectBookings(true, primaryTimestamps...))
-	request.State = pb.LostTransaction_APPLIED
-	response, err := s.log.Settle(t.Context(), request)
-	require.NoError(t, err)
-	require.Empty(t, response.Errors[0])
-	return response.Errors[1]
+	standby := primary
+	standby.isRemote, standby.isFromStandby = !primary.isRemote, true
+	refusals := s.applyUnaffected(s.collectBookings(standby, 110), s.collectBookings(primary, primaryTimestamps...))
+	require.Empty(t, refusals[0])
+	return refusals[1]
 }
 
 func TestEntryOfRevertedPrimaryDoesNotFollowEntryOfStandby(t *testing.T) {
-	require.Empty(t, applyBookings(t, true, 110, 120), "the primary has both bookings")
-	require.Contains(t, applyBookings(t, true, 120), "may repeat or contradict")
+	primary := bookingExport{isRemote: true, version: version.V4}
+	require.Empty(t, applyBookings(t, true, primary, 110, 120), "the primary has both bookings")
+	require.Contains(t, applyBookings(t, true, primary, 120), "may repeat or contradict")
 }
 
 func TestUnnoticedRevertKeepsEntriesOfTwoHistoriesApart(t *testing.T) {
-	require.Empty(t, applyBookings(t, false, 110, 120), "the primary has both bookings")
-	var failure error
-	if applyBookings(t, false, 120) == "" {
-		failure = errors.New("the bookings of both histories are applied")
+	for name, primary := range map[string]bookingExport{
+		"after a rejoin":   {isRemote: true, version: version.V5},
+		"after a failback": {version: version.V5},
+		"with blind puts":  {isRemote: true, version: version.V5, isBlind: true},
+	} {
+		for _, isLossKnown := range []bool{false, true} {
+			require.Empty(t, applyBookings(t, isLossKnown, primary, 110, 120), "%s: the primary has both bookings", name)
+			require.Contains(t, applyBookings(t, isLossKnown, primary, 120), "may repeat or contradict", name)
+		}
 	}
-	knownissue.RequireFailure(t, "both histories are applied", failure)
+}
+
+func TestPurgeKeepsEntriesOfTwoHistoriesApart(t *testing.T) {
+	for isFirstFromStandby, isRefused := range map[bool]bool{false: false, true: true} {
+		s := newMemorySite(t)
+		s.setRow("bookings", "0", 10)
+		first := s.collectBookings(bookingExport{isFromStandby: isFirstFromStandby, version: version.V5}, 110)
+		second := s.collectBookings(bookingExport{version: version.V5}, 120)
+		require.Equal(t, []string{""}, s.applyUnaffected(first))
+		response, err := s.log.Purge(t.Context(), &pb.PurgeLostTransactionsRequest{})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, response.PurgedCount)
+		require.Equal(t, isRefused, s.applyUnaffected(second)[0] != "", "only the standby has exported the first booking: %v", isFirstFromStandby)
+		s.requireApply("already applied", true, first)
+	}
+}
+
+func TestStandbyChunkReplacesNoRow(t *testing.T) {
+	s := newMemorySite(t)
+	primaryRows := appendRows(nil, 0, &wire.LostBatch{ForkTimestamp: firstFork, Batch: &wire.ChangeBatch{}}, s.timelines, 1, newWrite(110, "put k 1"))
+	standbyRows := appendRows(nil, 0, &wire.LostBatch{ForkTimestamp: firstFork, Batch: &wire.ChangeBatch{}, FromStandby: true}, s.timelines, 1, newWrite(110, "put k 1"))
+	mergeRows := func(rows ...*pb.Mutation) error {
+		mutations, conditions := planMerge(rows, nil)
+		return s.commit(&pb.CommitRequest{Mutations: mutations, Conditions: conditions})
+	}
+	require.NoError(t, mergeRows(standbyRows...))
+	require.True(t, s.getFirstEntry().OnlyFromStandby)
+	require.NoError(t, mergeRows(primaryRows[0], standbyRows[0]))
+	require.False(t, s.getFirstEntry().OnlyFromStandby)
+	require.Equal(t, pb.Error_CONDITION_FAILED, getFailure(mergeRows(standbyRows...)).GetCode())
 }

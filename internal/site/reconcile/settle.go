@@ -166,7 +166,8 @@ func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, 
 func (log Log) requireNoMark(ctx context.Context, mark []byte) error {
 	return log.readRows(ctx, nil, [][]byte{mark}, func(_ int, value *pb.Value) error {
 		if len(value.Value) > 0 {
-			return settledConcurrentlyError{pb.LostTransaction_State(value.Value[0])}
+			state, _ := decodeMark(value.Value)
+			return settledConcurrentlyError{state}
 		}
 		return nil
 	})

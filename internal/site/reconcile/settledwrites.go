@@ -39,6 +39,8 @@ type settledOrigin struct {
 	timeline, fork uint64
 	// stripe is that of the commit timestamps. Timelines with different stripes are different.
 	stripe int64
+	// isOnlyFromStandby separates the commits that a primary has lost unnoticed from those that it has made afterwards.
+	isOnlyFromStandby bool
 }
 
 type settledEntry struct {
@@ -51,7 +53,7 @@ func getStripe(entry *pb.LostTransaction) int64 {
 }
 
 func getOrigin(entry *pb.LostTransaction, state pb.LostTransaction_State) settledOrigin {
-	return settledOrigin{state, entry.Purged, entry.Timeline, entry.ForkTimestamp, getStripe(entry)}
+	return settledOrigin{state, entry.Purged, entry.Timeline, entry.ForkTimestamp, getStripe(entry), entry.OnlyFromStandby}
 }
 
 func (s *settledWrites) addEntry(entry *pb.LostTransaction, state pb.LostTransaction_State) {
@@ -118,7 +120,9 @@ func (g *settledGroup) hasHistoryOf(entry *pb.LostTransaction) bool {
 
 func (g *settledGroup) checkEntry(entry *pb.LostTransaction) error {
 	isDismissed := g.state == pb.LostTransaction_DISMISSED
-	isSameTimeline := g.stripe == getStripe(entry) && g.hasHistoryOf(entry)
+	// The timestamps of such entries may have been issued twice, so they do not say which write is the later one.
+	isUnordered := g.stripe == getStripe(entry) && g.isOnlyFromStandby != entry.OnlyFromStandby
+	isSameTimeline := g.stripe == getStripe(entry) && g.hasHistoryOf(entry) && !isUnordered
 	if isDismissed && !mayBeConditional(entry) || !isDismissed && isSameTimeline {
 		return nil
 	}
@@ -126,7 +130,7 @@ func (g *settledGroup) checkEntry(entry *pb.LostTransaction) error {
 	index := slices.IndexFunc(entry.Mutations, isShared)
 	hasOwnKey := slices.ContainsFunc(entry.Mutations, func(mutation *pb.Mutation) bool { return !isShared(mutation) })
 	// A repeat that only replaces the rows of the original takes effect once.
-	if index < 0 || isIdempotent(entry) && !hasOwnKey && (!g.isPurged || len(entry.Mutations) == 1) {
+	if index < 0 || isIdempotent(entry) && !hasOwnKey && !isUnordered && (!g.isPurged || len(entry.Mutations) == 1) {
 		return nil
 	}
 	key := entry.Mutations[index].Key

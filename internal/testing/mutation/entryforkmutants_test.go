@@ -21,7 +21,7 @@ var entryForkMutants = []mutant{
 	},
 	{
 		name: "P8 a reverted primary's entries share the standby's fork", test: "TestEntryOfRevertedPrimaryDoesNotFollowEntryOfStandby",
-		original:    `converted = markSecondHistory(batches, timelines)`,
+		original:    `converted = markSecondHistory(converted, wire.IncludeInheritedTimelines(timelines))`,
 		replacement: ``,
 	},
 	{

@@ -90,6 +90,9 @@ func (w *baseWriter) addBaseIfDue(ctx context.Context, last changelog.Header) er
 
 // openSource returns a snapshot of one site that the log continues after start, and the log's time after it.
 func (w *baseWriter) openSource(ctx context.Context, isStandby bool, start changelog.Header) (*client.Snapshot, time.Time, error) {
+	if w.options.WaitForMerge != nil {
+		w.options.WaitForMerge(ctx, isStandby)
+	}
 	source, err := w.pinSnapshot(ctx, isStandby, start.End.Timestamp)
 	if err != nil {
 		return nil, time.Time{}, fmt.Errorf("pin a snapshot: %w", err)

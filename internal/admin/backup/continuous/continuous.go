@@ -44,6 +44,8 @@ type Options struct {
 	Logger          *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
+	// WaitForMerge, unless it is nil, precedes each base. It returns once that site has merged its lost commits into the reconciliation log.
+	WaitForMerge func(ctx context.Context, isStandby bool)
 
 	// Tests set these. They default to time.Now and backup.MaxClockOffset.
 	getLocalTime   func() time.Time
