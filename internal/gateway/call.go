@@ -72,6 +72,8 @@ type Call struct {
 
 	// timestamp is the read or start timestamp in use.
 	timestamp kv.Timestamp
+	// cutWallTime dates the visible cut at the choice of timestamp on a standby. The cut can have risen far by the reply.
+	cutWallTime int64
 	// fetch is the latest that the call has waited for.
 	fetch    fetchNumber
 	requests []shardRequest

@@ -130,10 +130,14 @@ func TestStandbyReadWaitsForMinTimestampInItsTimeline(t *testing.T) {
 	requireEqual(t, "age", result.Begin.ReadPoint.AgeMs, 70)
 }
 
-func TestStandbyCutWithUnknownTimeIsOld(t *testing.T) {
+func TestAgeIsThatOfTheCutAtWhichTheReadBegan(t *testing.T) {
 	h := newHarness(t, withStandbyRole)
-	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: 900, VisibleCut: 600})
-	requireEqual(t, "age", h.submit(newBegin(&pb.ReadPoint{Standby: true})).Begin.ReadPoint.AgeMs, uint64(h.env.WallTime().UnixMilli()))
+	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: 600, VisibleCut: 600, VisibleWallTime: h.env.WallTime().UnixNano() - 15e9})
+	result := h.submit(&pb.Request{Get: &pb.GetRequest{Keys: [][]byte{findKey(0)}, ReadPoint: &pb.ReadPoint{Standby: true}}})
+	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: 900, VisibleCut: 900, VisibleWallTime: h.env.WallTime().UnixNano() - 70e6})
+	read := takeMessages[*wire.Read](h, 1)[0]
+	h.deliver(read.To, &wire.ReadResult{RequestId: read.Message.RequestId, Values: []*pb.Value{{}}})
+	requireEqual(t, "timestamp and age", [2]uint64{result.Get.ReadPoint.Timestamp, result.Get.ReadPoint.AgeMs}, [2]uint64{600, 15000})
 }
 
 func TestPinReachesAllReplicasAndAwaitsLeaders(t *testing.T) {

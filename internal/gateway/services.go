@@ -74,9 +74,8 @@ func (s *services) newReadPoint(call *Call) *pb.ReadPoint {
 	if call.bindingCheck == nil {
 		point.Binding = getBinding(call.readPoint)
 	}
-	if point.Standby && s.progress.GetVisibleCut() != 0 {
-		// A cut whose time is unknown counts as older than any limit.
-		age := max(0, s.env.WallTime().Sub(time.Unix(0, s.progress.VisibleWallTime)))
+	if point.Standby && call.cutWallTime != 0 {
+		age := max(0, s.env.WallTime().Sub(time.Unix(0, call.cutWallTime)))
 		point.AgeMs = max(uint64(age.Milliseconds()), call.readPoint.AgeMs)
 	}
 	return point

@@ -81,6 +81,7 @@ func (t *timestampSource) acquireStandbyTimestamp(call *Call) {
 		t.cutWaiters.pushBack(&call.waitLink, call)
 		return
 	}
+	call.cutWallTime = t.view.progress.GetVisibleWallTime()
 	t.resume(call)
 }
 
