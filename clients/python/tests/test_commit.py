@@ -144,10 +144,17 @@ def test_generator_function_is_refused(node: ScriptedNode) -> None:
         transaction.put(b"key", b"")
         yield
 
-    for function in (write_row, write_row_asynchronously):
+    def call_with_arguments(*arguments: plimsoll.Transaction) -> Iterator[None]:
+        yield from write_row(*arguments)
+
+    def write_and_return_generator(transaction: plimsoll.Transaction) -> Iterator[int]:
+        transaction.put(b"key", b"")
+        return (number for number in range(2))
+
+    for function in (write_row, write_row_asynchronously, call_with_arguments):
         with pytest.raises(plimsoll.InvalidArgumentError, match="generator"):
             node.client.update(function)
-    assert list(node.client.update(lambda _: (number for number in range(2))).value) == [0, 1]
+    assert list(node.client.update(write_and_return_generator).value) == [0, 1]
 
 
 def test_exit_during_commit_is_unknown_outcome(node: ScriptedNode) -> None:
@@ -182,3 +189,16 @@ def test_main_thread_does_not_enter_grpc(node: ScriptedNode, monkeypatch: pytest
     node.client.put(b"key", b"")
     assert calling_threads
     assert threading.main_thread() not in calling_threads
+
+
+def test_commit_works_if_no_thread_can_start(node: ScriptedNode, monkeypatch: pytest.MonkeyPatch) -> None:
+    start_thread = threading.Thread.start
+
+    def refuse_main_thread(thread: threading.Thread) -> None:
+        if threading.current_thread() is threading.main_thread():
+            raise RuntimeError("can't create new thread at interpreter shutdown")
+        start_thread(thread)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(threading.Thread, "start", refuse_main_thread)
+        assert node.client.put(b"key", b"").commit_timestamp == 7

@@ -79,7 +79,14 @@ def _run_without_signals[T](call: Callable[[], T]) -> T:
         except Exception as error:
             outcomes.put(error)
 
-    threading.Thread(target=record_outcome, name="plimsoll call", daemon=True).start()
+    thread = threading.Thread(target=record_outcome, name="plimsoll call", daemon=True)
+    try:
+        thread.start()
+    except RuntimeError:
+        # No thread starts during the interpreter's shutdown, or beyond the process's limit.
+        if thread.ident is not None:
+            raise
+        return call()
     outcome = outcomes.get()
     if isinstance(outcome, Exception):
         raise outcome

@@ -2,7 +2,7 @@
 
 import inspect
 import itertools
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator
 
 from ._commit import SentCommit, generate_transaction_id, send_commit
 from ._errors import ClosedError, ConflictError, InvalidArgumentError, SnapshotExpiredError
@@ -132,7 +132,7 @@ class Transaction(WriteBuffer):
             if inspect.iscoroutine(value):
                 value.close()
                 raise InvalidArgumentError("function is asynchronous, so its body would run after the transaction")
-            if self._locks and any(variable is self for variable in _get_generator_variables(value).values()):
+            if self._locks and self._is_deferred_body(value):
                 raise InvalidArgumentError("function returns a generator that would use the transaction after its end")
             if self._request.mutations and not self._locks:
                 raise InvalidArgumentError("a read-only transaction cannot write")
@@ -142,6 +142,17 @@ class Transaction(WriteBuffer):
             return value
         finally:
             self._first_error.error = ClosedError("the Transaction was used after its function returned")
+
+    def _is_deferred_body(self, value: object) -> bool:
+        """Whether value is a generator that refers to the transaction, or is all that the function has done."""
+        if inspect.isgenerator(value):
+            variables = inspect.getgeneratorlocals(value)
+        elif inspect.isasyncgen(value):
+            variables = inspect.getasyncgenlocals(value)
+        else:
+            return False
+        is_unused = not (self._reader.point.timestamp or self._request.mutations or self._request.conditions)
+        return is_unused or any(variable is self for variable in variables.values())
 
     def _commit_writes[T](self, value: T, locks: Locks, attempt_count: int, sent: SentCommit) -> Result[T]:
         request, reader = self._request, self._reader
@@ -175,12 +186,6 @@ class Transaction(WriteBuffer):
         self._overlay.index_mutations(self._request.mutations)
         ranges = [*self._observed_ranges.values(), *self._overlay.deleted_ranges]
         locks.record_conflict(key, self._overlay.has_put_or_delete(key), self._read_versions, ranges, duration)
-
-
-def _get_generator_variables(value: object) -> Mapping[str, object]:
-    if inspect.isgenerator(value):
-        return inspect.getgeneratorlocals(value)
-    return inspect.getasyncgenlocals(value) if inspect.isasyncgen(value) else {}
 
 
 def _get_version(row: Row | None) -> int:
