@@ -147,7 +147,7 @@ func (b bucket) checkRefusesOverwrite(ctx context.Context, name string, data []b
 	if b.refusesOverwrite.Load() {
 		return nil
 	}
-	err := b.putIfAbsent(ctx, name, data)
+	err := b.stageIfAbsent(ctx, name, data)()
 	if !errors.Is(err, fs.ErrExist) {
 		return cmp.Or(err, ErrOverwritesObjects)
 	}

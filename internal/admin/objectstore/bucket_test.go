@@ -129,3 +129,15 @@ func TestServerThatOverwritesObjectsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestServerThatOverwritesLargeObjectsIsRefused(t *testing.T) {
+	store := openMockBucket(t, time.Minute, func(w http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		if request.URL.Query().Has("uploads") {
+			fmt.Fprint(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+		} else if request.Method == http.MethodPost {
+			fmt.Fprint(w, "<CompleteMultipartUploadResult><Bucket>backups</Bucket></CompleteMultipartUploadResult>")
+		}
+	})
+	require.ErrorIs(t, store.Stage(t.Context(), "first", make([]byte, partBytes+1))(), ErrOverwritesObjects)
+}

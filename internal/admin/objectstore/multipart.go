@@ -20,13 +20,19 @@ const (
 
 // Stage uses a multipart upload, whose completion creates the object. An object of one part is not sent ahead.
 func (b bucket) Stage(ctx context.Context, name string, data []byte) (create func() error) {
-	if len(data) <= partBytes {
-		return func() error {
-			if err := b.Create(ctx, name, data); err != nil {
-				return err
-			}
-			return b.checkRefusesOverwrite(ctx, name, data)
+	createIfAbsent := b.stageIfAbsent(ctx, name, data)
+	return func() error {
+		if err := acceptRepeatedCreate(ctx, b, name, data, createIfAbsent()); err != nil {
+			return err
 		}
+		return b.checkRefusesOverwrite(ctx, name, data)
+	}
+}
+
+// stageIfAbsent is Stage with an error that matches fs.ErrExist for any existing object.
+func (b bucket) stageIfAbsent(ctx context.Context, name string, data []byte) (create func() error) {
+	if len(data) <= partBytes {
+		return func() error { return b.putIfAbsent(ctx, name, data) }
 	}
 	upload := &multipartUpload{core: minio.Core{Client: b.client}, bucket: b.name, key: b.prefix + name, idleTimeout: b.idleTimeout}
 	err := upload.sendParts(ctx, data)
@@ -41,7 +47,7 @@ func (b bucket) Stage(ctx context.Context, name string, data []byte) (create fun
 		if err != nil {
 			upload.abort(ctx)
 		}
-		return acceptRepeatedCreate(ctx, b, name, data, b.convertError("create", name, err))
+		return b.convertError("create", name, err)
 	}
 }
 

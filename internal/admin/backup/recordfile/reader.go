@@ -48,7 +48,7 @@ func Open(ctx context.Context, store objectstore.Store, name string) (*Reader, e
 		return r, err
 	case err == nil:
 		return nil, r.newDamageError(fmt.Errorf("its version byte is %d, but its header has the checksum of version %d", version, formatVersion))
-	case errors.Is(err, ErrDamaged):
+	case version > formatVersion && errors.Is(err, ErrDamaged):
 		return nil, fmt.Errorf("%s has format version %d, but this binary reads only version %d", store.Join(name), version, formatVersion)
 	default:
 		return nil, err

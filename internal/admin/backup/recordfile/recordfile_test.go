@@ -80,7 +80,7 @@ func TestEveryChangedByteAndTruncationIsDetected(t *testing.T) {
 	for index := range original {
 		flipped := slices.Clone(original)
 		flipped[index] ^= 0x10
-		for _, contents := range [][]byte{flipped, original[:index]} {
+		for _, contents := range [][]byte{flipped, original[:index], append(slices.Clone(original[:min(index, len(magic))]), make([]byte, len(original))...)} {
 			const expected = "object is damaged"
 			if records, err := readTimestamps(t, &memoryObject{contents: contents}, KeyRange{}); len(records) > 0 || err == nil || !strings.Contains(err.Error(), expected) {
 				t.Fatalf("damage at offset %d gave %d records and error %v, expected %q", index, len(records), err, expected)
