@@ -3,6 +3,78 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [Read points of an abandoned timeline never expired](abandoned-timeline-never-expires.md)
+- [One caller's abort records stopped every write](abort-records-stop-all-writes.md)
+- [Behind an HTTP cache, a written key stayed absent](absent-key-is-cacheable.md)
+- [Advice led to reviving a replaced primary, or deposing the serving one](advice-deposes-current-primary.md)
+- [A stalled `apply --all` continued on a later timeline](apply-continues-on-later-timeline.md)
+- [`reconcile apply` ended when the control group had no leader](apply-ends-during-election.md)
+- [`reconcile apply` inserted lost rows behind a running delete job](apply-inserts-behind-delete-job.md)
+- [`apply --all` inserted a lost row into a deleted range](apply-inserts-into-deleted-range.md)
+- [`apply --all` overwrote a client's `Add` that shared the timestamp of an earlier apply](apply-overwrites-concurrent-add.md)
+- [A backup of a freshly detached site lacked most reconciliation entries](backup-omits-unmerged-entries.md)
+- [One dead standby node kept a continuous backup from its first base](base-waits-for-dead-standby-node.md)
+- [The Python and Java clients hid a commit, or reported one that never ran](client-hides-commit.md)
+- [Clients chose a replaced primary on a sibling timeline](client-keeps-replaced-primary.md)
+- [Clients read a standby that `standby attach` had replaced](client-reads-replaced-standby.md)
+- [A damaged outage log counted as a catch-up](damaged-outage-log-stays-catching-up.md)
+- [A delayed continuous backup reported that the clocks were set back](delayed-backup-reports-false-gap.md)
+- [After `site detach`, entries lost their order and their tombstones](detach-forgets-history.md)
+- [`site detach` retracted confirmed commits with only a warning](detach-retracts-confirmed-commits.md)
+- [A site that awaited replicas listed whole transactions twice, as incomplete](detached-survivor-exports-twice.md)
+- [A dismissal by transaction IDs could not be repeated](dismissal-by-transaction-id-not-repeatable.md)
+- [A diverged replica's export omitted deletions, or all of its tables](diverged-export-omits-changes.md)
+- [A dry run applied entries on a node that had been rolled back](dry-run-applies-after-rollback.md)
+- [`apply --dry-run` ignored the bounds of `Add`s after the first page](dry-run-misses-bounds.md)
+- [An evacuated replica competed with its successor](evacuated-replica-outlives-its-successor.md)
+- [After an unnoticed revert or a failback, `apply --all` mixed two histories](failback-before-merge-mixes-histories.md)
+- [The standby took over although two of its nodes heard the primary](failover-beside-heard-primary.md)
+- [A finalization disconnects the other site or the witness](finalization-disconnects-arbiters.md)
+- [`upgrade finalize` ignores a lagging standby, and cannot name a site](finalize-checks.md)
+- [Followers called the reconciliation log complete during a rejoin](follower-claims-complete-log.md)
+- [A procedure request ran again after 16 later procedures](forgotten-request-runs-again.md)
+- [`txn` and `put` hid a commit behind an error of stdout](full-stdout-hides-commit.md)
+- [`WaitForStandby` succeeded at once after a retry that wrote nothing](idempotent-retry-skips-standby-wait.md)
+- [A job succeeded after a failover had lost what it read](job-trusts-lost-read.md)
+- [A low lag hid that the standby had not been promotable for hours](lag-hides-unpromotable-standby.md)
+- [The log showed a live commit as dismissed and purged](live-commit-shown-as-dismissed.md)
+- [A new feed skipped its first commits](new-feed-skips-commits.md)
+- [A replaced primary reported an outcome as permanently unknown](old-primary-reports-permanent.md)
+- [One damaged file made every state of a continuous backup unrestorable](one-damaged-file-blocks-backup.md)
+- [An outage log counted the bytes of a failed sync as durable](outage-log-trusts-failed-sync.md)
+- [One team could abort another's transactions](predictable-transaction-ids.md)
+- [`promote --force` succeeded on a replaced primary](promote-succeeds-on-replaced-primary.md)
+- [A standby that was promoted during its replacement became a second primary](promotion-during-attach-two-primaries.md)
+- [`Error.Fork` was zero after an ordinary promotion](promotion-reports-no-fork.md)
+- [A pruned base returned without its log after a power failure](pruned-base-returns-without-log.md)
+- [A dismissed and purged transaction got a second, pending entry](purged-entry-pending-again.md)
+- [A Python feed reported expired history that the primary had](python-feed-false-history-expired.md)
+- [A range delete was not read at the caller's read point](range-delete-ignores-read-point.md)
+- [A granted `lock_ranges` request left one of its ranges unlocked](range-lock-leaves-range-uncovered.md)
+- [A token that could only read a prefix stopped its writers](read-prefix-stops-writers.md)
+- [After `node recover` beside a dead standby node, the primary stops](recover-beside-dead-standby-node.md)
+- [`node recover` timed out beside a lost node that ran again](recover-omits-running-lost-node.md)
+- [`node recover` made an aborted transaction live](recover-trusts-follower-tail.md)
+- [A refill beside an outage log ended the cut](refill-beside-outage-log-ends-cut.md)
+- [`node remove` took an outage log along](removal-takes-outage-log-along.md)
+- [`apply --all` applied a transaction that its client had repeated under other keys](repeat-under-other-keys.md)
+- [A replaced primary acknowledged a repeated commit](replaced-primary-acknowledges-repeat.md)
+- [`restore` accepted a deployment with pending entries of its own](restore-merges-reconciliation-logs.md)
+- [`restore --to` loaded commits from after its time](restore-passes-requested-time.md)
+- [A second evacuation waited for the first node](second-evacuation-awaits-first-node.md)
+- [`reconcile show` returned one transaction as two incomplete entries](show-lists-transaction-twice.md)
+- [After a purge, `apply --all` applied a debit whose credit was dismissed](sorted-log-ignores-purged.md)
+- [A promoted standby trusted tombstones that its primary had swept](stale-tombstone-state.md)
+- [`--max-age` accepted an old standby state](standby-age-too-low.md)
+- [A timeline started below its parent, and `apply --all` reversed a key's order](timeline-below-parent-reverses-entries.md)
+- [The Go and Python clients sent a token without TLS, and Python trusted the system's authorities](token-without-tls.md)
+- [A truncated last segment went unnoticed, and no later commit could be restored](truncated-segment-keeps-chain.md)
+- [Two continuous backups could share a location on a server that ignores `If-None-Match`](two-backups-overwrite-each-other.md)
+- [An entry that was dismissed under a lifted limit was applied after a failover](unconfirmed-dismissal-applied.md)
+- [`undo` deleted rows from before its window](undo-reverts-commits-before-outage.md)
+- [A primary at deployment version 3 serves beside the promoted standby](unfinalized-primary-serves-alone.md)
+- [History that was only unreachable left a gap in a continuous backup](unreachable-history-leaves-backup-gap.md)
+- [Unread responses stopped everyone's large reads](unread-responses-stop-other-reads.md)
 - [A node that restarted during a link outage stopped the writes of its shards](restarted-node-holds-clients.md)
 - [Slow workers split their votes in term after term](slow-voters-split-votes.md)
 - [A diverged replica exported 16 MiB per minute to an idle shard](export-waits-for-idle-checkpoint.md)
