@@ -10,4 +10,4 @@
 **No fix was built.** A refusal would leave both sites down, because that standby cannot be promoted either. Lifting the lag limit would allow an unbounded loss without consent.
 A fix needs outage logs that continue across a fork, and a replica that rolls back when it returns.
 
-**Test.** `recover-beside-dead-standby-node`, an expected failure.
+**Test.** `recover-during-standby-outage-stops-primary`, an expected failure.
