@@ -40,13 +40,10 @@ type abortRecordLimiter struct {
 	anonymousBucket abortRecordBucket
 }
 
-func (l *abortRecordLimiter) computeLimit(maxBytesPerSecond uint32) float64 {
+// computeLimit ignores the caller's byte rate, which does not bound the calls that a failed node leaves unanswered.
+func (l *abortRecordLimiter) computeLimit() float64 {
 	gatewayCount := max(len(l.view.site.ListLocalNodes()), 1)
-	limit := float64(max(l.workerMemoryBytes/abortRecordMemoryDivisor/abortRecordBytes/gatewayCount, minAbortRecordLimit))
-	if maxBytesPerSecond != 0 {
-		limit = min(limit, float64(maxBytesPerSecond)*timing.OutcomeRetention.Seconds()/abortRecordBytes)
-	}
-	return limit
+	return float64(max(l.workerMemoryBytes/abortRecordMemoryDivisor/abortRecordBytes/gatewayCount, minAbortRecordLimit))
 }
 
 func (l *abortRecordLimiter) isOutcomeMemoryLow(t *transaction) bool {
@@ -76,7 +73,7 @@ type abortRecordCharge struct {
 // chargeRecords charges one record per participant of t to the caller of origin, or returns a THROTTLED error.
 // A commit may use only half of the limit, so that retries of refused commits cannot exclude the caller's Resolve.
 func (l *abortRecordLimiter) chargeRecords(origin *Call, t *transaction, now time.Duration) (*abortRecordCharge, *pb.Error) {
-	bucket, limit := &l.anonymousBucket, l.computeLimit(origin.maxBytesPerSecond)
+	bucket, limit := &l.anonymousBucket, l.computeLimit()
 	if origin.caller != nil {
 		bucket = &origin.caller.abortRecords
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// testRecordLimit is the limit of a caller with testBytesPerSecond.
-const testBytesPerSecond, testRecordLimit = 128, 40
+// testRecordLimit is the limit of every caller, also of one with testBytesPerSecond.
+const testBytesPerSecond, testRecordLimit = 128, minAbortRecordLimit
 
 // answerQueries gives every query the vote state, and returns their number.
 func (h *harness) answerQueries(state wire.TxnState) int {
@@ -37,16 +37,13 @@ func (h *harness) resolveNewIDs(options CallOptions, count int, state wire.TxnSt
 
 func TestResolveIsChargedToItsCaller(t *testing.T) {
 	h := newHarness(t)
-	for _, test := range []struct {
-		options     CallOptions
-		recordLimit int
-	}{
-		{CallOptions{Caller: h.gateway.GetCallers().GetCaller("customs"), MaxBytesPerSecond: testBytesPerSecond}, testRecordLimit},
-		{CallOptions{Caller: h.gateway.GetCallers().GetCaller("billing")}, minAbortRecordLimit},
-		{CallOptions{}, minAbortRecordLimit},
+	for _, options := range []CallOptions{
+		{Caller: h.gateway.GetCallers().GetCaller("customs"), MaxBytesPerSecond: testBytesPerSecond},
+		{Caller: h.gateway.GetCallers().GetCaller("billing")},
+		{},
 	} {
-		queryCount, last := h.resolveNewIDs(test.options, test.recordLimit/4+1, aborted)
-		require.Equal(t, test.recordLimit, queryCount)
+		queryCount, last := h.resolveNewIDs(options, testRecordLimit/4+1, aborted)
+		require.Equal(t, testRecordLimit, queryCount)
 		h.requireError(last, pb.Error_THROTTLED, "abort records")
 	}
 
@@ -60,10 +57,10 @@ func TestResolveIsChargedToItsCaller(t *testing.T) {
 func TestAbortRecordLimitCountsOnlyRecentAborts(t *testing.T) {
 	h := newHarness(t)
 	options := CallOptions{Caller: h.gateway.GetCallers().GetCaller("customs"), MaxBytesPerSecond: testBytesPerSecond}
-	queryCount, _ := h.resolveNewIDs(options, testRecordLimit, committed)
-	require.Equal(t, 4*testRecordLimit, queryCount, "queries for committed transactions")
+	queryCount, _ := h.resolveNewIDs(options, testRecordLimit/2, committed)
+	require.Equal(t, 2*testRecordLimit, queryCount, "queries for committed transactions")
 	for range 2 {
-		queryCount, _ = h.resolveNewIDs(options, testRecordLimit, aborted)
+		queryCount, _ = h.resolveNewIDs(options, testRecordLimit/2, aborted)
 		require.Equal(t, testRecordLimit, queryCount)
 		h.advance(timing.OutcomeRetention)
 	}
@@ -73,7 +70,7 @@ func TestThrottledCommitsAreChargedForTheirAbortRecords(t *testing.T) {
 	h := newHarness(t)
 	options := CallOptions{Caller: h.gateway.GetCallers().GetCaller("customs"), MaxBytesPerSecond: testBytesPerSecond}
 	h.requirePending(h.submitWithOptions(h.newSizedCommit(10_000), options))
-	for index := range testRecordLimit {
+	for index := range testRecordLimit / 4 {
 		_, commit := h.newCommit(0, 1, 2, 3)
 		commit.Commit.Repeatable = true
 		result := h.submitWithOptions(commit, options)
@@ -86,7 +83,7 @@ func TestThrottledCommitsAreChargedForTheirAbortRecords(t *testing.T) {
 			require.False(t, result.Error.Aborted, "an abort without a record")
 		}
 	}
-	queryCount, _ := h.resolveNewIDs(options, testRecordLimit, aborted)
+	queryCount, _ := h.resolveNewIDs(options, testRecordLimit/2, aborted)
 	require.Equal(t, testRecordLimit/2, queryCount, "the half that is left for Resolve")
 }
 
