@@ -12,8 +12,14 @@ const (
 	// A caller's large reads wait once all unsent bytes, with its own counted twice, reach this percentage of the budget.
 	// One caller thus gets three quarters of the budget, and each further one half of what the others have left.
 	sharedLimitPercent = 150
-	// The gateway has admitted a result above maxSmallMessageBytes, so that is kept up to this value of getPercent.
+	// The gateway has admitted a result above maxSmallMessageBytes, so that is kept up to this percentage of the share.
 	admittedResultLimitPercent = 150
+	// Such results stop at this percentage of the budget, which lets two callers exceed their shares by the largest result.
+	overshootLimitPercent = 190
+	// The rest, up to reserveLimitPercent, is a reserve that is shared in the same way among the
+	// callers with at most 1/reserveDivisor of the budget. That covers the largest value and its encoding.
+	reserveLimitPercent = 225
+	reserveDivisor      = 12
 
 	// A connection is stalled if its peer receives less than minProgressBytes, which exceeds any keepalive, in stalledCheckCount checks.
 	// Counting checks, not time, spares the clients of a node that was paused itself.
@@ -71,10 +77,21 @@ func (b *responseBudget) getCallerBytes(usage *gateway.Caller) *atomic.Int64 {
 	return &usage.UnsentBytes
 }
 
-// getPercent returns how much of its share usage would have used with addedBytes more.
+// getPercent returns how much of its share or of its reserve, whichever is less, usage would have used with addedBytes more.
 func (b *responseBudget) getPercent(usage *gateway.Caller, addedBytes int) int {
+	return min(b.getSharePercent(usage, addedBytes, sharedLimitPercent), b.getReservePercent(usage, addedBytes))
+}
+
+// getSharePercent returns how much of its share of limitPercent of the budget usage would have used with addedBytes more.
+func (b *responseBudget) getSharePercent(usage *gateway.Caller, addedBytes int, limitPercent int64) int {
 	weightedBytes := b.unsentBytes.Load() + b.getCallerBytes(usage).Load() + 2*int64(addedBytes)
-	return int(100 * weightedBytes / (b.limitBytes * sharedLimitPercent / 100))
+	return int(100 * weightedBytes / (b.limitBytes * limitPercent / 100))
+}
+
+// getReservePercent returns how much of its reserve usage would have used with addedBytes more.
+func (b *responseBudget) getReservePercent(usage *gateway.Caller, addedBytes int) int {
+	callerBytes := b.getCallerBytes(usage).Load() + int64(addedBytes)
+	return max(int(100*callerBytes*reserveDivisor/b.limitBytes), b.getSharePercent(usage, addedBytes, reserveLimitPercent))
 }
 
 // closeStalledConnections runs once per stallCheckInterval. It also forgets the closed connections.
@@ -93,7 +110,7 @@ func (b *responseBudget) closeStalledConnections() {
 	for _, account := range holders {
 		if account.unsentBytes.Load() <= shareBytes {
 			account.idleCheckCount = 0
-		} else if account.checkStall() && b.getPercent(account.usage, 0) >= 100 {
+		} else if account.checkStall() && b.getSharePercent(account.usage, 0, sharedLimitPercent) >= 100 {
 			account.conn.Close()
 		}
 	}
@@ -118,5 +135,9 @@ func (a *responseAccount) addBytes(byteCount int) {
 
 // canKeepResult reports whether the result of a large read, which takes byteCount bytes, may wait to be sent.
 func (a *responseAccount) canKeepResult(byteCount int) bool {
-	return a.budget.getPercent(a.usage, 0) < 100 || a.budget.getPercent(a.usage, byteCount) < admittedResultLimitPercent
+	b := a.budget
+	if b.unsentBytes.Load()+int64(byteCount) > b.limitBytes*overshootLimitPercent/100 {
+		return b.getReservePercent(a.usage, byteCount) < 100
+	}
+	return b.getPercent(a.usage, 0) < 100 || b.getSharePercent(a.usage, byteCount, sharedLimitPercent) < admittedResultLimitPercent
 }

@@ -28,6 +28,30 @@ func TestOneCallerCannotUseUpAnotherCallersShareOfResponses(t *testing.T) {
 	}
 }
 
+func TestCallersWithLargeResponsesLeaveRoomForOthers(t *testing.T) {
+	// valueBytes is what a unary response with the largest value counts for.
+	const valueBytes = 2 * (4<<20 + 4<<10)
+	for _, resultBytes := range []int{12 << 20, 31 << 20, 47 << 20, 66 << 20, 72 << 20} {
+		budget := &responseBudget{limitBytes: maxUnsentBytes}
+		fillShare := func(byteCount int) {
+			for account := budget.getAccount(&fakeMeteredConnection{}, &gateway.Caller{}); account.canKeepResult(byteCount); {
+				account.addBytes(byteCount)
+			}
+		}
+		billing := budget.getAccount(&fakeMeteredConnection{}, &gateway.Caller{})
+		for callerCount := 1; callerCount <= 50; callerCount++ {
+			fillShare(resultBytes)
+			require.Less(t, budget.getPercent(billing.usage, 0), 100, "%d callers with results of %d bytes", callerCount, resultBytes)
+			require.True(t, billing.canKeepResult(valueBytes), "%d callers with results of %d bytes", callerCount, resultBytes)
+		}
+		for range 50 {
+			fillShare(1 << 20)
+		}
+		require.Less(t, budget.getPercent(billing.usage, 0), 100)
+		require.Less(t, budget.unsentBytes.Load(), int64(maxUnsentBytes*9/4))
+	}
+}
+
 func TestOnlyStalledConnectionsOfCallerWithoutShareAreClosed(t *testing.T) {
 	budget, customs := &responseBudget{limitBytes: maxUnsentBytes}, &gateway.Caller{}
 	var paused, slow, small, ofOtherCaller fakeMeteredConnection

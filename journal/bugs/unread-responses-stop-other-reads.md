@@ -14,6 +14,6 @@
 
 A direct read that fell back to the gateway lost its caller, and now keeps it.
 
-**Cost.** One caller gets 3/4 of the budget, and all together 3/2 of it. A paused client delays its caller's large reads by up to 5 s, and later reconnects and resolves its commits. So does one that only reads in bursts more than 5 s apart. A `Batch` stream makes three atomic additions where it made one, per group of responses; its speed was not measured.
+**Cost.** One caller gets 3/4 of the budget, and all together 3/2 of it, [besides a reserve](two-slow-readers-stop-other-reads.md). A paused client delays its caller's large reads by up to 5 s, and later reconnects and resolves its commits. So does one that only reads in bursts more than 5 s apart. A `Batch` stream makes three atomic additions where it made one, per group of responses; its speed was not measured.
 
 **Test.** `TestUnreadResponsesHoldOnlyTheirCallersShare`, `TestPausedClientsDoNotStopTheirCallersOtherClients`, `TestWaitersOfCallerThatIsBehindDelayNoOtherCaller`, and those of `responseBudget`.
