@@ -5,8 +5,8 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 // outcomeHandler is an operation that waits for a transaction.
@@ -30,8 +30,8 @@ type commitOperation struct {
 	isEarly bool
 	// isExpired means that the call only resolves the transaction, and sends no prepare.
 	isExpired bool
-	// yieldsToWriters means that the request depends on keys that its caller cannot write.
-	yieldsToWriters bool
+	// readOnlyShards are those on which the request depends on keys that its caller cannot write.
+	readOnlyShards planning.ShardSet
 	// prepares is parallel to transaction.participants.
 	prepares   []wire.Prepare
 	voteShards []uint32
@@ -133,15 +133,12 @@ func (commit *commitOperation) prepare(s *services, call *Call) {
 		prepare := &commit.prepares[index]
 		prepare.StartTimestamp = uint64(call.timestamp)
 		prepare.Priority = cmp.Or(prepare.Priority, prepare.StartTimestamp)
-		if commit.yieldsToWriters && s.site.Allows(version.V5) {
-			// Writers can have the flag too, so the caller must not be able to claim any age.
-			prepare.YieldsToWriters, prepare.Priority = true, max(prepare.Priority, uint64(s.epochs.expired.Timestamp()))
-		}
 		binding := getBinding(call.readPoint)
 		if prepare.PendingFetch = binding.GetPendingFetch(); binding.GetShard() == prepare.Shard {
 			prepare.LeaderToken = binding.GetLeaderToken()
 		}
 	}
+	commit.limitPriority(s, call.caller)
 	var lateFetch fetchNumber
 	if commit.isEarly {
 		lateFetch = s.epochs.requestFetch()

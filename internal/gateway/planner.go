@@ -18,7 +18,7 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 	if err != nil {
 		return err
 	}
-	commit := &commitOperation{prepares: plan.Prepares, voteShards: request.VoteShards, yieldsToWriters: p.hasReadOnlyReads(request)}
+	commit := &commitOperation{prepares: plan.Prepares, voteShards: request.VoteShards, readOnlyShards: p.findReadOnlyShards(plan.Prepares)}
 	if plan.Expansion != nil {
 		commit.expansion = &expansionReader{Expansion: plan.Expansion}
 	}

@@ -5,6 +5,8 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
 // WriteScope is the set of keys that a caller may write. It must not be able to hold up the writers of any other key.
@@ -24,8 +26,14 @@ func (p planner) isReadOnlyRange(bounds *pb.KeyRange) bool {
 	return !p.IsInternal && kv.IsSystemKey(bounds.GetStart()) || p.scope != nil && !p.scope.CanWriteRange(bounds.GetStart(), bounds.GetEnd())
 }
 
-// hasReadOnlyReads reports whether the prepares of request take shared locks on keys that the call cannot write.
-func (p planner) hasReadOnlyReads(request *pb.CommitRequest) bool {
-	return slices.ContainsFunc(request.ReadKeys, p.isReadOnlyKey) || slices.ContainsFunc(request.ReadRanges, p.isReadOnlyRange) ||
-		slices.ContainsFunc(request.Conditions, func(condition *pb.Condition) bool { return p.isReadOnlyKey(condition.GetKey()) })
+// findReadOnlyShards returns the shards whose prepares take shared locks on keys that the call cannot write.
+func (p planner) findReadOnlyShards(prepares []wire.Prepare) (shards planning.ShardSet) {
+	for index := range prepares {
+		prepare := &prepares[index]
+		if slices.ContainsFunc(prepare.ReadKeys, p.isReadOnlyKey) || slices.ContainsFunc(prepare.ReadRanges, p.isReadOnlyRange) ||
+			slices.ContainsFunc(prepare.Conditions, func(condition *pb.Condition) bool { return p.isReadOnlyKey(condition.GetKey()) }) {
+			shards = shards.AddShard(kv.ShardID(prepare.Shard))
+		}
+	}
+	return shards
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,6 +37,11 @@ func TestCommitWithReadOnlyReadsYieldsToWriters(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
 			h.advance(2 * timing.TransactionIDLifetime)
+			for !isPriorityLimited(nil, h.env.WallTime().Add(timing.TrustedPriorityAge)) {
+				h.advance(timing.PriorityLimitInterval)
+			}
+			trustedEpoch := h.epoch
+			h.advance(timing.TrustedPriorityAge)
 			_, request := h.newCommit(0, 1)
 			commit := request.Commit
 			commit.ReadKeys, commit.ReadRanges, commit.Conditions = test.reads.ReadKeys, test.reads.ReadRanges, test.reads.Conditions
@@ -44,11 +50,27 @@ func TestCommitWithReadOnlyReadsYieldsToWriters(t *testing.T) {
 			prepares := actortest.Take[*wire.Prepare](h.env)
 			require.NotEmpty(t, prepares)
 			for _, sent := range prepares {
-				require.Equal(t, test.isYielding, sent.Message.YieldsToWriters)
-				require.Equal(t, test.isYielding, sent.Message.Priority > 1, "whether the priority was raised")
+				isOnReadShard := kv.ShardID(sent.Message.Shard) == kv.ShardOfKey(foreignKey, testShardCount)
+				hasReads := isOnReadShard || len(sent.Message.ReadRanges) > 0
+				require.Equal(t, test.isYielding && hasReads, sent.Message.YieldsToWriters)
+				require.Equal(t, test.isYielding, sent.Message.MinPriority > 1, "whether the priority was limited")
+				require.Equal(t, prepares[0].Message.MinPriority, sent.Message.MinPriority)
+				require.LessOrEqual(t, sent.Message.MinPriority, uint64(trustedEpoch.Timestamp()))
 			}
 		})
 	}
+}
+
+func TestPriorityOfEachCallerCountsInSomeIntervals(t *testing.T) {
+	customs, tracking := &Caller{Name: "customs"}, &Caller{Name: "tracking"}
+	intervalCounts := map[[2]bool]int{}
+	for index := range 400 {
+		wallTime := time.Unix(1_800_000_000, 0).Add(time.Duration(index) * timing.PriorityLimitInterval)
+		intervalCounts[[2]bool{isPriorityLimited(customs, wallTime), isPriorityLimited(tracking, wallTime)}]++
+	}
+	require.Greater(t, intervalCounts[[2]bool{true, true}], 200)
+	require.Greater(t, intervalCounts[[2]bool{true, false}], 50)
+	require.Greater(t, intervalCounts[[2]bool{false, true}], 50)
 }
 
 func TestGetLocksOnlyWritableKeysAndReadsAll(t *testing.T) {

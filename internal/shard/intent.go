@@ -31,25 +31,38 @@ func (table *intentTable) remove(t *transaction) {
 	}
 }
 
-// waitForIntents returns true if t conflicts with the intent of an older transaction, and so waits or is refused.
+// waitForIntents returns true if t must yield to the intent of another transaction, and so waits or is refused.
 func (l *primaryLeader) waitForIntents(t *transaction) bool {
-	// The owner of an advisory lock goes ahead, because the other may be waiting for that lock.
-	// One that yields to writers does so only if that is the case, or its reads could starve them.
-	if l.intents.count == 0 || t.intent != nil || t.request.LockOwner != 0 && !t.request.YieldsToWriters {
+	if l.intents.count == 0 || t.intent != nil {
 		return false
 	}
-	older, key, found := l.intents.claims.FindConflict(&t.claim)
+	other, key, found := l.findBlockingIntent(t)
 	switch {
-	case !found || isOlder(t, older):
+	case !found:
 		return false
-	case t.request.LockOwner != 0 && l.advisory.GetOwner(older.awaitedLock).Token == t.request.LockOwner:
-		return false
-	case t.isCrossShard():
-		// The holder for which older waits may be waiting for t on another shard.
+	case t.isCrossShard() || t.request.LockOwner != 0:
+		// The holder for which other waits may be waiting for t on another shard, and other may come to wait for t's advisory lock.
 		l.voteNo(t, wire.Failure_FAILURE_CONFLICT, key)
 	default:
 		l.startLockWait(t, key)
-		l.waiters.waitForRelease(older, func() { l.tryVote(t, nil) })
+		l.waiters.waitForRelease(other, func() { l.tryVote(t, nil) })
 	}
 	return true
+}
+
+// findBlockingIntent returns a transaction whose intent holds back t, and the key if the conflict is on one.
+func (l *primaryLeader) findBlockingIntent(t *transaction) (other *transaction, key []byte, found bool) {
+	owner := t.request.LockOwner
+	if t.request.YieldsToWriters {
+		other, key, found = l.intents.claims.FindConflict(&locks.Claim{ReadKeys: t.claim.ReadKeys, ReadRanges: t.claim.ReadRanges})
+		if found && (owner == 0 || other.awaitedLock == nil || l.advisory.GetOwner(other.awaitedLock).Token != owner) {
+			return other, key, true
+		}
+	}
+	// The owner of an advisory lock goes ahead, because the other may be waiting for that lock.
+	if owner != 0 {
+		return nil, nil, false
+	}
+	other, key, found = l.intents.claims.FindConflict(&t.claim)
+	return other, key, found && !isOlder(t, other)
 }

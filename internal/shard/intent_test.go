@@ -47,23 +47,44 @@ func TestWriteIsNotStarvedByReadersThatCannotWriteItsKey(t *testing.T) {
 		newReader := func() *wire.Prepare {
 			prepare := c.newCrossShardPrepare()
 			prepare.ReadKeys, prepare.Priority, prepare.LockOwner, prepare.YieldsToWriters = [][]byte{[]byte("key")}, 1, 7, true
+			prepare.MinPriority = 20
 			return prepare
 		}
-		reader, write, expected := newReader(), c.newPrepare(newPut("key", "100")), committed
+		write, expected := c.newPrepare(newPut("key", "100")), committed
 		if isCrossShard {
 			write, expected = c.newCrossShardPrepare(newPut("key", "100")), prepared
+			write.Priority = 19
 		}
-		vote := c.requestVote(reader)
-		c.send(leader, write)
-		for count := 0; vote.State == prepared; count++ {
-			if count == 3 {
-				t.Fatalf("%d readers have overtaken the write", count)
-			}
-			next := newReader()
-			nextVote := c.requestVote(next)
-			c.decide(reader, kv.Timestamp(vote.Timestamp))
-			reader, vote = next, nextVote
-		}
-		c.requireVote(take[*wire.Vote](c), expected, noFailure)
+		requireWriteOvertakesReaders(c, leader, write, newReader, expected)
 	}
+}
+
+// The write has read a read-only key too, and is older than the readers of its own key.
+func TestWriteWithReadOnlyReadIsNotStarvedByYoungerReaders(t *testing.T) {
+	c, leader := startWithRow(t)
+	newReader := func() *wire.Prepare {
+		prepare := c.newCrossShardPrepare()
+		prepare.ReadKeys, prepare.Priority = [][]byte{[]byte("key")}, 30
+		return prepare
+	}
+	write := c.newCrossShardPrepare(newPut("key", "100"))
+	write.ReadKeys, write.Priority, write.MinPriority, write.YieldsToWriters = [][]byte{[]byte("tariff")}, 20, 10, true
+	requireWriteOvertakesReaders(c, leader, write, newReader, prepared)
+}
+
+// requireWriteOvertakesReaders sends write during a stream of overlapping readers, and requires the vote expected.
+func requireWriteOvertakesReaders(c *testCluster, leader *testNode, write *wire.Prepare, newReader func() *wire.Prepare, expected wire.TxnState) {
+	reader := newReader()
+	vote := c.requestVote(reader)
+	c.send(leader, write)
+	for count := 0; vote.State == prepared; count++ {
+		if count == 3 {
+			c.t.Fatalf("%d readers have overtaken the write", count)
+		}
+		next := newReader()
+		nextVote := c.requestVote(next)
+		c.decide(reader, kv.Timestamp(vote.Timestamp))
+		reader, vote = next, nextVote
+	}
+	c.requireVote(take[*wire.Vote](c), expected, noFailure)
 }

@@ -224,13 +224,15 @@ func (l *primaryLeader) waitOrDie(t, holder *transaction, key []byte) {
 }
 
 func isOlder(t, other *transaction) bool {
-	if t.request.YieldsToWriters != other.request.YieldsToWriters {
-		return other.request.YieldsToWriters
-	}
-	if t.request.Priority != other.request.Priority {
-		return t.request.Priority < other.request.Priority
+	if priority, otherPriority := t.getConflictPriority(), other.getConflictPriority(); priority != otherPriority {
+		return priority < otherPriority
 	}
 	return t.id.Compare(other.id) < 0
+}
+
+// getConflictPriority returns the same value on every participant, so isOlder is one total order across shards.
+func (t *transaction) getConflictPriority() uint64 {
+	return max(t.request.Priority, t.request.MinPriority)
 }
 
 func (l *primaryLeader) startLockWait(t *transaction, key []byte) {

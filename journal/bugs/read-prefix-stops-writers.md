@@ -10,10 +10,9 @@
 The system keys, except those of jobs, are skipped for every client.
 
 That left the shared locks of a cross-shard commit, which serializability needs. With 256 overlapping commits that read the prefix and set `priority` 1, the owner's cross-shard commit still failed after 30 s, and a `lock_owner` delayed its writes by 3.8 s.
-From version 5, the prepares of such a commit have the flag `yields_to_writers`. They count as younger than all others, and a lock owner passes an intent only if that waits for its lock.
-Their priority is at most as old as a valid ID, because the writer may have the flag too.
+From version 5, such a commit's priority and lock owner count only [part of the time](read-prefix-starves-own-write.md).
 
-**Limit.** A write still waits for the readers that have already voted. If the writer has the flag itself, a reader can be older for the lifetime of an ID.
+**Limit.** A cross-shard write can be refused for a few seconds, and must keep its priority across attempts.
 A shard compares a prepare only with the first intent that it conflicts with, so a caller that keeps an intent of its own in front might still pass; that was not tried.
 
 **Cost.** A transaction that reads a busy key under a read-only prefix can conflict until its deadline. The plan of every commit, and of a `Get` with a lock owner, checks the prefix of each read key once more; the speed was not measured.

@@ -46,6 +46,10 @@ const (
 	// LockWaitTimeout bounds a transaction's wait for locks. It is below the age at
 	// which the transaction's other participants would report it as in doubt.
 	LockWaitTimeout = 200 * time.Millisecond
+	// A commit that has read keys which its caller cannot write may always claim TrustedPriorityAge.
+	// Whether a higher age counts is decided per PriorityLimitInterval, which spans several retries.
+	TrustedPriorityAge    = time.Second
+	PriorityLimitInterval = 250 * time.Millisecond
 	// ResolutionDelay is the age at which a prepare with a live coordinator is
 	// reported as in doubt, and the interval between further reports.
 	ResolutionDelay = 300 * time.Millisecond

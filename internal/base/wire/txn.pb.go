@@ -1201,11 +1201,13 @@ type Prepare struct {
 	Continuation uint64 `protobuf:"fixed64,53,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	// How many of the last read_ranges the transaction deletes. They leave range tombstones from deployment version 5.
 	DeletedRangeCount uint32 `protobuf:"varint,540,opt,name=deleted_range_count,json=deletedRangeCount,proto3" json:"deleted_range_count,omitempty"`
-	// From deployment version 5: the transaction has read keys that its caller cannot write. In a conflict
-	// of prepares, it counts as younger than every transaction without this flag, whatever its priority.
+	// From deployment version 5: on this shard, the transaction has read keys that its caller
+	// cannot write. Its reads yield to every intent, whatever its priority and lock_owner.
 	YieldsToWriters bool `protobuf:"varint,560,opt,name=yields_to_writers,json=yieldsToWriters,proto3" json:"yields_to_writers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From deployment version 5: replaces a lower priority in a conflict of prepares. It is the same on all participants.
+	MinPriority   uint64 `protobuf:"varint,561,opt,name=min_priority,json=minPriority,proto3" json:"min_priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
@@ -1390,6 +1392,13 @@ func (x *Prepare) GetYieldsToWriters() bool {
 		return x.YieldsToWriters
 	}
 	return false
+}
+
+func (x *Prepare) GetMinPriority() uint64 {
+	if x != nil {
+		return x.MinPriority
+	}
+	return 0
 }
 
 // Query asks for a transaction's replicated state. A shard without a record
@@ -2193,7 +2202,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1b\n" +
 	"\trow_count\x18\x05 \x01(\x04R\browCount\x12\x19\n" +
-	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\x89\x06\n" +
+	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\xad\x06\n" +
 	"\aPrepare\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -2221,7 +2230,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x14has_default_priority\x184 \x01(\bR\x12hasDefaultPriority\x12\"\n" +
 	"\fcontinuation\x185 \x01(\x06R\fcontinuation\x12/\n" +
 	"\x13deleted_range_count\x18\x9c\x04 \x01(\rR\x11deletedRangeCount\x12+\n" +
-	"\x11yields_to_writers\x18\xb0\x04 \x01(\bR\x0fyieldsToWriters\"\x8b\x01\n" +
+	"\x11yields_to_writers\x18\xb0\x04 \x01(\bR\x0fyieldsToWriters\x12\"\n" +
+	"\fmin_priority\x18\xb1\x04 \x01(\x04R\vminPriority\"\x8b\x01\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +

@@ -344,6 +344,7 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.Continuation = m.Continuation
 	r.DeletedRangeCount = m.DeletedRangeCount
 	r.YieldsToWriters = m.YieldsToWriters
+	r.MinPriority = m.MinPriority
 	if rhs := m.Participants; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1525,6 +1526,13 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinPriority != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPriority))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.YieldsToWriters {
 		i--
@@ -2779,6 +2787,9 @@ func (m *Prepare) SizeVT() (n int) {
 	}
 	if m.YieldsToWriters {
 		n += 3
+	}
+	if m.MinPriority != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinPriority))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5727,6 +5738,25 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.YieldsToWriters = bool(v != 0)
+		case 561:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinPriority", wireType)
+			}
+			m.MinPriority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinPriority |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9721,6 +9751,25 @@ func (m *Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.YieldsToWriters = bool(v != 0)
+		case 561:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinPriority", wireType)
+			}
+			m.MinPriority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinPriority |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,13 +16,23 @@ var callerMutants = []mutant{
 	},
 	{
 		name: "a reader's priority counts against writers", test: "TestWriteIsNotStarvedByReadersThatCannotWriteItsKey",
-		original:    `if t.request.YieldsToWriters != other.request.YieldsToWriters {`,
-		replacement: `if false {`,
+		original:    `return max(t.request.Priority, t.request.MinPriority)`,
+		replacement: `return t.request.Priority`,
 	},
 	{
 		name: "a reader with a lock owner passes intents", test: "TestWriteIsNotStarvedByReadersThatCannotWriteItsKey",
-		original:    `t.request.LockOwner != 0 && !t.request.YieldsToWriters {`,
-		replacement: `t.request.LockOwner != 0 {`,
+		original:    `if t.request.YieldsToWriters {`,
+		replacement: `if t.request.YieldsToWriters && owner == 0 {`,
+	},
+	{
+		name: "a commit with a read-only read never has its full age", test: "TestPriorityOfEachCallerCountsInSomeIntervals",
+		original:    `[0]%unlimitedIntervalDivisor != 0`,
+		replacement: `[0]%unlimitedIntervalDivisor < unlimitedIntervalDivisor`,
+	},
+	{
+		name: "large responses may use up the reserve", test: "TestCallersWithLargeResponsesLeaveRoomForOthers",
+		original:    `> b.limitBytes*overshootLimitPercent/100 {`,
+		replacement: `> b.limitBytes*overshootLimitPercent {`,
 	},
 	{
 		name: "a caller's abort records have no limit", test: "TestResolveIsChargedToItsCaller",
