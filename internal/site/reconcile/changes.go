@@ -49,6 +49,8 @@ type keyState struct {
 	// rangeTombstoneVersion is that of the last range delete or delete job that has covered the key, as read at
 	// rangeReadTimestamp or later. Both are zero if the row is present.
 	rangeTombstoneVersion, rangeReadTimestamp uint64
+	// isInLostRange means that the key is absent, and that a later entry has deleted a range with it.
+	isInLostRange bool
 	// receipt tells the writes of entries from those of clients, because each apply gives it the key's version.
 	receipt storedReceipt
 	// forkReceipt is the receipt of deployment version 2 for the entry's fork. It has
@@ -98,7 +100,7 @@ func (state keyState) getChange() keyChange {
 	switch isPresent, isChanged := state.row.version != 0, state.getClientVersion() > state.fork; {
 	case isChanged && isPresent:
 		return keyWritten
-	case isChanged:
+	case isChanged || state.isInLostRange:
 		return keyDeleted
 	case !isPresent && !state.hasTombstones:
 		return keyPossiblyDeleted
@@ -171,8 +173,9 @@ func (log Log) readTombstoneCoverage(ctx context.Context, entries []*pb.LostTran
 	}
 	for _, entry := range entries {
 		timelineIndex := slices.IndexFunc(recording, func(timeline *wire.Timeline) bool { return timeline.ForkTimestamp == entry.ForkTimestamp })
-		for index := range entry.Mutations {
+		for index, mutation := range entry.Mutations {
 			state := &states[index]
+			state.isInLostRange = state.row.version == 0 && log.lostRanges.coversKey(entry, mutation.Key, log.ShardCount)
 			state.fork, state.highestFork, state.tombstoneStart = entry.ForkTimestamp, max(highestFork, entry.ForkTimestamp), tombstoneStart
 			state.hasTombstones, state.hasRangeTombstones = timelineIndex >= 0, timelineIndex >= 0 && recording[timelineIndex].HasRangeTombstones
 		}
@@ -206,6 +209,10 @@ func parseIntegerOrZero(value []byte) int64 {
 }
 
 func (log Log) findChangedKeys(ctx context.Context, entries []*pb.LostTransaction) error {
+	log, err := log.withLostRangeDeletes(ctx, entries)
+	if err != nil {
+		return err
+	}
 	states, err := log.readKeyStates(ctx, entries...)
 	if err != nil {
 		return err

@@ -45,6 +45,8 @@ type Log struct {
 
 	// priority, unless it is nil, gives all commits the age of the first one, so that a retry eventually wins its lock conflicts.
 	priority *uint64
+	// lostRanges is set by withLostRangeDeletes.
+	lostRanges lostRangeDeletes
 }
 
 // getIncompleteReason returns why entries may still be added to the log, or "".

@@ -229,7 +229,12 @@ func (p *settlePass) findDeferredEnd(sorter Sorter) []byte {
 	return nil
 }
 
-func (p *settlePass) settleEntries(ctx context.Context, entries []*pb.LostTransaction) error {
+func (p *settlePass) settleEntries(ctx context.Context, entries []*pb.LostTransaction) (err error) {
+	if p.isApplying() {
+		if p.log, err = p.log.withLostRangeDeletes(ctx, entries); err != nil {
+			return err
+		}
+	}
 	if p.request.DryRun {
 		return p.previewEntries(ctx, entries)
 	}

@@ -20,7 +20,11 @@ func (log Log) Purge(ctx context.Context, request *pb.PurgeLostTransactionsReque
 	if err != nil {
 		return nil, err
 	}
-	mutations, purgedCount := planPurge(rows)
+	purgeable, err := log.dropNeededRangeDeletes(ctx, rows)
+	if err != nil {
+		return nil, err
+	}
+	mutations, purgedCount := planPurge(purgeable)
 	response := &pb.PurgeLostTransactionsResponse{PurgedCount: purgedCount}
 	if hasMore {
 		last, err := decodeKey(rows[len(rows)-1].Key)

@@ -45,6 +45,11 @@ var orderMutants = []mutant{
 		replacement: `isDiverged: next.IsDiverged`,
 	},
 	{
+		name: "P8 order: a lost range delete covers no earlier insert", test: "TestLostRangeDeleteCoversInsertOfEarlierFork",
+		original:    `case isChanged || state.isInLostRange:`,
+		replacement: `case isChanged:`,
+	},
+	{
 		name: "P8 order: a purge forgets the exporter", test: "TestPurgeKeepsEntriesOfTwoHistoriesApart",
 		original:    `mark := encodeMark(state, isOnlyFromStandby);`,
 		replacement: `mark := encodeMark(state, isOnlyFromStandby && false);`,
