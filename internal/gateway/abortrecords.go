@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -18,6 +19,7 @@ const (
 	abortRecordBytes = 96
 	// abortRecordMemoryDivisor relates a caller's limit, over all gateways, to Config.WorkerMemoryBytes. At most
 	// twice the limit is retained, which is half of a worker's memory for outcomes even if all records go to one shard.
+	// All callers together stay below twice one caller's limit.
 	abortRecordMemoryDivisor = 8
 	// minAbortRecordLimit lets the clients of a site with little memory resolve the commits that a failed node had in flight.
 	minAbortRecordLimit = 1 << 15
@@ -25,10 +27,16 @@ const (
 	lowMemoryRecordWeight = 4
 )
 
-// abortRecordBucket is a leaky bucket that loses its limit once per timing.OutcomeRetention.
+// abortRecordBucket is a count that decays exponentially, so a full one loses its limit once per timing.OutcomeRetention.
+// With that decay, a bucket that gets the charges of several others equals their sum.
 type abortRecordBucket struct {
 	recordCount float64
 	updateTime  time.Duration
+}
+
+// getCount returns what is left of recordCount at now, which must not precede updateTime.
+func (b abortRecordBucket) getCount(now time.Duration) float64 {
+	return b.recordCount * math.Exp(float64(b.updateTime-now)/float64(timing.OutcomeRetention))
 }
 
 // abortRecordLimiter charges the resolutions of clients to their callers.
@@ -38,9 +46,11 @@ type abortRecordLimiter struct {
 	workerMemoryBytes int
 	// anonymousBucket is shared by the calls without a Caller.
 	anonymousBucket abortRecordBucket
+	// totalBucket has the charges of all callers.
+	totalBucket abortRecordBucket
 }
 
-// computeLimit ignores the caller's byte rate, which does not bound the calls that a failed node leaves unanswered.
+// computeLimit returns the limit of a caller without competitors. It ignores the byte rate, which does not bound the calls that a failed node leaves unanswered.
 func (l *abortRecordLimiter) computeLimit() float64 {
 	gatewayCount := max(len(l.view.site.ListLocalNodes()), 1)
 	return float64(max(l.workerMemoryBytes/abortRecordMemoryDivisor/abortRecordBytes/gatewayCount, minAbortRecordLimit))
@@ -64,39 +74,44 @@ func (l *abortRecordLimiter) chargeCommit(call *Call, t *transaction, now time.D
 	return err
 }
 
-// abortRecordCharge is what chargeRecords has added to a bucket.
+// abortRecordCharge is what chargeRecords has added to the caller's bucket and to totalBucket.
 type abortRecordCharge struct {
-	bucket      *abortRecordBucket
-	recordCount float64
+	buckets [2]*abortRecordBucket
+	amount  abortRecordBucket
 }
 
 // chargeRecords charges one record per participant of t to the caller of origin, or returns a THROTTLED error.
-// A commit may use only half of the limit, so that retries of refused commits cannot exclude the caller's Resolve.
+// A caller gets half of what the others have left of twice computeLimit, so any number of them leaves some for the next.
+// A commit may use only half of that, so that retries of refused commits cannot exclude the caller's Resolve.
 func (l *abortRecordLimiter) chargeRecords(origin *Call, t *transaction, now time.Duration) (*abortRecordCharge, *pb.Error) {
-	bucket, limit := &l.anonymousBucket, l.computeLimit()
+	bucket := &l.anonymousBucket
 	if origin.caller != nil {
 		bucket = &origin.caller.abortRecords
 	}
-	expiredCount := limit * float64(now-bucket.updateTime) / float64(timing.OutcomeRetention)
-	bucket.recordCount, bucket.updateTime = max(bucket.recordCount-expiredCount, 0), now
+	ownCount := bucket.getCount(now)
+	limit := l.computeLimit() - (l.totalBucket.getCount(now)-ownCount)/2
 	if _, isCommit := origin.operation.(*commitOperation); isCommit {
 		limit /= 2
 	}
-	if bucket.recordCount >= limit {
+	if ownCount >= limit {
 		return nil, newError(pb.Error_THROTTLED, "the caller has used up its share of the shards' memory for outcomes and abort records")
 	}
-	charge := &abortRecordCharge{bucket, float64(len(t.participants))}
+	charge := &abortRecordCharge{[2]*abortRecordBucket{bucket, &l.totalBucket}, abortRecordBucket{float64(len(t.participants)), now}}
 	if l.isOutcomeMemoryLow(t) {
-		charge.recordCount *= lowMemoryRecordWeight
+		charge.amount.recordCount *= lowMemoryRecordWeight
 	}
-	bucket.recordCount += charge.recordCount
+	for _, charged := range charge.buckets {
+		*charged = abortRecordBucket{charged.getCount(now) + charge.amount.recordCount, now}
+	}
 	return charge, nil
 }
 
 // refundAbortRecords cancels the charge for t unless it has aborted. Clients repeat a Resolve for as long as a shard is unavailable.
 func (t *transaction) refundAbortRecords() {
 	if t.charge != nil && (t.outcome.err == nil || t.outcome.err.Code == pb.Error_OUTCOME_UNKNOWN) {
-		t.charge.bucket.recordCount -= t.charge.recordCount
+		for _, charged := range t.charge.buckets {
+			charged.recordCount -= t.charge.amount.getCount(charged.updateTime)
+		}
 	}
 }
 

@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"fmt"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,6 +25,8 @@ func (h *harness) answerQueries(state wire.TxnState) int {
 		query := sent.Message
 		h.deliverVote(transactionKey{query.TxnID(), kv.Fingerprint(query.Fingerprint)}, query.Shard, state, uint64(h.epoch.Timestamp()))
 	}
+	// Take scans all messages that are left, so thousands of decisions must not accumulate.
+	actortest.Take[*wire.Decide](h.env)
 	return len(queries)
 }
 
@@ -37,14 +42,16 @@ func (h *harness) resolveNewIDs(options CallOptions, count int, state wire.TxnSt
 
 func TestResolveIsChargedToItsCaller(t *testing.T) {
 	h := newHarness(t)
+	expectedCount := testRecordLimit
 	for _, options := range []CallOptions{
 		{Caller: h.gateway.GetCallers().GetCaller("customs"), MaxBytesPerSecond: testBytesPerSecond},
 		{Caller: h.gateway.GetCallers().GetCaller("billing")},
 		{},
 	} {
 		queryCount, last := h.resolveNewIDs(options, testRecordLimit/4+1, aborted)
-		require.Equal(t, testRecordLimit, queryCount)
+		require.Equal(t, expectedCount, queryCount)
 		h.requireError(last, pb.Error_THROTTLED, "abort records")
+		expectedCount /= 2
 	}
 
 	key, _ := h.newCommit(0, 1)
@@ -59,11 +66,28 @@ func TestAbortRecordLimitCountsOnlyRecentAborts(t *testing.T) {
 	options := CallOptions{Caller: h.gateway.GetCallers().GetCaller("customs"), MaxBytesPerSecond: testBytesPerSecond}
 	queryCount, _ := h.resolveNewIDs(options, testRecordLimit/2, committed)
 	require.Equal(t, 2*testRecordLimit, queryCount, "queries for committed transactions")
-	for range 2 {
+	for _, expectedCount := range []float64{testRecordLimit, testRecordLimit * (1 - 1/math.E)} {
 		queryCount, _ = h.resolveNewIDs(options, testRecordLimit/2, aborted)
-		require.Equal(t, testRecordLimit, queryCount)
+		require.InDelta(t, expectedCount, queryCount, 4)
 		h.advance(timing.OutcomeRetention)
 	}
+}
+
+func TestAbortRecordsOfManyCallersLeaveRoomForAnother(t *testing.T) {
+	h, totalCount := newHarness(t), 0
+	resolve := func(name string, count int) (queryCount int, last *reply) {
+		return h.resolveNewIDs(CallOptions{Caller: h.gateway.GetCallers().GetCaller(name)}, count, aborted)
+	}
+	for elapsed := time.Duration(0); elapsed < timing.OutcomeRetention; elapsed += timing.OutcomeRetention / 5 {
+		for index := range 8 {
+			queryCount, _ := resolve(fmt.Sprint("team", index), 1000)
+			totalCount += queryCount
+		}
+		queryCount, _ := resolve("billing", 100)
+		require.Equal(t, 400, queryCount)
+		h.advance(timing.OutcomeRetention / 5)
+	}
+	require.Less(t, totalCount, 4*testRecordLimit)
 }
 
 func TestThrottledCommitsAreChargedForTheirAbortRecords(t *testing.T) {
@@ -105,5 +129,5 @@ func TestCommitsAreChargedOnlyWhileOutcomeMemoryIsLow(t *testing.T) {
 	}
 	require.Equal(t, commitCount, countAdmitted("customs"))
 	h.deliver(2, &wire.Leaders{Shards: []uint32{3}, Terms: []uint64{1}, IsOutcomeMemoryLow: true})
-	require.Equal(t, []int{admittedCount, 0, admittedCount}, []int{countAdmitted("customs"), countAdmitted("customs"), countAdmitted("billing")})
+	require.Equal(t, []int{admittedCount, 0, admittedCount / 4 * 3}, []int{countAdmitted("customs"), countAdmitted("customs"), countAdmitted("billing")})
 }

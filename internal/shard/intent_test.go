@@ -86,5 +86,8 @@ func requireWriteOvertakesReaders(c *testCluster, leader *testNode, write *wire.
 		c.decide(reader, kv.Timestamp(vote.Timestamp))
 		reader, vote = next, nextVote
 	}
-	c.requireVote(take[*wire.Vote](c), expected, noFailure)
+	vote = take[*wire.Vote](c)
+	if c.requireVote(vote, expected, noFailure); vote.TxnID() != write.TxnID() {
+		c.t.Fatalf("the last vote is for %v, expected the write %v", vote.TxnID(), write.TxnID())
+	}
 }

@@ -7,7 +7,7 @@
 **Cause.** Each of those leaves an abort record on all participants for 30 s. Nobody was charged for them, and a shard whose outcomes fill their budget refuses all commits.
 
 **Fix.** A gateway has a leaky bucket per caller. Every resolution that a client causes takes one unit per participant before its queries are sent: a `Resolve`, that of a failed repeatable commit, and that of a commit with an expired ID.
-The limit follows from a worker's memory and the number of gateways. Resolutions that shards request for in-doubt transactions bypass it.
+The limit follows from a worker's memory and the number of gateways, and falls with [the other callers' use](several-resolvers-stop-all-writes.md). Resolutions that shards request for in-doubt transactions bypass it.
 
 - A resolution that does not abort is refunded. Otherwise clients that wait for an unavailable shard would use up the limit that they need once it is back.
 - Commits may use half of the limit, so that a caller's retries leave room for its `Resolve`.

@@ -36,8 +36,13 @@ var callerMutants = []mutant{
 	},
 	{
 		name: "a caller's abort records have no limit", test: "TestResolveIsChargedToItsCaller",
-		original:    `if bucket.recordCount >= limit {`,
-		replacement: `if bucket.recordCount >= limit && limit < 0 {`,
+		original:    `if ownCount >= limit {`,
+		replacement: `if ownCount >= limit && limit < 0 {`,
+	},
+	{
+		name: "all callers' abort records have no limit", test: "TestAbortRecordsOfManyCallersLeaveRoomForAnother",
+		original:    `l.computeLimit() - (l.totalBucket.getCount(now)-ownCount)/2`,
+		replacement: `l.computeLimit()`,
 	},
 	{
 		name: "one caller's commits may fill the memory for outcomes", test: "TestCommitsAreChargedOnlyWhileOutcomeMemoryIsLow",
