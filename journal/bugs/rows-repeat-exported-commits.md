@@ -13,4 +13,4 @@
 **What remains.** A key with a retained `Add` still gets a row, whose value may include `Add`s from the gap.
 Other repeats, as after an export that has restarted without its archive, are deleted when the log is summarized: a row entry with the timestamp, timeline and change of a transaction's entry is redundant. That fails only if the transaction's entry has been purged.
 
-**Test.** `shard`: `TestArchiveWithLateStartIsExportedWithRows`, which had asserted the redundant row. `reconcile`: `TestRowThatRepeatsTransactionIsNoEntry`.
+**Test.** `shard`: `TestArchiveWithLateStartIsExportedWithRows`, which had asserted the redundant row. `reconcile`: `TestRowThatRepeatsTransactionIsNoEntry`, and the expected failure `TestRowThatRepeatsExportedAddIsNoEntry`.

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 func (s *memorySite) listAllEntries() (entries []*pb.LostTransaction) {
@@ -71,4 +73,18 @@ func TestRowThatRepeatsTransactionIsNoEntry(t *testing.T) {
 		ids = append(ids, entry.Id)
 	}
 	require.ElementsMatch(t, []string{put, deletion, add, otherKey, afterAdd, laterPut}, ids)
+}
+
+// The export has restarted without its archive, so the log has every Add that the row's value includes.
+func TestRowThatRepeatsExportedAddIsNoEntry(t *testing.T) {
+	s := newMemorySite(t)
+	s.mergeWrite(110, "add c 1")
+	s.mergeRow(110, "put c 1")
+	summary, err := s.log.Summarize(t.Context())
+	require.NoError(t, err)
+	var failure error
+	if summary.PendingCount != 1 {
+		failure = fmt.Errorf("the transaction has %d entries, expected 1", summary.PendingCount)
+	}
+	knownissue.RequireFailure(t, "has 2 entries", failure)
 }
