@@ -1242,6 +1242,8 @@ type StandbyStatus struct {
 	WritesRefused     bool   `protobuf:"varint,6,opt,name=writes_refused,json=writesRefused,proto3" json:"writes_refused,omitempty"`
 	// On a primary: the answering node has no read lease, and refuses new reads.
 	ReadsRefused bool `protobuf:"varint,200,opt,name=reads_refused,json=readsRefused,proto3" json:"reads_refused,omitempty"`
+	// On a primary: the standby has lost all of its disks, and its leases count only after the witness's vote or the override.
+	LacksVote bool `protobuf:"varint,201,opt,name=lacks_vote,json=lacksVote,proto3" json:"lacks_vote,omitempty"`
 	// What holds the cut back. pinning_cause is empty while nothing does, and
 	// pinning_node is zero if the cause is not one shard's leader.
 	PinningShard uint32 `protobuf:"varint,7,opt,name=pinning_shard,json=pinningShard,proto3" json:"pinning_shard,omitempty"`
@@ -1339,6 +1341,13 @@ func (x *StandbyStatus) GetWritesRefused() bool {
 func (x *StandbyStatus) GetReadsRefused() bool {
 	if x != nil {
 		return x.ReadsRefused
+	}
+	return false
+}
+
+func (x *StandbyStatus) GetLacksVote() bool {
+	if x != nil {
+		return x.LacksVote
 	}
 	return false
 }
@@ -2129,7 +2138,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\blearners\x18\x05 \x03(\rR\blearners\x12\"\n" +
 	"\fsynchronized\x18\x06 \x03(\rR\fsynchronized\x12-\n" +
 	"\x12complete_timestamp\x18\a \x01(\x04R\x11completeTimestamp\x12$\n" +
-	"\x0ein_doubt_count\x18\b \x01(\rR\finDoubtCount\"\xb8\x05\n" +
+	"\x0ein_doubt_count\x18\b \x01(\rR\finDoubtCount\"\xd8\x05\n" +
 	"\rStandbyStatus\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x1f\n" +
 	"\vvisible_cut\x18\x02 \x01(\x04R\n" +
@@ -2139,7 +2148,9 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"lagLimitMs\x12.\n" +
 	"\x13limit_lifted_reason\x18\x05 \x01(\tR\x11limitLiftedReason\x12%\n" +
 	"\x0ewrites_refused\x18\x06 \x01(\bR\rwritesRefused\x12$\n" +
-	"\rreads_refused\x18\xc8\x01 \x01(\bR\freadsRefused\x12#\n" +
+	"\rreads_refused\x18\xc8\x01 \x01(\bR\freadsRefused\x12\x1e\n" +
+	"\n" +
+	"lacks_vote\x18\xc9\x01 \x01(\bR\tlacksVote\x12#\n" +
 	"\rpinning_shard\x18\a \x01(\rR\fpinningShard\x12!\n" +
 	"\fpinning_node\x18\b \x01(\rR\vpinningNode\x12#\n" +
 	"\rpinning_cause\x18\t \x01(\tR\fpinningCause\x121\n" +

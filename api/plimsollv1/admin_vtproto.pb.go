@@ -363,6 +363,7 @@ func (m *StandbyStatus) CloneVT() *StandbyStatus {
 	r.LimitLiftedReason = m.LimitLiftedReason
 	r.WritesRefused = m.WritesRefused
 	r.ReadsRefused = m.ReadsRefused
+	r.LacksVote = m.LacksVote
 	r.PinningShard = m.PinningShard
 	r.PinningNode = m.PinningNode
 	r.PinningCause = m.PinningCause
@@ -1849,6 +1850,18 @@ func (m *StandbyStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.LacksVote {
+		i--
+		if m.LacksVote {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.ReadsRefused {
 		i--
 		if m.ReadsRefused {
@@ -3057,6 +3070,9 @@ func (m *StandbyStatus) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.ReadsRefused {
+		n += 3
+	}
+	if m.LacksVote {
 		n += 3
 	}
 	if m.CommitArchiveDiscarded {
@@ -6838,6 +6854,26 @@ func (m *StandbyStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReadsRefused = bool(v != 0)
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksVote", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksVote = bool(v != 0)
 		case 220:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommitArchiveDiscarded", wireType)
@@ -12038,6 +12074,26 @@ func (m *StandbyStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReadsRefused = bool(v != 0)
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksVote", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksVote = bool(v != 0)
 		case 220:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommitArchiveDiscarded", wireType)

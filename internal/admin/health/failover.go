@@ -25,6 +25,8 @@ func formatSuspensionAdvice(site *pb.SiteStatus) string {
 	switch {
 	case site.GetStandby().IsLimitLifted() || lacksLeader(site):
 		return ""
+	case site.GetStandby().GetLacksVote():
+		return "; " + wire.FormatOverrideCommand("standby suspend")
 	case site.GetLinkSilent() && !IsWitnessVoting(site.GetWitness()):
 		return fmt.Sprintf("; if you are sure that site %s has not been promoted, `plimsoll standby suspend` keeps writes going, with an unbounded loss window; "+
 			"if it is refused, and %s", site.GetOtherSite(), wire.OverrideAdvice)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 const twoPrimariesStep = "repair the link, so that the old primary fences itself, and then run `plimsoll rejoin`"
@@ -40,6 +41,10 @@ func checkAvailability(site *pb.SiteStatus) (predicate, nextStep string) {
 }
 
 func checkReadRefusal(site *pb.SiteStatus) (predicate, nextStep string) {
+	if site.GetStandby().GetLacksVote() {
+		return fmt.Sprintf("refuses writes and new reads: site %s has started with new disks, and the machines that it replaces may be running", site.GetOtherSite()),
+			wire.FormatOverrideCommand("standby suspend")
+	}
 	// Other rules name the cause if the site is unavailable, or is a standby without a cut.
 	if site.GetReadRefusal() == "" || !isPrimary(site) || !IsServing(site) || isRefusingForLag(site) {
 		return "", ""
@@ -50,7 +55,7 @@ func checkReadRefusal(site *pb.SiteStatus) (predicate, nextStep string) {
 
 func checkLagRefusal(site *pb.SiteStatus) (predicate, nextStep string) {
 	// Without leaders the primary itself holds the cut back, and lifting the limit would not help.
-	if !isRefusingForLag(site) || lacksLeader(site) {
+	if !isRefusingForLag(site) || lacksLeader(site) || site.GetStandby().GetLacksVote() {
 		return "", ""
 	}
 	if site.GetStandby().GetReadsRefused() {

@@ -9,6 +9,7 @@
 //   - No site acts on a proposal before it has it as its record.
 //   - The witness votes and grants leases only while the record names its process, so no disk of it needs to be trusted.
 //   - The witness lets only an instance that its record names replace the primary.
+//   - A site's vote or lease counts only while the record names the instances of both sites.
 //   - Nobody grants a lease for a record that it knows to be outdated.
 package arbiter
 

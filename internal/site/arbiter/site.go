@@ -30,6 +30,23 @@ func NewSuccessor(site *wire.Arbitration, change Change) *wire.ArbiterRecord {
 	return successor
 }
 
+// AreSitesArbiters reports whether the record of state names both the site's instance and the attached one. Only then does one vote
+// for the other or grant it leases. A new instance knows nothing of its predecessor's votes, and that one may only be cut off.
+//
+// Any instance may fill a vacancy in the record, until the site has proposed one for it.
+func AreSitesArbiters(state *wire.SiteState) bool {
+	record, proposal := state.GetArbiterRecord(), state.Arbitration.GetProposal()
+	primaryID, standbyID := record.GetPrimaryInstanceId(), record.GetStandbyInstanceId()
+	if standbyID == 0 && proposal.GetClaimId() == record.GetClaimId() {
+		standbyID = proposal.GetStandbyInstanceId()
+	}
+	matches := func(primary, standby uint64) bool {
+		return cmp.Or(primaryID, primary) == primary && cmp.Or(standbyID, standby) == standby
+	}
+	localID, remoteID := state.InstanceId, state.Attachment.GetInstanceId()
+	return matches(localID, remoteID) || matches(remoteID, localID)
+}
+
 // FindDecision returns the record that site must adopt after the other site's vote, or nil. Either may be nil.
 //
 // Of two proposals the lower one yields, or they would wait for each other while the witness is down. The

@@ -84,7 +84,7 @@ func (l *leader) receiveLeaseGrant(from kv.NodeID, grant *wire.LeaseGrant) {
 	isAttached := state.FindMember(uint32(from)) != nil && grant.InstanceId == state.Attachment.GetInstanceId()
 	// A node with an older summary may have missed a change that lets its site be promoted without it.
 	isCurrent := grant.SummaryVersion >= state.Remote.GetVersion()
-	if isAttached && isCurrent && request.GetTimeline() == state.Mode.Timeline && request.Term == l.term {
+	if isAttached && isCurrent && arbiter.AreSitesArbiters(state) && request.GetTimeline() == state.Mode.Timeline && request.Term == l.term {
 		l.recordGrant(request.Epoch)
 	}
 }

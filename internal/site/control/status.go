@@ -171,6 +171,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 	status.Standby.NodesWithoutAutoSuspension = listNodesWithoutAutoSuspension(l.nodes.Live)
 	status.RereplicationObstacle, status.DifferingSettings = l.membership.GetRereplicationObstacle(), l.listDifferingSettings()
 	status.PromotionObstacle = failover.DescribePromotionObstacle(l.state, l.observe())
+	status.Standby.LacksVote = failover.IsStandbyWithoutVote(l.state, l.observe())
 	status.Standby.UnpromotableMs = l.measureUnpromotableMs(status.PromotionObstacle)
 	status.RedundancyWait = failover.DescribeRedundancyWait(l.state, l.observe())
 	status.AutoFailover = failover.DescribeAutoFailover(l.state, l.observe())

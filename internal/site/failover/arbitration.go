@@ -53,11 +53,34 @@ func (t *transition) advanceArbitration() {
 	if record := t.Arbiters.Witness.GetRecord(); arbiter.Compare(record, previous) > 0 && t.mayLearnFromWitness() {
 		t.adoptRecord(record)
 	}
-	if record := arbiter.FindDecision(t.state.Arbitration, t.Remote.GetVote()); record != nil && !t.state.IsOtherSiteDetached {
+	vote := t.Remote.GetVote()
+	if vote.GetProposal() != nil && !t.maySitesDecide() {
+		vote = &wire.ArbiterVote{Record: vote.Record}
+	}
+	if record := arbiter.FindDecision(t.state.Arbitration, vote); record != nil && !t.state.IsOtherSiteDetached {
 		t.adoptRecord(record)
 	}
 	t.advanceContinuity()
 	t.maybeEndOutdatedPromotion(previous)
+}
+
+// maySitesDecide reports whether the votes of this site and the attached one make a decision.
+func (t *transition) maySitesDecide() bool {
+	if arbiter.AreSitesArbiters(t.state) {
+		return true
+	}
+	record, standbyID, isStandbyEmpty := t.getRecord(), t.state.Attachment.GetInstanceId(), t.IsStandbyEmpty && t.state.IsAwaitingStandby()
+	if t.getRole().IsStandby() {
+		isPrimaryNew := t.state.Remote.GetLimitState() == wire.LimitState_LIMIT_AWAITING_STANDBY
+		standbyID, isStandbyEmpty = t.state.InstanceId, isPrimaryNew && t.Shards.PendingCount == 0 && !t.Shards.HasData
+	}
+	// Without a witness, the record's primary serves only under this standby's leases, or the two sites are a new deployment.
+	return !record.HasEnrolledWitness() && (record.StandbyInstanceId == standbyID && !record.IsLimitLifted || isStandbyEmpty)
+}
+
+// isRemoteVoting reports whether the other site answers, and its vote would count. requireAttachment covers one that sends detachments.
+func (t *transition) isRemoteVoting() bool {
+	return t.requireLink() == nil && (t.maySitesDecide() || t.isDetached())
 }
 
 // mayLearnFromWitness reports whether the witness's record comes from a process that votes, or that this site still counts on.
@@ -236,6 +259,10 @@ func (t *transition) maintainRecord() {
 		t.enrollWitnessAlone()
 		return
 	}
+	if t.lacksArbiterForNewStandby() {
+		// A proposal would stay pending, and the record's standby would accept its own replacement if it returned.
+		return
+	}
 	change := arbiter.Change(func(record *wire.ArbiterRecord) {
 		record.PrimaryInstanceId = t.state.InstanceId
 		if t.state.Remote.GetPromotionId() == 0 {
@@ -256,6 +283,10 @@ func (t *transition) maintainRecord() {
 	}
 }
 
+func (t *transition) lacksArbiterForNewStandby() bool {
+	return !arbiter.AreSitesArbiters(t.state) && !t.isWitnessVoting() && !t.isPrimaryAlone()
+}
+
 // hasUnusedClaim reports whether the arbiters have decided that this site starts a timeline, and it has not yet.
 func (t *transition) hasUnusedClaim() bool {
 	return arbiter.IsHolder(t.state) && t.getRecord().GetParentTimeline() == t.state.Mode.Timeline
@@ -265,7 +296,7 @@ func (t *transition) hasUnusedClaim() bool {
 // from the site's disks is not enough: the other site may have used the override since.
 func (t *transition) isRecordConfirmed() bool {
 	isSame := func(record *wire.ArbiterRecord) bool { return arbiter.Compare(record, t.getRecord()) == 0 }
-	return isSame(t.Remote.GetVote().GetRecord()) || t.isWitnessVoting() && isSame(t.Arbiters.Witness.Record)
+	return isSame(t.Remote.GetVote().GetRecord()) && t.maySitesDecide() || t.isWitnessVoting() && isSame(t.Arbiters.Witness.Record)
 }
 
 // getReplacedRecord returns the record that the site's promotion replaces, or would replace.

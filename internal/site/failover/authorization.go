@@ -28,12 +28,19 @@ const maxUnusedClaimCount = 3
 
 var errAwaitingWitness = TransientError{errors.New("the witness has not recorded the change yet: repeat the command")}
 
+var errStandbyWithoutVote = errors.New("the standby has started with new disks, and has no vote yet: see `plimsoll status`")
+
 // describeMissingVotes says why no other arbiter decides.
 func (t *transition) describeMissingVotes() string {
-	const siteSilence = "the other site does not answer"
+	siteSilence, hasLink := "the other site does not answer", t.requireLink() == nil
+	if hasLink && !t.isRemoteVoting() {
+		siteSilence = "a site has started with new disks, and has no vote while the one that it replaces may be running"
+	}
 	switch {
 	case !t.getRecord().HasEnrolledWitness():
 		return siteSilence
+	case t.Arbiters.Witness == nil && hasLink && !t.isRemoteVoting():
+		return siteSilence + ", and the witness does not answer"
 	case t.Arbiters.Witness == nil:
 		return "neither the other site nor the witness answers"
 	case t.isChangingWitness() && !t.getProposal().HasEnrolledWitness():
@@ -92,14 +99,16 @@ func (t *transition) authorizeChange(request *pb.ProcedureRequest, change arbite
 	if t.maybeCreateRecord(); t.getRecord() == nil || t.isAuthorized(change) {
 		return nil
 	}
-	hasRelayedVote := t.isVoteRelayed(request)
+	// The operator would fetch the vote from the attached site.
+	mayRelayVote := t.maySitesDecide()
+	hasRelayedVote := mayRelayVote && t.isVoteRelayed(request)
 	if t.requestChange(change); t.isAuthorized(change) {
 		return nil
 	}
 	err := t.newLiftError()
-	isAnswered := t.requireLink() == nil || t.isWitnessVoting()
+	isAnswered := t.isRemoteVoting() || t.isWitnessVoting()
 	switch {
-	case request.DryRun && (isAnswered || request.RecordedAnnouncementId != 0):
+	case request.DryRun && (isAnswered || mayRelayVote && request.RecordedAnnouncementId != 0):
 	case hasRelayedVote:
 		t.decideAlone(change)
 	case t.MayWait && (isAnswered || t.LeadershipTime < timing.ControlWarmUpTime):
@@ -111,6 +120,8 @@ func (t *transition) authorizeChange(request *pb.ProcedureRequest, change arbite
 		return errAwaitingWitness
 	case request.AllowUnreportedLoss:
 		t.overrideArbiters(change)
+	case !mayRelayVote:
+		return OverrideError{error: err}
 	default:
 		return OverrideError{err, t.getProposal().GetGeneration()}
 	}
@@ -132,7 +143,7 @@ func (t *transition) isVoteRelayed(request *pb.ProcedureRequest) bool {
 // has stopped since their last contact cannot, because the override may truthfully have been used meanwhile.
 func (t *transition) isStandbyAlone() bool {
 	isLimitEnforced := t.state.Remote.GetLimitState().GetPolicy() == wire.LimitEnforced && !t.getRecord().GetIsLimitLifted()
-	return t.getRole().IsStandby() && !t.getRecord().HasEnrolledWitness() && isLimitEnforced &&
+	return t.getRole().IsStandby() && !t.getRecord().HasEnrolledWitness() && isLimitEnforced && t.maySitesDecide() &&
 		!t.mayRemoteHaveLiftedLimit() && !t.mayRemoteSuspendAutomatically()
 }
 
@@ -150,7 +161,7 @@ func (t *transition) requireArbiters(request *pb.ProcedureRequest) error {
 	switch {
 	case t.getRole().IsPrimary() && !t.usesArbiterRecord():
 		return t.announcePromotion(request)
-	case request.AllowUnreportedLoss, t.isOnlyArbiter(), t.requireLink() == nil, t.mayWitnessAcceptClaim():
+	case request.AllowUnreportedLoss, t.isOnlyArbiter(), t.isRemoteVoting(), t.mayWitnessAcceptClaim():
 		return nil
 	default:
 		return t.newTakeoverError()
@@ -159,7 +170,7 @@ func (t *transition) requireArbiters(request *pb.ProcedureRequest) error {
 
 func (t *transition) newTakeoverError() error {
 	risk := "may be a primary"
-	if t.getRole().IsStandby() && !t.getRecord().HasEnrolledWitness() {
+	if t.getRole().IsStandby() && !t.getRecord().HasEnrolledWitness() && t.maySitesDecide() {
 		risk = "may be running without a lease: its lag limit was lifted, or this site has been down since their last contact"
 	}
 	return OverrideError{error: fmt.Errorf("site %q cannot take over, because %s. The other site %s; %s",
@@ -174,7 +185,7 @@ func (t *transition) authorizeTakeover(liftsLimit bool) bool {
 		isRemoteFenced := t.hasHandoverOffer() || t.state.Remote.GetFence() != nil && t.requireLink() == nil
 		return t.getRole().IsPrimary() || t.isOnlyArbiter() || isRemoteFenced || mayOverride
 	}
-	isAnswered := t.LinkSilence < timing.PrimarySilenceTimeout && !t.isDetached() || t.mayWitnessAcceptClaim()
+	isAnswered := t.LinkSilence < timing.PrimarySilenceTimeout && !t.isDetached() && t.maySitesDecide() || t.mayWitnessAcceptClaim()
 	hasClaim := t.hasUnusedClaim() && t.getRecord().IsLimitLifted == liftsLimit
 	switch timeline := t.state.Mode.Timeline; {
 	case hasClaim && t.isRecordConfirmed():
@@ -204,7 +215,7 @@ func (t *transition) isRemoteVoteOverdue() bool {
 }
 
 func (t *transition) areArbitersSilent() bool {
-	return t.requireLink() != nil && !t.mayWitnessAcceptClaim() && t.LeadershipTime >= timing.ControlWarmUpTime
+	return !t.isRemoteVoting() && !t.mayWitnessAcceptClaim() && t.LeadershipTime >= timing.ControlWarmUpTime
 }
 
 // authorizePromotion is authorizeTakeover for a promotion, which fails if there is nobody to ask.

@@ -21,6 +21,11 @@ func DescribePromotionObstacle(state *wire.SiteState, observation Observation) s
 	return ""
 }
 
+// IsStandbyWithoutVote reports whether the site is a primary whose standby is a new instance, and no arbiter can put that in the record.
+func IsStandbyWithoutVote(state *wire.SiteState, observation Observation) bool {
+	return state.Mode.Role == wire.Role_ROLE_PRIMARY && (&transition{Observation: observation, state: state}).lacksArbiterForNewStandby()
+}
+
 // DescribeSiteProcedure returns the latest site procedure, or nil, without advice that no longer applies.
 func DescribeSiteProcedure(state *wire.SiteState) *pb.Procedure {
 	message, _, hasAdvice := strings.Cut(state.SiteProcedure.GetMessage(), singleReplicaAdvice)

@@ -58,6 +58,8 @@ func (t *transition) requireCurrentStandby() error {
 		return errors.New("the other site is not a standby of this timeline")
 	case t.state.IsAwaitingStandby():
 		return errors.New(wire.AwaitingStandbyReason)
+	case !t.maySitesDecide():
+		return errStandbyWithoutVote
 	case !t.Shards.Histories.IsCommon():
 		return t.Shards.Histories.newError()
 	case t.state.LimitState != wire.LimitState_LIMIT_ENFORCED:

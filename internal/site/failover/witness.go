@@ -52,6 +52,8 @@ func (t *transition) changeWitness(address *pb.WitnessAddress, isDryRun bool) er
 	case t.getRecord() != nil && !t.isPrimaryAlone() && t.LinkSilence >= timing.PrimarySilenceTimeout:
 		// The witness grants no lease while its removal is pending, so an unanswered proposal would stop this site.
 		return TransientError{errors.New("the other site does not answer, and a change of the witness needs both sites")}
+	case !t.isPrimaryAlone() && !t.maySitesDecide():
+		return TransientError{errStandbyWithoutVote}
 	case t.getRecord() == nil || isDryRun:
 		t.edit().Witness = address.CloneVT()
 		return nil

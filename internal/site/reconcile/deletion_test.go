@@ -77,8 +77,10 @@ func TestApplyRefusesToRecreateDeletedKeys(t *testing.T) {
 	c.waitForMetric(west, "base_written_bytes_total", float64(len(padding)))
 	c.require(c.Restart(t.Context(), west))
 	c.require(c.Wipe(east))
+	c.runCommand("standby", "suspend", "--allow-unreported-loss")
 	c.require(c.StartNodes(t.Context(), east))
 	c.waitForMetric(east, "catch_up_bytes_total", float64(len(padding)))
+	c.runCommand("standby", "resume")
 	c.require(c.WaitUntil(t.Context(), []kv.NodeID{east}, func(status *pb.SiteStatus) error {
 		if status.Role == pb.SiteRole_PRIMARY {
 			return nil

@@ -82,6 +82,11 @@ func (r *run) recoverStandbyQuorums(intactCount int) {
 	for _, node := range nodes {
 		r.emptyDisk(node)
 	}
+	if intactCount == 0 {
+		// The site has lost its vote.
+		r.repeatCommand(nil, "standby", "suspend", "--site", r.primary, "--allow-unreported-loss")
+		defer r.repeatCommand(nil, "standby", "resume", "--site", r.primary)
+	}
 	r.startNodes(nodes...)
 	r.hold()
 	r.runDuringCrash(r.standby, func() {})

@@ -18,6 +18,8 @@ type arbitrationMonitor struct {
 	hasFalseOverride bool
 	// votes has each record that an arbiter has told another one.
 	votes []recordVote
+	// isAdmissionBlocked means that the operator of maybeAdmitNewStandby is running, or that a script takes that part.
+	isAdmissionBlocked bool
 }
 
 type recordVote struct {
@@ -56,7 +58,7 @@ func (s *simulation) isOverrideTrue(site string) bool {
 	otherSite, states := getOtherSite(site), s.monitor.siteStates
 	isRunning := func(m *machine) bool { return m.settings.Site == otherSite && m.instance != nil }
 	isWitnessRunning := s.witness != nil && s.witness.instance != nil
-	return !isWitnessRunning && !slices.ContainsFunc(s.machines, isRunning) &&
+	return !isWitnessRunning && (!slices.ContainsFunc(s.machines, isRunning) || hasNewRemoteInstance(states[site])) &&
 		arbiter.Compare(states[otherSite].GetArbiterRecord(), states[site].GetArbiterRecord()) <= 0
 }
 
@@ -98,6 +100,7 @@ func (s *simulation) checkArbitration(state *wire.SiteState) {
 		s.observeVote(state.Site, proposal)
 	}
 	s.observeOverrideEffect(state)
+	s.maybeAdmitNewStandby(state)
 	if record == nil || state.Mode.Role != wire.Role_ROLE_PRIMARY {
 		return
 	}

@@ -21,7 +21,7 @@ func TestStandbyDiskLosses(t *testing.T) {
 type standbyBackups map[*machine][]*disk
 
 // loseStandbyDisks is a first phase that wipes, saves and restores the standby's disks without waiting
-// for any repair. The standby must then converge without an operator and take over by a switchover.
+// for any repair. The standby must then converge and take over by a switchover. Only a new instance of it gets an operator's help.
 func (s *simulation) loseStandbyDisks(p *process) {
 	backups := standbyBackups{}
 	p.sleep(s.drawDuration(0, 2*time.Second))

@@ -11,6 +11,7 @@ run_step run_cli site set-replicas 3 --site west
 run_step run_cli put replication-marker first
 wait_until has_value replication-marker first --standby
 if is_control_run; then run_step run_cli local kill west; else run_step run_cli local wipe west; fi
+is_control_run || run_step run_cli standby suspend --allow-unreported-loss
 run_step run_cli local restart west
 run_step run_cli put replication-marker second --timeout 60s
 poll_until 60 has_value replication-marker second --standby || report_setup_error "the standby has not caught up"

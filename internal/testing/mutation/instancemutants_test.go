@@ -1,0 +1,16 @@
+package mutation
+
+func init() {
+	mutants = append(mutants, []mutant{
+		{
+			name: "A8 a primary counts the leases of a new instance", test: "TestNewStandbyInstanceNeedsOverride",
+			original:    `isCurrent && arbiter.AreSitesArbiters(state) &&`,
+			replacement: `isCurrent &&`,
+		},
+		{
+			name: "A8 a new instance votes", test: "TestInitializedPrimaryHasNoVote",
+			original:    `return !record.HasEnrolledWitness() && (record.StandbyInstanceId == standbyID && !record.IsLimitLifted || isStandbyEmpty)`,
+			replacement: `return record.StandbyInstanceId == standbyID || isStandbyEmpty`,
+		},
+	}...)
+}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
+)
+
+// wipeStandby returns once east has attached a new instance of west. East cannot tell whether the old one is destroyed or cut off.
+func (s *simulation) wipeStandby(p *process) {
+	s.monitor.arbitration.isAdmissionBlocked, s.faults.hasLostStandbyData = true, true
+	s.monitor.timelineOrder[0].wasUnprotected = true
+	instanceID := s.monitor.siteStates[west].InstanceId
+	for _, m := range s.listMembers(west) {
+		diskLoss{machine: m, kind: diskWiped}.replaceDisk()
+	}
+	for _, m := range s.listMembers(west) {
+		m.start()
+	}
+	s.waitForCondition(p, "the new instance", func() bool { return s.monitor.siteStates[east].Attachment.InstanceId != instanceID })
+	p.sleep(s.getLeaseExpiryTime())
+}
+
+func TestNewStandbyInstanceNeedsOverride(t *testing.T) {
+	for _, hasWitness := range []bool{false, true} {
+		t.Run(fmt.Sprint("witness=", hasWitness), func(t *testing.T) {
+			runArbiterScript(t, hasWitness, func(s *simulation, p *process) {
+				if hasWitness {
+					s.cutLocations(east, witnessLocation)
+				}
+				s.wipeStandby(p)
+				s.requireNoService(p, east)
+				if status := s.findControlLeader(east).instance.node.Agent.GetStatus(); !status.Standby.LacksVote {
+					s.fail("A8 new instance", "site east has the status {%v}, expected lacks_vote", status.Standby)
+				}
+				s.requireOverrideRefusal(p, west, newPromotion())
+				s.requireOverrideRefusal(p, east, newSuspension())
+				s.requireNoService(p, east)
+				s.requireDecision(p, east, addOverride(newSuspension()))
+				s.requireService(p, east)
+				s.waitForCondition(p, "the new record", func() bool { return arbiter.AreSitesArbiters(s.monitor.siteStates[east]) })
+			})
+		})
+	}
+}
+
+func TestWitnessAdmitsNewStandbyInstance(t *testing.T) {
+	runArbiterScript(t, true, func(s *simulation, p *process) {
+		s.wipeStandby(p)
+		s.cutLocations(east, witnessLocation)
+		p.sleep(s.getLeaseExpiryTime())
+		s.requireService(p, east)
+	})
+}
+
+// reinitializePrimary returns once west has attached a new instance of east, which is stopped.
+func (s *simulation) reinitializePrimary(p *process) {
+	s.reinitializeSite(p, s.listMembers(east), nil)
+	s.waitForCondition(p, "the new instance", func() bool {
+		return s.monitor.siteStates[west].Remote.LimitState == wire.LimitState_LIMIT_AWAITING_STANDBY
+	})
+	p.sleep(3 * time.Second)
+}
+
+// The old instance of east may have continued with the witness, or alone under its lifted limit.
+func TestInitializedPrimaryHasNoVote(t *testing.T) {
+	for _, hasWitness := range []bool{false, true} {
+		t.Run(fmt.Sprint("witness=", hasWitness), func(t *testing.T) {
+			runArbiterScript(t, hasWitness, func(s *simulation, p *process) {
+				if hasWitness {
+					s.cutLocations(west, witnessLocation)
+				} else {
+					s.requireDecision(p, east, newSuspension())
+				}
+				s.stopPrimary(p, false)
+				s.reinitializePrimary(p)
+				s.requireOverrideRefusal(p, west, newPromotion())
+				s.requireDecision(p, west, addOverride(newPromotion()))
+			})
+		})
+	}
+}
