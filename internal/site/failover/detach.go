@@ -27,7 +27,7 @@ type DetachedSite struct {
 // listInheritedTimelines returns the site's history, in which a fork counts as recording only if the data proves
 // it: the shards have every commit from that fork to the cut, among which a row would mark the recording's end.
 func (site DetachedSite) listInheritedTimelines() (inherited []*wire.Timeline) {
-	for _, previous := range wire.IncludeInheritedTimelines(site.PreviousTimelines) {
+	for _, previous := range propagateMissingRangeTombstones(wire.IncludeInheritedTimelines(site.PreviousTimelines)) {
 		timeline := previous.CloneVT()
 		if !timeline.HasRangeTombstones || timeline.ForkTimestamp > uint64(site.Cut) || site.ReadOnlyCause == wire.ReadOnlyCause_READ_ONLY_NO_COMMON_CUT {
 			timeline.Tombstones = wire.Timeline_NONE

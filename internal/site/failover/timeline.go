@@ -74,8 +74,9 @@ func (t *transition) startTimeline(isLossless bool) {
 	// A standby that takes a handover has the last commit, even if it has re-formed its control group since the offer.
 	t.edit().HasRecoveredControlGroup = false
 	if !isLossless {
-		timeline.Tombstones, timeline.HasRangeTombstones = wire.Timeline_RECORDING, t.state.Allows(version.V5)
+		timeline.Tombstones = wire.Timeline_RECORDING
 	}
+	timeline.HasRangeTombstones = t.state.Allows(version.V5)
 	if t.getRole().IsStandby() {
 		t.endUnconfirmedRecordings(isLossless)
 	}

@@ -7,10 +7,23 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
+// propagateMissingRangeTombstones returns history with HasRangeTombstones cleared on each ancestor of a timeline that lacks it.
+// A site below deployment version 5 can inherit the flag. As the primary it records no ranges, and marks no end of a recording.
+func propagateMissingRangeTombstones(history []*wire.Timeline) []*wire.Timeline {
+	corrected, isComplete := slices.Clone(history), true
+	for index, timeline := range slices.Backward(history) {
+		if isComplete = isComplete && timeline.HasRangeTombstones; !isComplete && timeline.HasRangeTombstones {
+			corrected[index] = timeline.CloneVT()
+			corrected[index].HasRangeTombstones = false
+		}
+	}
+	return corrected
+}
+
 // ListRecordingTimelines returns the timelines above whose fork every deletion has left a tombstone. recordingEnd is the
 // version of kv.RecordingEndKey, or zero. It corrects the states that a standby has copied before its primary ended them.
 func ListRecordingTimelines(timelines []*wire.Timeline, recordingEnd kv.Timestamp) []*wire.Timeline {
-	return slices.DeleteFunc(slices.Clone(timelines), func(timeline *wire.Timeline) bool {
+	return slices.DeleteFunc(propagateMissingRangeTombstones(timelines), func(timeline *wire.Timeline) bool {
 		return timeline.Tombstones != wire.Timeline_RECORDING || kv.Timestamp(timeline.ForkTimestamp) < recordingEnd
 	})
 }
@@ -19,6 +32,7 @@ func ListRecordingTimelines(timelines []*wire.Timeline, recordingEnd kv.Timestam
 // from before deployment version 5 without a mark in the data. Only in a switchover is the primary's summary current.
 func (t *transition) endUnconfirmedRecordings(isLossless bool) {
 	remote := t.state.Remote.GetTimelines()
+	t.edit().Timelines = propagateMissingRangeTombstones(t.edit().Timelines)
 	for index, timeline := range t.edit().Timelines {
 		isConfirmed := isLossless && index < len(remote) && remote[index].Id == timeline.Id && remote[index].Tombstones == wire.Timeline_RECORDING
 		if !timeline.HasRangeTombstones && !isConfirmed {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -28,5 +29,35 @@ func TestPromotedStandbyKeepsOnlyProvenRecordings(t *testing.T) {
 		}}
 		next.startTimeline(test.isLossless)
 		require.Equal(t, test.expected, next.state.Timelines[1].Tombstones, name)
+	}
+}
+
+// A forced finalization lets a site at version 4 inherit a timeline of version 5.
+func TestRangeTombstonesNeedVersion5OnEveryLaterTimeline(t *testing.T) {
+	for name, test := range map[string]struct {
+		deploymentVersion version.Deployment
+		isLossless        bool
+	}{
+		"failover at version 4":   {version.V4, false},
+		"switchover at version 4": {version.V4, true},
+		"failover at version 5":   {version.V5, false},
+		"switchover at version 5": {version.V5, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			timelines := []*wire.Timeline{{Id: 1}, {Id: 2, ForkTimestamp: 100, Tombstones: wire.Timeline_RECORDING, HasRangeTombstones: true}}
+			promote := func(timelines []*wire.Timeline, deploymentVersion version.Deployment, isLossless bool) []*wire.Timeline {
+				next := &transition{Observation: Observation{Random: func() uint64 { return uint64(len(timelines) + 1) }}, state: &wire.SiteState{
+					Mode: &wire.Mode{Role: wire.Role_ROLE_FENCED_STANDBY, Timeline: uint64(len(timelines))}, SiteProcedure: &pb.Procedure{},
+					Timelines: timelines, DeploymentVersion: uint32(deploymentVersion),
+				}}
+				next.startTimeline(isLossless)
+				return next.state.Timelines
+			}
+			timelines, isComplete := promote(timelines, test.deploymentVersion, test.isLossless), test.deploymentVersion == version.V5
+			require.Equal(t, isComplete, ListRecordingTimelines(timelines, 0)[0].HasRangeTombstones, "range tombstones")
+			require.Equal(t, isComplete, promote(timelines, version.V5, false)[1].Tombstones == wire.Timeline_RECORDING, "recording after a failover")
+			inherited := DetachedSite{Cut: 200, PreviousTimelines: timelines}.listInheritedTimelines()
+			require.Equal(t, isComplete, inherited[1].Tombstones == wire.Timeline_RECORDING, "recording after a detachment")
+		})
 	}
 }

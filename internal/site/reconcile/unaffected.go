@@ -59,7 +59,7 @@ func checkInserts(entry *pb.LostTransaction, states []keyState, request *pb.Sett
 		case skipsInserts(request):
 			return fmt.Errorf("the entry creates key %q, and its client may have repeated it under other keys; dismiss it, or pass its ID or --include-inserts", mutation.Key)
 		case !state.hasRangeTombstones && !mayOverwrite(entry, request):
-			return newReviewError("key %q is absent, and the fork precedes deployment version 5, which records deleted ranges", mutation.Key)
+			return newReviewError("key %q is absent, and the fork or a later timeline precedes deployment version 5, which records deleted ranges", mutation.Key)
 		}
 	}
 	return nil
