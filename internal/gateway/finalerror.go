@@ -14,6 +14,9 @@ func (s *services) finishWithFinalError(call *Call, err *pb.Error) {
 	switch {
 	case call.ignoresLag:
 		s.calls.finishCall(call, err)
+	case err.Permanent && s.site.GetLeaseWaitMs() != 0:
+		// The replaced primary may still report the commit.
+		s.finishProvisionally(call, "the replaced primary's lease may not have expired")
 	case s.lease.isLost():
 		s.finishWithoutProof(call)
 	default:
@@ -49,9 +52,13 @@ func (s *services) expireProofWaiters() {
 	}
 }
 
-// finishWithoutProof replaces call.finalError with an error after which the caller asks again.
 func (s *services) finishWithoutProof(call *Call) {
-	err := newError(pb.Error_WRONG_SITE, "site %q lacks the request's timeline or outcome, and no arbiter confirms that it is still the primary", s.site.Site)
+	s.finishProvisionally(call, "no arbiter confirms that it is still the primary")
+}
+
+// finishProvisionally replaces call.finalError with an error after which the caller asks again.
+func (s *services) finishProvisionally(call *Call, reason string) {
+	err := newError(pb.Error_WRONG_SITE, "site %q lacks the request's timeline or outcome, and %s", s.site.Site, reason)
 	if call.finalError.Permanent {
 		err.Code, err.NotPrepared = pb.Error_OUTCOME_UNKNOWN, call.finalError.NotPrepared
 	}

@@ -93,3 +93,18 @@ func TestReplacedStandbyServesNoRead(t *testing.T) {
 	h.requireError(h.submit(read), pb.Error_WRONG_SITE, wire.ReplacedStandbyReason)
 	requireEqual(t, "role", h.gateway.GetTopology().Role, pb.SiteRole_SITE_ROLE_UNSPECIFIED)
 }
+
+func TestOutcomeIsNotPermanentlyUnknownDuringLeaseWait(t *testing.T) {
+	const parentTimeline = 50
+	h := newLeaseHarness(t, func(_ *Config, site *wire.SiteState) {
+		site.Timelines, site.LeaseWaitMs = []*wire.Timeline{{Id: parentTimeline}, {Id: testTimeline}}, 5000
+	})
+	key, request := h.newCommit(1)
+	request.Commit.ReadPoint.Timeline = parentTimeline
+	result := h.submit(newResolve(request))
+	h.deliverVote(key, 1, aborted, 0)
+	h.advance(timing.LeaseRequestInterval)
+	h.grantLease()
+	h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "lease may not have expired")
+	requireEqual(t, "permanent", result.Error.Permanent, false)
+}
