@@ -172,7 +172,8 @@ func (p *pool) recordTopology(n *node, response *pb.Response) error {
 func hasSameRoutes(next, previous *pb.GetTopologyResponse) bool {
 	return previous != nil && next.NodeId == previous.NodeId && next.Role == previous.Role && slices.Equal(next.Timelines, previous.Timelines) &&
 		slices.Equal(next.ShardLeaders, previous.ShardLeaders) && slices.Equal(next.ReplicaShards, previous.ReplicaShards) &&
-		next.AwaitsStandby == previous.AwaitsStandby && hasSameMembers(next.Nodes, previous.Nodes)
+		next.AwaitsStandby == previous.AwaitsStandby && hasSameMembers(next.Nodes, previous.Nodes) &&
+		next.AttachmentCount == previous.AttachmentCount
 }
 
 func hasSameMembers(left, right []*pb.NodeAddress) bool {

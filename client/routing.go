@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -21,8 +22,10 @@ type routingTable struct {
 	// servingTimeline is that of primary, or zero if its nodes refuse reads.
 	servingTimeline uint64
 	// members has the nodes of both sites, as the last serving primary has listed them.
-	members    []*pb.NodeAddress
-	shardCount int
+	members []*pb.NodeAddress
+	// attachmentCounts has the highest nonzero count that a standby has reported on each timeline.
+	attachmentCounts map[uint64]uint64
+	shardCount       int
 	// allFailed means that every known node has failed and none has recovered.
 	allFailed bool
 	// isDiscovered is false, and both sites have no routes, until the pool's discovery has finished.
@@ -67,7 +70,10 @@ func buildRoutingTable(nodes []*node, superseded map[uint64]bool, previous *rout
 	if table.members = previous.members; isServing {
 		table.servingTimeline, table.members = table.primary.timeline, listMembers(primaries, table.primary.timeline)
 	}
-	standbys = slices.DeleteFunc(standbys, func(n *node) bool { return isReplacedNode(n.topology, table.members) })
+	table.attachmentCounts = mergeAttachmentCounts(previous.attachmentCounts, standbys)
+	standbys = slices.DeleteFunc(standbys, func(n *node) bool {
+		return isReplacedNode(n.topology, table.members) || n.topology.AttachmentCount < table.attachmentCounts[getTimeline(n.topology)]
+	})
 	table.standby = buildSiteRoutes(standbys, table.shardCount, table.primary.timeline)
 	switch {
 	case len(table.primary.connections) > 0:
@@ -78,6 +84,18 @@ func buildRoutingTable(nodes []*node, superseded map[uint64]bool, previous *rout
 		table.lastContact = previous.lastContact
 	}
 	return table
+}
+
+// mergeAttachmentCounts returns counts raised to those of standbys. It does not modify counts.
+func mergeAttachmentCounts(counts map[uint64]uint64, standbys []*node) map[uint64]uint64 {
+	for _, n := range standbys {
+		if timeline := getTimeline(n.topology); n.topology.AttachmentCount > counts[timeline] {
+			raised := make(map[uint64]uint64, len(counts)+1)
+			maps.Copy(raised, counts)
+			raised[timeline], counts = n.topology.AttachmentCount, raised
+		}
+	}
+	return counts
 }
 
 // listMembers returns the members that any of nodes on timeline lists. Equal lists are usually shared.

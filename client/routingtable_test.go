@@ -33,3 +33,15 @@ func TestStandbyThatThePrimaryDoesNotListGetsNoRequest(t *testing.T) {
 		require.Empty(t, buildRoutingTable([]*node{replaced}, nil, table).standby.connections, "after the loss of both current sites")
 	}
 }
+
+func TestStandbyOfEarlierAttachmentGetsNoRequest(t *testing.T) {
+	newStandby := func(timeline, attachmentCount uint64) *node {
+		return &node{conn: &connection{}, topology: &pb.GetTopologyResponse{Role: pb.SiteRole_STANDBY, Timelines: []uint64{timeline}, AttachmentCount: attachmentCount}}
+	}
+	replaced, attached := newStandby(1, 0), newStandby(1, 1)
+	table := buildRoutingTable([]*node{replaced, attached}, nil, &routingTable{})
+	require.Len(t, table.standby.connections, 1)
+	require.Same(t, attached.conn, table.standby.connections[0])
+	require.Empty(t, buildRoutingTable([]*node{replaced}, nil, table).standby.connections, "after the loss of the attached standby")
+	require.Len(t, buildRoutingTable([]*node{newStandby(2, 0)}, nil, table).standby.connections, 1, "on another primary's timeline")
+}

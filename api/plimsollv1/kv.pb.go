@@ -2006,8 +2006,11 @@ type GetTopologyResponse struct {
 	// This primary refuses new reads, for example because it has no read lease, or awaits its first standby.
 	// Prefer any other primary, which may have replaced it on a sibling timeline.
 	AwaitsStandby bool `protobuf:"varint,31,opt,name=awaits_standby,json=awaitsStandby,proto3" json:"awaits_standby,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// On a standby, from deployment version 5: how often `standby attach` had run on its primary when this site last was attached.
+	// A standby with a lower count than another one on the same timeline has been replaced, and its rows are frozen.
+	AttachmentCount uint64 `protobuf:"varint,32,opt,name=attachment_count,json=attachmentCount,proto3" json:"attachment_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetTopologyResponse) Reset() {
@@ -2108,6 +2111,13 @@ func (x *GetTopologyResponse) GetAwaitsStandby() bool {
 		return x.AwaitsStandby
 	}
 	return false
+}
+
+func (x *GetTopologyResponse) GetAttachmentCount() uint64 {
+	if x != nil {
+		return x.AttachmentCount
+	}
+	return 0
 }
 
 type Error struct {
@@ -2874,7 +2884,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\vNodeAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12%\n" +
-	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\"\xe9\x02\n" +
+	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\"\x94\x03\n" +
 	"\x13GetTopologyResponse\x12#\n" +
 	"\rdeployment_id\x18\x01 \x01(\tR\fdeploymentId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -2885,7 +2895,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\rshard_leaders\x18\a \x03(\rR\fshardLeaders\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12%\n" +
 	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\x12%\n" +
-	"\x0eawaits_standby\x18\x1f \x01(\bR\rawaitsStandby\"\x85\x05\n" +
+	"\x0eawaits_standby\x18\x1f \x01(\bR\rawaitsStandby\x12)\n" +
+	"\x10attachment_count\x18  \x01(\x04R\x0fattachmentCount\"\x85\x05\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.plimsoll.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +

@@ -618,6 +618,7 @@ func (m *GetTopologyResponse) CloneVT() *GetTopologyResponse {
 	r.Role = m.Role
 	r.Epoch = m.Epoch
 	r.AwaitsStandby = m.AwaitsStandby
+	r.AttachmentCount = m.AttachmentCount
 	if rhs := m.Timelines; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2377,6 +2378,13 @@ func (m *GetTopologyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AttachmentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttachmentCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.AwaitsStandby {
 		i--
 		if m.AwaitsStandby {
@@ -3729,6 +3737,9 @@ func (m *GetTopologyResponse) SizeVT() (n int) {
 	}
 	if m.AwaitsStandby {
 		n += 3
+	}
+	if m.AttachmentCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AttachmentCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8111,6 +8122,25 @@ func (m *GetTopologyResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsStandby = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttachmentCount", wireType)
+			}
+			m.AttachmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AttachmentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13878,6 +13908,25 @@ func (m *GetTopologyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsStandby = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttachmentCount", wireType)
+			}
+			m.AttachmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AttachmentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // publishedTopology is what a gateway's loop tells other goroutines of its site.
@@ -28,16 +29,17 @@ func (p *publishedTopology) GetTopology() *pb.GetTopologyResponse {
 	epoch := p.GetEpoch()
 	topology := p.topology.Load()
 	return &pb.GetTopologyResponse{
-		DeploymentId:  topology.DeploymentId,
-		NodeId:        topology.NodeId,
-		Site:          topology.Site,
-		Role:          topology.Role,
-		Timelines:     topology.Timelines,
-		Nodes:         topology.Nodes,
-		ShardLeaders:  topology.ShardLeaders,
-		Epoch:         uint64(epoch),
-		ReplicaShards: topology.ReplicaShards,
-		AwaitsStandby: topology.AwaitsStandby,
+		DeploymentId:    topology.DeploymentId,
+		NodeId:          topology.NodeId,
+		Site:            topology.Site,
+		Role:            topology.Role,
+		Timelines:       topology.Timelines,
+		Nodes:           topology.Nodes,
+		ShardLeaders:    topology.ShardLeaders,
+		Epoch:           uint64(epoch),
+		ReplicaShards:   topology.ReplicaShards,
+		AwaitsStandby:   topology.AwaitsStandby,
+		AttachmentCount: topology.AttachmentCount,
 	}
 }
 
@@ -54,6 +56,10 @@ func (g *Gateway) publishTopology() {
 	if g.site.IsFirstTimelineUnused() {
 		// A client would take a reinitialized site for a superseded one, and not ask it why it serves nothing.
 		topology.Timelines = topology.Timelines[1:]
+	}
+	// Below version 5, an attached standby whose binary sends no count would lose to a replaced one.
+	if topology.Role == pb.SiteRole_STANDBY && g.site.Allows(version.V5) {
+		topology.AttachmentCount = g.site.GetAttachment().GetRemoteCount()
 	}
 	if !g.isMember || g.site.IsReplacedStandby() {
 		// Clients send requests only to a node that has a role.

@@ -20,3 +20,17 @@ def test_standby_that_the_primary_does_not_list_gets_no_request(attached_id: int
             pool._record_topology(mock.Mock(address=node.client_address), topology)
     assert [route.connection.address for route in pool.list_routes(standby=True)] == ["north"]
     pool.close()
+
+
+def test_standby_of_earlier_attachment_gets_no_request() -> None:
+    pool = Pool(mock.Mock(), "")
+    for address, timelines, attachment_count, expected in [
+        ("west", [1], 0, ["west"]),
+        ("north", [1], 1, ["north"]),
+        ("west", [1], 0, ["north"]),
+        ("east", [1, 2], 0, ["east"]),
+    ]:
+        topology = pb.GetTopologyResponse(role=pb.STANDBY, timelines=timelines, attachment_count=attachment_count)
+        pool._record_topology(mock.Mock(address=address), topology)
+        assert [route.connection.address for route in pool.list_routes(standby=True)] == expected
+    pool.close()

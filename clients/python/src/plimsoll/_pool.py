@@ -53,6 +53,8 @@ class Pool:
         # The timeline of a primary that serves reads, or zero, and the members that the last such primary has listed.
         self._serving_timeline = 0
         self._members: set[tuple[int, str]] = set()
+        # The highest count that a standby has reported on each timeline.
+        self._attachment_counts: Counter[int] = Counter()
         # The route with the newest epoch, of the primary if one is connected. It outlasts its connection.
         self.last_contact: Route | None = None
         _open_pools.add(self)
@@ -93,7 +95,7 @@ class Pool:
                 if route.topology.role == role and route.timeline and route.timeline not in self._superseded_timelines
             ]
             if standby:
-                routes = [route for route in routes if not self._is_replaced_node(route.topology)]
+                routes = [route for route in routes if not self._is_replaced_node(route)]
         if not routes:
             return []
         # The history of a replaced primary, or of a node that was initialized again, can be as long as the primary's.
@@ -132,8 +134,11 @@ class Pool:
             connection.close()
         _open_pools.discard(self)
 
-    def _is_replaced_node(self, topology: pb.GetTopologyResponse) -> bool:
+    def _is_replaced_node(self, route: Route) -> bool:
         """A standby that `standby attach` has replaced does not learn of that while it cannot reach the primary."""
+        topology = route.topology
+        if topology.attachment_count < self._attachment_counts[route.timeline]:
+            return True
         own_entries = {(node.id, node.client_address) for node in topology.nodes if node.id == topology.node_id}
         return bool(self._members) and not own_entries <= self._members
 
@@ -209,7 +214,9 @@ class Pool:
                     f"node {connection.address} is of deployment {topology.deployment_id}, not {self.deployment_id}"
                 )
             self._superseded_timelines.update(topology.timelines[:-1])
-            self._routes[connection.address] = Route(connection, topology)
+            recorded = self._routes[connection.address] = Route(connection, topology)
+            if topology.attachment_count > self._attachment_counts[recorded.timeline]:
+                self._attachment_counts[recorded.timeline] = topology.attachment_count
             self._failures.pop(connection.address, None)
             self._record_serving_primary()
             routes = self.list_routes(standby=False) or self.list_routes(standby=True)

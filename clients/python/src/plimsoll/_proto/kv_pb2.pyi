@@ -329,7 +329,7 @@ class NodeAddress(_message.Message):
     def __init__(self, id: _Optional[int] = ..., site: _Optional[str] = ..., client_address: _Optional[str] = ...) -> None: ...
 
 class GetTopologyResponse(_message.Message):
-    __slots__ = ("deployment_id", "node_id", "site", "role", "timelines", "nodes", "shard_leaders", "epoch", "replica_shards", "awaits_standby")
+    __slots__ = ("deployment_id", "node_id", "site", "role", "timelines", "nodes", "shard_leaders", "epoch", "replica_shards", "awaits_standby", "attachment_count")
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
     SITE_FIELD_NUMBER: _ClassVar[int]
@@ -340,6 +340,7 @@ class GetTopologyResponse(_message.Message):
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     REPLICA_SHARDS_FIELD_NUMBER: _ClassVar[int]
     AWAITS_STANDBY_FIELD_NUMBER: _ClassVar[int]
+    ATTACHMENT_COUNT_FIELD_NUMBER: _ClassVar[int]
     deployment_id: str
     node_id: int
     site: str
@@ -350,7 +351,8 @@ class GetTopologyResponse(_message.Message):
     epoch: int
     replica_shards: _containers.RepeatedScalarFieldContainer[int]
     awaits_standby: bool
-    def __init__(self, deployment_id: _Optional[str] = ..., node_id: _Optional[int] = ..., site: _Optional[str] = ..., role: _Optional[_Union[SiteRole, str]] = ..., timelines: _Optional[_Iterable[int]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., shard_leaders: _Optional[_Iterable[int]] = ..., epoch: _Optional[int] = ..., replica_shards: _Optional[_Iterable[int]] = ..., awaits_standby: _Optional[bool] = ...) -> None: ...
+    attachment_count: int
+    def __init__(self, deployment_id: _Optional[str] = ..., node_id: _Optional[int] = ..., site: _Optional[str] = ..., role: _Optional[_Union[SiteRole, str]] = ..., timelines: _Optional[_Iterable[int]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., shard_leaders: _Optional[_Iterable[int]] = ..., epoch: _Optional[int] = ..., replica_shards: _Optional[_Iterable[int]] = ..., awaits_standby: _Optional[bool] = ..., attachment_count: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message", "key", "permanent", "lock_priority", "aborted", "node_overloaded", "not_prepared", "fork_timestamp", "has_unreachable_source")

@@ -30,6 +30,8 @@ final class Pool {
   private volatile Site lastContact = primary;
   /** The members that the last serving primary has listed. */
   private Set<Kv.NodeAddress> members = Set.of();
+  /** The highest count that a standby has reported on each timeline. */
+  private final Map<Long, Long> attachmentCounts = new HashMap<>();
   private volatile boolean isClosed;
 
   Pool(ClientConfig config) {
@@ -94,6 +96,9 @@ final class Pool {
       }
     }
     supersededTimelines.addAll(topology.getTimelinesList().subList(0, Math.max(0, topology.getTimelinesCount() - 1)));
+    if (topology.getAttachmentCount() != 0) {
+      attachmentCounts.merge(Site.getTimeline(topology), topology.getAttachmentCount(), Math::max);
+    }
     node.topology = topology;
     node.failure = null;
     rebuildSites();
@@ -126,7 +131,10 @@ final class Pool {
 
   /** A standby that `standby attach` has replaced does not learn of that while it cannot reach the primary. */
   private boolean isReplacedStandby(Kv.GetTopologyResponse topology) {
-    return topology.getRole() == Kv.SiteRole.STANDBY && !members.isEmpty()
+    if (topology.getRole() != Kv.SiteRole.STANDBY) {
+      return false;
+    }
+    return topology.getAttachmentCount() < attachmentCounts.getOrDefault(Site.getTimeline(topology), 0L) || !members.isEmpty()
         && topology.getNodesList().stream().anyMatch(member -> member.getId() == topology.getNodeId() && !members.contains(member));
   }
 

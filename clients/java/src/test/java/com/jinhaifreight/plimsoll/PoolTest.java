@@ -31,4 +31,18 @@ public final class PoolTest {
       assertFalse(pool.getSite(true).isEmpty());
     }
   }
+
+  @Test
+  public void standbyOfEarlierAttachmentGetsNoRequest() {
+    Kv.NodeAddress west = buildMember(2, 2);
+    Kv.NodeAddress north = buildMember(3, 3);
+    Pool pool = new Pool(new ClientConfig(west.getClientAddress()));
+    recordTopology(pool, west, Kv.SiteRole.STANDBY, north);
+    Node replaced = pool.nodes.get(west.getClientAddress());
+    Node attached = pool.nodes.get(north.getClientAddress());
+    pool.recordTopology(attached, replaced.topology.toBuilder().setNodeId(north.getId()).setAttachmentCount(1).build());
+    assertFalse(pool.getSite(true).isEmpty());
+    pool.recordFailure(attached, new PlimsollException(ErrorKind.UNAVAILABLE, "the node has stopped"));
+    assertTrue(pool.getSite(true).isEmpty());
+  }
 }
