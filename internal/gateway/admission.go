@@ -78,9 +78,9 @@ func (a *admissionControl) mayAcknowledge(commitTimestamp kv.Timestamp) bool {
 	return a.lag.isWithin(a.lag.limit, now) && a.isLimitStateCurrent(now) && !a.mayBeReplaced(now) || a.isIrrevocable(commitTimestamp)
 }
 
-// mayBeReplaced reports whether the other site may have been promoted through the witness, and no lag limit stops this one.
+// mayBeReplaced reports whether the other site may have been promoted through the witness. That can precede the lag limit.
 func (a *admissionControl) mayBeReplaced(now time.Duration) bool {
-	return !a.lag.isEnforced && a.lease != nil && now >= a.lease.getExpiry()
+	return a.lease != nil && now >= a.lease.getExpiry()
 }
 
 func (a *admissionControl) isIrrevocable(timestamp kv.Timestamp) bool {

@@ -41,3 +41,17 @@ func TestGatewayThatMissedEnrollmentKeepsNoLongLease(t *testing.T) {
 	h.deliver(1, h.site)
 	h.requireError(result, pb.Error_UNAVAILABLE, "has no read lease")
 }
+
+func TestExpiredLeaseOfWitnessStopsAcknowledgmentsWithinLagLimit(t *testing.T) {
+	h := newLeaseHarness(t, func(_ *Config, site *wire.SiteState) {
+		site.Arbitration = &wire.Arbitration{Record: &wire.ArbiterRecord{WitnessSession: 1}}
+	})
+	h.advance(timing.LeaseRequestInterval)
+	h.grantLease()
+	admission := h.gateway.admission
+	for _, hasLease := range []bool{true, false} {
+		h.advance(timing.WitnessLeaseDuration * 2 / 3)
+		requireEqual(t, "the lag is within the limit", admission.lag.isEnforced && admission.lag.isWithin(admission.lag.limit, h.env.Now()), true)
+		requireEqual(t, "a commit is acknowledged", admission.mayAcknowledge(kv.MaxTimestamp), hasLease)
+	}
+}

@@ -6,10 +6,8 @@
 
 **Cause.** The new primary answers `Resolve` during its lease wait, while the old one still reports commits within its lag limit.
 
-**Fix.** No error has `permanent` until the lease wait has ended.
+**Fix.** No error has `permanent` until the lease wait has ended. A witness's lease is shorter than the lag limit, so once that lease has expired, a primary reports only the commits that its standby has confirmed.
 
-**Cost.** After a forced promotion, an interrupted commit gets its final error only when the site accepts writes.
+**Cost.** After a forced promotion, an interrupted commit gets its final error only when the site accepts writes. With a witness, a primary that reaches no arbiter withholds unconfirmed commits after 2.5 s instead of one lag limit.
 
-**What remains.** By reading, a witness's lease is shorter than the lag limit, so the old primary can still report a commit for the difference.
-
-**Test.** `gateway`: `TestOutcomeIsNotPermanentlyUnknownDuringLeaseWait`.
+**Tests.** `gateway`: `TestOutcomeIsNotPermanentlyUnknownDuringLeaseWait`, `TestExpiredLeaseOfWitnessStopsAcknowledgmentsWithinLagLimit`.
