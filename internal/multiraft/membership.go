@@ -90,7 +90,11 @@ func (r *Replica) receiveJoinRequest(request *wire.JoinRequest) {
 	if !r.IsLeading() || r.applied.HasMember(request.From) || len(r.members.placement) == 0 {
 		return
 	}
-	isValid, effects := r.recovery.VerifyJoinRequest(new(r.getView()), request)
+	view := r.getView()
+	if view.IsObsoleteSoleVoter(r.id, r.applied) {
+		return
+	}
+	isValid, effects := r.recovery.VerifyJoinRequest(&view, request)
 	r.applyEffects(effects)
 	switch {
 	case !isValid:

@@ -31,9 +31,10 @@ type replicaState struct {
 	recovery *recovery.Machine
 	members  memberSet
 	offer    offerState
-	// formation and possibleHosts are as in recovery.View.
+	// formation, possibleHosts and isEvacuating are as in recovery.View.
 	formation     *wire.Formation
 	possibleHosts []uint32
+	isEvacuating  bool
 
 	log *logCache
 	// applied is the position of the last applied entry. Its slices are immutable.

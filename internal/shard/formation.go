@@ -19,7 +19,8 @@ func (s *localShard) followFormation() {
 	if s.site.recordsFormations() {
 		possibleHosts = group.ListPossibleHosts()
 	}
-	s.raft.SetFormation(s.site.FindFormation(s.shard), possibleHosts)
+	isEvacuating := slices.ContainsFunc(s.site.ListEvacuatedNodes(), func(node uint32) bool { return slices.Contains(possibleHosts, node) })
+	s.raft.SetFormation(s.site.FindFormation(s.shard), possibleHosts, isEvacuating)
 	if !group.IsOnlyPossibleHost(s.site.self) {
 		s.raft.MaybeMarkSuperseded()
 	}
