@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -13,6 +16,11 @@ import (
 func (s *simulation) commitRepeatably(p *process, site string) *pb.CommitRequest {
 	request := &pb.CommitRequest{Mutations: []*pb.Mutation{newPut(formatKey(paddingPrefix, 0), nil)}, Repeatable: true}
 	if !(&client{sim: s, process: p, primarySite: site}).commit(request) {
+		// drawTransactionID may have returned the ID of another request, which the site must refuse.
+		isSameID := func(id kv.TxnID) bool { return bytes.Equal(id.Append(nil), request.TransactionId) }
+		if ids := s.history.assignedIDs; slices.ContainsFunc(ids[slices.IndexFunc(ids, isSameID)+1:], isSameID) {
+			return s.commitRepeatably(p, site)
+		}
 		s.fail("setup", "site %s has not acknowledged {%v}", site, request)
 	}
 	return request
