@@ -8,9 +8,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
-// SetFormation sets recovery.View.Formation, PossibleHosts and IsEvacuating.
-func (s *replicaState) SetFormation(formation *wire.Formation, possibleHosts []uint32, isEvacuating bool) {
-	s.formation, s.possibleHosts, s.isEvacuating = formation, possibleHosts, isEvacuating
+// SetFormation sets recovery.View.Formation and PossibleHosts.
+func (s *replicaState) SetFormation(formation *wire.Formation, possibleHosts []uint32) {
+	s.formation, s.possibleHosts = formation, possibleHosts
 }
 
 // LacksFormation reports whether the replica's log, applied or not, has no entry of the recorded formation's term.

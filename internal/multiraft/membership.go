@@ -90,11 +90,7 @@ func (r *Replica) receiveJoinRequest(request *wire.JoinRequest) {
 	if !r.IsLeading() || r.applied.HasMember(request.From) || len(r.members.placement) == 0 {
 		return
 	}
-	view := r.getView()
-	if view.IsObsoleteSoleVoter(r.id, r.applied) {
-		return
-	}
-	isValid, effects := r.recovery.VerifyJoinRequest(&view, request)
+	isValid, effects := r.recovery.VerifyJoinRequest(new(r.getView()), request)
 	r.applyEffects(effects)
 	switch {
 	case !isValid:

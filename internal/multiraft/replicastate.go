@@ -31,10 +31,9 @@ type replicaState struct {
 	recovery *recovery.Machine
 	members  memberSet
 	offer    offerState
-	// formation, possibleHosts and isEvacuating are as in recovery.View.
+	// formation and possibleHosts are as in recovery.View.
 	formation     *wire.Formation
 	possibleHosts []uint32
-	isEvacuating  bool
 
 	log *logCache
 	// applied is the position of the last applied entry. Its slices are immutable.

@@ -19,8 +19,7 @@ func (s *localShard) followFormation() {
 	if s.site.recordsFormations() {
 		possibleHosts = group.ListPossibleHosts()
 	}
-	isEvacuating := slices.ContainsFunc(s.site.ListEvacuatedNodes(), func(node uint32) bool { return slices.Contains(possibleHosts, node) })
-	s.raft.SetFormation(s.site.FindFormation(s.shard), possibleHosts, isEvacuating)
+	s.raft.SetFormation(s.site.FindFormation(s.shard), possibleHosts)
 	if !group.IsOnlyPossibleHost(s.site.self) {
 		s.raft.MaybeMarkSuperseded()
 	}

@@ -36,15 +36,7 @@ func (v *View) isRuledOutAsHost(node kv.NodeID) bool {
 	return v.PossibleHosts != nil && !slices.Contains(v.PossibleHosts, uint32(node))
 }
 
-// IsObsoleteSoleVoter reports whether the replica id, which is at applied, remains from an evacuation that has recorded no formation, while
-// its successor is being evacuated too. It must not continue the group: the successor has a higher term, and would delete it on its return.
-func (v *View) IsObsoleteSoleVoter(id uint64, applied *wire.LogPosition) bool {
-	return v.IsEvacuating && v.Formation == nil && v.isRuledOutAsHost(kv.NodeOfReplica(id)) &&
-		slices.Equal(applied.GetVoters(), []uint64{id}) && len(applied.GetLearners()) == 0
-}
-
-// isLeftover reports whether the sender of report remains from a cancelled move or an earlier evacuation, and so is no survivor.
+// isLeftover reports whether the sender of report remains from a cancelled move, and so is no survivor.
 func (v *View) isLeftover(report *wire.LogReport) bool {
-	return v.isRuledOutAsHost(kv.NodeOfReplica(report.From)) && !slices.Contains(report.Applied.GetVoters(), report.From) ||
-		v.IsObsoleteSoleVoter(report.From, report.Applied)
+	return v.isRuledOutAsHost(kv.NodeOfReplica(report.From)) && !slices.Contains(report.Applied.GetVoters(), report.From)
 }

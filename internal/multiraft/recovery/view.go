@@ -80,8 +80,6 @@ type View struct {
 	Formation *wire.Formation
 	// PossibleHosts is nil unless the control group validates the group's quorum recovery. No other node then has a valid replica.
 	PossibleHosts []uint32
-	// IsEvacuating means that the site moves the group off one of PossibleHosts, because that node is dead.
-	IsEvacuating bool
 	// IsLeading means that a Raft leader has also applied an entry of its own term.
 	IsRaftLeader, IsLeading bool
 	// LiveLeader is the Raft ID of the leader of Term, which may be ID. It is zero if that leader is unknown or silent.
