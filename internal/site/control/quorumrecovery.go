@@ -62,6 +62,12 @@ func (a *Agent) planRecovery(lostNodes []uint32) *pb.ReformGroupsResponse {
 	lacksMajority := func(voters []uint32) bool {
 		return len(voters) > 0 && len(placement.Subtract(voters, lostNodes)) <= len(voters)/2
 	}
+	// A survey counts no vote of a restored or empty disk either. A control leader knows which shards have no leader for that reason.
+	lacksTrustedMajority := func(voters []uint32) bool {
+		return len(voters) > 0 && placement.CountMatchingNodes(voters, func(node kv.NodeID) bool {
+			return !slices.Contains(lostNodes, uint32(node)) && !a.restore.HasUncheckedDisk(node)
+		}) <= len(voters)/2
+	}
 	status := a.GetStatus()
 	hasControlLeader := status.ControlLeader != 0
 	response := &pb.ReformGroupsResponse{ControlGroup: !hasControlLeader || lacksMajority(a.state.Control.Nodes)}
@@ -70,7 +76,7 @@ func (a *Agent) planRecovery(lostNodes []uint32) *pb.ReformGroupsResponse {
 		switch isLeaderless := hasControlLeader && reported.Leader == 0; {
 		case len(placement.Subtract(slices.Concat(group.ListPossibleHosts(), reported.Voters), lostNodes)) == 0:
 			response.DestroyedShards = append(response.DestroyedShards, uint32(shard))
-		case isLeaderless || lacksMajority(reported.Voters) || reported.Leader == 0 && slices.ContainsFunc(group.ListPossibleVoters(), lacksMajority):
+		case isLeaderless || lacksMajority(reported.Voters) || reported.Leader == 0 && slices.ContainsFunc(group.ListPossibleVoters(), lacksTrustedMajority):
 			response.MinorityShards = append(response.MinorityShards, uint32(shard))
 		}
 	}

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
 )
 
 func TestSurvivorThatMayHaveMissedAttachmentRefusesRecovery(t *testing.T) {
@@ -20,4 +23,34 @@ func TestSurvivorThatMayHaveMissedAttachmentRefusesRecovery(t *testing.T) {
 	s.advance(2 * timing.ControlWarmUpTime)
 	_, err := s.nodes[0].agent.ReformGroups(&pb.ReformGroupsRequest{LostNodes: []uint32{2, 3}, AllowUnreportedLoss: true})
 	require.ErrorContains(t, err, "may have missed its attachment")
+}
+
+// Node 1 is lost, and the site has no control leader. Only shards with two intact disks keep their majority.
+func TestRecoveryPlanCountsUncheckedDisksAgainstMajority(t *testing.T) {
+	for name, replaceDisk := range map[string]func(*testSite, *testNode){
+		"restored": func(s *testSite, n *testNode) {
+			n.log.Append(restorecheck.MarkRestored(n.log), nil)
+			n.log.Sync()
+			s.restart(n)
+		},
+		"empty": (*testSite).wipe,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, config.Primary, 4, removeOtherSite)
+			var expected []uint32
+			for shard, group := range s.initial.Shards {
+				if slices.Contains(group.Nodes, 1) && slices.Contains(group.Nodes, 2) {
+					expected = append(expected, uint32(shard))
+				}
+			}
+			require.NotEmpty(t, expected)
+			s.nodes[0].isPaused = true
+			replaceDisk(s, s.nodes[1])
+			s.advance(5 * time.Second)
+			plan, err := s.nodes[2].agent.ReformGroups(&pb.ReformGroupsRequest{LostNodes: []uint32{1}, DryRun: true, AllowUnreportedLoss: true})
+			require.NoError(t, err)
+			require.True(t, plan.ControlGroup)
+			require.Equal(t, expected, plan.MinorityShards)
+		})
+	}
 }

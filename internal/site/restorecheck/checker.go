@@ -120,6 +120,12 @@ func (c *Checker) IsReplacement(node kv.NodeID) bool {
 	return disk.isReplacement
 }
 
+// HasUncheckedDisk reports whether node is known to run on a restored disk or a replacement that is not trusted yet.
+func (c *Checker) HasUncheckedDisk(node kv.NodeID) bool {
+	disk, _ := c.findMarks(node)
+	return disk.isMarked || disk.isReplacement
+}
+
 // IsRestoredShard reports whether most replicas of shard are on unchecked restored disks.
 // It may then lack commits that the other shards have.
 func (c *Checker) IsRestoredShard(shard *wire.Placement) bool {
