@@ -13,6 +13,7 @@ They lost their disks, and the recovered follower reported the transaction as co
 
 **Cost.** The last acknowledged commits that only a follower has, without their commit index, get an entry with an unknown outcome. With a standby, they are above its cut.
 If that site rejoins instead, such a prepare of a live transaction gets an entry too, because rows cannot refute an uncertain vote. `TestRejoinExportsNoLonePrepareOfLiveTransaction` now lets the commit index arrive first.
-The simulator's check now allows that for prepares from the last 100 ms that the survivor could hear of.
+The simulator's check now allows that for a prepare that a lost leader of the shard got just before its last append could reach the survivor: within a close interval, a tick, four messages and four syncs (32 to 94 ms).
+Its first version accepted any recipient, 100 ms, and all later prepares. An independent tester (a model) pointed that out.
 
 **Test.** `TestRecoveryDistrustsUncommittedEntriesOfFollower`, with a mutant.

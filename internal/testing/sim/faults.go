@@ -86,8 +86,8 @@ type faultState struct {
 	survivingLeaders []shardReplica
 	// preparesByReplica is nil unless a script needs the recipients of the prepares.
 	preparesByReplica map[shardReplica][]observedPrepare
-	// uncommittedTailStarts has, for each shard that `node recover` continues, the time before which its survivor knows all votes to be committed.
-	uncommittedTailStarts map[uint32]time.Duration
+	// uncommittedTailsByLeader has the lost leaders of the shards that `node recover` continues.
+	uncommittedTailsByLeader map[shardReplica]uncommittedTail
 	// historyLoss is nil unless the primary has lost commits that the standby has.
 	// hasUndetectableStandbyRevert means that an operator has overridden the start of a reverted standby that nobody could check.
 	hasUndetectableStandbyRevert bool

@@ -18,6 +18,12 @@ func TestRejoinExportsNoLonePrepareOfLiveTransaction(t *testing.T) {
 	require.NoError(t, checkExportOfLonePrepare(lonePrepare{knowsCommitIndex: true}))
 }
 
+// Clients write all keys of the live commit again before the rejoin.
+func TestRejoinExportsNoLonePrepareOfOverwrittenLiveTransaction(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkExportOfLonePrepare(lonePrepare{isOverwritten: true, knowsCommitIndex: true}))
+}
+
 // The other vote is late, so the standby's cut lies between the two. The standby receives no part of the commit.
 func TestRejoinExportsLonePrepareOfLostTransaction(t *testing.T) {
 	t.Parallel()

@@ -81,6 +81,9 @@ type observedPrepare struct {
 	time time.Duration
 }
 
+// uncommittedTail bounds the times of the prepares whose votes a surviving follower can have without their commit index.
+type uncommittedTail struct{ start, end time.Duration }
+
 func (s *simulation) observePrepare(to *machine, prepare *wire.Prepare) {
 	if prepares, recipient := s.faults.preparesByReplica, (shardReplica{to, prepare.Shard}); prepares != nil {
 		prepares[recipient] = append(prepares[recipient], observedPrepare{prepare.TxnID(), s.now})
@@ -95,9 +98,10 @@ func (s *simulation) mayHaveUncertainVote(entry *pb.LostTransaction) bool {
 	}
 	id, _ := kv.DecodeTxnID(entry.TransactionId)
 	for recipient, prepares := range s.faults.preparesByReplica {
-		tailStart, isRecovered := s.faults.uncommittedTailStarts[recipient.shard]
+		tail, isLostLeader := s.faults.uncommittedTailsByLeader[recipient]
 		for _, prepare := range prepares {
-			if prepare.id == id && (slices.Contains(s.faults.survivingLeaders, recipient) || isRecovered && prepare.time >= tailStart) {
+			isInTail := isLostLeader && tail.start <= prepare.time && prepare.time <= tail.end
+			if prepare.id == id && (isInTail || slices.Contains(s.faults.survivingLeaders, recipient)) {
 				return true
 			}
 		}

@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
@@ -69,9 +70,10 @@ func (s *simulation) retainLogs(site string, retainsLog bool) {
 }
 
 func (s *simulation) loseMajority(p *process) {
-	// maxCommitIndexDelay bounds the time from a prepare until a follower has stored that its vote is committed.
-	const maxCommitIndexDelay = 100 * time.Millisecond
-	s.faults.preparesByReplica, s.faults.uncommittedTailStarts = map[shardReplica][]observedPrepare{}, map[uint32]time.Duration{}
+	// maxCommitIndexDelay bounds the time from a prepare until a follower has stored that its vote is committed, which it does with the next
+	// close record. The prepare, both appends and an acknowledgement cross the network, and each append can wait for a running sync.
+	maxCommitIndexDelay := timing.ActiveCloseInterval + timing.TickInterval + 4*s.scenario.siteLatency + 4*s.scenario.syncLatency
+	s.faults.preparesByReplica, s.faults.uncommittedTailsByLeader = map[shardReplica][]observedPrepare{}, map[shardReplica]uncommittedTail{}
 	leadersByShard, stopRecording := s.recordLeaders()
 	s.retainLogs(west, s.drawChance(0.7))
 	p.sleep(s.drawDuration(2*time.Second, 4*time.Second))
@@ -79,9 +81,10 @@ func (s *simulation) loseMajority(p *process) {
 	replicas := append([]*machine{leader}, followers...)
 	s.random.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	survivor, lost := replicas[0], replicas[1:]
-	endAbsence, absenceStart := func() {}, time.Duration(0)
+	endAbsence, absenceKind, absenceStart := func() {}, "", s.now
 	if s.drawChance(0.7) {
-		endAbsence, absenceStart = s.startAbsence(survivor), s.now
+		absenceKind = drawElement(s, absenceKinds...)
+		endAbsence = s.startAbsenceOfKind(survivor, absenceKind)
 		p.sleep(s.drawDuration(0, 2*time.Second))
 	}
 	if s.drawChance(0.3) {
@@ -95,13 +98,18 @@ func (s *simulation) loseMajority(p *process) {
 	for shard, group := range s.monitor.siteStates[east].Shards {
 		if slices.Contains(group.Nodes, order.LostNodes[0]) && slices.Contains(group.Nodes, order.LostNodes[1]) {
 			s.faults.destroyedShards = append(s.faults.destroyedShards, uint32(shard))
-			s.faults.uncommittedTailStarts[uint32(shard)] = s.now - maxCommitIndexDelay
-			if absenceStart > 0 && slices.Contains(group.Nodes, uint32(survivor.settings.ID)) {
-				s.faults.uncommittedTailStarts[uint32(shard)] = absenceStart - maxCommitIndexDelay
+			tail := uncommittedTail{s.now - maxCommitIndexDelay, s.now}
+			if absenceKind != "" && slices.Contains(group.Nodes, uint32(survivor.settings.ID)) {
+				// Only a paused node receives the appends of its absence.
+				if tail.start = absenceStart - maxCommitIndexDelay; absenceKind != "paused" {
+					tail.end = absenceStart
+				}
 			}
 			for _, m := range leadersByShard[uint32(shard)] {
-				if !slices.Contains(lost, m) {
-					s.faults.survivingLeaders = append(s.faults.survivingLeaders, shardReplica{m, uint32(shard)})
+				if replica := (shardReplica{m, uint32(shard)}); slices.Contains(lost, m) {
+					s.faults.uncommittedTailsByLeader[replica] = tail
+				} else {
+					s.faults.survivingLeaders = append(s.faults.survivingLeaders, replica)
 				}
 			}
 		}
