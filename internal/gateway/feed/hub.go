@@ -4,7 +4,7 @@
 // and hands them to its consumer in Windows. The consumer's Merger decodes and merges
 // them, outside the loop. Nothing is replicated: a resume token is a feed's whole state.
 //
-// Invariants, with the rule names of docs/internals/architecture.md:
+// Invariants, with the rule names of README.md:
 //   - A Window starts where the previous one ends, and every shard has answered for all of it (F1).
 //   - A Window ends at or below the confirmed cut, unless the lag limit is lifted or the request opts out (F2).
 //   - A feed continues only a position that the same incarnations have resolved, and that is above no fork (F3).
