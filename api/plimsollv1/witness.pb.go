@@ -94,8 +94,10 @@ type WitnessStatus struct {
 	Refusal string `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// When the certificate of the witness or its authority expires. Zero without TLS.
 	CertificateExpiryUnixMs int64 `protobuf:"varint,9,opt,name=certificate_expiry_unix_ms,json=certificateExpiryUnixMs,proto3" json:"certificate_expiry_unix_ms,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The highest deployment version that the witness supports. Zero if it is unknown.
+	BinaryVersion uint32 `protobuf:"varint,10,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessStatus) Reset() {
@@ -184,6 +186,13 @@ func (x *WitnessStatus) GetCertificateExpiryUnixMs() int64 {
 	return 0
 }
 
+func (x *WitnessStatus) GetBinaryVersion() uint32 {
+	if x != nil {
+		return x.BinaryVersion
+	}
+	return 0
+}
+
 type WitnessAddress_SiteAddress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -246,7 +255,7 @@ const file_api_plimsollv1_witness_proto_rawDesc = "" +
 	"\x0esite_addresses\x18\x02 \x03(\v2'.plimsoll.v1.WitnessAddress.SiteAddressR\rsiteAddresses\x1aD\n" +
 	"\vSiteAddress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\x9a\x02\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xc1\x02\n" +
 	"\rWitnessStatus\x12!\n" +
 	"\fpeer_address\x18\x01 \x01(\tR\vpeerAddress\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x1b\n" +
@@ -255,7 +264,9 @@ const file_api_plimsollv1_witness_proto_rawDesc = "" +
 	"\benrolled\x18\x05 \x01(\bR\benrolled\x12\x14\n" +
 	"\x05build\x18\a \x01(\tR\x05build\x12\x18\n" +
 	"\arefusal\x18\b \x01(\tR\arefusal\x12;\n" +
-	"\x1acertificate_expiry_unix_ms\x18\t \x01(\x03R\x17certificateExpiryUnixMsB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
+	"\x1acertificate_expiry_unix_ms\x18\t \x01(\x03R\x17certificateExpiryUnixMs\x12%\n" +
+	"\x0ebinary_version\x18\n" +
+	" \x01(\rR\rbinaryVersionB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 
 var (
 	file_api_plimsollv1_witness_proto_rawDescOnce sync.Once

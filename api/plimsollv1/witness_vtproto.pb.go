@@ -75,6 +75,7 @@ func (m *WitnessStatus) CloneVT() *WitnessStatus {
 	r.Build = m.Build
 	r.Refusal = m.Refusal
 	r.CertificateExpiryUnixMs = m.CertificateExpiryUnixMs
+	r.BinaryVersion = m.BinaryVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -215,6 +216,11 @@ func (m *WitnessStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BinaryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BinaryVersion))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.CertificateExpiryUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertificateExpiryUnixMs))
 		i--
@@ -344,6 +350,9 @@ func (m *WitnessStatus) SizeVT() (n int) {
 	}
 	if m.CertificateExpiryUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CertificateExpiryUnixMs))
+	}
+	if m.BinaryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BinaryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -799,6 +808,25 @@ func (m *WitnessStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CertificateExpiryUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BinaryVersion", wireType)
+			}
+			m.BinaryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BinaryVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1299,6 +1327,25 @@ func (m *WitnessStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CertificateExpiryUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BinaryVersion", wireType)
+			}
+			m.BinaryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BinaryVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

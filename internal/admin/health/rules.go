@@ -63,6 +63,7 @@ var siteRules = []siteRule{
 	{Kind{"expiring_node_certificate", Warning}, newExpiryCheck(pb.ExpiringCertificate_NODE)},
 	{Kind{"expiring_client_certificate", Warning}, newExpiryCheck(pb.ExpiringCertificate_CLIENT)},
 	{Kind{"expiring_witness_certificate", Warning}, checkWitnessCertificate},
+	{Kind{"older_witness", Warning}, checkWitnessVersion},
 	{Kind{"upgrade_unfinished", Warning}, checkVersions},
 	{Kind{"lag_limits_differ", Warning}, checkLagLimits},
 	{Kind{"settings_differ", Warning}, checkDifferingSettings},

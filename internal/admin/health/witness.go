@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -49,6 +50,16 @@ func checkWitnessEnrollment(site *pb.SiteStatus) (predicate, nextStep string) {
 	}
 	return "has a witness that does not vote, because the two sites have not enrolled it since its start",
 		"they do so by themselves once both are up and connected; follow that with `plimsoll status`"
+}
+
+func checkWitnessVersion(site *pb.SiteStatus) (predicate, nextStep string) {
+	supported := site.GetWitness().GetBinaryVersion()
+	isNewer := func(node *pb.NodeStatus) bool { return node.GetBinaryVersion() > supported }
+	if !site.GetWitness().GetReachable() || supported == 0 || !slices.ContainsFunc(site.GetNodes(), isNewer) {
+		return "", ""
+	}
+	return fmt.Sprintf("has a witness with an older binary, which supports only deployment version %d", supported),
+		"stop the witness, install the new binary and run `plimsoll witness start`"
 }
 
 func checkWitnessCertificate(site *pb.SiteStatus) (predicate, nextStep string) {

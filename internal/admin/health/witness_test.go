@@ -28,6 +28,21 @@ func TestWitnessThatCannotVoteIsAProblem(t *testing.T) {
 	})
 }
 
+func TestOlderWitnessIsAWarning(t *testing.T) {
+	setVersions := func(site *pb.SiteStatus, witnessVersion uint32) {
+		site.DeploymentVersion, addVotingWitness(site).BinaryVersion = 5, witnessVersion
+		for _, node := range site.Nodes {
+			node.BinaryVersion = 5
+		}
+	}
+	expectFinding(t, Kind{"older_witness", Warning}, "only deployment version 4", func(site *pb.SiteStatus) { setVersions(site, 4) })
+	for _, witnessVersion := range []uint32{0, 5, 6} {
+		site := newHealthySite("east", pb.SiteRole_PRIMARY)
+		setVersions(site, witnessVersion)
+		require.Empty(t, CheckSite(site), "witness version %d", witnessVersion)
+	}
+}
+
 func TestWitnessThatIsOnlyInTheFileIsAWarning(t *testing.T) {
 	site, configured := newHealthySite("east", pb.SiteRole_PRIMARY), &pb.WitnessAddress{PeerAddress: "north:1"}
 	require.Empty(t, CheckConfiguredWitness(site, nil))

@@ -147,8 +147,10 @@ type WitnessReport struct {
 	Build   string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
 	// Zero without TLS.
 	CertificateExpiryUnixMs int64 `protobuf:"varint,4,opt,name=certificate_expiry_unix_ms,json=certificateExpiryUnixMs,proto3" json:"certificate_expiry_unix_ms,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// ArbiterReply.binary_version.
+	BinaryVersion uint32 `protobuf:"varint,5,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessReport) Reset() {
@@ -209,6 +211,13 @@ func (x *WitnessReport) GetCertificateExpiryUnixMs() int64 {
 	return 0
 }
 
+func (x *WitnessReport) GetBinaryVersion() uint32 {
+	if x != nil {
+		return x.BinaryVersion
+	}
+	return 0
+}
+
 var File_internal_base_wire_witness_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_witness_proto_rawDesc = "" +
@@ -221,13 +230,14 @@ const file_internal_base_wire_witness_proto_rawDesc = "" +
 	"\x0esealed_session\x18\v \x01(\x06R\rsealedSession\"?\n" +
 	"\fWitnessProbe\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
-	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\"\x9b\x01\n" +
+	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\"\xc2\x01\n" +
 	"\rWitnessReport\x12\x1d\n" +
 	"\n" +
 	"probe_time\x18\x01 \x01(\x03R\tprobeTime\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12;\n" +
-	"\x1acertificate_expiry_unix_ms\x18\x04 \x01(\x03R\x17certificateExpiryUnixMsB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
+	"\x1acertificate_expiry_unix_ms\x18\x04 \x01(\x03R\x17certificateExpiryUnixMs\x12%\n" +
+	"\x0ebinary_version\x18\x05 \x01(\rR\rbinaryVersionB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_witness_proto_rawDescOnce sync.Once

@@ -67,6 +67,7 @@ func (m *WitnessReport) CloneVT() *WitnessReport {
 	r.Session = m.Session
 	r.Build = m.Build
 	r.CertificateExpiryUnixMs = m.CertificateExpiryUnixMs
+	r.BinaryVersion = m.BinaryVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -214,6 +215,11 @@ func (m *WitnessReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BinaryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BinaryVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.CertificateExpiryUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertificateExpiryUnixMs))
 		i--
@@ -296,6 +302,9 @@ func (m *WitnessReport) SizeVT() (n int) {
 	}
 	if m.CertificateExpiryUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CertificateExpiryUnixMs))
+	}
+	if m.BinaryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BinaryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -641,6 +650,25 @@ func (m *WitnessReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CertificateExpiryUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BinaryVersion", wireType)
+			}
+			m.BinaryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BinaryVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1015,6 +1043,25 @@ func (m *WitnessReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CertificateExpiryUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BinaryVersion", wireType)
+			}
+			m.BinaryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BinaryVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -45,6 +45,9 @@ func (a *Agent) getWitnessStatus() *pb.WitnessStatus {
 		status.Reachable = p.report != nil && silence < timing.WitnessSilenceTimeout
 		status.SilentMs, status.RoundTripUs = uint64(silence.Milliseconds()), uint64(p.roundTrip.Microseconds())
 		status.Build, status.CertificateExpiryUnixMs = p.report.GetBuild(), p.report.GetCertificateExpiryUnixMs()
+		if p.report != nil {
+			status.BinaryVersion = uint32(wire.ToDeploymentVersion(p.report.BinaryVersion))
+		}
 		session := p.report.GetSession()
 		status.Enrolled = session != 0 && session == a.state.GetArbiterRecord().GetWitnessSession()
 	}

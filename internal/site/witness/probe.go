@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -30,7 +31,7 @@ func (p *probeResponder) answerProbe(from kv.NodeID, probe *wire.WitnessProbe) {
 	if w.store.getWriteStall() >= timing.WitnessSilenceTimeout {
 		return
 	}
-	report := &wire.WitnessReport{ProbeTime: probe.SendTime, Session: w.voter.acceptor.GetSession(), Build: w.config.Build}
+	report := &wire.WitnessReport{ProbeTime: probe.SendTime, Session: w.voter.acceptor.GetSession(), Build: w.config.Build, BinaryVersion: uint32(version.Latest)}
 	if w.config.GetCertificateExpiry != nil {
 		report.CertificateExpiryUnixMs = w.config.GetCertificateExpiry().UnixMilli()
 	}
