@@ -5,12 +5,14 @@ source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/upgrade.sh" || exit 2
 cli_timeout_seconds=60
 is_witness_voting() { is_site_matching "$1" '.witness.reachable and .witness.enrolled'; }
+has_witness_warning() { [[ $(run_cli status 2>&1) = *"witness with an older binary"* ]]; }
 
 start_previous_cluster --witness --primary-nodes 1 --standby-nodes 1
 upgrade_nodes 2 1
 ! is_control_run || upgrade_nodes witness
 wait_until is_witness_voting west
 if ! is_control_run; then
+	check_step "the status does not warn about the old witness" poll_until 20 has_witness_warning
 	run_cli upgrade finalize >"$directory/step.log" 2>&1
 	grep -q 'the witness supports only deployment version 4' "$directory/step.log" || record_failure "beside the old witness, the command prints: $(get_last_line)"
 fi
