@@ -1618,6 +1618,8 @@ type ReformGroupsRequest struct {
 	AllowUnreportedLoss bool `protobuf:"varint,5,opt,name=allow_unreported_loss,json=allowUnreportedLoss,proto3" json:"allow_unreported_loss,omitempty"`
 	// A standby re-forms only its control group. The REMOVE_NODES request that follows re-forms each shard once it has the cut.
 	PrecedesRemoval bool `protobuf:"varint,10,opt,name=precedes_removal,json=precedesRemoval,proto3" json:"precedes_removal,omitempty"`
+	// Nodes that the operator has declared lost, and that run again. Surveys wait for them, but their earlier disks are given up too.
+	ActiveLostNodes []uint32 `protobuf:"varint,11,rep,packed,name=active_lost_nodes,json=activeLostNodes,proto3" json:"active_lost_nodes,omitempty"`
 	// Even in a dry run, a waiting node gives up lost_nodes as its observers and, with allow_unreported_loss, all silent ones.
 	EndsStartWait bool `protobuf:"varint,500,opt,name=ends_start_wait,json=endsStartWait,proto3" json:"ends_start_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1687,6 +1689,13 @@ func (x *ReformGroupsRequest) GetPrecedesRemoval() bool {
 		return x.PrecedesRemoval
 	}
 	return false
+}
+
+func (x *ReformGroupsRequest) GetActiveLostNodes() []uint32 {
+	if x != nil {
+		return x.ActiveLostNodes
+	}
+	return nil
 }
 
 func (x *ReformGroupsRequest) GetEndsStartWait() bool {
@@ -2180,7 +2189,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x04R\x0ebytesPerSecond\x12'\n" +
 	"\x0fremaining_bytes\x18\x05 \x01(\x04R\x0eremainingBytes\x12!\n" +
-	"\fremaining_ms\x18\x06 \x01(\x04R\vremainingMs\"\xfa\x01\n" +
+	"\fremaining_ms\x18\x06 \x01(\x04R\vremainingMs\"\xa6\x02\n" +
 	"\x13ReformGroupsRequest\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x01 \x03(\rR\tlostNodes\x12\x17\n" +
@@ -2189,7 +2198,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\x122\n" +
 	"\x15allow_unreported_loss\x18\x05 \x01(\bR\x13allowUnreportedLoss\x12)\n" +
 	"\x10precedes_removal\x18\n" +
-	" \x01(\bR\x0fprecedesRemoval\x12'\n" +
+	" \x01(\bR\x0fprecedesRemoval\x12*\n" +
+	"\x11active_lost_nodes\x18\v \x03(\rR\x0factiveLostNodes\x12'\n" +
 	"\x0fends_start_wait\x18\xf4\x03 \x01(\bR\rendsStartWaitJ\x04\b\x03\x10\x04\"\xd0\x01\n" +
 	"\x14ReformGroupsResponse\x12'\n" +
 	"\x0fminority_shards\x18\x01 \x03(\rR\x0eminorityShards\x12)\n" +
