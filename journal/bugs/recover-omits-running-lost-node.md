@@ -13,6 +13,9 @@ A timeout now names the dead nodes for which the surveys wait.
 
 **Rejected.** An order for every lost node that replies. One that is cut off from the survivors would re-form the control group a second time.
 
+**Regression.** An independent tester (a model) read that the omitted nodes no longer entered the site's `given_up_nodes`. Beside a dead lost node, the earlier disk of a running one then counted as a survivor's, and trusted itself.
+The order now names them in `active_lost_nodes`, which only that list uses. A node of 4ec7aff2 ignores the field.
+
 **Cost.** If such a node stops during the command, the command times out and must be repeated.
 
-**Tests.** `rejoin-without-control-replica` and `TestRecoveryOrderReachesActiveLostNode`.
+**Tests.** `rejoin-without-control-replica`, `TestRecoveryOrderReachesActiveLostNode` and `TestRecoveryGivesUpDiskOfActiveLostNode`.

@@ -3,6 +3,7 @@ package adminclient
 import (
 	"context"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,7 +43,9 @@ func recordOrders(t *testing.T, statuses ...*plimsollv1.SiteStatus) (lostNodesBy
 	for _, recorder := range recorders {
 		var lostNodes []uint32
 		if len(recorder.orders) > 0 {
-			lostNodes = (<-recorder.orders).LostNodes
+			order := <-recorder.orders
+			require.ElementsMatch(t, []uint32{2, 3}, slices.Concat(order.LostNodes, order.ActiveLostNodes), "the nodes that the order gives up")
+			lostNodes = order.LostNodes
 		}
 		lostNodesByOrder = append(lostNodesByOrder, lostNodes)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 // FindSurvivors returns the other nodes of the site of lostNodes that reply.
@@ -88,7 +89,7 @@ func omitActiveNodes(replies, survivors []Reply, lostNodes []uint32) []uint32 {
 }
 
 // RecoverQuorums repeats order, which expires, until isRecovered holds for a survivor's status that was requested after notBefore.
-// A lost node that is or becomes active is omitted from order.LostNodes, and gets the order too.
+// A lost node that is or becomes active moves from order.LostNodes to order.ActiveLostNodes, and gets the order too.
 func RecoverQuorums(ctx context.Context, config client.Config, order *plimsollv1.ReformGroupsRequest, notBefore time.Time, isRecovered func(Reply) bool) error {
 	order = order.CloneVT()
 	order.RequestId = rand.Uint64() | 1
@@ -102,6 +103,7 @@ func RecoverQuorums(ctx context.Context, config client.Config, order *plimsollv1
 			return err
 		}
 		order.LostNodes = omitActiveNodes(replies, survivors, order.LostNodes)
+		order.ActiveLostNodes = placement.Subtract(lostNodes, order.LostNodes)
 		for _, survivor := range survivors {
 			if _, err := SendQuorumRecoveryOrder(ctx, config, survivor.Endpoint, order); err != nil {
 				return err
@@ -110,7 +112,7 @@ func RecoverQuorums(ctx context.Context, config client.Config, order *plimsollv1
 		// Such a node can have the most current replica of a group, which only it would re-form.
 		// The survivors have their order already, so none of them still takes its silence for a loss.
 		for _, reply := range replies {
-			if node := reply.Status.GetNodeId(); slices.Contains(lostNodes, node) && !slices.Contains(order.LostNodes, node) {
+			if node := reply.Status.GetNodeId(); slices.Contains(order.ActiveLostNodes, node) {
 				// It may have just started. The next attempt repeats a refused order.
 				_, _ = SendQuorumRecoveryOrder(ctx, config, reply.Endpoint, order)
 			}

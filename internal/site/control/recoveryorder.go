@@ -20,7 +20,8 @@ func (a *Agent) startRecoveryOrder(request *pb.ReformGroupsRequest) {
 	if a.lifecycle.orderExpiry = a.env.Now() + timing.QuorumRecoveryOrderLifetime; request.AllowUnreportedLoss {
 		a.recoveryOverrideExpiry = a.lifecycle.orderExpiry
 	}
-	a.givenUpNodes, a.givenUpNodesExpiry = append(placement.Subtract(a.givenUpNodes, request.LostNodes), request.LostNodes...), a.lifecycle.orderExpiry
+	declaredNodes := slices.Concat(request.LostNodes, request.ActiveLostNodes)
+	a.givenUpNodes, a.givenUpNodesExpiry = append(placement.Subtract(a.givenUpNodes, declaredNodes), declaredNodes...), a.lifecycle.orderExpiry
 	order := &wire.QuorumRecoveryOrder{LostNodes: lostNodes, IsNew: a.recordRecoveryRequest(request.RequestId)}
 	if request.PrecedesRemoval && isStandby(a.state) {
 		a.host.Receive(a.config.Self, order)

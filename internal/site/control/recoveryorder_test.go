@@ -54,3 +54,21 @@ func TestRecoveryPlanCountsUncheckedDisksAgainstMajority(t *testing.T) {
 		})
 	}
 }
+
+// Node 1 is dead, and node 2 runs with an empty disk. The earlier disks of both have missed the recovery.
+func TestRecoveryGivesUpDiskOfActiveLostNode(t *testing.T) {
+	s := newSite(t, config.Primary, 3, removeOtherSite)
+	stored := s.nodes[1].agent.state
+	s.nodes[0].isPaused = true
+	s.wipe(s.nodes[1])
+	s.advance(5 * time.Second)
+	for _, n := range s.nodes[1:] {
+		_, err := n.agent.ReformGroups(&pb.ReformGroupsRequest{LostNodes: []uint32{1}, ActiveLostNodes: []uint32{2}, AllowUnreportedLoss: true})
+		require.NoError(t, err)
+	}
+	s.advance(6 * time.Second)
+	recovered := s.getLeader().agent.state
+	require.True(t, hasMissedRecovery(1, stored, recovered))
+	require.True(t, hasMissedRecovery(2, stored, recovered))
+	require.False(t, hasMissedRecovery(3, stored, recovered))
+}
