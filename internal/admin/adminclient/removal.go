@@ -15,7 +15,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 // FindSurvivors returns the other nodes of the site of lostNodes that reply.
@@ -103,7 +102,7 @@ func RecoverQuorums(ctx context.Context, config client.Config, order *plimsollv1
 			return err
 		}
 		order.LostNodes = omitActiveNodes(replies, survivors, order.LostNodes)
-		order.ActiveLostNodes = placement.Subtract(lostNodes, order.LostNodes)
+		order.ActiveLostNodes = slices.DeleteFunc(slices.Clone(lostNodes), func(node uint32) bool { return slices.Contains(order.LostNodes, node) })
 		for _, survivor := range survivors {
 			if _, err := SendQuorumRecoveryOrder(ctx, config, survivor.Endpoint, order); err != nil {
 				return err
