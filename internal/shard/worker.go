@@ -14,7 +14,7 @@
 //	localShard      one shard's log, rows and state, which those parts share
 //	resources       the site, the budgets and the queues, which all replicas share
 //
-// Invariants, with the rule names of docs/internals/architecture.md:
+// Invariants, with the rule names of README.md and docs/internals/architecture.md:
 //   - A leader votes above every timestamp that it has read at, voted or closed,
 //     and only after it has fetched a fresh epoch (T2, T3).
 //   - A vote or an abort is reported only once its record has been applied (C3).
