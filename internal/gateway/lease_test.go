@@ -119,3 +119,16 @@ func TestCallUnderOutdatedExemptionWaitsForState(t *testing.T) {
 	h.advance(2 * timing.TickInterval)
 	requireEqual(t, "Begin with the current state", result.GetBegin() != nil, true)
 }
+
+// The limit has returned during a pause of the process, and no arbiter grants a lease afterwards.
+func TestCallUnderOutdatedExemptionIsRefused(t *testing.T) {
+	h := newLeaseHarness(t, withLiftedRecord(0))
+	h.env.Clock += 2 * timing.DefaultLagLimit
+	h.site = h.site.CloneSuccessor()
+	h.site.LimitState = wire.LimitState_LIMIT_ENFORCED
+	result := h.submit(newBegin(nil))
+	h.requirePending(result)
+	h.deliver(1, h.site)
+	h.advance(timing.LeaseWaitTimeout + 2*timing.TickInterval)
+	h.requireError(result, pb.Error_UNAVAILABLE, "has no read lease")
+}

@@ -15,5 +15,6 @@ The old primary booted before its link did, returned overwritten values and acce
 
 **Cost.** cf0baf1d has no rolling upgrade except through 4ec7aff2. A migrated site that starts alone needs the override, and a standby shard without a commit digest compares all rows.
 
-**Tests.** `TestMigratedPrimaryWithLiftedLimitIsNotAlone`, `TestMigratedSiteWithLiftedLimitNeedsLease` and `TestSnapshotFromBeforeVersion4IsNoticed`, each with a mutant, and the scenario `migrated-primary-serves-alone`.
+**Tests.** `TestMigratedPrimaryWithLiftedLimitIsNotAlone`, `TestMigratedSiteWithLiftedLimitNeedsLease` and `TestSnapshotFromBeforeVersion4IsNoticed`, each with a mutant.
+The scenario `migrated-primary-serves-alone` does not reach the lease rule, as an independent tester (a model) found: its old primary still answers that it is starting. Only the first two tests cover that rule.
 The scenario `unfinalized-primary-serves-alone` covers the same steps from version 4 to 5.

@@ -123,8 +123,11 @@ func checkExportOfLonePrepareAtSeed(seed uint64, prepare lonePrepare) error {
 				s.fail("P8 export", "the lost commit has %d rows and the entries %v, expected %d rows and one entry with an unknown outcome", final.countRows(keys), entries, expectedRowCount)
 			}
 			chunk := &wire.LostChunk{}
-			if err := chunk.UnmarshalVT(final.reconciliationRows[0].Value); err != nil || chunk.VoteTimestamp > s.monitor.siteStates[west].Mode.ForkTimestamp {
-				s.fail(missedForkCheck, "the exported part is {%v} with the error %v, expected a vote at or below the fork", chunk, err)
+			if err := chunk.UnmarshalVT(final.reconciliationRows[0].Value); err != nil {
+				s.fail("P8 export", "the exported part cannot be decoded: %v", err)
+			}
+			if chunk.VoteTimestamp > s.monitor.siteStates[west].Mode.ForkTimestamp {
+				s.fail(missedForkCheck, "the exported part is {%v}, expected a vote at or below the fork", chunk)
 			}
 			return
 		}
