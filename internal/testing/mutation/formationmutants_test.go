@@ -42,7 +42,7 @@ var formationMutants = []mutant{
 	{
 		name: "O4 an evacuation starts at version 4", test: "TestEvacuationAwaitsVersion5",
 		original:    `if len(lostNodes) > 0 && !state.Allows(version.V5) {`,
-		replacement: `if false {`,
+		replacement: `if false && !state.Allows(version.V5) {`,
 	},
 	{
 		name: "O4 a lost formation stays recorded", test: "TestRevertedOnlyHostReplacesLostFormation",
