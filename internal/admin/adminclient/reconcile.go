@@ -31,19 +31,22 @@ func ConnectToReconciliationLog(ctx context.Context, config client.Config, onPro
 
 // WaitForMerge updates c.Status, which is the primary's, until its reconciliation log has every lost commit that the reachable
 // shards hold, or merging stalls. With includesStandby, it waits until the standby has the merged entries. onProgress may be nil.
-func (c *Connection) WaitForMerge(ctx context.Context, includesStandby bool, onProgress func(batchCount uint64)) (err error) {
+// After an error, c.Status is the last one that was received.
+func (c *Connection) WaitForMerge(ctx context.Context, includesStandby bool, onProgress func(batchCount uint64)) error {
 	for lastProgress := time.Now(); time.Since(lastProgress) < timing.MergeStallTimeout; {
 		previous := c.Status
-		if includesStandby && previous.LostBatchCount == 0 || !includesStandby && DescribeMissingEntries(previous) == "" {
+		if DescribeMissingEntries(previous) == "" && (!includesStandby || previous.LostBatchCount == 0) {
 			break
 		}
 		if onProgress != nil {
 			onProgress(previous.UnmergedLostBatchCount)
 		}
 		time.Sleep(timing.MergePollInterval)
-		if c.Status, err = c.GetStatus(ctx, &plimsollv1.GetStatusRequest{}); err != nil {
+		status, err := c.GetStatus(ctx, &plimsollv1.GetStatusRequest{})
+		if err != nil {
 			return fmt.Errorf("wait for the reconciliation log: %w", err)
 		}
+		c.Status = status
 		if c.Status.UnmergedLostBatchCount != previous.UnmergedLostBatchCount || c.Status.LostBatchCount < previous.LostBatchCount {
 			lastProgress = time.Now()
 		}
