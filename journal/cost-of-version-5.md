@@ -9,5 +9,7 @@ The two commits alternated. Every run was verified, and so was its recorded hist
 |---|---|---|---|---|---|
 | 4ec7aff2 | 18, 2, 0 | 26.6, 18.1, 16.4 | 120, 161, 83 | 336, 406, 303 | 146, 140, 138 |
 | 80db71db | 0, 0, 0 | 17.0, 17.3, 17.0 | 73, 86, 137 | 220, 324, 422 | 139, 141, 138 |
+| 4ec7aff2, `--witness` | 1108, 0, 0 | 31.0, 17.0, 16.1 | 346, 65, 112 | 606, 233, 225 | 147, 141, 141 |
+| c7b4894e, `--witness` | 0, 0, 0 | 19.3, 16.2, 15.9 | 105, 67, 66 | 276, 224, 207 | 144, 141, 140 |
 
-The differences are within the noise. The host was busy during the first run of 4ec7aff2. These runs have no TLS, so they omit the accounting per caller.
+The differences are within the noise. The host was busy during both first runs of 4ec7aff2. These runs have no TLS, so they omit the accounting per caller.
