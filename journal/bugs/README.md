@@ -3,6 +3,17 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [The dry run of `node recover` omitted the shards and their rollback](dry-run-omits-rollback.md)
+- [An initialized primary votes after a suspension that the standby has not seen (open)](initialized-primary-votes-after-unseen-suspension.md)
+- [A lost range delete did not cover an older lost insert](lost-range-delete-forgets-range.md)
+- [A client that had never reached the primary read a replaced standby](new-client-reads-replaced-standby.md)
+- [A site with new disks voted in place of one that was only cut off](new-instance-votes-two-primaries.md)
+- [`reconcile apply` trusted range tombstones that a primary at version 4 had not written](old-site-skips-range-tombstones.md)
+- [The old primary contradicted `permanent` during the lease wait](permanent-during-lease-wait.md)
+- [A transaction that read an idle read-only key starved on its own rows](read-prefix-starves-own-write.md)
+- [The abort records of four callers stopped every write](several-resolvers-stop-all-writes.md)
+- [A caller with a byte rate could not resolve the commits of a paused node](throttled-resolve-loses-outcomes.md)
+- [Two callers on slow links stopped everyone's large reads](two-slow-readers-stop-other-reads.md)
 - [Read points of an abandoned timeline never expired](abandoned-timeline-never-expires.md)
 - [One caller's abort records stopped every write](abort-records-stop-all-writes.md)
 - [Behind an HTTP cache, a written key stayed absent](absent-key-is-cacheable.md)
