@@ -27,8 +27,20 @@ func (s *replicaState) IsPendingFounder() bool {
 // MaybeMarkSuperseded makes HasDiverged true for a voter of another formation than the recorded one.
 // A replica without a vote can lead nothing, and may be catching up with the recorded formation.
 func (s *replicaState) MaybeMarkSuperseded() {
-	if !s.HasDiverged() && s.LacksFormation() && !s.IsPendingFounder() && s.members.isVoter(s.id) {
-		s.env.Logger().Warn("the site has re-formed the group without this replica", "group", s.group, "formation_term", s.formation.Term)
+	if s.LacksFormation() && !s.IsPendingFounder() && s.members.isVoter(s.id) {
+		s.MarkSuperseded()
+	}
+}
+
+// MarkSuperseded makes HasDiverged true, because the site has re-formed the group without this replica.
+func (s *replicaState) MarkSuperseded() {
+	if !s.HasDiverged() {
+		s.env.Logger().Warn("the site has re-formed the group without this replica", "group", s.group, "formation_term", s.formation.GetTerm())
 		s.recovery.MarkSuperseded()
 	}
+}
+
+// HasEveryCommittedEntry reports whether a re-formation from this replica loses nothing. See recovery.Machine.HasEveryCommittedEntry.
+func (s *replicaState) HasEveryCommittedEntry() bool {
+	return s.recovery.HasEveryCommittedEntry(new(s.getView()))
 }

@@ -139,7 +139,7 @@ func (s *Supervisor) pauseDeadFollowers() {
 
 // maybeChangeMembership proposes the next single step toward the placement, and reports whether it has.
 func (s *Supervisor) maybeChangeMembership() bool {
-	if !s.CanPropose() || len(s.members.placement) == 0 || s.applied.Index < s.leader.membershipIndex {
+	if !s.CanPropose() || s.HasDiverged() || len(s.members.placement) == 0 || s.applied.Index < s.leader.membershipIndex {
 		return false
 	}
 	kind, replicaID := s.members.planChange(s.env.Now())

@@ -25,6 +25,20 @@ func (s *localShard) followFormation() {
 	}
 }
 
+// maybeDiscardEvacuatedReplica keeps a leader that deployment version 4 has evacuated from supplying a move of its shard.
+// Its lineage would continue without a record, and the evacuation's higher term would later order its deletion.
+func (l *leader) maybeDiscardEvacuatedReplica() {
+	if l.site.recordsFormations() && l.site.FindFormation(l.shard) == nil && l.site.isMoving(l.shard) && l.isEvacuated() {
+		l.raft.MarkSuperseded()
+	}
+}
+
+// isMoving reports whether a membership change has yet to give shard its final replicas.
+func (s *siteView) isMoving(shard kv.ShardID) bool {
+	group, targets := s.Shards[shard], s.MembershipTarget.GetShards()
+	return len(group.PreviousVoters) > 0 || int(shard) < len(targets) && !slices.Equal(targets[shard].Nodes, group.Nodes)
+}
+
 func (s *siteView) recordsFormations() bool {
 	return s.GetMode().GetRole().IsStandby() && s.Allows(version.V5)
 }

@@ -32,6 +32,7 @@ func (r *replica) SetLeading(leading bool) {
 	} else {
 		r.standby = newStandbyLeader(r.localShard, r.shared)
 		r.leader = &r.standby.leader
+		r.standby.maybeDiscardEvacuatedReplica()
 		r.standby.maybeProposeMode()
 	}
 	r.shared.reporter.isDue, r.shared.reporter.nextAnnouncement = true, 0

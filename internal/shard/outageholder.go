@@ -31,14 +31,14 @@ func (s *siteView) mayHost(shard kv.ShardID, node kv.NodeID) bool {
 	return int(shard) < len(s.Shards) && slices.Contains(s.Shards[shard].ListPossibleHosts(), uint32(node))
 }
 
-// isEvacuated reports whether the replica of a standby shard is alone in its group, although the site has moved the shard elsewhere.
+// isEvacuated reports whether the replica of a standby shard is the sole voter of its group, although the site has moved the shard elsewhere.
 // That outlasts a promotion of the site, and a later placement on this node, which needs a new replica.
 // It is for the evacuations of deployment version 4, which has recorded no formation.
 func (s *localShard) isEvacuated() bool {
 	if s.site.isPlacedHere(s.shard) && len(s.site.evacuatedReplicas) == 0 || !s.state.Mode().Role.IsStandby() {
 		return false
 	}
-	if members := s.raft.AppliedPosition(); !slices.Equal(members.Voters, []uint64{s.raft.ID()}) || len(members.Learners) > 0 {
+	if !slices.Equal(s.raft.AppliedPosition().Voters, []uint64{s.raft.ID()}) {
 		return false
 	}
 	if !s.site.mayHost(s.shard, s.site.self) {

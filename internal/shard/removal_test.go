@@ -1,9 +1,11 @@
 package shard_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -65,4 +67,40 @@ func TestOrderedRecoveryKeepsRowsOfLastStandbyReplica(t *testing.T) {
 		t.Fatalf("the report is {%v}, expected a valid base with the cut %d", survivor.report, c.standby.progress.Cut)
 	}
 	c.requireStandbyValue(survivor, "key", "1")
+}
+
+// Deployment version 4 evacuates node 4 to node 5. That node is down at the finalization, so no formation is recorded.
+func TestReplicaEvacuatedAtVersion4SuppliesNoMove(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"running node": false, "restarted node": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			evacuated, current := c.getNode(4), c.getNode(5)
+			c.moveOffSilentNode(&wire.MembershipTarget{Leaving: []uint32{4}, Lost: []uint32{4}})
+			c.waitForVoters(c.standby, 5)
+			c.crash(current)
+			if isRestarted {
+				c.crash(evacuated)
+			}
+			var request *wire.FormationRequest
+			c.drops = func(_ *testNode, message wire.Message) bool {
+				sent, isRequest := message.(*wire.FormationRequest)
+				request = cmp.Or(request, sent)
+				return isRequest
+			}
+			c.updateSite(c.standby, func(state *wire.SiteState) {
+				state.DeploymentVersion, state.MembershipTarget = uint32(version.V5), &wire.MembershipTarget{Lost: []uint32{5}}
+				state.Shards = []*wire.Placement{{Nodes: []uint32{6}, PreviousVoters: []uint32{5}}}
+			})
+			if isRestarted {
+				c.start(evacuated)
+			}
+			c.setIsolated(evacuated, false)
+			c.waitUntil("node 6 requests a formation", 30*time.Second, func() bool {
+				if n := c.findLeader(c.standby); n != nil && n != current {
+					t.Fatalf("node %d continues the shard without a recorded formation", n.id)
+				}
+				return request != nil
+			})
+		})
+	}
 }

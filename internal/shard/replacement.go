@@ -50,8 +50,9 @@ func (i *importer) hasSiteCut() bool {
 	if !i.catchUp.hasRetainedRefill() || i.isStagedRefillBehind() {
 		return false
 	}
-	// Later rows would end the cut, which the dead node's disk still has (O5). Without outage logs, the cut cannot rise to them.
-	return i.catchUp.refill.rowsTimestamp <= cut || len(logs) == 0 && !i.isEvacuating()
+	// Later rows would end the cut, which the dead node's disk still has (O5). A new standby has none to lose.
+	lacksCut := cut == 0 && i.site.progress.Timeline == i.site.Mode.Timeline && len(logs) == 0 && !i.isEvacuating()
+	return i.catchUp.refill.rowsTimestamp <= cut || lacksCut
 }
 
 // isStagedRefillBehind reports whether the retained refill reaches neither the site's cut nor the outage logs that lead to it.

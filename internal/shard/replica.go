@@ -133,6 +133,7 @@ func (r *replica) followSiteState() {
 		r.primary.maybeBeginIncarnation()
 	}
 	if r.leader != nil {
+		r.leader.maybeDiscardEvacuatedReplica()
 		r.leader.maybeProposeMode()
 	}
 }

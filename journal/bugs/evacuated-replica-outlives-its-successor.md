@@ -16,7 +16,7 @@
 - The recorded founder then re-forms the group from the state alone, so a crash needs no second grant from the primary. It ignores the old leader from its request on.
 - The control leader discards the reports of other lineages. A voter without the term is deleted, after the usual export, and cannot order a deletion.
 - Only a shard's only possible host releases segments.
-- If that host has lost the formation with a reverted disk, its lineage is recorded instead. So are all lineages once a site that version 4 has evacuated reaches version 5.
+- If that host has lost the formation with a reverted disk, its lineage is recorded instead. So is [each led shard's](late-finalization-deletes-current-replica.md) once a site that version 4 has evacuated reaches version 5.
 - A promotion with a stale shard fails after 30 s, and a repeated one is refused.
 
 A lower bound on the term, the first design, is not enough: an old sole voter skips above the term of a learner that answers it. No code was written for it.

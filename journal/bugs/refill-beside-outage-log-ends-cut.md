@@ -11,6 +11,5 @@ With the primary lost and all standby disks intact, `promote --force` refused fo
 The same bound applies to `node remove` of a node whose shards have outage logs. A silent holder also no longer lets a replica follow a fence without its log.
 
 **Cost.** A standby whose primary has discarded the commits after the cut stays behind until the dead node returns, or until `node remove --force`. `status` advises both.
-Without outage logs, `node remove` of a dead node still accepts later rows, because the cut could never rise to them.
 
 **Test.** `TestEvacuationKeepsStalledCut`, `TestSilentHolderKeepsStalledCut`, `TestForcedRemovalEndsStalledEvacuation` and `TestPrimaryLossAmidEvacuations`.

@@ -185,3 +185,9 @@ func assessMajority(v *View, reports []*wire.LogReport) majorityState {
 		return majorityLost
 	}
 }
+
+// HasEveryCommittedEntry reports whether each majority of the group includes this replica, and its
+// log has followed the group since it was opened. Its quorum recovery then loses no committed entry.
+func (m *Machine) HasEveryCommittedEntry(v *View) bool {
+	return len(v.Applied.Voters) == 2 && v.isVoter(v.ID) && v.HasAdvanced && !m.IsSuspect() && m.claim == nil
+}

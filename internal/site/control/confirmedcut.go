@@ -45,3 +45,11 @@ func limitToHold(state *wire.SiteState, cut kv.Timestamp) kv.Timestamp {
 	}
 	return cut
 }
+
+// knowsConfirmedCut reports whether a standby's control group loses no cut by re-forming from this node's replica, as in a site of two nodes.
+// The primary's cut rules out that the other voter has continued alone. It is zero if the primary has forgotten it.
+func (a *Agent) knowsConfirmedCut() bool {
+	group, primaryCut := a.lifecycle.group, a.getPrimaryProgress().GetCut()
+	isPrimaryCutKnown := primaryCut != 0 && a.link.getSilence(a.env.Now()) < timing.LinkTimeout
+	return isPrimaryCutKnown && primaryCut <= max(a.progress.Cut, group.machine.Cut) && a.state.MembershipTarget == nil && group.replica.HasEveryCommittedEntry()
+}

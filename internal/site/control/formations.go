@@ -63,22 +63,22 @@ func (l *leader) isCurrentRequest(request *wire.FormationRequest) bool {
 	return state.Allows(version.V5) && request.StateVersion == state.Version && hasCut && request.Formation.Term > state.FindFormation(shard).GetTerm()
 }
 
-// listUnrecordedFormations returns the formations of all shards if deployment version 4 may have evacuated a node that is still dead.
+// listUnrecordedFormations returns the missing formations of the shards that their only possible host leads,
+// if deployment version 4 may have evacuated a node that is still dead.
 func (l *leader) listUnrecordedFormations() (formations []*wire.Formation) {
 	state := l.state
 	isEvacuated := func(node uint32) bool {
 		return !slices.ContainsFunc(state.Shards, func(group *wire.Placement) bool { return slices.Contains(group.Nodes, node) })
 	}
-	isSettled := isStandby(state) && state.ReplicaCount == 1 && state.MembershipTarget == nil && len(l.monitor.shards.Leaderless) == 0
-	if !state.Allows(version.V5) || len(state.Formations) > 0 || !isSettled || !slices.ContainsFunc(l.detector.GetLiveness().Dead, isEvacuated) {
+	mayLackFormations := state.Allows(version.V5) && isStandby(state) && state.ReplicaCount == 1 && len(state.Formations) < len(state.Shards)
+	if !mayLackFormations || !slices.ContainsFunc(l.detector.GetLiveness().Dead, isEvacuated) {
 		return nil
 	}
 	for shard, group := range state.Shards {
 		entry := &l.monitor.table[shard]
-		if !group.IsOnlyPossibleHost(entry.leader) {
-			return nil
+		if state.FindFormation(kv.ShardID(shard)) == nil && group.IsOnlyPossibleHost(entry.getLeader(l.detector, l.env.Now())) {
+			formations = append(formations, &wire.Formation{Shard: uint32(shard), Term: entry.Term})
 		}
-		formations = append(formations, &wire.Formation{Shard: uint32(shard), Term: entry.Term})
 	}
 	return formations
 }

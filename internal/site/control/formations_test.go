@@ -59,3 +59,22 @@ func TestEvacuationOfVersion4GetsFormations(t *testing.T) {
 		t.Fatalf("with a dead node without shards, the formations are %v, expected one per shard", formations)
 	}
 }
+
+func TestLeaderlessShardGetsItsFormationLater(t *testing.T) {
+	s := newSiteAtVersion(t, config.Standby, 3, version.Latest, func(state *wire.SiteState) {
+		state.ReplicaCount = 1
+		for _, group := range state.Shards {
+			group.Nodes = []uint32{3}
+		}
+	})
+	s.nodes[1].isPaused = true
+	s.advance(2 * time.Second)
+	s.report(10, 10, func(shards []*wire.ShardReport) { shards[0].Shard = 1 })
+	if state := s.getLeader().agent.state; state.FindFormation(0) != nil || len(state.Formations) != testShardCount-1 {
+		t.Fatalf("without a report of shard 0, the formations are %v, expected those of the other shards", state.Formations)
+	}
+	s.report(10, 10, nil)
+	if formations := s.getLeader().agent.state.Formations; len(formations) != testShardCount {
+		t.Fatalf("after a report of shard 0, the formations are %v, expected one per shard", formations)
+	}
+}

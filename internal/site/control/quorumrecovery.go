@@ -95,7 +95,7 @@ func (a *Agent) maybeRecoverQuorum() {
 	replica := a.lifecycle.group.replica
 	record := &wire.ControlRecord{FormatVersion: formatVersion, RecoversQuorum: true, State: a.state, ModeVersion: a.state.Mode.Version, MinStateVersion: replica.GetQuorumRecoveryTerm()}
 	// A standby needs the mark without an order too: a refill can end at the primary's checkpoint, below the cut that the lost disks have confirmed.
-	record.MarksRecovery = true
+	record.MarksRecovery = !a.knowsConfirmedCut()
 	if a.env.Now() < a.lifecycle.orderExpiry {
 		record.GivenUpNodes = a.listGivenUpNodes()
 	}

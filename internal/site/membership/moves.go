@@ -219,6 +219,8 @@ func (v View) describeMembershipStep() string {
 		waiting = fmt.Sprintf("; %d shards need their rows from the primary before the disks of nodes %v are given up", v.LeaderlessCount, target.Lost)
 		if len(v.State.OutageLogs) > 0 {
 			waiting += "; `plimsoll status` says if it no longer has those of the cut"
+		} else {
+			waiting += "; if it no longer has those of the cut, start the nodes, or run `plimsoll node remove --force` for them, after which the site has no cut until its refills end"
 		}
 	}
 	if log := v.findLeavingOutageLog(); log != nil && doneCount == len(moves) {

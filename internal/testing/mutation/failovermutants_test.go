@@ -64,7 +64,7 @@ func init() {
 		},
 		{
 			name: "H7 only an order marks a re-formed standby", test: "TestStandbyThatHasLostItsCutRequiresItAgain",
-			original:    `record.MarksRecovery = true`,
+			original:    `record.MarksRecovery = !a.knowsConfirmedCut()`,
 			replacement: `record.MarksRecovery = a.env.Now() < a.lifecycle.orderExpiry`,
 		},
 		{

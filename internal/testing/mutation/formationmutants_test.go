@@ -61,8 +61,23 @@ var formationMutants = []mutant{
 	},
 	{
 		name: "O5 an evacuation installs rows above the cut", test: "TestEvacuationKeepsStalledCut",
-		original:    `return i.catchUp.refill.rowsTimestamp <= cut || len(logs) == 0 && !i.isEvacuating()`,
-		replacement: `return true`,
+		original:    `return i.catchUp.refill.rowsTimestamp <= cut || lacksCut`,
+		replacement: `return true || lacksCut`,
+	},
+	{
+		name: "O5 a removal without outage logs installs rows above the cut", test: "TestRemovalWithoutOutageLogsKeepsStalledCut",
+		original:    `lacksCut := cut == 0 && `,
+		replacement: `lacksCut := `,
+	},
+	{
+		name: "O5 the survivor of two nodes forgets the confirmed cut", test: "TestRemovalFromTwoNodesKeepsStalledCut",
+		original:    `isPrimaryCutKnown := primaryCut != 0 &&`,
+		replacement: `isPrimaryCutKnown := false &&`,
+	},
+	{
+		name: "O4 a replica that version 4 has evacuated supplies a move", test: "TestReplicaEvacuatedAtVersion4SuppliesNoMove",
+		original:    `l.site.isMoving(l.shard) && l.isEvacuated()`,
+		replacement: `false`,
 	},
 	{
 		name: "O5 a silent holder counts as lost", test: "TestSilentHolderKeepsStalledCut",

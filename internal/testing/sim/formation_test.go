@@ -249,3 +249,67 @@ func TestRevertedOnlyHostReplacesLostFormation(t *testing.T) {
 		o.requireMovingCut()
 	})
 }
+
+var noOutageLogOptions = Options{outageLogBytes: new(uint64(0)), shardCount: 3}
+
+// startRemovalOfFailedNode returns once the standby has accepted the request.
+func (o standbyOutage) startRemovalOfFailedNode(isForced bool) {
+	for deadline := o.now + recoveryTimeout; ; o.process.sleep(time.Second) {
+		if target := o.getState().MembershipTarget; len(target.GetLost()) > 0 && target.RequiresStagedRefills != isForced || o.getState().IsRemoved(o.failed.settings.ID) {
+			return
+		}
+		if o.now > deadline {
+			o.fail("removal", "the removal of node %d has not started", o.failed.settings.ID)
+		}
+		o.startProcedure(west, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REMOVE_NODES, Force: isForced, Nodes: o.failed.describe()})
+	}
+}
+
+// startRemovalAboveCut removes the dead node while the primary has only rows above the cut.
+func (o standbyOutage) startRemovalAboveCut() {
+	o.checkpointAboveCut(o.process, func() { o.crashUntilPrimaryLoss(o.failed) })
+	o.startRemovalOfFailedNode(false)
+}
+
+func TestRemovalWithoutOutageLogsKeepsStalledCut(t *testing.T) {
+	runOutageScript(t, noOutageLogOptions, func(o standbyOutage) {
+		o.startRemovalAboveCut()
+		for deadline := o.now + 8*time.Second; o.now < deadline && o.getState().FindFormation(0) == nil; {
+			o.process.sleep(time.Millisecond)
+		}
+		o.requirePromotionWithoutPrimary(o.process)
+	})
+}
+
+func TestForcedRemovalWithoutOutageLogsGivesUpStalledCut(t *testing.T) {
+	runOutageScript(t, noOutageLogOptions, func(o standbyOutage) {
+		o.startRemovalAboveCut()
+		o.process.sleep(5 * time.Second)
+		o.startRemovalOfFailedNode(true)
+		o.waitForEvacuation(o.failed)
+		o.requireMovingCut()
+	})
+}
+
+func TestRemovalWithoutOutageLogsRefillsAtCut(t *testing.T) {
+	runOutageScript(t, noOutageLogOptions, func(o standbyOutage) {
+		o.runRequest(o.process, o.listMachines(east)[0], &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY})
+		o.crashUntilPrimaryLoss(o.failed)
+		o.startRemovalOfFailedNode(false)
+		o.waitForEvacuation(o.failed)
+		o.requireMovingCut()
+	})
+}
+
+// The removal re-forms the control group of two nodes, whose survivor has every confirmed cut.
+func TestRemovalFromTwoNodesKeepsStalledCut(t *testing.T) {
+	runOutageScript(t, Options{standbyShapes: []siteShape{{2, 1}}, shardCount: 2}, func(o standbyOutage) {
+		o.checkpointAboveCut(o.process, func() { o.crashUntilPrimaryLoss(o.failed) })
+		o.process.sleep(2 * time.Second)
+		o.orderRecovery(o.listMachines(west), &pb.ReformGroupsRequest{LostNodes: []uint32{uint32(o.failed.settings.ID)}, PrecedesRemoval: true})
+		o.process.sleep(3 * time.Second)
+		o.startRemovalOfFailedNode(false)
+		o.process.sleep(5 * time.Second)
+		o.requirePromotionWithoutPrimary(o.process)
+	})
+}
