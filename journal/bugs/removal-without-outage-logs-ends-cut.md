@@ -16,5 +16,6 @@ its process has followed the group, its disk is not suspect, and the primary rep
 
 **Cost.** If the primary has discarded the rows at the cut, the removal waits until the node returns or the command is repeated with `--force`. The lag limit stays lifted meanwhile.
 If the survivor of two nodes or the primary has restarted since the other node died, nothing proves the confirmed cut, and the site must still reach the primary's watermark.
+That is open: `TestRemovalFromTwoNodesAfterPrimaryRestartKeepsStalledCut` is an expected failure.
 
 **Test.** `TestRemovalFromTwoNodesKeepsStalledCut`, `TestRemovalWithoutOutageLogsKeepsStalledCut`, `TestRemovalWithoutOutageLogsRefillsAtCut` and `TestForcedRemovalWithoutOutageLogsGivesUpStalledCut`.

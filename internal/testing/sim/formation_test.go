@@ -10,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // With 7 shards, the second node leads the control group after the first, and another one gets shard 0. Only messages between nodes can be dropped.
@@ -301,15 +302,33 @@ func TestRemovalWithoutOutageLogsRefillsAtCut(t *testing.T) {
 	})
 }
 
-// The removal re-forms the control group of two nodes, whose survivor has every confirmed cut.
+var twoNodeStandbyOptions = Options{standbyShapes: []siteShape{{2, 1}}, shardCount: 2}
+
+// requirePromotionAfterControlRecovery starts a removal, which re-forms the control group of two nodes, and then loses the primary.
+func (o standbyOutage) requirePromotionAfterControlRecovery() {
+	o.process.sleep(2 * time.Second)
+	o.orderRecovery(o.listMachines(west), &pb.ReformGroupsRequest{LostNodes: []uint32{uint32(o.failed.settings.ID)}, PrecedesRemoval: true})
+	o.process.sleep(3 * time.Second)
+	o.startRemovalOfFailedNode(false)
+	o.process.sleep(5 * time.Second)
+	o.requirePromotionWithoutPrimary(o.process)
+}
+
 func TestRemovalFromTwoNodesKeepsStalledCut(t *testing.T) {
-	runOutageScript(t, Options{standbyShapes: []siteShape{{2, 1}}, shardCount: 2}, func(o standbyOutage) {
+	runOutageScript(t, twoNodeStandbyOptions, func(o standbyOutage) {
 		o.checkpointAboveCut(o.process, func() { o.crashUntilPrimaryLoss(o.failed) })
-		o.process.sleep(2 * time.Second)
-		o.orderRecovery(o.listMachines(west), &pb.ReformGroupsRequest{LostNodes: []uint32{uint32(o.failed.settings.ID)}, PrecedesRemoval: true})
-		o.process.sleep(3 * time.Second)
-		o.startRemovalOfFailedNode(false)
-		o.process.sleep(5 * time.Second)
-		o.requirePromotionWithoutPrimary(o.process)
+		o.requirePromotionAfterControlRecovery()
 	})
+}
+
+func TestRemovalFromTwoNodesAfterPrimaryRestartKeepsStalledCut(t *testing.T) {
+	t.Parallel()
+	knownissue.RequireFailure(t, promotableCutCheck+".*must reach", checkScript(twoNodeStandbyOptions, func(s *simulation, p *process) {
+		p.sleep(3 * time.Second)
+		o := s.newStandbyOutage(p)
+		s.checkpointAboveCut(p, func() { o.crashUntilPrimaryLoss(o.failed) })
+		restartAfter(p, time.Second, s.listMachines(east)...)
+		p.sleep(3 * time.Second)
+		o.requirePromotionAfterControlRecovery()
+	}))
 }
