@@ -32,7 +32,15 @@ func TestStandbyThatHasLostItsCutRequiresItAgain(t *testing.T) {
 				machines[2].start()
 				p.sleep(time.Second)
 				restartEast()
-				p.sleep(10 * time.Second)
+				for deadline := s.now + 10*time.Second; s.now < deadline; p.sleep(10 * time.Millisecond) {
+					// A site that restarts from empty disks needs the mark in its first state, before its control group is re-formed. Version 1 is the configuration.
+					for _, m := range machines {
+						state := m.instance.node.Agent.GetState()
+						if wipedCount == len(machines) && state.GetVersion() > 1 && !state.HasRecoveredControlGroup && state.RequiredCut == 0 {
+							s.fail("fork below the confirmed cut", "node %d has the state %d, which trusts its first cut", m.settings.ID, state.Version)
+						}
+					}
+				}
 				if requiredCut := s.monitor.siteStates[west].RequiredCut; requiredCut < uint64(confirmedCut) {
 					s.fail("fork below the confirmed cut", "the standby requires the cut %d, and has confirmed %d", requiredCut, confirmedCut)
 				}
