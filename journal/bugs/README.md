@@ -3,6 +3,8 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [A late finalization left a shard without a formation](late-finalization-deletes-current-replica.md)
+- [A removal without outage logs ended the cut](removal-without-outage-logs-ends-cut.md)
 - [The dry run of `node recover` omitted the shards and their rollback](dry-run-omits-rollback.md)
 - [An initialized primary votes after a suspension that the standby has not seen (open)](initialized-primary-votes-after-unseen-suspension.md)
 - [A lost range delete did not cover an older lost insert](lost-range-delete-forgets-range.md)
