@@ -59,6 +59,7 @@ func (m *ProcedureRequest) CloneVT() *ProcedureRequest {
 	r.AllowUnreportedLoss = m.AllowUnreportedLoss
 	r.EndsStartWait = m.EndsStartWait
 	r.RecordedAnnouncementId = m.RecordedAnnouncementId
+	r.ExpectedInstanceId = m.ExpectedInstanceId
 	r.Witness = m.Witness.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeDescription, len(rhs))
@@ -105,6 +106,7 @@ func (m *Procedure) CloneVT() *Procedure {
 	r.AwaitsOperator = m.AwaitsOperator
 	r.AnnouncementId = m.AnnouncementId
 	r.SummaryVersion = m.SummaryVersion
+	r.OtherInstanceId = m.OtherInstanceId
 	r.NeedsOverride = m.NeedsOverride
 	r.AllowsUnreportedLoss = m.AllowsUnreportedLoss
 	r.IsAutomatic = m.IsAutomatic
@@ -278,6 +280,14 @@ func (m *ProcedureRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.ExpectedInstanceId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpectedInstanceId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd9
+	}
 	if m.RecordedAnnouncementId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecordedAnnouncementId))
@@ -437,6 +447,14 @@ func (m *Procedure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x14
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.OtherInstanceId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OtherInstanceId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd9
 	}
 	if m.AllowsUnreportedLoss {
 		i--
@@ -720,6 +738,9 @@ func (m *ProcedureRequest) SizeVT() (n int) {
 	if m.RecordedAnnouncementId != 0 {
 		n += 10
 	}
+	if m.ExpectedInstanceId != 0 {
+		n += 10
+	}
 	if m.Witness != nil {
 		l = m.Witness.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -793,6 +814,9 @@ func (m *Procedure) SizeVT() (n int) {
 	}
 	if m.AllowsUnreportedLoss {
 		n += 3
+	}
+	if m.OtherInstanceId != 0 {
+		n += 10
 	}
 	if m.IsAutomatic {
 		n += 3
@@ -1369,6 +1393,16 @@ func (m *ProcedureRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RecordedAnnouncementId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 75:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedInstanceId", wireType)
+			}
+			m.ExpectedInstanceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpectedInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 300:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
@@ -1865,6 +1899,16 @@ func (m *Procedure) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowsUnreportedLoss = bool(v != 0)
+		case 75:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherInstanceId", wireType)
+			}
+			m.OtherInstanceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 320:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsAutomatic", wireType)
@@ -2600,6 +2644,16 @@ func (m *ProcedureRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RecordedAnnouncementId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 75:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedInstanceId", wireType)
+			}
+			m.ExpectedInstanceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpectedInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 300:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
@@ -3100,6 +3154,16 @@ func (m *Procedure) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowsUnreportedLoss = bool(v != 0)
+		case 75:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherInstanceId", wireType)
+			}
+			m.OtherInstanceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 320:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsAutomatic", wireType)

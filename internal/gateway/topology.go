@@ -6,7 +6,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // publishedTopology is what a gateway's loop tells other goroutines of its site.
@@ -57,9 +56,8 @@ func (g *Gateway) publishTopology() {
 		// A client would take a reinitialized site for a superseded one, and not ask it why it serves nothing.
 		topology.Timelines = topology.Timelines[1:]
 	}
-	// Below version 5, an attached standby whose binary sends no count would lose to a replaced one.
-	if topology.Role == pb.SiteRole_STANDBY && g.site.Allows(version.V5) {
-		topology.AttachmentCount = g.site.GetAttachment().GetRemoteCount()
+	if topology.Role == pb.SiteRole_STANDBY {
+		topology.AttachmentCount = g.site.GetStandbyAttachmentCount()
 	}
 	if !g.isMember || g.site.IsReplacedStandby() {
 		// Clients send requests only to a node that has a role.

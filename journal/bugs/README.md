@@ -3,6 +3,10 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [An empty replacement of the old primary ended the lease wait](empty-primary-ends-lease-wait.md)
+- [Open clients ignored the only standby after the primary was initialized again](initialized-primary-hides-standby.md)
+- [A standby that was never attached voted for a suspension](unattached-standby-votes-for-suspension.md)
+- [A standby without a vote confirmed a commit that a promotion had lost](voteless-standby-confirms-lost-commit.md)
 - [A late finalization left a shard without a formation](late-finalization-deletes-current-replica.md)
 - [A removal without outage logs ended the cut](removal-without-outage-logs-ends-cut.md)
 - [The dry run of `node recover` omitted the shards and their rollback](dry-run-omits-rollback.md)

@@ -84,7 +84,7 @@ func recordSuspension(ctx context.Context, config client.Config, record *Suspens
 	results := make(chan result, len(nodes))
 	for _, node := range nodes {
 		go func() {
-			procedure, err := runOnNode(ctx, config, node.Endpoint, &plimsollv1.ProcedureRequest{Kind: plimsollv1.ProcedureKind_RECORD_SUSPENSION, DryRun: isDryRun})
+			procedure, err := runOnNode(ctx, config, node.Endpoint, record.NewRequest(isDryRun))
 			results <- result{node.Status, procedure, err}
 		}()
 	}

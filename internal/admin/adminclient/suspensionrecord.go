@@ -18,6 +18,7 @@ type SuspensionRecord struct {
 
 	own          *plimsollv1.SiteStatus
 	knownVersion uint64
+	instanceID   uint64
 	isReplicated bool
 	// localNodes have answered without a control leader. They must cover half of each of voterSets.
 	localNodes []uint32
@@ -28,9 +29,14 @@ type SuspensionRecord struct {
 // NewSuspensionRecord takes the status of the announcing site, and its refusal with an AnnouncementId.
 func NewSuspensionRecord(own *plimsollv1.SiteStatus, announcement *plimsollv1.Procedure) *SuspensionRecord {
 	return &SuspensionRecord{
-		own: own, knownVersion: announcement.SummaryVersion, voterSets: [][]uint32{announcement.ControlVoters},
+		own: own, knownVersion: announcement.SummaryVersion, instanceID: announcement.OtherInstanceId, voterSets: [][]uint32{announcement.ControlVoters},
 		failure: errors.New("no node of the other site has replied"),
 	}
+}
+
+// NewRequest returns the request for each node of the other site.
+func (r *SuspensionRecord) NewRequest(isDryRun bool) *plimsollv1.ProcedureRequest {
+	return &plimsollv1.ProcedureRequest{Kind: plimsollv1.ProcedureKind_RECORD_SUSPENSION, DryRun: isDryRun, ExpectedInstanceId: r.instanceID}
 }
 
 // Add takes the result of RECORD_SUSPENSION on the node whose status is node.

@@ -1,5 +1,7 @@
 package wire
 
+import "github.com/jinhai-freight/plimsoll/internal/base/version"
+
 // ReplacedStandbyReason follows the name of a site for which IsReplacedStandby holds.
 const ReplacedStandbyReason = "serves no reads, because it is not the primary's standby: see `plimsoll standby attach`"
 
@@ -7,4 +9,18 @@ const ReplacedStandbyReason = "serves no reads, because it is not the primary's 
 // No lag limit bounds the age of its rows.
 func (state *SiteState) IsReplacedStandby() bool {
 	return state.GetMode().GetRole().IsStandby() && state.Remote.GetDetachment() != nil
+}
+
+// GetStandbyAttachmentCount returns the count by which clients tell a standby from a replaced one. It does not fall within a timeline.
+// It is zero on a primary, and below version 5, where an attached standby whose binary sends no count would lose to a replaced one.
+func (state *SiteState) GetStandbyAttachmentCount() uint64 {
+	attachment := state.GetAttachment()
+	switch {
+	case !state.GetMode().GetRole().IsStandby() || !state.Allows(version.V5):
+		return 0
+	case attachment.GetFormerCountTimeline() == state.Mode.Timeline:
+		return max(attachment.GetRemoteCount(), attachment.GetFormerRemoteCount())
+	default:
+		return attachment.GetRemoteCount()
+	}
 }

@@ -1601,9 +1601,12 @@ type Attachment struct {
 	// How often `standby attach` has run on this site.
 	Count uint64 `protobuf:"varint,7,opt,name=count,proto3" json:"count,omitempty"`
 	// The other site's count when it last treated this site as attached.
-	RemoteCount   uint64 `protobuf:"varint,8,opt,name=remote_count,json=remoteCount,proto3" json:"remote_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemoteCount uint64 `protobuf:"varint,8,opt,name=remote_count,json=remoteCount,proto3" json:"remote_count,omitempty"`
+	// From deployment version 5: the highest remote_count of an earlier instance of the primary, and this standby's timeline then.
+	FormerRemoteCount   uint64 `protobuf:"varint,9,opt,name=former_remote_count,json=formerRemoteCount,proto3" json:"former_remote_count,omitempty"`
+	FormerCountTimeline uint64 `protobuf:"fixed64,10,opt,name=former_count_timeline,json=formerCountTimeline,proto3" json:"former_count_timeline,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Attachment) Reset() {
@@ -1688,6 +1691,20 @@ func (x *Attachment) GetCount() uint64 {
 func (x *Attachment) GetRemoteCount() uint64 {
 	if x != nil {
 		return x.RemoteCount
+	}
+	return 0
+}
+
+func (x *Attachment) GetFormerRemoteCount() uint64 {
+	if x != nil {
+		return x.FormerRemoteCount
+	}
+	return 0
+}
+
+func (x *Attachment) GetFormerCountTimeline() uint64 {
+	if x != nil {
+		return x.FormerCountTimeline
 	}
 	return 0
 }
@@ -3947,7 +3964,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x10outage_wall_time\x18\x05 \x01(\x03R\x0eoutageWallTime\"C\n" +
 	"\fRecoveryHold\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12!\n" +
-	"\fis_unchecked\x18\x02 \x01(\bR\visUnchecked\"\xbb\x02\n" +
+	"\fis_unchecked\x18\x02 \x01(\bR\visUnchecked\"\x9f\x03\n" +
 	"\n" +
 	"Attachment\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
@@ -3958,7 +3975,10 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\rremoved_nodes\x18\x05 \x03(\rR\fremovedNodes\x12#\n" +
 	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\x12\x14\n" +
 	"\x05count\x18\a \x01(\x04R\x05count\x12!\n" +
-	"\fremote_count\x18\b \x01(\x04R\vremoteCount\"-\n" +
+	"\fremote_count\x18\b \x01(\x04R\vremoteCount\x12.\n" +
+	"\x13former_remote_count\x18\t \x01(\x04R\x11formerRemoteCount\x122\n" +
+	"\x15former_count_timeline\x18\n" +
+	" \x01(\x06R\x13formerCountTimeline\"-\n" +
 	"\n" +
 	"Detachment\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +

@@ -405,6 +405,8 @@ func (m *Attachment) CloneVT() *Attachment {
 	r.ReplicaCount = m.ReplicaCount
 	r.Count = m.Count
 	r.RemoteCount = m.RemoteCount
+	r.FormerRemoteCount = m.FormerRemoteCount
+	r.FormerCountTimeline = m.FormerCountTimeline
 	if rhs := m.FormerInstanceIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2366,6 +2368,17 @@ func (m *Attachment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FormerCountTimeline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FormerCountTimeline))
+		i--
+		dAtA[i] = 0x51
+	}
+	if m.FormerRemoteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerRemoteCount))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.RemoteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoteCount))
@@ -5069,6 +5082,12 @@ func (m *Attachment) SizeVT() (n int) {
 	}
 	if m.RemoteCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemoteCount))
+	}
+	if m.FormerRemoteCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormerRemoteCount))
+	}
+	if m.FormerCountTimeline != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9425,6 +9444,35 @@ func (m *Attachment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerRemoteCount", wireType)
+			}
+			m.FormerRemoteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerRemoteCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerCountTimeline", wireType)
+			}
+			m.FormerCountTimeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerCountTimeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18093,6 +18141,35 @@ func (m *Attachment) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerRemoteCount", wireType)
+			}
+			m.FormerRemoteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerRemoteCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerCountTimeline", wireType)
+			}
+			m.FormerCountTimeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerCountTimeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

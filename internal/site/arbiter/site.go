@@ -47,6 +47,13 @@ func AreSitesArbiters(state *wire.SiteState) bool {
 	return matches(localID, remoteID) || matches(remoteID, localID)
 }
 
+// IsUnadmittedStandby reports whether the record of the primary of state names another instance as its standby.
+// That one may have been promoted, so the site's cut confirms nothing, and only the override can use it.
+func IsUnadmittedStandby(state *wire.SiteState) bool {
+	record := state.Remote.GetVote().GetRecord()
+	return record.GetStandbyInstanceId() != 0 && !NamesInstance(record, state.InstanceId)
+}
+
 // FindDecision returns the record that site must adopt after the other site's vote, or nil. Either may be nil.
 //
 // Of two proposals the lower one yields, or they would wait for each other while the witness is down. The

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 	"github.com/jinhai-freight/plimsoll/internal/site/membership"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
@@ -182,7 +183,8 @@ func (l *leader) updateProgress() {
 		progress.Cut = l.group.machine.Cut
 		cut := kv.Timestamp(progress.Cut)
 		applied := min(l.monitor.logged.Applied, cut)
-		if progress.Watermark = uint64(applied); applied >= l.monitor.logged.Floor && l.monitor.logged.HasCut(cut) && !l.mayHoldOtherHistory(applied) {
+		isComplete := applied >= l.monitor.logged.Floor && l.monitor.logged.HasCut(cut) && !l.mayHoldOtherHistory(applied)
+		if progress.Watermark = uint64(applied); isComplete && !arbiter.IsUnadmittedStandby(l.state) {
 			progress.VisibleCut, progress.VisibleWallTime = uint64(applied), l.monitor.logged.AppliedWallTime
 		}
 		l.planRefills(progress)

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
@@ -170,6 +171,9 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 	if p := l.progress; l.state.Mode.Role.IsStandby() {
 		heartbeat.Progress = &wire.SiteProgress{
 			Timeline: p.Timeline, Cut: p.Cut, VisibleCut: p.VisibleCut, VisibleWallTime: p.VisibleWallTime, Backlogs: l.monitor.backlogs,
+		}
+		if arbiter.IsUnadmittedStandby(l.state) {
+			heartbeat.Progress.Cut = 0
 		}
 		heartbeat.UnreadyGroupCount = uint32(max(l.monitor.shards.PendingCount+l.monitor.redundancy.DeficientGroupCount, len(l.monitor.shards.Leaderless)))
 		heartbeat.MatchedVectorHash = l.monitor.matcher.matchedHash

@@ -153,7 +153,7 @@ func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 		procedure = &pb.Procedure{Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED, Message: err.Error()}
 		if refusal, isUnconfirmed := errors.AsType[failover.OverrideError](err); isUnconfirmed {
 			remote := l.state.Remote
-			procedure.NeedsOverride = true
+			procedure.NeedsOverride, procedure.OtherInstanceId = true, l.state.Attachment.GetInstanceId()
 			procedure.AnnouncementId, procedure.ControlVoters, procedure.SummaryVersion = refusal.AnnouncementID, remote.GetControl().GetNodes(), remote.GetVersion()
 		} else if request.Kind == pb.ProcedureKind_RECORD_SUSPENSION && failover.CheckSuspensionRecord(l.state) != nil {
 			procedure.SummaryVersion = l.state.SummaryVersion

@@ -60,6 +60,11 @@ func (a *Agent) maybeRecordSuspensionLocally(request *pb.ProcedureRequest, done 
 		done(procedure, nil)
 		return true
 	}
+	if err := failover.CheckSuspensionInstance(a.state, request); err != nil {
+		procedure.Message = err.Error()
+		done(procedure, nil)
+		return true
+	}
 	voters := g.replica.AppliedPosition().Voters
 	if !slices.Contains(voters, g.replica.ID()) {
 		return false

@@ -111,6 +111,9 @@ func (t *transition) recordInstance() {
 	attachment := t.editAttachment()
 	if attachment.InstanceId != instanceID {
 		attachment.FormerInstanceIds = appendInstanceID(attachment.FormerInstanceIds, attachment.InstanceId)
+		if count := t.state.GetStandbyAttachmentCount(); count != 0 {
+			attachment.FormerRemoteCount, attachment.FormerCountTimeline = count, t.state.Mode.Timeline
+		}
 		attachment.RemoteCount = 0
 	}
 	attachment.InstanceId, attachment.RemovedNodes = instanceID, t.Remote.RemovedNodes

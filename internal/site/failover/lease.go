@@ -118,7 +118,10 @@ func (t *transition) advanceLeaseWait() {
 		return
 	}
 	relation, _ := t.compareWithRemote()
-	hasRemoteStopped := t.hasRemoteStoppedServing() || relation == same && t.state.Remote.Role.IsStandby()
+	// A new instance says nothing about the one that holds the lease (A8).
+	replaced := t.getReplacedRecord()
+	isLeaseHolder := replaced == nil || arbiter.NamesInstance(replaced, t.state.Remote.GetInstanceId())
+	hasRemoteStopped := isLeaseHolder && (t.hasRemoteStoppedServing() || relation == same && t.state.Remote.Role.IsStandby())
 	// After a recovery, the holder of the lease is in this site.
 	if t.getRemainingLeaseWait() <= 0 || hasRemoteStopped && !t.isOnRecoveryTimeline() {
 		t.edit().LeaseWaitMs = 0

@@ -61,8 +61,16 @@ func CheckSuspensionRecord(state *wire.SiteState) error {
 	return nil
 }
 
-func (t *transition) recordSuspension(*pb.ProcedureRequest) (*pb.Procedure, error) {
-	if err := CheckSuspensionRecord(t.state); err != nil {
+// CheckSuspensionInstance returns an error if request asks for the vote of another instance than that of state (A8).
+func CheckSuspensionInstance(state *wire.SiteState, request *pb.ProcedureRequest) error {
+	if request.ExpectedInstanceId != 0 && request.ExpectedInstanceId != state.InstanceId {
+		return fmt.Errorf("site %q has started with new disks, and has no vote while the one that it replaces may be running", state.Site)
+	}
+	return nil
+}
+
+func (t *transition) recordSuspension(request *pb.ProcedureRequest) (*pb.Procedure, error) {
+	if err := cmp.Or(CheckSuspensionRecord(t.state), CheckSuspensionInstance(t.state, request)); err != nil {
 		return nil, err
 	}
 	t.renewNotice()

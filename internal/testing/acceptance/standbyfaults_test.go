@@ -82,8 +82,8 @@ func (r *run) recoverStandbyQuorums(intactCount int) {
 	for _, node := range nodes {
 		r.emptyDisk(node)
 	}
-	if intactCount == 0 {
-		// The site has lost its vote.
+	if intactCount == 0 && !r.hasWitness {
+		// The site has lost its vote, and no witness admits the new instance.
 		r.repeatCommand(nil, "standby", "suspend", "--site", r.primary, "--allow-unreported-loss")
 		defer r.repeatCommand(nil, "standby", "resume", "--site", r.primary)
 	}

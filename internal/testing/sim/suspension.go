@@ -20,7 +20,7 @@ func (s *simulation) recordSuspension(p *process, own *pb.SiteStatus, request *p
 		reply := awaitResult(p, clientTimeout, func(complete func(*pb.Procedure)) {
 			i.loops[actor.Agent].Post(func() {
 				status = i.node.Agent.GetStatus()
-				i.node.Agent.StartProcedure(&pb.ProcedureRequest{Kind: pb.ProcedureKind_RECORD_SUSPENSION}, func(procedure *pb.Procedure, _ error) { complete(procedure) })
+				i.node.Agent.StartProcedure(record.NewRequest(false), func(procedure *pb.Procedure, _ error) { complete(procedure) })
 			})
 		})
 		if reply != nil && !adminclient.IsFromNonMember(status) {
