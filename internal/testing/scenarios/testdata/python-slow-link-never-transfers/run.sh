@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The Python client reads and writes one value of 1 MB over a link of 2 Mbit/s, which takes 4 s each way.
 # With CONTROL=1, the link has 32 Mbit/s. It needs tc.
-# expected-failure: Python's get raised
+# expected-failure: (get|put) raised
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/python.sh" || exit 2
 
