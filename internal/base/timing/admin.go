@@ -16,6 +16,8 @@ const (
 	NodeRecoveryPollInterval   = 500 * time.Millisecond
 	// MaxShardStatusAge is how long a status can show a shard as working after its nodes have restarted without their replicas.
 	MaxShardStatusAge = ShardReportTimeout + FailureDetectionTime
+	// AuditWriteTimeout is how long a command waits for its audit record on a stalled disk, before it runs nevertheless.
+	AuditWriteTimeout = 5 * time.Second
 	// NodeRestartTimeout is how long the removal of a silent standby node waits for it, before its disk counts as lost.
 	NodeRestartTimeout = 5 * time.Second
 	// FailureDetectionTime is enough for a site to notice that a node has gone silent.

@@ -5,6 +5,7 @@
 //
 // Invariants:
 //   - A record is synced before Append returns nil, also on a full disk.
+//   - No call waits for a write longer than timing.AuditWriteTimeout. The record is then stored once the disk works.
 //   - If Append cannot store a record, ListRecords returns a gap record in its place.
 //   - Each role has its own files of bounded size, and its own lock, so a caller can neither displace nor delay the records of another role.
 package audit
@@ -22,10 +23,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
@@ -51,7 +54,9 @@ func encodeLine(record *pb.AuditRecord) ([]byte, error) {
 type Log struct {
 	directory    string
 	maxFileBytes int64
+	timeout      time.Duration
 
+	// mutex guards roles and each nextBatch. It is never held during I/O.
 	mutex sync.Mutex
 	roles map[string]*roleLog
 }
@@ -59,14 +64,16 @@ type Log struct {
 // roleLog is the part of a Log that belongs to one role.
 type roleLog struct {
 	currentPath, previousPath string
-	// mutex guards the reserve and all writes.
-	mutex   sync.Mutex
-	reserve reserve
+	// fileLock has an element while the reserve is used or a file is written.
+	fileLock chan struct{}
+	reserve  reserve
+	// nextBatch is nil unless records wait for fileLock.
+	nextBatch *batch
 }
 
 // NewLog returns the log in directory, which the first write creates.
 func NewLog(directory string, maxFileBytes int64) *Log {
-	return &Log{directory: directory, maxFileBytes: maxFileBytes, roles: map[string]*roleLog{}}
+	return &Log{directory: directory, maxFileBytes: maxFileBytes, timeout: timing.AuditWriteTimeout, roles: map[string]*roleLog{}}
 }
 
 func (l *Log) getRoleLog(role string) *roleLog {
@@ -76,6 +83,7 @@ func (l *Log) getRoleLog(role string) *roleLog {
 		prefix := filepath.Join(l.directory, role)
 		l.roles[role] = &roleLog{
 			currentPath: prefix + ".jsonl", previousPath: prefix + ".previous.jsonl", reserve: reserve{path: prefix + ".reserve"},
+			fileLock: make(chan struct{}, 1),
 		}
 	}
 	return l.roles[role]
@@ -84,8 +92,10 @@ func (l *Log) getRoleLog(role string) *roleLog {
 // ReserveSpace allocates the space in which role's records are stored while the disk is full.
 func (l *Log) ReserveSpace(role string) error {
 	files := l.getRoleLog(role)
-	files.mutex.Lock()
-	defer files.mutex.Unlock()
+	if err := files.lockFiles(l.timeout); err != nil {
+		return err
+	}
+	defer func() { <-files.fileLock }()
 	if err := fsutil.CreateDirectory(vfs.Default, l.directory); err != nil {
 		return err
 	}
@@ -98,18 +108,24 @@ func (l *Log) Append(record *pb.AuditRecord) error {
 	if err != nil {
 		return err
 	}
-	files := l.getRoleLog(record.Role)
-	files.mutex.Lock()
-	defer files.mutex.Unlock()
-	reserved, readErr := files.reserve.readLines()
-	if err := l.appendLines(files, slices.Concat(reserved, encoded)); err != nil {
-		return files.reserve.add(record, encoded, err)
+	queued := &queuedRecord{record: record, encoded: encoded}
+	next, err := l.enqueue(l.getRoleLog(record.Role), queued)
+	if err != nil {
+		return err
 	}
-	if readErr == nil && len(reserved) > 0 {
-		// After a failure, the lines are appended again, and ListRecords merges the copies.
-		_ = files.reserve.clear()
+	if err := next.waitForWrite(); err != nil {
+		return err
 	}
-	return nil
+	return queued.err
+}
+
+func (r *roleLog) lockFiles(timeout time.Duration) error {
+	select {
+	case r.fileLock <- struct{}{}:
+		return nil
+	case <-time.After(timeout):
+		return ErrDiskStalled
+	}
 }
 
 func (l *Log) appendLines(files *roleLog, lines []byte) error {
@@ -145,7 +161,7 @@ func (l *Log) ListRecords(limit int) ([]*pb.AuditRecord, error) {
 	compareTimes := func(left, right *pb.AuditRecord) int { return cmp.Compare(left.UnixNs, right.UnixNs) }
 	var selected []*pb.AuditRecord
 	for _, files := range roles {
-		recordsByTime, err := files.readRecords()
+		recordsByTime, err := files.readRecords(l.timeout)
 		if err != nil {
 			return nil, err
 		}
@@ -157,11 +173,13 @@ func (l *Log) ListRecords(limit int) ([]*pb.AuditRecord, error) {
 }
 
 // readRecords reads the files in the order in which a record moves through them, so a concurrent move hides none.
-func (r *roleLog) readRecords() (map[int64]*pb.AuditRecord, error) {
+func (r *roleLog) readRecords(timeout time.Duration) (map[int64]*pb.AuditRecord, error) {
 	recordsByTime := map[int64]*pb.AuditRecord{}
-	r.mutex.Lock()
+	if err := r.lockFiles(timeout); err != nil {
+		return nil, err
+	}
 	reserved, err := r.reserve.readLines()
-	r.mutex.Unlock()
+	<-r.fileLock
 	err = errors.Join(err, decodeLines(r.reserve.path, reserved, recordsByTime))
 	for _, path := range []string{r.currentPath, r.previousPath} {
 		if content, readErr := os.ReadFile(path); !errors.Is(readErr, fs.ErrNotExist) {

@@ -56,14 +56,19 @@ func (r *reserve) add(record *pb.AuditRecord, encoded []byte, cause error) error
 	if fits := err == nil && len(lines)+len(encoded) <= reserveRecordBytes; fits && r.writeAt(encoded, len(lines)) == nil {
 		return nil
 	}
-	gap, err := encodeLine(&pb.AuditRecord{
-		UnixNs: time.Now().UnixNano(), NodeId: record.NodeId, Role: record.Role, Command: GapCommand,
-		Result: fmt.Sprintf("failed: until the next record of the role %s, its commands are only in the node's log: %.200v", record.Role, cause),
-	})
+	gap, err := encodeGap(record, cause)
 	if err == nil && r.writeAt(gap, reserveRecordBytes) != nil {
 		r.unstoredGap = gap
 	}
 	return errors.Join(cause, err)
+}
+
+// encodeGap returns the line of a gap record that starts with record.
+func encodeGap(record *pb.AuditRecord, cause error) ([]byte, error) {
+	return encodeLine(&pb.AuditRecord{
+		UnixNs: time.Now().UnixNano(), NodeId: record.NodeId, Role: record.Role, Command: GapCommand,
+		Result: fmt.Sprintf("failed: until the next record of the role %s, its commands are only in the node's log: %.200v", record.Role, cause),
+	})
 }
 
 func (r *reserve) clear() error {
