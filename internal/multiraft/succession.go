@@ -36,7 +36,13 @@ func (m *memberSet) getCampaignDelay() time.Duration {
 }
 
 // mustHandOver reports whether this node is draining or this replica has lost its state.
-func (m *memberSet) mustHandOver() bool { return !m.site.canLead(m.site.Self) || m.lacksState }
+// A slow disk that every majority includes delays the commits of any leader, so it causes no election.
+func (m *memberSet) mustHandOver() bool {
+	if m.site.Liveness.DrainsOnlyForDisk && !m.lacksState {
+		return isMajority(m.applied.Voters, func(voter uint64) bool { return voter != m.self && !m.site.IsOnDeadNode(voter) })
+	}
+	return !m.site.canLead(m.site.Self) || m.lacksState
+}
 
 // mustDepose reports whether leader is on a node that drains but cannot hand over, and a majority does not need that node.
 func (m *memberSet) mustDepose(leader kv.NodeID) bool {

@@ -2825,9 +2825,11 @@ type Liveness struct {
 	// This node's disk was restored, and the standby may have later commits than the whole site. It refuses clients.
 	HasUncheckedRestore bool `protobuf:"varint,100,opt,name=has_unchecked_restore,json=hasUncheckedRestore,proto3" json:"has_unchecked_restore,omitempty"`
 	// The draining peers between which and this node data stalls, so that they cannot hand over to it.
-	StalledPeers  []uint32 `protobuf:"varint,310,rep,packed,name=stalled_peers,json=stalledPeers,proto3" json:"stalled_peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StalledPeers []uint32 `protobuf:"varint,310,rep,packed,name=stalled_peers,json=stalledPeers,proto3" json:"stalled_peers,omitempty"`
+	// This node drains for no other reason than its slow disk.
+	DrainsOnlyForDisk bool `protobuf:"varint,311,opt,name=drains_only_for_disk,json=drainsOnlyForDisk,proto3" json:"drains_only_for_disk,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Liveness) Reset() {
@@ -2907,6 +2909,13 @@ func (x *Liveness) GetStalledPeers() []uint32 {
 		return x.StalledPeers
 	}
 	return nil
+}
+
+func (x *Liveness) GetDrainsOnlyForDisk() bool {
+	if x != nil {
+		return x.DrainsOnlyForDisk
+	}
+	return false
 }
 
 // Load tells a worker how busy its node is. The event loop sends it periodically.
@@ -4102,7 +4111,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fShardBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\rR\x04node\"\x82\x02\n" +
+	"\x04node\x18\x03 \x01(\rR\x04node\"\xb4\x02\n" +
 	"\bLiveness\x12\x12\n" +
 	"\x04dead\x18\x01 \x03(\rR\x04dead\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12%\n" +
@@ -4110,7 +4119,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\twithdrawn\x18\x04 \x01(\bR\twithdrawn\x12'\n" +
 	"\x0fwithdrawn_peers\x18\x05 \x03(\rR\x0ewithdrawnPeers\x122\n" +
 	"\x15has_unchecked_restore\x18d \x01(\bR\x13hasUncheckedRestore\x12$\n" +
-	"\rstalled_peers\x18\xb6\x02 \x03(\rR\fstalledPeers\"\xae\x01\n" +
+	"\rstalled_peers\x18\xb6\x02 \x03(\rR\fstalledPeers\x120\n" +
+	"\x14drains_only_for_disk\x18\xb7\x02 \x01(\bR\x11drainsOnlyForDisk\"\xae\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\rR\apercent\x12*\n" +
 	"\x11is_busiest_worker\x18\x02 \x01(\bR\x0fisBusiestWorker\x12\x19\n" +

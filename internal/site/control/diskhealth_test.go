@@ -86,6 +86,21 @@ func TestStallDrainsAtOnceAndBurstDoesNot(t *testing.T) {
 	}
 }
 
+func TestStallMovesNoLeadershipWhileEveryMajorityNeedsTheDisk(t *testing.T) {
+	s := newSite(t, config.Primary, 3)
+	s.nodes[2].isPaused = true
+	s.advance(time.Second)
+	s.advanceWithWriteTimes(2*timing.DiskStallThreshold, time.Hour, fastWrite, fastWrite)
+	if !isDraining(s.nodes[0]) || s.getLeader().id != 1 {
+		t.Fatalf("node 1 drains: %v, and node %d leads, expected node 1 to drain and to lead", isDraining(s.nodes[0]), s.getLeader().id)
+	}
+	s.nodes[0].agent.StartDraining()
+	s.advanceWithWriteTimes(time.Second, time.Hour, fastWrite, fastWrite)
+	if leader := s.getLeader().id; leader != 2 {
+		t.Fatalf("node %d leads, expected node 1 to hand over before it stops", leader)
+	}
+}
+
 func TestIntermittentlySlowDiskStopsFlapping(t *testing.T) {
 	s := newSite(t, config.Primary, 3)
 	drainCount := 0

@@ -280,18 +280,24 @@ func (d *Detector) UpdateLiveness(restore RestoreStatus) bool {
 		}
 	}
 	isWithdrawn := ownRole == wire.PartitionRole_PARTITION_ROLE_WITHDRAW
-	isDraining := d.isStopping || d.isDiskSpaceLow || d.otherSite.isLostAlone || d.disk.isSlow(d.clock) || d.network.isSlow(d.clock) || isWithdrawn ||
+	hasOtherReason := d.isStopping || d.isDiskSpaceLow || d.otherSite.isLostAlone || d.network.isSlow(d.clock) || isWithdrawn ||
 		restore.IsCatchingUp || d.hasStalledLinks()
-	isControlDraining := isDraining || ownRole != wire.PartitionRole_PARTITION_ROLE_NONE
+	isDraining, drainsOnlyForDisk := hasOtherReason || d.HasSlowDisk(), !hasOtherReason && d.HasSlowDisk()
+	hasPartitionRole := ownRole != wire.PartitionRole_PARTITION_ROLE_NONE
+	isControlDraining, controlDrainsOnlyForDisk := isDraining || hasPartitionRole, drainsOnlyForDisk && !hasPartitionRole
 	if d.liveness.Withdrawn == isWithdrawn && slices.Equal(d.liveness.WithdrawnPeers, withdrawn) && d.liveness.HasUncheckedRestore == restore.IsUnchecked &&
+		d.liveness.DrainsOnlyForDisk == drainsOnlyForDisk && d.controlLiveness.DrainsOnlyForDisk == controlDrainsOnlyForDisk &&
 		slices.Equal(d.liveness.StalledPeers, stalled) && hasVerdict(d.liveness, dead, isDraining, draining) && hasVerdict(d.controlLiveness, dead, isControlDraining, controlDraining) {
 		return false
 	}
 	d.liveness = &wire.Liveness{
 		Dead: dead, Draining: isDraining, DrainingPeers: draining, Withdrawn: isWithdrawn, WithdrawnPeers: withdrawn, HasUncheckedRestore: restore.IsUnchecked,
-		StalledPeers: stalled,
+		StalledPeers: stalled, DrainsOnlyForDisk: drainsOnlyForDisk,
 	}
-	d.controlLiveness = &wire.Liveness{Dead: dead, Draining: isControlDraining, DrainingPeers: controlDraining, Withdrawn: isWithdrawn, WithdrawnPeers: withdrawn, StalledPeers: stalled}
+	d.controlLiveness = &wire.Liveness{
+		Dead: dead, Draining: isControlDraining, DrainingPeers: controlDraining, Withdrawn: isWithdrawn, WithdrawnPeers: withdrawn,
+		StalledPeers: stalled, DrainsOnlyForDisk: controlDrainsOnlyForDisk,
+	}
 	return true
 }
 
