@@ -2135,6 +2135,8 @@ type Error struct {
 	Aborted bool `protobuf:"varint,30,opt,name=aborted,proto3" json:"aborted,omitempty"`
 	// For THROTTLED: the node has too many requests, whatever their keys. Keep fewer in flight to it.
 	NodeOverloaded bool `protobuf:"varint,50,opt,name=node_overloaded,json=nodeOverloaded,proto3" json:"node_overloaded,omitempty"`
+	// For THROTTLED: the credentials' byte rate is used up. It recovers with time alone.
+	ByteRateExceeded bool `protobuf:"varint,51,opt,name=byte_rate_exceeded,json=byteRateExceeded,proto3" json:"byte_rate_exceeded,omitempty"`
 	// With permanent, for Commit: the transaction_id had expired when this call arrived, so the call has written
 	// nothing. A caller that gets this for every call in which it has sent the request may retry with a new ID.
 	NotPrepared bool `protobuf:"varint,6,opt,name=not_prepared,json=notPrepared,proto3" json:"not_prepared,omitempty"`
@@ -2222,6 +2224,13 @@ func (x *Error) GetAborted() bool {
 func (x *Error) GetNodeOverloaded() bool {
 	if x != nil {
 		return x.NodeOverloaded
+	}
+	return false
+}
+
+func (x *Error) GetByteRateExceeded() bool {
+	if x != nil {
+		return x.ByteRateExceeded
 	}
 	return false
 }
@@ -2896,7 +2905,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12%\n" +
 	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\x12%\n" +
 	"\x0eawaits_standby\x18\x1f \x01(\bR\rawaitsStandby\x12)\n" +
-	"\x10attachment_count\x18  \x01(\x04R\x0fattachmentCount\"\x85\x05\n" +
+	"\x10attachment_count\x18  \x01(\x04R\x0fattachmentCount\"\xb3\x05\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.plimsoll.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -2904,7 +2913,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\tpermanent\x18\x04 \x01(\bR\tpermanent\x12#\n" +
 	"\rlock_priority\x18\x05 \x01(\x04R\flockPriority\x12\x18\n" +
 	"\aaborted\x18\x1e \x01(\bR\aaborted\x12'\n" +
-	"\x0fnode_overloaded\x182 \x01(\bR\x0enodeOverloaded\x12!\n" +
+	"\x0fnode_overloaded\x182 \x01(\bR\x0enodeOverloaded\x12,\n" +
+	"\x12byte_rate_exceeded\x183 \x01(\bR\x10byteRateExceeded\x12!\n" +
 	"\fnot_prepared\x18\x06 \x01(\bR\vnotPrepared\x12%\n" +
 	"\x0efork_timestamp\x18\a \x01(\x04R\rforkTimestamp\x124\n" +
 	"\x16has_unreachable_source\x18x \x01(\bR\x14hasUnreachableSource\"\x9c\x02\n" +

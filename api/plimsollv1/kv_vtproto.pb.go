@@ -663,6 +663,7 @@ func (m *Error) CloneVT() *Error {
 	r.LockPriority = m.LockPriority
 	r.Aborted = m.Aborted
 	r.NodeOverloaded = m.NodeOverloaded
+	r.ByteRateExceeded = m.ByteRateExceeded
 	r.NotPrepared = m.NotPrepared
 	r.ForkTimestamp = m.ForkTimestamp
 	r.HasUnreachableSource = m.HasUnreachableSource
@@ -2534,6 +2535,18 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ByteRateExceeded {
+		i--
+		if m.ByteRateExceeded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.NodeOverloaded {
 		i--
 		if m.NodeOverloaded {
@@ -3778,6 +3791,9 @@ func (m *Error) SizeVT() (n int) {
 		n += 3
 	}
 	if m.NodeOverloaded {
+		n += 3
+	}
+	if m.ByteRateExceeded {
 		n += 3
 	}
 	if m.HasUnreachableSource {
@@ -8395,6 +8411,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NodeOverloaded = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByteRateExceeded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByteRateExceeded = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreachableSource", wireType)
@@ -14182,6 +14218,26 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NodeOverloaded = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByteRateExceeded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByteRateExceeded = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreachableSource", wireType)

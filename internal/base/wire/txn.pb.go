@@ -703,7 +703,9 @@ type Lock struct {
 	// A leader of another timeline reports no timestamp.
 	Timeline uint64 `protobuf:"fixed64,12,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// Only extends the locks that owner holds. It has no keys and no reply, and is sent once.
-	IsRenewal     bool `protobuf:"varint,210,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	IsRenewal bool `protobuf:"varint,210,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	// A hash of the caller's name, whose share of the worker's memory the locks take. It is zero without authentication.
+	Caller        uint64 `protobuf:"fixed64,211,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +829,13 @@ func (x *Lock) GetIsRenewal() bool {
 		return x.IsRenewal
 	}
 	return false
+}
+
+func (x *Lock) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
+	}
+	return 0
 }
 
 // Wound tells the gateway that last requested owner's lock on key that an older owner
@@ -2153,7 +2162,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\ahas_pin\x18( \x01(\bR\x06hasPin\x12#\n" +
 	"\rhas_pin_ended\x18\xb4\x01 \x01(\bR\vhasPinEnded\x12*\n" +
 	"\x05check\x18\xd2\x01 \x01(\v2\x13.plimsoll.wire.VoteR\x05check\x12#\n" +
-	"\rscanned_bytes\x18\f \x01(\x04R\fscannedBytes\"\x88\x03\n" +
+	"\rscanned_bytes\x18\f \x01(\x04R\fscannedBytes\"\xa1\x03\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -2172,7 +2181,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x05relay\x18\v \x01(\v2\x19.plimsoll.v1.RelayAddressR\x05relay\x12\x1a\n" +
 	"\btimeline\x18\f \x01(\x06R\btimeline\x12\x1e\n" +
 	"\n" +
-	"is_renewal\x18\xd2\x01 \x01(\bR\tisRenewal\"E\n" +
+	"is_renewal\x18\xd2\x01 \x01(\bR\tisRenewal\x12\x17\n" +
+	"\x06caller\x18\xd3\x01 \x01(\x06R\x06caller\"E\n" +
 	"\x05Wound\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x10\n" +

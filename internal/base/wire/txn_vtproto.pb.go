@@ -189,6 +189,7 @@ func (m *Lock) CloneVT() *Lock {
 	r.HoldMs = m.HoldMs
 	r.Timeline = m.Timeline
 	r.IsRenewal = m.IsRenewal
+	r.Caller = m.Caller
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1118,6 +1119,14 @@ func (m *Lock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Caller != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Caller))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x99
 	}
 	if m.IsRenewal {
 		i--
@@ -2572,6 +2581,9 @@ func (m *Lock) SizeVT() (n int) {
 	}
 	if m.IsRenewal {
 		n += 3
+	}
+	if m.Caller != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4524,6 +4536,16 @@ func (m *Lock) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRenewal = bool(v != 0)
+		case 211:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			m.Caller = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Caller = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8563,6 +8585,16 @@ func (m *Lock) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRenewal = bool(v != 0)
+		case 211:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			m.Caller = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Caller = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
