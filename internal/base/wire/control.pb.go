@@ -95,7 +95,9 @@ type ControlRecord struct {
 	// With recovers_quorum: sets SiteState.has_recovered_control_group.
 	MarksRecovery bool `protobuf:"varint,260,opt,name=marks_recovery,json=marksRecovery,proto3" json:"marks_recovery,omitempty"`
 	// With marks_recovery: the additions to SiteState.given_up_nodes.
-	GivenUpNodes  []uint32 `protobuf:"varint,263,rep,packed,name=given_up_nodes,json=givenUpNodes,proto3" json:"given_up_nodes,omitempty"`
+	GivenUpNodes []uint32 `protobuf:"varint,263,rep,packed,name=given_up_nodes,json=givenUpNodes,proto3" json:"given_up_nodes,omitempty"`
+	// With cut: updates ControlSnapshot.cut_proof, and omits the shards that have not changed.
+	CutProof      *CutProof `protobuf:"bytes,480,opt,name=cut_proof,json=cutProof,proto3" json:"cut_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,76 @@ func (x *ControlRecord) GetGivenUpNodes() []uint32 {
 	return nil
 }
 
+func (x *ControlRecord) GetCutProof() *CutProof {
+	if x != nil {
+		return x.CutProof
+	}
+	return nil
+}
+
+// CutProof has what an empty OutageLog needs to be compared with the primary (O3). It needs deployment version 5.
+type CutProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cut that proofs describe.
+	Cut uint64 `protobuf:"varint,1,opt,name=cut,proto3" json:"cut,omitempty"`
+	// In a ControlRecord, the shard of each proof. In a ControlSnapshot, proofs is indexed by shard.
+	Shards        []uint32      `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Proofs        []*ShardProof `protobuf:"bytes,3,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutProof) Reset() {
+	*x = CutProof{}
+	mi := &file_internal_base_wire_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutProof) ProtoMessage() {}
+
+func (x *CutProof) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutProof.ProtoReflect.Descriptor instead.
+func (*CutProof) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CutProof) GetCut() uint64 {
+	if x != nil {
+		return x.Cut
+	}
+	return 0
+}
+
+func (x *CutProof) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *CutProof) GetProofs() []*ShardProof {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
 // ControlSnapshot is the control group's state machine at a log position.
 type ControlSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -212,14 +284,15 @@ type ControlSnapshot struct {
 	// On a standby, the cut.
 	Cut uint64 `protobuf:"varint,5,opt,name=cut,proto3" json:"cut,omitempty"`
 	// On a standby: the shards' logs and staged refills are of one history up to this timestamp. It needs deployment version 4.
-	ProvenTimestamp uint64 `protobuf:"varint,20,opt,name=proven_timestamp,json=provenTimestamp,proto3" json:"proven_timestamp,omitempty"`
+	ProvenTimestamp uint64    `protobuf:"varint,20,opt,name=proven_timestamp,json=provenTimestamp,proto3" json:"proven_timestamp,omitempty"`
+	CutProof        *CutProof `protobuf:"bytes,480,opt,name=cut_proof,json=cutProof,proto3" json:"cut_proof,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ControlSnapshot) Reset() {
 	*x = ControlSnapshot{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[1]
+	mi := &file_internal_base_wire_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +304,7 @@ func (x *ControlSnapshot) String() string {
 func (*ControlSnapshot) ProtoMessage() {}
 
 func (x *ControlSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[1]
+	mi := &file_internal_base_wire_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +317,7 @@ func (x *ControlSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlSnapshot.ProtoReflect.Descriptor instead.
 func (*ControlSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{1}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ControlSnapshot) GetFormatVersion() uint32 {
@@ -289,6 +362,13 @@ func (x *ControlSnapshot) GetProvenTimestamp() uint64 {
 	return 0
 }
 
+func (x *ControlSnapshot) GetCutProof() *CutProof {
+	if x != nil {
+		return x.CutProof
+	}
+	return nil
+}
+
 // ControlSnapshotRequest asks a control replica for a ControlSnapshot.
 type ControlSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -298,7 +378,7 @@ type ControlSnapshotRequest struct {
 
 func (x *ControlSnapshotRequest) Reset() {
 	*x = ControlSnapshotRequest{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[2]
+	mi := &file_internal_base_wire_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +390,7 @@ func (x *ControlSnapshotRequest) String() string {
 func (*ControlSnapshotRequest) ProtoMessage() {}
 
 func (x *ControlSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[2]
+	mi := &file_internal_base_wire_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +403,7 @@ func (x *ControlSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ControlSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{3}
 }
 
 // Heartbeat goes from every node to every other node of its site.
@@ -410,7 +490,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[3]
+	mi := &file_internal_base_wire_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +502,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[3]
+	mi := &file_internal_base_wire_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +515,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Heartbeat) GetHearsReceiver() bool {
@@ -758,7 +838,7 @@ type NodeSettings struct {
 
 func (x *NodeSettings) Reset() {
 	*x = NodeSettings{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[4]
+	mi := &file_internal_base_wire_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +850,7 @@ func (x *NodeSettings) String() string {
 func (*NodeSettings) ProtoMessage() {}
 
 func (x *NodeSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[4]
+	mi := &file_internal_base_wire_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +863,7 @@ func (x *NodeSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSettings.ProtoReflect.Descriptor instead.
 func (*NodeSettings) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeSettings) GetNode() uint32 {
@@ -869,7 +949,7 @@ type HeldSnapshot struct {
 
 func (x *HeldSnapshot) Reset() {
 	*x = HeldSnapshot{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[5]
+	mi := &file_internal_base_wire_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +961,7 @@ func (x *HeldSnapshot) String() string {
 func (*HeldSnapshot) ProtoMessage() {}
 
 func (x *HeldSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[5]
+	mi := &file_internal_base_wire_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +974,7 @@ func (x *HeldSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldSnapshot.ProtoReflect.Descriptor instead.
 func (*HeldSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeldSnapshot) GetTimestamp() uint64 {
@@ -930,7 +1010,7 @@ type DiskUsage struct {
 
 func (x *DiskUsage) Reset() {
 	*x = DiskUsage{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[6]
+	mi := &file_internal_base_wire_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1022,7 @@ func (x *DiskUsage) String() string {
 func (*DiskUsage) ProtoMessage() {}
 
 func (x *DiskUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[6]
+	mi := &file_internal_base_wire_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1035,7 @@ func (x *DiskUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskUsage.ProtoReflect.Descriptor instead.
 func (*DiskUsage) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DiskUsage) GetDataBytes() uint64 {
@@ -984,7 +1064,7 @@ type NodeReports struct {
 
 func (x *NodeReports) Reset() {
 	*x = NodeReports{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[7]
+	mi := &file_internal_base_wire_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1076,7 @@ func (x *NodeReports) String() string {
 func (*NodeReports) ProtoMessage() {}
 
 func (x *NodeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[7]
+	mi := &file_internal_base_wire_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1089,7 @@ func (x *NodeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReports.ProtoReflect.Descriptor instead.
 func (*NodeReports) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeReports) GetReports() []*ShardReport {
@@ -1046,7 +1126,7 @@ type SiteUpdate struct {
 
 func (x *SiteUpdate) Reset() {
 	*x = SiteUpdate{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[8]
+	mi := &file_internal_base_wire_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1138,7 @@ func (x *SiteUpdate) String() string {
 func (*SiteUpdate) ProtoMessage() {}
 
 func (x *SiteUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[8]
+	mi := &file_internal_base_wire_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1151,7 @@ func (x *SiteUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteUpdate.ProtoReflect.Descriptor instead.
 func (*SiteUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SiteUpdate) GetTerm() uint64 {
@@ -1154,7 +1234,7 @@ type CrossSiteHeartbeat struct {
 
 func (x *CrossSiteHeartbeat) Reset() {
 	*x = CrossSiteHeartbeat{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[9]
+	mi := &file_internal_base_wire_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1246,7 @@ func (x *CrossSiteHeartbeat) String() string {
 func (*CrossSiteHeartbeat) ProtoMessage() {}
 
 func (x *CrossSiteHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[9]
+	mi := &file_internal_base_wire_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1259,7 @@ func (x *CrossSiteHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossSiteHeartbeat.ProtoReflect.Descriptor instead.
 func (*CrossSiteHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CrossSiteHeartbeat) GetSite() string {
@@ -1290,7 +1370,7 @@ type CrossSiteDetails struct {
 
 func (x *CrossSiteDetails) Reset() {
 	*x = CrossSiteDetails{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[10]
+	mi := &file_internal_base_wire_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1382,7 @@ func (x *CrossSiteDetails) String() string {
 func (*CrossSiteDetails) ProtoMessage() {}
 
 func (x *CrossSiteDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[10]
+	mi := &file_internal_base_wire_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1395,7 @@ func (x *CrossSiteDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossSiteDetails.ProtoReflect.Descriptor instead.
 func (*CrossSiteDetails) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CrossSiteDetails) GetMembers() []*Member {
@@ -1387,7 +1467,7 @@ type SiteRecord struct {
 
 func (x *SiteRecord) Reset() {
 	*x = SiteRecord{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[11]
+	mi := &file_internal_base_wire_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1479,7 @@ func (x *SiteRecord) String() string {
 func (*SiteRecord) ProtoMessage() {}
 
 func (x *SiteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[11]
+	mi := &file_internal_base_wire_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1492,7 @@ func (x *SiteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRecord.ProtoReflect.Descriptor instead.
 func (*SiteRecord) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SiteRecord) GetMembers() []*Member {
@@ -1446,7 +1526,7 @@ type StandbyOutage struct {
 
 func (x *StandbyOutage) Reset() {
 	*x = StandbyOutage{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[12]
+	mi := &file_internal_base_wire_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1538,7 @@ func (x *StandbyOutage) String() string {
 func (*StandbyOutage) ProtoMessage() {}
 
 func (x *StandbyOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[12]
+	mi := &file_internal_base_wire_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1551,7 @@ func (x *StandbyOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyOutage.ProtoReflect.Descriptor instead.
 func (*StandbyOutage) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StandbyOutage) GetDeadNodes() []uint32 {
@@ -1493,7 +1573,7 @@ type CutPin struct {
 
 func (x *CutPin) Reset() {
 	*x = CutPin{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[13]
+	mi := &file_internal_base_wire_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1585,7 @@ func (x *CutPin) String() string {
 func (*CutPin) ProtoMessage() {}
 
 func (x *CutPin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[13]
+	mi := &file_internal_base_wire_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1598,7 @@ func (x *CutPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutPin.ProtoReflect.Descriptor instead.
 func (*CutPin) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CutPin) GetShard() uint32 {
@@ -1559,7 +1639,7 @@ type LostSource struct {
 
 func (x *LostSource) Reset() {
 	*x = LostSource{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[14]
+	mi := &file_internal_base_wire_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1651,7 @@ func (x *LostSource) String() string {
 func (*LostSource) ProtoMessage() {}
 
 func (x *LostSource) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[14]
+	mi := &file_internal_base_wire_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1664,7 @@ func (x *LostSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSource.ProtoReflect.Descriptor instead.
 func (*LostSource) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LostSource) GetShard() uint32 {
@@ -1645,7 +1725,7 @@ type LostSources struct {
 
 func (x *LostSources) Reset() {
 	*x = LostSources{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[15]
+	mi := &file_internal_base_wire_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1737,7 @@ func (x *LostSources) String() string {
 func (*LostSources) ProtoMessage() {}
 
 func (x *LostSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[15]
+	mi := &file_internal_base_wire_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1750,7 @@ func (x *LostSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSources.ProtoReflect.Descriptor instead.
 func (*LostSources) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LostSources) GetTimeline() uint64 {
@@ -1717,7 +1797,7 @@ type MergeProgress struct {
 
 func (x *MergeProgress) Reset() {
 	*x = MergeProgress{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[16]
+	mi := &file_internal_base_wire_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1809,7 @@ func (x *MergeProgress) String() string {
 func (*MergeProgress) ProtoMessage() {}
 
 func (x *MergeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[16]
+	mi := &file_internal_base_wire_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1822,7 @@ func (x *MergeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeProgress.ProtoReflect.Descriptor instead.
 func (*MergeProgress) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MergeProgress) GetTimeline() uint64 {
@@ -1810,7 +1890,7 @@ type LostChunk struct {
 
 func (x *LostChunk) Reset() {
 	*x = LostChunk{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[17]
+	mi := &file_internal_base_wire_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1902,7 @@ func (x *LostChunk) String() string {
 func (*LostChunk) ProtoMessage() {}
 
 func (x *LostChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[17]
+	mi := &file_internal_base_wire_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1915,7 @@ func (x *LostChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostChunk.ProtoReflect.Descriptor instead.
 func (*LostChunk) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LostChunk) GetFormatVersion() uint32 {
@@ -1971,7 +2051,7 @@ type ApplyReceipt struct {
 
 func (x *ApplyReceipt) Reset() {
 	*x = ApplyReceipt{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[18]
+	mi := &file_internal_base_wire_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2063,7 @@ func (x *ApplyReceipt) String() string {
 func (*ApplyReceipt) ProtoMessage() {}
 
 func (x *ApplyReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[18]
+	mi := &file_internal_base_wire_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2076,7 @@ func (x *ApplyReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyReceipt.ProtoReflect.Descriptor instead.
 func (*ApplyReceipt) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ApplyReceipt) GetClientVersion() uint64 {
@@ -2062,7 +2142,7 @@ type ProcedureCall struct {
 
 func (x *ProcedureCall) Reset() {
 	*x = ProcedureCall{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[19]
+	mi := &file_internal_base_wire_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2154,7 @@ func (x *ProcedureCall) String() string {
 func (*ProcedureCall) ProtoMessage() {}
 
 func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[19]
+	mi := &file_internal_base_wire_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2167,7 @@ func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
 func (*ProcedureCall) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProcedureCall) GetRequest() *plimsollv1.ProcedureRequest {
@@ -2122,7 +2202,7 @@ type ProcedureReply struct {
 
 func (x *ProcedureReply) Reset() {
 	*x = ProcedureReply{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[20]
+	mi := &file_internal_base_wire_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2214,7 @@ func (x *ProcedureReply) String() string {
 func (*ProcedureReply) ProtoMessage() {}
 
 func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[20]
+	mi := &file_internal_base_wire_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2227,7 @@ func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureReply.ProtoReflect.Descriptor instead.
 func (*ProcedureReply) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProcedureReply) GetRequestId() uint64 {
@@ -2168,7 +2248,7 @@ var File_internal_base_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/control.proto\x12\rplimsoll.wire\x1a\x1aapi/plimsollv1/admin.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1dinternal/base/wire/raft.proto\x1a\x1dinternal/base/wire/site.proto\"\x8f\x03\n" +
+	" internal/base/wire/control.proto\x12\rplimsoll.wire\x1a\x1aapi/plimsollv1/admin.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\x1a\x1dinternal/base/wire/site.proto\"\xc6\x03\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x05state\x18\x02 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
@@ -2179,14 +2259,20 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x11min_state_version\x18\a \x01(\x04R\x0fminStateVersion\x12)\n" +
 	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\x12&\n" +
 	"\x0emarks_recovery\x18\x84\x02 \x01(\bR\rmarksRecovery\x12%\n" +
-	"\x0egiven_up_nodes\x18\x87\x02 \x03(\rR\fgivenUpNodes\"\x82\x02\n" +
+	"\x0egiven_up_nodes\x18\x87\x02 \x03(\rR\fgivenUpNodes\x125\n" +
+	"\tcut_proof\x18\xe0\x03 \x01(\v2\x17.plimsoll.wire.CutProofR\bcutProof\"g\n" +
+	"\bCutProof\x12\x10\n" +
+	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x121\n" +
+	"\x06proofs\x18\x03 \x03(\v2\x19.plimsoll.wire.ShardProofR\x06proofs\"\xb9\x02\n" +
 	"\x0fControlSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12.\n" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\x12)\n" +
-	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\"\x18\n" +
+	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\x125\n" +
+	"\tcut_proof\x18\xe0\x03 \x01(\v2\x17.plimsoll.wire.CutProofR\bcutProof\"\x18\n" +
 	"\x16ControlSnapshotRequest\"\x9e\x0f\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
@@ -2383,79 +2469,84 @@ func file_internal_base_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_base_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_base_wire_control_proto_goTypes = []any{
 	(PartitionRole)(0),                     // 0: plimsoll.wire.PartitionRole
 	(*ControlRecord)(nil),                  // 1: plimsoll.wire.ControlRecord
-	(*ControlSnapshot)(nil),                // 2: plimsoll.wire.ControlSnapshot
-	(*ControlSnapshotRequest)(nil),         // 3: plimsoll.wire.ControlSnapshotRequest
-	(*Heartbeat)(nil),                      // 4: plimsoll.wire.Heartbeat
-	(*NodeSettings)(nil),                   // 5: plimsoll.wire.NodeSettings
-	(*HeldSnapshot)(nil),                   // 6: plimsoll.wire.HeldSnapshot
-	(*DiskUsage)(nil),                      // 7: plimsoll.wire.DiskUsage
-	(*NodeReports)(nil),                    // 8: plimsoll.wire.NodeReports
-	(*SiteUpdate)(nil),                     // 9: plimsoll.wire.SiteUpdate
-	(*CrossSiteHeartbeat)(nil),             // 10: plimsoll.wire.CrossSiteHeartbeat
-	(*CrossSiteDetails)(nil),               // 11: plimsoll.wire.CrossSiteDetails
-	(*SiteRecord)(nil),                     // 12: plimsoll.wire.SiteRecord
-	(*StandbyOutage)(nil),                  // 13: plimsoll.wire.StandbyOutage
-	(*CutPin)(nil),                         // 14: plimsoll.wire.CutPin
-	(*LostSource)(nil),                     // 15: plimsoll.wire.LostSource
-	(*LostSources)(nil),                    // 16: plimsoll.wire.LostSources
-	(*MergeProgress)(nil),                  // 17: plimsoll.wire.MergeProgress
-	(*LostChunk)(nil),                      // 18: plimsoll.wire.LostChunk
-	(*ApplyReceipt)(nil),                   // 19: plimsoll.wire.ApplyReceipt
-	(*ProcedureCall)(nil),                  // 20: plimsoll.wire.ProcedureCall
-	(*ProcedureReply)(nil),                 // 21: plimsoll.wire.ProcedureReply
-	(*SiteState)(nil),                      // 22: plimsoll.wire.SiteState
-	(*LogPosition)(nil),                    // 23: plimsoll.wire.LogPosition
-	(*Member)(nil),                         // 24: plimsoll.wire.Member
-	(*plimsollv1.AdmissionStatus)(nil),     // 25: plimsoll.v1.AdmissionStatus
-	(*plimsollv1.ExpiringCertificate)(nil), // 26: plimsoll.v1.ExpiringCertificate
-	(*ShardReport)(nil),                    // 27: plimsoll.wire.ShardReport
-	(*SiteProgress)(nil),                   // 28: plimsoll.wire.SiteProgress
-	(*SiteSummary)(nil),                    // 29: plimsoll.wire.SiteSummary
-	(*Timeline)(nil),                       // 30: plimsoll.wire.Timeline
-	(Timeline_TombstoneState)(0),           // 31: plimsoll.wire.Timeline.TombstoneState
-	(*plimsollv1.ProcedureRequest)(nil),    // 32: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),           // 33: plimsoll.v1.Procedure
+	(*CutProof)(nil),                       // 2: plimsoll.wire.CutProof
+	(*ControlSnapshot)(nil),                // 3: plimsoll.wire.ControlSnapshot
+	(*ControlSnapshotRequest)(nil),         // 4: plimsoll.wire.ControlSnapshotRequest
+	(*Heartbeat)(nil),                      // 5: plimsoll.wire.Heartbeat
+	(*NodeSettings)(nil),                   // 6: plimsoll.wire.NodeSettings
+	(*HeldSnapshot)(nil),                   // 7: plimsoll.wire.HeldSnapshot
+	(*DiskUsage)(nil),                      // 8: plimsoll.wire.DiskUsage
+	(*NodeReports)(nil),                    // 9: plimsoll.wire.NodeReports
+	(*SiteUpdate)(nil),                     // 10: plimsoll.wire.SiteUpdate
+	(*CrossSiteHeartbeat)(nil),             // 11: plimsoll.wire.CrossSiteHeartbeat
+	(*CrossSiteDetails)(nil),               // 12: plimsoll.wire.CrossSiteDetails
+	(*SiteRecord)(nil),                     // 13: plimsoll.wire.SiteRecord
+	(*StandbyOutage)(nil),                  // 14: plimsoll.wire.StandbyOutage
+	(*CutPin)(nil),                         // 15: plimsoll.wire.CutPin
+	(*LostSource)(nil),                     // 16: plimsoll.wire.LostSource
+	(*LostSources)(nil),                    // 17: plimsoll.wire.LostSources
+	(*MergeProgress)(nil),                  // 18: plimsoll.wire.MergeProgress
+	(*LostChunk)(nil),                      // 19: plimsoll.wire.LostChunk
+	(*ApplyReceipt)(nil),                   // 20: plimsoll.wire.ApplyReceipt
+	(*ProcedureCall)(nil),                  // 21: plimsoll.wire.ProcedureCall
+	(*ProcedureReply)(nil),                 // 22: plimsoll.wire.ProcedureReply
+	(*SiteState)(nil),                      // 23: plimsoll.wire.SiteState
+	(*ShardProof)(nil),                     // 24: plimsoll.wire.ShardProof
+	(*LogPosition)(nil),                    // 25: plimsoll.wire.LogPosition
+	(*Member)(nil),                         // 26: plimsoll.wire.Member
+	(*plimsollv1.AdmissionStatus)(nil),     // 27: plimsoll.v1.AdmissionStatus
+	(*plimsollv1.ExpiringCertificate)(nil), // 28: plimsoll.v1.ExpiringCertificate
+	(*ShardReport)(nil),                    // 29: plimsoll.wire.ShardReport
+	(*SiteProgress)(nil),                   // 30: plimsoll.wire.SiteProgress
+	(*SiteSummary)(nil),                    // 31: plimsoll.wire.SiteSummary
+	(*Timeline)(nil),                       // 32: plimsoll.wire.Timeline
+	(Timeline_TombstoneState)(0),           // 33: plimsoll.wire.Timeline.TombstoneState
+	(*plimsollv1.ProcedureRequest)(nil),    // 34: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),           // 35: plimsoll.v1.Procedure
 }
 var file_internal_base_wire_control_proto_depIdxs = []int32{
-	22, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
-	23, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
-	22, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
-	0,  // 3: plimsoll.wire.Heartbeat.partition_role:type_name -> plimsoll.wire.PartitionRole
-	6,  // 4: plimsoll.wire.Heartbeat.held_snapshots:type_name -> plimsoll.wire.HeldSnapshot
-	7,  // 5: plimsoll.wire.Heartbeat.disk_usage:type_name -> plimsoll.wire.DiskUsage
-	5,  // 6: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
-	24, // 7: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
-	25, // 8: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
-	26, // 9: plimsoll.wire.Heartbeat.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
-	27, // 10: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
-	28, // 11: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
-	22, // 12: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	29, // 13: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
-	28, // 14: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
-	11, // 15: plimsoll.wire.CrossSiteHeartbeat.details:type_name -> plimsoll.wire.CrossSiteDetails
-	24, // 16: plimsoll.wire.CrossSiteHeartbeat.sender:type_name -> plimsoll.wire.Member
-	24, // 17: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
-	14, // 18: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
-	15, // 19: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
-	5,  // 20: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
-	12, // 21: plimsoll.wire.CrossSiteDetails.receiver_record:type_name -> plimsoll.wire.SiteRecord
-	24, // 22: plimsoll.wire.SiteRecord.members:type_name -> plimsoll.wire.Member
-	30, // 23: plimsoll.wire.LostSource.abandoned_timelines:type_name -> plimsoll.wire.Timeline
-	15, // 24: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	31, // 25: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	15, // 26: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	31, // 27: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	32, // 28: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	33, // 29: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	23, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
+	2,  // 1: plimsoll.wire.ControlRecord.cut_proof:type_name -> plimsoll.wire.CutProof
+	24, // 2: plimsoll.wire.CutProof.proofs:type_name -> plimsoll.wire.ShardProof
+	25, // 3: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
+	23, // 4: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
+	2,  // 5: plimsoll.wire.ControlSnapshot.cut_proof:type_name -> plimsoll.wire.CutProof
+	0,  // 6: plimsoll.wire.Heartbeat.partition_role:type_name -> plimsoll.wire.PartitionRole
+	7,  // 7: plimsoll.wire.Heartbeat.held_snapshots:type_name -> plimsoll.wire.HeldSnapshot
+	8,  // 8: plimsoll.wire.Heartbeat.disk_usage:type_name -> plimsoll.wire.DiskUsage
+	6,  // 9: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
+	26, // 10: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
+	27, // 11: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
+	28, // 12: plimsoll.wire.Heartbeat.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
+	29, // 13: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
+	30, // 14: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
+	23, // 15: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
+	31, // 16: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
+	30, // 17: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
+	12, // 18: plimsoll.wire.CrossSiteHeartbeat.details:type_name -> plimsoll.wire.CrossSiteDetails
+	26, // 19: plimsoll.wire.CrossSiteHeartbeat.sender:type_name -> plimsoll.wire.Member
+	26, // 20: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
+	15, // 21: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
+	16, // 22: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
+	6,  // 23: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
+	13, // 24: plimsoll.wire.CrossSiteDetails.receiver_record:type_name -> plimsoll.wire.SiteRecord
+	26, // 25: plimsoll.wire.SiteRecord.members:type_name -> plimsoll.wire.Member
+	32, // 26: plimsoll.wire.LostSource.abandoned_timelines:type_name -> plimsoll.wire.Timeline
+	16, // 27: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
+	33, // 28: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	16, // 29: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	33, // 30: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	34, // 31: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	35, // 32: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_control_proto_init() }
@@ -2463,17 +2554,18 @@ func file_internal_base_wire_control_proto_init() {
 	if File_internal_base_wire_control_proto != nil {
 		return
 	}
+	file_internal_base_wire_history_proto_init()
 	file_internal_base_wire_raft_proto_init()
 	file_internal_base_wire_site_proto_init()
-	file_internal_base_wire_control_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_base_wire_control_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_base_wire_control_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_base_wire_control_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_control_proto_rawDesc), len(file_internal_base_wire_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

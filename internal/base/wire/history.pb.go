@@ -1061,6 +1061,61 @@ func (x *RollbackFloors) GetFenceId() uint64 {
 	return 0
 }
 
+// ShardProof identifies a standby shard's history up to a cut. A zero field proves nothing. It needs deployment version 5.
+type ShardProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The commit digest at the end of a batch at or above the cut.
+	Digest uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The incarnation at the end of the shard's log.
+	IncarnationId uint64 `protobuf:"fixed64,2,opt,name=incarnation_id,json=incarnationId,proto3" json:"incarnation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardProof) Reset() {
+	*x = ShardProof{}
+	mi := &file_internal_base_wire_history_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardProof) ProtoMessage() {}
+
+func (x *ShardProof) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_history_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardProof.ProtoReflect.Descriptor instead.
+func (*ShardProof) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ShardProof) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *ShardProof) GetIncarnationId() uint64 {
+	if x != nil {
+		return x.IncarnationId
+	}
+	return 0
+}
+
 type RollbackFloors_Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1077,7 +1132,7 @@ type RollbackFloors_Replica struct {
 
 func (x *RollbackFloors_Replica) Reset() {
 	*x = RollbackFloors_Replica{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[12]
+	mi := &file_internal_base_wire_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1144,7 @@ func (x *RollbackFloors_Replica) String() string {
 func (*RollbackFloors_Replica) ProtoMessage() {}
 
 func (x *RollbackFloors_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[12]
+	mi := &file_internal_base_wire_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1290,11 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12$\n" +
 	"\x0ecomplete_up_to\x18\x03 \x01(\x04R\fcompleteUpTo\x12&\n" +
 	"\x0ffloor_wall_time\x18\x04 \x01(\x03R\rfloorWallTime\x12,\n" +
-	"\x12complete_wall_time\x18\x05 \x01(\x03R\x10completeWallTime*\xa9\x01\n" +
+	"\x12complete_wall_time\x18\x05 \x01(\x03R\x10completeWallTime\"K\n" +
+	"\n" +
+	"ShardProof\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12%\n" +
+	"\x0eincarnation_id\x18\x02 \x01(\x06R\rincarnationId*\xa9\x01\n" +
 	"\fHistoryCheck\x12\x17\n" +
 	"\x13HISTORY_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fHISTORY_PENDING\x10\x01\x12\x12\n" +
@@ -1258,7 +1317,7 @@ func file_internal_base_wire_history_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_base_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_base_wire_history_proto_goTypes = []any{
 	(HistoryCheck)(0),              // 0: plimsoll.wire.HistoryCheck
 	(*Incarnation)(nil),            // 1: plimsoll.wire.Incarnation
@@ -1273,14 +1332,15 @@ var file_internal_base_wire_history_proto_goTypes = []any{
 	(*Recovery)(nil),               // 10: plimsoll.wire.Recovery
 	(*RestoreReport)(nil),          // 11: plimsoll.wire.RestoreReport
 	(*RollbackFloors)(nil),         // 12: plimsoll.wire.RollbackFloors
-	(*RollbackFloors_Replica)(nil), // 13: plimsoll.wire.RollbackFloors.Replica
+	(*ShardProof)(nil),             // 13: plimsoll.wire.ShardProof
+	(*RollbackFloors_Replica)(nil), // 14: plimsoll.wire.RollbackFloors.Replica
 }
 var file_internal_base_wire_history_proto_depIdxs = []int32{
 	4,  // 0: plimsoll.wire.CommitDigests.window:type_name -> plimsoll.wire.DigestWindow
 	5,  // 1: plimsoll.wire.DigestWindow.runs:type_name -> plimsoll.wire.DigestRun
 	1,  // 2: plimsoll.wire.History.incarnations:type_name -> plimsoll.wire.Incarnation
 	6,  // 3: plimsoll.wire.HistoryMismatch.history:type_name -> plimsoll.wire.History
-	13, // 4: plimsoll.wire.RollbackFloors.replicas:type_name -> plimsoll.wire.RollbackFloors.Replica
+	14, // 4: plimsoll.wire.RollbackFloors.replicas:type_name -> plimsoll.wire.RollbackFloors.Replica
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
@@ -1301,7 +1361,7 @@ func file_internal_base_wire_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_history_proto_rawDesc), len(file_internal_base_wire_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,6 +12,7 @@ func init() {
 	register[OutageLogRequest](ToReplica, DataLane)
 	register[OutageLogPage](ToReplica, BulkLane)
 	register[FormationRequest](ToAgent, ControlLane)
+	register[ReplacementReport](ToAgent, ControlLane)
 }
 
 // Kind implements Message.
@@ -25,6 +26,9 @@ func (*OutageLogPage) Kind() Kind { return 117 }
 
 // Kind implements Message.
 func (*FormationRequest) Kind() Kind { return 118 }
+
+// Kind implements Message.
+func (*ReplacementReport) Kind() Kind { return 119 }
 
 // ListOutageLogs returns the logs of shard, oldest first. Callers must not modify the result.
 func (state *SiteState) ListOutageLogs(shard kv.ShardID) []*OutageLog {

@@ -322,6 +322,61 @@ func (x *FormationRequest) GetCut() uint64 {
 	return 0
 }
 
+// ReplacementReport describes the refill of a replica that does not lead yet, because it replaces one on a dead node.
+// It takes the path of an OutageLogReport, and needs deployment version 5.
+type ReplacementReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Has only the shard and the fields that describe a refill.
+	Report        *ShardReport `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplacementReport) Reset() {
+	*x = ReplacementReport{}
+	mi := &file_internal_base_wire_outagelog_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacementReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacementReport) ProtoMessage() {}
+
+func (x *ReplacementReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_outagelog_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacementReport.ProtoReflect.Descriptor instead.
+func (*ReplacementReport) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_outagelog_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReplacementReport) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *ReplacementReport) GetReport() *ShardReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
 var File_internal_base_wire_outagelog_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_outagelog_proto_rawDesc = "" +
@@ -348,7 +403,10 @@ const file_internal_base_wire_outagelog_proto_rawDesc = "" +
 	"\x10FormationRequest\x126\n" +
 	"\tformation\x18\x01 \x01(\v2\x18.plimsoll.wire.FormationR\tformation\x12#\n" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12\x10\n" +
-	"\x03cut\x18\x03 \x01(\x04R\x03cutB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
+	"\x03cut\x18\x03 \x01(\x04R\x03cut\"[\n" +
+	"\x11ReplacementReport\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x122\n" +
+	"\x06report\x18\x02 \x01(\v2\x1a.plimsoll.wire.ShardReportR\x06reportB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_outagelog_proto_rawDescOnce sync.Once
@@ -362,27 +420,29 @@ func file_internal_base_wire_outagelog_proto_rawDescGZIP() []byte {
 	return file_internal_base_wire_outagelog_proto_rawDescData
 }
 
-var file_internal_base_wire_outagelog_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_base_wire_outagelog_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_base_wire_outagelog_proto_goTypes = []any{
-	(*OutageLogReport)(nil),  // 0: plimsoll.wire.OutageLogReport
-	(*OutageLogRequest)(nil), // 1: plimsoll.wire.OutageLogRequest
-	(*OutageLogPage)(nil),    // 2: plimsoll.wire.OutageLogPage
-	(*FormationRequest)(nil), // 3: plimsoll.wire.FormationRequest
-	(*ShardReport)(nil),      // 4: plimsoll.wire.ShardReport
-	(*StreamPositions)(nil),  // 5: plimsoll.wire.StreamPositions
-	(*ChangeBatch)(nil),      // 6: plimsoll.wire.ChangeBatch
-	(*Formation)(nil),        // 7: plimsoll.wire.Formation
+	(*OutageLogReport)(nil),   // 0: plimsoll.wire.OutageLogReport
+	(*OutageLogRequest)(nil),  // 1: plimsoll.wire.OutageLogRequest
+	(*OutageLogPage)(nil),     // 2: plimsoll.wire.OutageLogPage
+	(*FormationRequest)(nil),  // 3: plimsoll.wire.FormationRequest
+	(*ReplacementReport)(nil), // 4: plimsoll.wire.ReplacementReport
+	(*ShardReport)(nil),       // 5: plimsoll.wire.ShardReport
+	(*StreamPositions)(nil),   // 6: plimsoll.wire.StreamPositions
+	(*ChangeBatch)(nil),       // 7: plimsoll.wire.ChangeBatch
+	(*Formation)(nil),         // 8: plimsoll.wire.Formation
 }
 var file_internal_base_wire_outagelog_proto_depIdxs = []int32{
-	4, // 0: plimsoll.wire.OutageLogReport.report:type_name -> plimsoll.wire.ShardReport
-	5, // 1: plimsoll.wire.OutageLogReport.positions:type_name -> plimsoll.wire.StreamPositions
-	6, // 2: plimsoll.wire.OutageLogPage.batches:type_name -> plimsoll.wire.ChangeBatch
-	7, // 3: plimsoll.wire.FormationRequest.formation:type_name -> plimsoll.wire.Formation
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 0: plimsoll.wire.OutageLogReport.report:type_name -> plimsoll.wire.ShardReport
+	6, // 1: plimsoll.wire.OutageLogReport.positions:type_name -> plimsoll.wire.StreamPositions
+	7, // 2: plimsoll.wire.OutageLogPage.batches:type_name -> plimsoll.wire.ChangeBatch
+	8, // 3: plimsoll.wire.FormationRequest.formation:type_name -> plimsoll.wire.Formation
+	5, // 4: plimsoll.wire.ReplacementReport.report:type_name -> plimsoll.wire.ShardReport
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_outagelog_proto_init() }
@@ -399,7 +459,7 @@ func file_internal_base_wire_outagelog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_outagelog_proto_rawDesc), len(file_internal_base_wire_outagelog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1460,6 +1460,10 @@ type OutageLog struct {
 	Start uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
 	// A time at which the shard already lacked its rows, in Unix nanoseconds. Zero below deployment version 5.
 	OutageWallTime int64 `protobuf:"varint,5,opt,name=outage_wall_time,json=outageWallTime,proto3" json:"outage_wall_time,omitempty"`
+	// Describes the shard's history up to start, or is absent.
+	StartProof *ShardProof `protobuf:"bytes,6,opt,name=start_proof,json=startProof,proto3" json:"start_proof,omitempty"`
+	// The timeline of the batches, if the site has left it. Such a log is never a shard's last. It needs deployment version 5.
+	FormerTimeline uint64 `protobuf:"fixed64,7,opt,name=former_timeline,json=formerTimeline,proto3" json:"former_timeline,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1525,6 +1529,20 @@ func (x *OutageLog) GetStart() uint64 {
 func (x *OutageLog) GetOutageWallTime() int64 {
 	if x != nil {
 		return x.OutageWallTime
+	}
+	return 0
+}
+
+func (x *OutageLog) GetStartProof() *ShardProof {
+	if x != nil {
+		return x.StartProof
+	}
+	return nil
+}
+
+func (x *OutageLog) GetFormerTimeline() uint64 {
+	if x != nil {
+		return x.FormerTimeline
 	}
 	return 0
 }
@@ -3442,8 +3460,10 @@ type ShardReport struct {
 	HasDamagedOutageLog bool `protobuf:"varint,472,opt,name=has_damaged_outage_log,json=hasDamagedOutageLog,proto3" json:"has_damaged_outage_log,omitempty"`
 	// The Formation.term in the leader's state, if its log has that term. Otherwise zero.
 	FormationTerm uint64 `protobuf:"varint,475,opt,name=formation_term,json=formationTerm,proto3" json:"formation_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// On a standby: ShardProof.incarnation_id at resolved_timestamp.
+	LastIncarnationId uint64 `protobuf:"fixed64,480,opt,name=last_incarnation_id,json=lastIncarnationId,proto3" json:"last_incarnation_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -3742,6 +3762,13 @@ func (x *ShardReport) GetFormationTerm() uint64 {
 	return 0
 }
 
+func (x *ShardReport) GetLastIncarnationId() uint64 {
+	if x != nil {
+		return x.LastIncarnationId
+	}
+	return 0
+}
+
 // ShardReports goes from a worker to the local agent, with the shards that it
 // leads and whose report changed or is due again.
 type ShardReports struct {
@@ -3964,13 +3991,16 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"keeps_rows\x18\x04 \x01(\bR\tkeepsRows\"c\n" +
 	"\x12AutoFailoverPolicy\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\x04R\adelayMs\x122\n" +
-	"\x15allows_fewer_replicas\x18\x02 \x01(\bR\x13allowsFewerReplicas\"\x89\x01\n" +
+	"\x15allows_fewer_replicas\x18\x02 \x01(\bR\x13allowsFewerReplicas\"\xee\x01\n" +
 	"\tOutageLog\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12(\n" +
-	"\x10outage_wall_time\x18\x05 \x01(\x03R\x0eoutageWallTime\"C\n" +
+	"\x10outage_wall_time\x18\x05 \x01(\x03R\x0eoutageWallTime\x12:\n" +
+	"\vstart_proof\x18\x06 \x01(\v2\x19.plimsoll.wire.ShardProofR\n" +
+	"startProof\x12'\n" +
+	"\x0fformer_timeline\x18\a \x01(\x06R\x0eformerTimeline\"C\n" +
 	"\fRecoveryHold\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12!\n" +
 	"\fis_unchecked\x18\x02 \x01(\bR\visUnchecked\"\x9f\x03\n" +
@@ -4157,7 +4187,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fcontinuation\x18\x90\x03 \x01(\x06R\fcontinuation\x12'\n" +
 	"\x0fhas_short_lease\x18\xad\x02 \x01(\bR\rhasShortLease\x12,\n" +
 	"\x0fhandover_age_ms\x18\xc0\x02 \x01(\x04H\x00R\rhandoverAgeMs\x88\x01\x01B\x12\n" +
-	"\x10_handover_age_ms\"\xfb\f\n" +
+	"\x10_handover_age_ms\"\xac\r\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -4198,7 +4228,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x11checked_timestamp\x18\xd6\x03 \x01(\x04R\x10checkedTimestamp\x122\n" +
 	"\x15is_reading_outage_log\x18\xd7\x03 \x01(\bR\x12isReadingOutageLog\x124\n" +
 	"\x16has_damaged_outage_log\x18\xd8\x03 \x01(\bR\x13hasDamagedOutageLog\x12&\n" +
-	"\x0eformation_term\x18\xdb\x03 \x01(\x04R\rformationTermB\x12\n" +
+	"\x0eformation_term\x18\xdb\x03 \x01(\x04R\rformationTerm\x12/\n" +
+	"\x13last_incarnation_id\x18\xe0\x03 \x01(\x06R\x11lastIncarnationIdB\x12\n" +
 	"\x10_recovered_up_toJ\x04\bh\x10i\"D\n" +
 	"\fShardReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports*r\n" +
@@ -4281,9 +4312,10 @@ var file_internal_base_wire_site_proto_goTypes = []any{
 	(*plimsollv1.WitnessAddress)(nil), // 38: plimsoll.v1.WitnessAddress
 	(*plimsollv1.Procedure)(nil),      // 39: plimsoll.v1.Procedure
 	(*Arbitration)(nil),               // 40: plimsoll.wire.Arbitration
-	(*ArbiterVote)(nil),               // 41: plimsoll.wire.ArbiterVote
-	(HistoryCheck)(0),                 // 42: plimsoll.wire.HistoryCheck
-	(*RestoreReport)(nil),             // 43: plimsoll.wire.RestoreReport
+	(*ShardProof)(nil),                // 41: plimsoll.wire.ShardProof
+	(*ArbiterVote)(nil),               // 42: plimsoll.wire.ArbiterVote
+	(HistoryCheck)(0),                 // 43: plimsoll.wire.HistoryCheck
+	(*RestoreReport)(nil),             // 44: plimsoll.wire.RestoreReport
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -4315,32 +4347,33 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	13, // 26: plimsoll.wire.SiteState.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
 	14, // 27: plimsoll.wire.SiteState.outage_logs:type_name -> plimsoll.wire.OutageLog
 	12, // 28: plimsoll.wire.SiteState.formations:type_name -> plimsoll.wire.Formation
-	36, // 29: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
-	5,  // 30: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 31: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	7,  // 32: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	10, // 33: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	2,  // 34: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	21, // 35: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	20, // 36: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
-	17, // 37: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
-	19, // 38: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
-	15, // 39: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	41, // 40: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
-	13, // 41: plimsoll.wire.SiteSummary.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
-	10, // 42: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	10, // 43: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	26, // 44: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	25, // 45: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
-	3,  // 46: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	42, // 47: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	43, // 48: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
-	34, // 49: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	41, // 29: plimsoll.wire.OutageLog.start_proof:type_name -> plimsoll.wire.ShardProof
+	36, // 30: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	5,  // 31: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 32: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	7,  // 33: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	10, // 34: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	2,  // 35: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	21, // 36: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	20, // 37: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
+	17, // 38: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
+	19, // 39: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
+	15, // 40: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
+	42, // 41: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
+	13, // 42: plimsoll.wire.SiteSummary.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
+	10, // 43: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	10, // 44: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	26, // 45: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	25, // 46: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
+	3,  // 47: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	43, // 48: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	44, // 49: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
+	34, // 50: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }

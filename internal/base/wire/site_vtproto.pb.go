@@ -367,6 +367,8 @@ func (m *OutageLog) CloneVT() *OutageLog {
 	r.Holder = m.Holder
 	r.Start = m.Start
 	r.OutageWallTime = m.OutageWallTime
+	r.StartProof = m.StartProof.CloneVT()
+	r.FormerTimeline = m.FormerTimeline
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -968,6 +970,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.IsReadingOutageLog = m.IsReadingOutageLog
 	r.HasDamagedOutageLog = m.HasDamagedOutageLog
 	r.FormationTerm = m.FormationTerm
+	r.LastIncarnationId = m.LastIncarnationId
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2262,6 +2265,22 @@ func (m *OutageLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FormerTimeline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FormerTimeline))
+		i--
+		dAtA[i] = 0x39
+	}
+	if m.StartProof != nil {
+		size, err := m.StartProof.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.OutageWallTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageWallTime))
@@ -4189,6 +4208,14 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastIncarnationId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastIncarnationId))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.FormationTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormationTerm))
 		i--
@@ -5038,6 +5065,13 @@ func (m *OutageLog) SizeVT() (n int) {
 	if m.OutageWallTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageWallTime))
 	}
+	if m.StartProof != nil {
+		l = m.StartProof.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FormerTimeline != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5848,6 +5882,9 @@ func (m *ShardReport) SizeVT() (n int) {
 	}
 	if m.FormationTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormationTerm))
+	}
+	if m.LastIncarnationId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8996,6 +9033,52 @@ func (m *OutageLog) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartProof", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.StartProof == nil {
+				m.StartProof = &ShardProof{}
+			}
+			if err := m.StartProof.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerTimeline", wireType)
+			}
+			m.FormerTimeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerTimeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14451,6 +14534,16 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 480:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastIncarnationId", wireType)
+			}
+			m.LastIncarnationId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastIncarnationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17713,6 +17806,52 @@ func (m *OutageLog) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartProof", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.StartProof == nil {
+				m.StartProof = &ShardProof{}
+			}
+			if err := m.StartProof.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerTimeline", wireType)
+			}
+			m.FormerTimeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerTimeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23172,6 +23311,16 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 480:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastIncarnationId", wireType)
+			}
+			m.LastIncarnationId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastIncarnationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -279,9 +279,13 @@ type StreamAck struct {
 	// The sender holds an empty OutageLog that starts at received, and so has no history.
 	StartsOutageLog bool `protobuf:"varint,470,opt,name=starts_outage_log,json=startsOutageLog,proto3" json:"starts_outage_log,omitempty"`
 	// The sender does not subscribe. It only has its history checked, and learns where to fetch a refill.
-	IsPassive     bool `protobuf:"varint,471,opt,name=is_passive,json=isPassive,proto3" json:"is_passive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPassive bool `protobuf:"varint,471,opt,name=is_passive,json=isPassive,proto3" json:"is_passive,omitempty"`
+	// With starts_outage_log: OutageLog.start_proof.
+	StartProof *ShardProof `protobuf:"bytes,480,opt,name=start_proof,json=startProof,proto3" json:"start_proof,omitempty"`
+	// The sender is below min_free_disk, so the shard must accept only deletes. It needs deployment version 5.
+	IsDiskSpaceLow bool `protobuf:"varint,481,opt,name=is_disk_space_low,json=isDiskSpaceLow,proto3" json:"is_disk_space_low,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StreamAck) Reset() {
@@ -415,6 +419,20 @@ func (x *StreamAck) GetStartsOutageLog() bool {
 func (x *StreamAck) GetIsPassive() bool {
 	if x != nil {
 		return x.IsPassive
+	}
+	return false
+}
+
+func (x *StreamAck) GetStartProof() *ShardProof {
+	if x != nil {
+		return x.StartProof
+	}
+	return nil
+}
+
+func (x *StreamAck) GetIsDiskSpaceLow() bool {
+	if x != nil {
+		return x.IsDiskSpaceLow
 	}
 	return false
 }
@@ -929,7 +947,7 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"upToDigest\x12-\n" +
 	"\x12omitted_timestamps\x18x \x03(\x04R\x11omittedTimestamps\x120\n" +
 	"\x14omitted_digest_terms\x18y \x03(\x06R\x12omittedDigestTerms\x12#\n" +
-	"\rchecked_up_to\x18\xd6\x03 \x01(\x04R\vcheckedUpTo\"\xbc\x04\n" +
+	"\rchecked_up_to\x18\xd6\x03 \x01(\x04R\vcheckedUpTo\"\xa5\x05\n" +
 	"\tStreamAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x1a\n" +
@@ -949,7 +967,10 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\rstate_version\x18\x0e \x01(\x04R\fstateVersion\x12+\n" +
 	"\x11starts_outage_log\x18\xd6\x03 \x01(\bR\x0fstartsOutageLog\x12\x1e\n" +
 	"\n" +
-	"is_passive\x18\xd7\x03 \x01(\bR\tisPassiveJ\x04\bf\x10g\">\n" +
+	"is_passive\x18\xd7\x03 \x01(\bR\tisPassive\x12;\n" +
+	"\vstart_proof\x18\xe0\x03 \x01(\v2\x19.plimsoll.wire.ShardProofR\n" +
+	"startProof\x12*\n" +
+	"\x11is_disk_space_low\x18\xe1\x03 \x01(\bR\x0eisDiskSpaceLowJ\x04\bf\x10g\">\n" +
 	"\vLastCommits\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
 	"\bhash_sum\x18\x02 \x01(\x06R\ahashSum\"\xfb\x02\n" +
@@ -1016,21 +1037,23 @@ var file_internal_base_wire_standby_proto_goTypes = []any{
 	(*DivergedExport)(nil),       // 6: plimsoll.wire.DivergedExport
 	(*DivergedExportResult)(nil), // 7: plimsoll.wire.DivergedExportResult
 	(*History)(nil),              // 8: plimsoll.wire.History
+	(*ShardProof)(nil),           // 9: plimsoll.wire.ShardProof
 }
 var file_internal_base_wire_standby_proto_depIdxs = []int32{
 	8, // 0: plimsoll.wire.ChangeBatch.history:type_name -> plimsoll.wire.History
 	8, // 1: plimsoll.wire.StreamAck.history:type_name -> plimsoll.wire.History
 	2, // 2: plimsoll.wire.StreamAck.last_commits:type_name -> plimsoll.wire.LastCommits
-	0, // 3: plimsoll.wire.LostBatch.batch:type_name -> plimsoll.wire.ChangeBatch
-	8, // 4: plimsoll.wire.LostBatch.origin:type_name -> plimsoll.wire.History
-	3, // 5: plimsoll.wire.FetchLostResult.lost:type_name -> plimsoll.wire.LostBatch
-	3, // 6: plimsoll.wire.DivergedExport.batches:type_name -> plimsoll.wire.LostBatch
-	8, // 7: plimsoll.wire.DivergedExportResult.history:type_name -> plimsoll.wire.History
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9, // 3: plimsoll.wire.StreamAck.start_proof:type_name -> plimsoll.wire.ShardProof
+	0, // 4: plimsoll.wire.LostBatch.batch:type_name -> plimsoll.wire.ChangeBatch
+	8, // 5: plimsoll.wire.LostBatch.origin:type_name -> plimsoll.wire.History
+	3, // 6: plimsoll.wire.FetchLostResult.lost:type_name -> plimsoll.wire.LostBatch
+	3, // 7: plimsoll.wire.DivergedExport.batches:type_name -> plimsoll.wire.LostBatch
+	8, // 8: plimsoll.wire.DivergedExportResult.history:type_name -> plimsoll.wire.History
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_standby_proto_init() }
