@@ -362,6 +362,8 @@ type ProcedureRequest struct {
 	RecordedAnnouncementId uint64 `protobuf:"fixed64,71,opt,name=recorded_announcement_id,json=recordedAnnouncementId,proto3" json:"recorded_announcement_id,omitempty"`
 	// For RECORD_SUSPENSION: the Procedure.other_instance_id of that refusal. Unless it is zero, any other instance of the site refuses.
 	ExpectedInstanceId uint64 `protobuf:"fixed64,75,opt,name=expected_instance_id,json=expectedInstanceId,proto3" json:"expected_instance_id,omitempty"`
+	// For RECORD_SUSPENSION: the Procedure.instance_id of that refusal.
+	SuspendingInstanceId uint64 `protobuf:"fixed64,76,opt,name=suspending_instance_id,json=suspendingInstanceId,proto3" json:"suspending_instance_id,omitempty"`
 	// For ADD_WITNESS.
 	Witness       *WitnessAddress `protobuf:"bytes,300,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -503,6 +505,13 @@ func (x *ProcedureRequest) GetExpectedInstanceId() uint64 {
 	return 0
 }
 
+func (x *ProcedureRequest) GetSuspendingInstanceId() uint64 {
+	if x != nil {
+		return x.SuspendingInstanceId
+	}
+	return 0
+}
+
 func (x *ProcedureRequest) GetWitness() *WitnessAddress {
 	if x != nil {
 		return x.Witness
@@ -545,6 +554,8 @@ type Procedure struct {
 	SummaryVersion uint64 `protobuf:"varint,72,opt,name=summary_version,json=summaryVersion,proto3" json:"summary_version,omitempty"`
 	// With announcement_id: the instance of the other site whose record counts, or zero if this site knows none.
 	OtherInstanceId uint64 `protobuf:"fixed64,75,opt,name=other_instance_id,json=otherInstanceId,proto3" json:"other_instance_id,omitempty"`
+	// With announcement_id: the instance of this site.
+	InstanceId uint64 `protobuf:"fixed64,76,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	// With FAILED: no second arbiter answers, so the request succeeds only with allow_unreported_loss.
 	NeedsOverride bool `protobuf:"varint,73,opt,name=needs_override,json=needsOverride,proto3" json:"needs_override,omitempty"`
 	// For PROMOTE: a request has set allow_unreported_loss.
@@ -690,6 +701,13 @@ func (x *Procedure) GetOtherInstanceId() uint64 {
 	return 0
 }
 
+func (x *Procedure) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
 func (x *Procedure) GetNeedsOverride() bool {
 	if x != nil {
 		return x.NeedsOverride
@@ -794,7 +812,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x125\n" +
 	"\x17cross_site_peer_address\x18\x04 \x01(\tR\x14crossSitePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12%\n" +
-	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xf9\x05\n" +
+	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xaf\x06\n" +
 	"\x10ProcedureRequest\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -811,9 +829,10 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x15allow_unreported_loss\x18F \x01(\bR\x13allowUnreportedLoss\x12'\n" +
 	"\x0fends_start_wait\x18\xf4\x03 \x01(\bR\rendsStartWait\x128\n" +
 	"\x18recorded_announcement_id\x18G \x01(\x06R\x16recordedAnnouncementId\x120\n" +
-	"\x14expected_instance_id\x18K \x01(\x06R\x12expectedInstanceId\x126\n" +
+	"\x14expected_instance_id\x18K \x01(\x06R\x12expectedInstanceId\x124\n" +
+	"\x16suspending_instance_id\x18L \x01(\x06R\x14suspendingInstanceId\x126\n" +
 	"\awitness\x18\xac\x02 \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitnessB\x18\n" +
-	"\x16_known_procedure_countJ\x04\bd\x10e\"\xb4\x06\n" +
+	"\x16_known_procedure_countJ\x04\bd\x10e\"\xd5\x06\n" +
 	"\tProcedure\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
@@ -831,7 +850,9 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x0fannouncement_id\x18F \x01(\x06R\x0eannouncementId\x12%\n" +
 	"\x0econtrol_voters\x18G \x03(\rR\rcontrolVoters\x12'\n" +
 	"\x0fsummary_version\x18H \x01(\x04R\x0esummaryVersion\x12*\n" +
-	"\x11other_instance_id\x18K \x01(\x06R\x0fotherInstanceId\x12%\n" +
+	"\x11other_instance_id\x18K \x01(\x06R\x0fotherInstanceId\x12\x1f\n" +
+	"\vinstance_id\x18L \x01(\x06R\n" +
+	"instanceId\x12%\n" +
 	"\x0eneeds_override\x18I \x01(\bR\rneedsOverride\x124\n" +
 	"\x16allows_unreported_loss\x18J \x01(\bR\x14allowsUnreportedLoss\x12\"\n" +
 	"\fis_automatic\x18\xc0\x02 \x01(\bR\visAutomatic\"S\n" +

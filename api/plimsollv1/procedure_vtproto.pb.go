@@ -60,6 +60,7 @@ func (m *ProcedureRequest) CloneVT() *ProcedureRequest {
 	r.EndsStartWait = m.EndsStartWait
 	r.RecordedAnnouncementId = m.RecordedAnnouncementId
 	r.ExpectedInstanceId = m.ExpectedInstanceId
+	r.SuspendingInstanceId = m.SuspendingInstanceId
 	r.Witness = m.Witness.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeDescription, len(rhs))
@@ -107,6 +108,7 @@ func (m *Procedure) CloneVT() *Procedure {
 	r.AnnouncementId = m.AnnouncementId
 	r.SummaryVersion = m.SummaryVersion
 	r.OtherInstanceId = m.OtherInstanceId
+	r.InstanceId = m.InstanceId
 	r.NeedsOverride = m.NeedsOverride
 	r.AllowsUnreportedLoss = m.AllowsUnreportedLoss
 	r.IsAutomatic = m.IsAutomatic
@@ -280,6 +282,14 @@ func (m *ProcedureRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.SuspendingInstanceId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SuspendingInstanceId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.ExpectedInstanceId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpectedInstanceId))
@@ -447,6 +457,14 @@ func (m *Procedure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x14
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.InstanceId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InstanceId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe1
 	}
 	if m.OtherInstanceId != 0 {
 		i -= 8
@@ -741,6 +759,9 @@ func (m *ProcedureRequest) SizeVT() (n int) {
 	if m.ExpectedInstanceId != 0 {
 		n += 10
 	}
+	if m.SuspendingInstanceId != 0 {
+		n += 10
+	}
 	if m.Witness != nil {
 		l = m.Witness.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -816,6 +837,9 @@ func (m *Procedure) SizeVT() (n int) {
 		n += 3
 	}
 	if m.OtherInstanceId != 0 {
+		n += 10
+	}
+	if m.InstanceId != 0 {
 		n += 10
 	}
 	if m.IsAutomatic {
@@ -1403,6 +1427,16 @@ func (m *ProcedureRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExpectedInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 76:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendingInstanceId", wireType)
+			}
+			m.SuspendingInstanceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SuspendingInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 300:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
@@ -1908,6 +1942,16 @@ func (m *Procedure) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OtherInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 76:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
+			}
+			m.InstanceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 320:
 			if wireType != 0 {
@@ -2654,6 +2698,16 @@ func (m *ProcedureRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ExpectedInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 76:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendingInstanceId", wireType)
+			}
+			m.SuspendingInstanceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SuspendingInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 300:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
@@ -3163,6 +3217,16 @@ func (m *Procedure) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OtherInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 76:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
+			}
+			m.InstanceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 320:
 			if wireType != 0 {

@@ -180,8 +180,10 @@ type Arbitration struct {
 	OverrideProcessIds []uint64 `protobuf:"fixed64,6,rep,packed,name=override_process_ids,json=overrideProcessIds,proto3" json:"override_process_ids,omitempty"`
 	// The failover.Observation.LeadershipID under which the running promotion has started, or zero.
 	PromotionLeadershipId uint64 `protobuf:"fixed64,7,opt,name=promotion_leadership_id,json=promotionLeadershipId,proto3" json:"promotion_leadership_id,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// On a standby: the last Suspension.notice_id before which the primary of record is known to have kept its lag limit.
+	ConfirmedNoticeId uint64 `protobuf:"fixed64,8,opt,name=confirmed_notice_id,json=confirmedNoticeId,proto3" json:"confirmed_notice_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Arbitration) Reset() {
@@ -263,6 +265,13 @@ func (x *Arbitration) GetPromotionLeadershipId() uint64 {
 	return 0
 }
 
+func (x *Arbitration) GetConfirmedNoticeId() uint64 {
+	if x != nil {
+		return x.ConfirmedNoticeId
+	}
+	return 0
+}
+
 // ArbiterVote is what a site tells the other arbiters.
 type ArbiterVote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -338,8 +347,12 @@ type ArbiterRequest struct {
 	KnownWitnessTime int64 `protobuf:"varint,6,opt,name=known_witness_time,json=knownWitnessTime,proto3" json:"known_witness_time,omitempty"`
 	// The sender is a primary that has fenced itself for a promotion, and resumes if that has failed.
 	AwaitsReinstatement bool `protobuf:"varint,7,opt,name=awaits_reinstatement,json=awaitsReinstatement,proto3" json:"awaits_reinstatement,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in WitnessProbe.
+	InstanceId uint64 `protobuf:"fixed64,8,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	// The site whose silence the reply reports. Release 4ec7aff2 sends none, and gets that of all other sites.
+	OtherSite     string `protobuf:"bytes,9,opt,name=other_site,json=otherSite,proto3" json:"other_site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArbiterRequest) Reset() {
@@ -421,6 +434,20 @@ func (x *ArbiterRequest) GetAwaitsReinstatement() bool {
 	return false
 }
 
+func (x *ArbiterRequest) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
+func (x *ArbiterRequest) GetOtherSite() string {
+	if x != nil {
+		return x.OtherSite
+	}
+	return ""
+}
+
 // ArbiterReply answers an ArbiterRequest.
 type ArbiterReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -436,11 +463,11 @@ type ArbiterReply struct {
 	ReplacedGrantAgeMs uint64 `protobuf:"varint,6,opt,name=replaced_grant_age_ms,json=replacedGrantAgeMs,proto3" json:"replaced_grant_age_ms,omitempty"`
 	// The monotonic time of this process, in nanoseconds.
 	WitnessTime int64 `protobuf:"varint,7,opt,name=witness_time,json=witnessTime,proto3" json:"witness_time,omitempty"`
-	// For how long this process has heard the requester's site, and no node of another one.
+	// For how long this process has heard the requester's site, and no node of ArbiterRequest.other_site.
 	OtherSiteSilenceMs uint64 `protobuf:"varint,8,opt,name=other_site_silence_ms,json=otherSiteSilenceMs,proto3" json:"other_site_silence_ms,omitempty"`
 	// The claim of a site that knows record and awaits a reinstatement, or zero.
 	FencedClaimId uint64 `protobuf:"fixed64,9,opt,name=fenced_claim_id,json=fencedClaimId,proto3" json:"fenced_claim_id,omitempty"`
-	// WitnessState.sealed_session.
+	// A session that has stopped in order: that of the request's record if it has, or else WitnessState.sealed_session.
 	SealedSession uint64 `protobuf:"fixed64,10,opt,name=sealed_session,json=sealedSession,proto3" json:"sealed_session,omitempty"`
 	// The highest deployment version that the binary of the witness supports. Release 4ec7aff2 sends none.
 	BinaryVersion uint32 `protobuf:"varint,15,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
@@ -575,7 +602,7 @@ const file_internal_base_wire_arbiter_proto_rawDesc = "" +
 	"\awitness\x18\n" +
 	" \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitness\x12'\n" +
 	"\x0fwitness_session\x18\v \x01(\x06R\x0ewitnessSession\x12,\n" +
-	"\x12ended_promotion_id\x18\f \x01(\x04R\x10endedPromotionId\"\xff\x02\n" +
+	"\x12ended_promotion_id\x18\f \x01(\x04R\x10endedPromotionId\"\xaf\x03\n" +
 	"\vArbitration\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\x128\n" +
 	"\bproposal\x18\x02 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\bproposal\x12\x19\n" +
@@ -583,11 +610,12 @@ const file_internal_base_wire_arbiter_proto_rawDesc = "" +
 	"\x0freplaced_record\x18\x04 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x0ereplacedRecord\x124\n" +
 	"\x16continuous_process_ids\x18\x05 \x03(\x06R\x14continuousProcessIds\x120\n" +
 	"\x14override_process_ids\x18\x06 \x03(\x06R\x12overrideProcessIds\x126\n" +
-	"\x17promotion_leadership_id\x18\a \x01(\x06R\x15promotionLeadershipId\"\x98\x01\n" +
+	"\x17promotion_leadership_id\x18\a \x01(\x06R\x15promotionLeadershipId\x12.\n" +
+	"\x13confirmed_notice_id\x18\b \x01(\x06R\x11confirmedNoticeId\"\x98\x01\n" +
 	"\vArbiterVote\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\x128\n" +
 	"\bproposal\x18\x02 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\bproposal\x12\x19\n" +
-	"\bclaim_id\x18\x03 \x01(\x06R\aclaimId\"\xa9\x02\n" +
+	"\bclaim_id\x18\x03 \x01(\x06R\aclaimId\"\xe9\x02\n" +
 	"\x0eArbiterRequest\x12.\n" +
 	"\x04vote\x18\x01 \x01(\v2\x1a.plimsoll.wire.ArbiterVoteR\x04vote\x12\x1f\n" +
 	"\vleader_term\x18\x02 \x01(\x04R\n" +
@@ -597,7 +625,11 @@ const file_internal_base_wire_arbiter_proto_rawDesc = "" +
 	"leaseEpoch\x88\x01\x01\x12\x12\n" +
 	"\x04site\x18\x05 \x01(\tR\x04site\x12,\n" +
 	"\x12known_witness_time\x18\x06 \x01(\x03R\x10knownWitnessTime\x121\n" +
-	"\x14awaits_reinstatement\x18\a \x01(\bR\x13awaitsReinstatementB\x0e\n" +
+	"\x14awaits_reinstatement\x18\a \x01(\bR\x13awaitsReinstatement\x12\x1f\n" +
+	"\vinstance_id\x18\b \x01(\x06R\n" +
+	"instanceId\x12\x1d\n" +
+	"\n" +
+	"other_site\x18\t \x01(\tR\totherSiteB\x0e\n" +
 	"\f_lease_epoch\"\xd1\x03\n" +
 	"\fArbiterReply\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\x12\x1f\n" +

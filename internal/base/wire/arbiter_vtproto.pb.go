@@ -68,6 +68,7 @@ func (m *Arbitration) CloneVT() *Arbitration {
 	r.ClaimId = m.ClaimId
 	r.ReplacedRecord = m.ReplacedRecord.CloneVT()
 	r.PromotionLeadershipId = m.PromotionLeadershipId
+	r.ConfirmedNoticeId = m.ConfirmedNoticeId
 	if rhs := m.ContinuousProcessIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -119,6 +120,8 @@ func (m *ArbiterRequest) CloneVT() *ArbiterRequest {
 	r.Site = m.Site
 	r.KnownWitnessTime = m.KnownWitnessTime
 	r.AwaitsReinstatement = m.AwaitsReinstatement
+	r.InstanceId = m.InstanceId
+	r.OtherSite = m.OtherSite
 	if rhs := m.LeaseEpoch; rhs != nil {
 		tmpVal := *rhs
 		r.LeaseEpoch = &tmpVal
@@ -316,6 +319,12 @@ func (m *Arbitration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmedNoticeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConfirmedNoticeId))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.PromotionLeadershipId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PromotionLeadershipId))
@@ -467,6 +476,19 @@ func (m *ArbiterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OtherSite) > 0 {
+		i -= len(m.OtherSite)
+		copy(dAtA[i:], m.OtherSite)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherSite)))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.InstanceId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InstanceId))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.AwaitsReinstatement {
 		i--
@@ -698,6 +720,9 @@ func (m *Arbitration) SizeVT() (n int) {
 	if m.PromotionLeadershipId != 0 {
 		n += 9
 	}
+	if m.ConfirmedNoticeId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -751,6 +776,13 @@ func (m *ArbiterRequest) SizeVT() (n int) {
 	}
 	if m.AwaitsReinstatement {
 		n += 2
+	}
+	if m.InstanceId != 0 {
+		n += 9
+	}
+	l = len(m.OtherSite)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1334,6 +1366,16 @@ func (m *Arbitration) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PromotionLeadershipId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedNoticeId", wireType)
+			}
+			m.ConfirmedNoticeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfirmedNoticeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1683,6 +1725,48 @@ func (m *ArbiterRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsReinstatement = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
+			}
+			m.InstanceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherSite", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherSite = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2494,6 +2578,16 @@ func (m *Arbitration) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PromotionLeadershipId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedNoticeId", wireType)
+			}
+			m.ConfirmedNoticeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfirmedNoticeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2847,6 +2941,52 @@ func (m *ArbiterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsReinstatement = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
+			}
+			m.InstanceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherSite", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.OtherSite = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

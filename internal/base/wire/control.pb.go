@@ -1228,8 +1228,12 @@ type CrossSiteHeartbeat struct {
 	StandbyBehind bool `protobuf:"varint,11,opt,name=standby_behind,json=standbyBehind,proto3" json:"standby_behind,omitempty"`
 	// From a standby: the hash of the last DigestVector that all of its shards have matched, or zero.
 	MatchedVectorHash uint64 `protobuf:"fixed64,15,opt,name=matched_vector_hash,json=matchedVectorHash,proto3" json:"matched_vector_hash,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From a primary at deployment version 5.
+	SendStamp *SendStamp `protobuf:"bytes,21,opt,name=send_stamp,json=sendStamp,proto3" json:"send_stamp,omitempty"`
+	// The send_stamp of the last cross-site heartbeat that the sender has received.
+	EchoedStamp   *SendStamp `protobuf:"bytes,22,opt,name=echoed_stamp,json=echoedStamp,proto3" json:"echoed_stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CrossSiteHeartbeat) Reset() {
@@ -1346,6 +1350,73 @@ func (x *CrossSiteHeartbeat) GetMatchedVectorHash() uint64 {
 	return 0
 }
 
+func (x *CrossSiteHeartbeat) GetSendStamp() *SendStamp {
+	if x != nil {
+		return x.SendStamp
+	}
+	return nil
+}
+
+func (x *CrossSiteHeartbeat) GetEchoedStamp() *SendStamp {
+	if x != nil {
+		return x.EchoedStamp
+	}
+	return nil
+}
+
+// SendStamp has a control leader's Raft term, and its monotonic time in nanoseconds.
+type SendStamp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	TimeNs        int64                  `protobuf:"varint,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SendStamp) Reset() {
+	*x = SendStamp{}
+	mi := &file_internal_base_wire_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SendStamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SendStamp) ProtoMessage() {}
+
+func (x *SendStamp) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SendStamp.ProtoReflect.Descriptor instead.
+func (*SendStamp) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SendStamp) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *SendStamp) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
 // CrossSiteDetails is the large, slowly changing part of a CrossSiteHeartbeat.
 type CrossSiteDetails struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1370,7 +1441,7 @@ type CrossSiteDetails struct {
 
 func (x *CrossSiteDetails) Reset() {
 	*x = CrossSiteDetails{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[11]
+	mi := &file_internal_base_wire_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1453,7 @@ func (x *CrossSiteDetails) String() string {
 func (*CrossSiteDetails) ProtoMessage() {}
 
 func (x *CrossSiteDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[11]
+	mi := &file_internal_base_wire_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1466,7 @@ func (x *CrossSiteDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossSiteDetails.ProtoReflect.Descriptor instead.
 func (*CrossSiteDetails) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CrossSiteDetails) GetMembers() []*Member {
@@ -1467,7 +1538,7 @@ type SiteRecord struct {
 
 func (x *SiteRecord) Reset() {
 	*x = SiteRecord{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[12]
+	mi := &file_internal_base_wire_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1550,7 @@ func (x *SiteRecord) String() string {
 func (*SiteRecord) ProtoMessage() {}
 
 func (x *SiteRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[12]
+	mi := &file_internal_base_wire_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1563,7 @@ func (x *SiteRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRecord.ProtoReflect.Descriptor instead.
 func (*SiteRecord) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SiteRecord) GetMembers() []*Member {
@@ -1526,7 +1597,7 @@ type StandbyOutage struct {
 
 func (x *StandbyOutage) Reset() {
 	*x = StandbyOutage{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[13]
+	mi := &file_internal_base_wire_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1609,7 @@ func (x *StandbyOutage) String() string {
 func (*StandbyOutage) ProtoMessage() {}
 
 func (x *StandbyOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[13]
+	mi := &file_internal_base_wire_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1622,7 @@ func (x *StandbyOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyOutage.ProtoReflect.Descriptor instead.
 func (*StandbyOutage) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StandbyOutage) GetDeadNodes() []uint32 {
@@ -1573,7 +1644,7 @@ type CutPin struct {
 
 func (x *CutPin) Reset() {
 	*x = CutPin{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[14]
+	mi := &file_internal_base_wire_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1656,7 @@ func (x *CutPin) String() string {
 func (*CutPin) ProtoMessage() {}
 
 func (x *CutPin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[14]
+	mi := &file_internal_base_wire_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1669,7 @@ func (x *CutPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutPin.ProtoReflect.Descriptor instead.
 func (*CutPin) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CutPin) GetShard() uint32 {
@@ -1639,7 +1710,7 @@ type LostSource struct {
 
 func (x *LostSource) Reset() {
 	*x = LostSource{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[15]
+	mi := &file_internal_base_wire_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1722,7 @@ func (x *LostSource) String() string {
 func (*LostSource) ProtoMessage() {}
 
 func (x *LostSource) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[15]
+	mi := &file_internal_base_wire_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1735,7 @@ func (x *LostSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSource.ProtoReflect.Descriptor instead.
 func (*LostSource) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LostSource) GetShard() uint32 {
@@ -1725,7 +1796,7 @@ type LostSources struct {
 
 func (x *LostSources) Reset() {
 	*x = LostSources{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[16]
+	mi := &file_internal_base_wire_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1808,7 @@ func (x *LostSources) String() string {
 func (*LostSources) ProtoMessage() {}
 
 func (x *LostSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[16]
+	mi := &file_internal_base_wire_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1821,7 @@ func (x *LostSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSources.ProtoReflect.Descriptor instead.
 func (*LostSources) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LostSources) GetTimeline() uint64 {
@@ -1797,7 +1868,7 @@ type MergeProgress struct {
 
 func (x *MergeProgress) Reset() {
 	*x = MergeProgress{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[17]
+	mi := &file_internal_base_wire_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1880,7 @@ func (x *MergeProgress) String() string {
 func (*MergeProgress) ProtoMessage() {}
 
 func (x *MergeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[17]
+	mi := &file_internal_base_wire_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1893,7 @@ func (x *MergeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeProgress.ProtoReflect.Descriptor instead.
 func (*MergeProgress) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MergeProgress) GetTimeline() uint64 {
@@ -1890,7 +1961,7 @@ type LostChunk struct {
 
 func (x *LostChunk) Reset() {
 	*x = LostChunk{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[18]
+	mi := &file_internal_base_wire_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +1973,7 @@ func (x *LostChunk) String() string {
 func (*LostChunk) ProtoMessage() {}
 
 func (x *LostChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[18]
+	mi := &file_internal_base_wire_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +1986,7 @@ func (x *LostChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostChunk.ProtoReflect.Descriptor instead.
 func (*LostChunk) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LostChunk) GetFormatVersion() uint32 {
@@ -2051,7 +2122,7 @@ type ApplyReceipt struct {
 
 func (x *ApplyReceipt) Reset() {
 	*x = ApplyReceipt{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[19]
+	mi := &file_internal_base_wire_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2134,7 @@ func (x *ApplyReceipt) String() string {
 func (*ApplyReceipt) ProtoMessage() {}
 
 func (x *ApplyReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[19]
+	mi := &file_internal_base_wire_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2147,7 @@ func (x *ApplyReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyReceipt.ProtoReflect.Descriptor instead.
 func (*ApplyReceipt) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ApplyReceipt) GetClientVersion() uint64 {
@@ -2142,7 +2213,7 @@ type ProcedureCall struct {
 
 func (x *ProcedureCall) Reset() {
 	*x = ProcedureCall{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[20]
+	mi := &file_internal_base_wire_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2225,7 @@ func (x *ProcedureCall) String() string {
 func (*ProcedureCall) ProtoMessage() {}
 
 func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[20]
+	mi := &file_internal_base_wire_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2238,7 @@ func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
 func (*ProcedureCall) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProcedureCall) GetRequest() *plimsollv1.ProcedureRequest {
@@ -2202,7 +2273,7 @@ type ProcedureReply struct {
 
 func (x *ProcedureReply) Reset() {
 	*x = ProcedureReply{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[21]
+	mi := &file_internal_base_wire_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2285,7 @@ func (x *ProcedureReply) String() string {
 func (*ProcedureReply) ProtoMessage() {}
 
 func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[21]
+	mi := &file_internal_base_wire_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2298,7 @@ func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureReply.ProtoReflect.Descriptor instead.
 func (*ProcedureReply) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProcedureReply) GetRequestId() uint64 {
@@ -2356,7 +2427,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x06status\x18\x04 \x01(\fR\x06status\x12#\n" +
 	"\rstate_version\x18\x05 \x01(\x04R\fstateVersion\x12!\n" +
 	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\x12#\n" +
-	"\rleadership_id\x18F \x01(\x06R\fleadershipId\"\x9e\x04\n" +
+	"\rleadership_id\x18F \x01(\x06R\fleadershipId\"\x94\x05\n" +
 	"\x12CrossSiteHeartbeat\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
 	"\asummary\x18\x02 \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\asummary\x122\n" +
@@ -2371,7 +2442,13 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x05empty\x18\b \x01(\bR\x05empty\x12-\n" +
 	"\x06sender\x18n \x01(\v2\x15.plimsoll.wire.MemberR\x06sender\x12%\n" +
 	"\x0estandby_behind\x18\v \x01(\bR\rstandbyBehind\x12.\n" +
-	"\x13matched_vector_hash\x18\x0f \x01(\x06R\x11matchedVectorHashJ\x04\b\x14\x10\x15\"\xa8\x03\n" +
+	"\x13matched_vector_hash\x18\x0f \x01(\x06R\x11matchedVectorHash\x127\n" +
+	"\n" +
+	"send_stamp\x18\x15 \x01(\v2\x18.plimsoll.wire.SendStampR\tsendStamp\x12;\n" +
+	"\fechoed_stamp\x18\x16 \x01(\v2\x18.plimsoll.wire.SendStampR\vechoedStampJ\x04\b\x14\x10\x15\"8\n" +
+	"\tSendStamp\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\xa8\x03\n" +
 	"\x10CrossSiteDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
 	"\x03pin\x18\x02 \x01(\v2\x15.plimsoll.wire.CutPinR\x03pin\x12<\n" +
@@ -2469,7 +2546,7 @@ func file_internal_base_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_base_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_base_wire_control_proto_goTypes = []any{
 	(PartitionRole)(0),                     // 0: plimsoll.wire.PartitionRole
 	(*ControlRecord)(nil),                  // 1: plimsoll.wire.ControlRecord
@@ -2483,70 +2560,73 @@ var file_internal_base_wire_control_proto_goTypes = []any{
 	(*NodeReports)(nil),                    // 9: plimsoll.wire.NodeReports
 	(*SiteUpdate)(nil),                     // 10: plimsoll.wire.SiteUpdate
 	(*CrossSiteHeartbeat)(nil),             // 11: plimsoll.wire.CrossSiteHeartbeat
-	(*CrossSiteDetails)(nil),               // 12: plimsoll.wire.CrossSiteDetails
-	(*SiteRecord)(nil),                     // 13: plimsoll.wire.SiteRecord
-	(*StandbyOutage)(nil),                  // 14: plimsoll.wire.StandbyOutage
-	(*CutPin)(nil),                         // 15: plimsoll.wire.CutPin
-	(*LostSource)(nil),                     // 16: plimsoll.wire.LostSource
-	(*LostSources)(nil),                    // 17: plimsoll.wire.LostSources
-	(*MergeProgress)(nil),                  // 18: plimsoll.wire.MergeProgress
-	(*LostChunk)(nil),                      // 19: plimsoll.wire.LostChunk
-	(*ApplyReceipt)(nil),                   // 20: plimsoll.wire.ApplyReceipt
-	(*ProcedureCall)(nil),                  // 21: plimsoll.wire.ProcedureCall
-	(*ProcedureReply)(nil),                 // 22: plimsoll.wire.ProcedureReply
-	(*SiteState)(nil),                      // 23: plimsoll.wire.SiteState
-	(*ShardProof)(nil),                     // 24: plimsoll.wire.ShardProof
-	(*LogPosition)(nil),                    // 25: plimsoll.wire.LogPosition
-	(*Member)(nil),                         // 26: plimsoll.wire.Member
-	(*plimsollv1.AdmissionStatus)(nil),     // 27: plimsoll.v1.AdmissionStatus
-	(*plimsollv1.ExpiringCertificate)(nil), // 28: plimsoll.v1.ExpiringCertificate
-	(*ShardReport)(nil),                    // 29: plimsoll.wire.ShardReport
-	(*SiteProgress)(nil),                   // 30: plimsoll.wire.SiteProgress
-	(*SiteSummary)(nil),                    // 31: plimsoll.wire.SiteSummary
-	(*Timeline)(nil),                       // 32: plimsoll.wire.Timeline
-	(Timeline_TombstoneState)(0),           // 33: plimsoll.wire.Timeline.TombstoneState
-	(*plimsollv1.ProcedureRequest)(nil),    // 34: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),           // 35: plimsoll.v1.Procedure
+	(*SendStamp)(nil),                      // 12: plimsoll.wire.SendStamp
+	(*CrossSiteDetails)(nil),               // 13: plimsoll.wire.CrossSiteDetails
+	(*SiteRecord)(nil),                     // 14: plimsoll.wire.SiteRecord
+	(*StandbyOutage)(nil),                  // 15: plimsoll.wire.StandbyOutage
+	(*CutPin)(nil),                         // 16: plimsoll.wire.CutPin
+	(*LostSource)(nil),                     // 17: plimsoll.wire.LostSource
+	(*LostSources)(nil),                    // 18: plimsoll.wire.LostSources
+	(*MergeProgress)(nil),                  // 19: plimsoll.wire.MergeProgress
+	(*LostChunk)(nil),                      // 20: plimsoll.wire.LostChunk
+	(*ApplyReceipt)(nil),                   // 21: plimsoll.wire.ApplyReceipt
+	(*ProcedureCall)(nil),                  // 22: plimsoll.wire.ProcedureCall
+	(*ProcedureReply)(nil),                 // 23: plimsoll.wire.ProcedureReply
+	(*SiteState)(nil),                      // 24: plimsoll.wire.SiteState
+	(*ShardProof)(nil),                     // 25: plimsoll.wire.ShardProof
+	(*LogPosition)(nil),                    // 26: plimsoll.wire.LogPosition
+	(*Member)(nil),                         // 27: plimsoll.wire.Member
+	(*plimsollv1.AdmissionStatus)(nil),     // 28: plimsoll.v1.AdmissionStatus
+	(*plimsollv1.ExpiringCertificate)(nil), // 29: plimsoll.v1.ExpiringCertificate
+	(*ShardReport)(nil),                    // 30: plimsoll.wire.ShardReport
+	(*SiteProgress)(nil),                   // 31: plimsoll.wire.SiteProgress
+	(*SiteSummary)(nil),                    // 32: plimsoll.wire.SiteSummary
+	(*Timeline)(nil),                       // 33: plimsoll.wire.Timeline
+	(Timeline_TombstoneState)(0),           // 34: plimsoll.wire.Timeline.TombstoneState
+	(*plimsollv1.ProcedureRequest)(nil),    // 35: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),           // 36: plimsoll.v1.Procedure
 }
 var file_internal_base_wire_control_proto_depIdxs = []int32{
-	23, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
+	24, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
 	2,  // 1: plimsoll.wire.ControlRecord.cut_proof:type_name -> plimsoll.wire.CutProof
-	24, // 2: plimsoll.wire.CutProof.proofs:type_name -> plimsoll.wire.ShardProof
-	25, // 3: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
-	23, // 4: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
+	25, // 2: plimsoll.wire.CutProof.proofs:type_name -> plimsoll.wire.ShardProof
+	26, // 3: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
+	24, // 4: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
 	2,  // 5: plimsoll.wire.ControlSnapshot.cut_proof:type_name -> plimsoll.wire.CutProof
 	0,  // 6: plimsoll.wire.Heartbeat.partition_role:type_name -> plimsoll.wire.PartitionRole
 	7,  // 7: plimsoll.wire.Heartbeat.held_snapshots:type_name -> plimsoll.wire.HeldSnapshot
 	8,  // 8: plimsoll.wire.Heartbeat.disk_usage:type_name -> plimsoll.wire.DiskUsage
 	6,  // 9: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
-	26, // 10: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
-	27, // 11: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
-	28, // 12: plimsoll.wire.Heartbeat.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
-	29, // 13: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
-	30, // 14: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
-	23, // 15: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	31, // 16: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
-	30, // 17: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
-	12, // 18: plimsoll.wire.CrossSiteHeartbeat.details:type_name -> plimsoll.wire.CrossSiteDetails
-	26, // 19: plimsoll.wire.CrossSiteHeartbeat.sender:type_name -> plimsoll.wire.Member
-	26, // 20: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
-	15, // 21: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
-	16, // 22: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
-	6,  // 23: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
-	13, // 24: plimsoll.wire.CrossSiteDetails.receiver_record:type_name -> plimsoll.wire.SiteRecord
-	26, // 25: plimsoll.wire.SiteRecord.members:type_name -> plimsoll.wire.Member
-	32, // 26: plimsoll.wire.LostSource.abandoned_timelines:type_name -> plimsoll.wire.Timeline
-	16, // 27: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	33, // 28: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	16, // 29: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	33, // 30: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	34, // 31: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	35, // 32: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	27, // 10: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
+	28, // 11: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
+	29, // 12: plimsoll.wire.Heartbeat.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
+	30, // 13: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
+	31, // 14: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
+	24, // 15: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
+	32, // 16: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
+	31, // 17: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
+	13, // 18: plimsoll.wire.CrossSiteHeartbeat.details:type_name -> plimsoll.wire.CrossSiteDetails
+	27, // 19: plimsoll.wire.CrossSiteHeartbeat.sender:type_name -> plimsoll.wire.Member
+	12, // 20: plimsoll.wire.CrossSiteHeartbeat.send_stamp:type_name -> plimsoll.wire.SendStamp
+	12, // 21: plimsoll.wire.CrossSiteHeartbeat.echoed_stamp:type_name -> plimsoll.wire.SendStamp
+	27, // 22: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
+	16, // 23: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
+	17, // 24: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
+	6,  // 25: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
+	14, // 26: plimsoll.wire.CrossSiteDetails.receiver_record:type_name -> plimsoll.wire.SiteRecord
+	27, // 27: plimsoll.wire.SiteRecord.members:type_name -> plimsoll.wire.Member
+	33, // 28: plimsoll.wire.LostSource.abandoned_timelines:type_name -> plimsoll.wire.Timeline
+	17, // 29: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
+	34, // 30: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	17, // 31: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	34, // 32: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	35, // 33: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	36, // 34: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_control_proto_init() }
@@ -2558,14 +2638,14 @@ func file_internal_base_wire_control_proto_init() {
 	file_internal_base_wire_raft_proto_init()
 	file_internal_base_wire_site_proto_init()
 	file_internal_base_wire_control_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_base_wire_control_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_base_wire_control_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_control_proto_rawDesc), len(file_internal_base_wire_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

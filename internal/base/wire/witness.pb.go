@@ -28,8 +28,10 @@ type WitnessState struct {
 	Record *ArbiterRecord         `protobuf:"bytes,10,opt,name=record,proto3" json:"record,omitempty"`
 	// A session that has stopped in order, so that record is at least the last one that it has accepted. Zero if there is none.
 	SealedSession uint64 `protobuf:"fixed64,11,opt,name=sealed_session,json=sealedSession,proto3" json:"sealed_session,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The latest sessions that have stopped in order while they were not enrolled, oldest first.
+	UnenrolledSealedSessions []uint64 `protobuf:"fixed64,12,rep,packed,name=unenrolled_sealed_sessions,json=unenrolledSealedSessions,proto3" json:"unenrolled_sealed_sessions,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *WitnessState) Reset() {
@@ -83,12 +85,21 @@ func (x *WitnessState) GetSealedSession() uint64 {
 	return 0
 }
 
+func (x *WitnessState) GetUnenrolledSealedSessions() []uint64 {
+	if x != nil {
+		return x.UnenrolledSealedSessions
+	}
+	return nil
+}
+
 // WitnessProbe goes from every node to the witness. It serves the status, shows that its site is not lost, and keeps the connection open.
 type WitnessProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	// The sender's monotonic time in nanoseconds.
-	SendTime      int64 `protobuf:"varint,2,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	SendTime int64 `protobuf:"varint,2,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// The sender's SiteState.instance_id. Zero on an empty disk, and from release 4ec7aff2.
+	InstanceId    uint64 `protobuf:"fixed64,3,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +144,13 @@ func (x *WitnessProbe) GetSite() string {
 func (x *WitnessProbe) GetSendTime() int64 {
 	if x != nil {
 		return x.SendTime
+	}
+	return 0
+}
+
+func (x *WitnessProbe) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
 	}
 	return 0
 }
@@ -222,15 +240,18 @@ var File_internal_base_wire_witness_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_witness_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/witness.proto\x12\rplimsoll.wire\x1a internal/base/wire/arbiter.proto\x1a!internal/base/wire/observer.proto\"\xa2\x01\n" +
+	" internal/base/wire/witness.proto\x12\rplimsoll.wire\x1a internal/base/wire/arbiter.proto\x1a!internal/base/wire/observer.proto\"\xe0\x01\n" +
 	"\fWitnessState\x125\n" +
 	"\x06stamps\x18\x14 \x01(\v2\x1d.plimsoll.wire.ObservedStampsR\x06stamps\x124\n" +
 	"\x06record\x18\n" +
 	" \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\x12%\n" +
-	"\x0esealed_session\x18\v \x01(\x06R\rsealedSession\"?\n" +
+	"\x0esealed_session\x18\v \x01(\x06R\rsealedSession\x12<\n" +
+	"\x1aunenrolled_sealed_sessions\x18\f \x03(\x06R\x18unenrolledSealedSessions\"`\n" +
 	"\fWitnessProbe\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
-	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\"\xc2\x01\n" +
+	"\tsend_time\x18\x02 \x01(\x03R\bsendTime\x12\x1f\n" +
+	"\vinstance_id\x18\x03 \x01(\x06R\n" +
+	"instanceId\"\xc2\x01\n" +
 	"\rWitnessReport\x12\x1d\n" +
 	"\n" +
 	"probe_time\x18\x01 \x01(\x03R\tprobeTime\x12\x18\n" +

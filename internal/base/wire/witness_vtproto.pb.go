@@ -29,6 +29,11 @@ func (m *WitnessState) CloneVT() *WitnessState {
 	r.Stamps = m.Stamps.CloneVT()
 	r.Record = m.Record.CloneVT()
 	r.SealedSession = m.SealedSession
+	if rhs := m.UnenrolledSealedSessions; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnenrolledSealedSessions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -47,6 +52,7 @@ func (m *WitnessProbe) CloneVT() *WitnessProbe {
 	r := new(WitnessProbe)
 	r.Site = m.Site
 	r.SendTime = m.SendTime
+	r.InstanceId = m.InstanceId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -121,6 +127,15 @@ func (m *WitnessState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if len(m.UnenrolledSealedSessions) > 0 {
+		for iNdEx := len(m.UnenrolledSealedSessions) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnenrolledSealedSessions[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnenrolledSealedSessions)*8))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.SealedSession != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SealedSession))
@@ -169,6 +184,12 @@ func (m *WitnessProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InstanceId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InstanceId))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.SendTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTime))
@@ -259,6 +280,9 @@ func (m *WitnessState) SizeVT() (n int) {
 	if m.SealedSession != 0 {
 		n += 9
 	}
+	if len(m.UnenrolledSealedSessions) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.UnenrolledSealedSessions)*8)) + len(m.UnenrolledSealedSessions)*8
+	}
 	if m.Stamps != nil {
 		l = m.Stamps.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -279,6 +303,9 @@ func (m *WitnessProbe) SizeVT() (n int) {
 	}
 	if m.SendTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTime))
+	}
+	if m.InstanceId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -385,6 +412,58 @@ func (m *WitnessState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SealedSession = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 12:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.UnenrolledSealedSessions = append(m.UnenrolledSealedSessions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.UnenrolledSealedSessions) == 0 {
+					m.UnenrolledSealedSessions = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.UnenrolledSealedSessions = append(m.UnenrolledSealedSessions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnenrolledSealedSessions", wireType)
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stamps", wireType)
@@ -523,6 +602,16 @@ func (m *WitnessProbe) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
+			}
+			m.InstanceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -770,6 +859,58 @@ func (m *WitnessState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SealedSession = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 12:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.UnenrolledSealedSessions = append(m.UnenrolledSealedSessions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.UnenrolledSealedSessions) == 0 {
+					m.UnenrolledSealedSessions = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.UnenrolledSealedSessions = append(m.UnenrolledSealedSessions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnenrolledSealedSessions", wireType)
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stamps", wireType)
@@ -912,6 +1053,16 @@ func (m *WitnessProbe) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
+			}
+			m.InstanceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
