@@ -555,8 +555,10 @@ type WaitingNode struct {
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The silent observers: nodes of either site, and 65536 for the witness.
 	AwaitedObservers []uint32 `protobuf:"varint,2,rep,packed,name=awaited_observers,json=awaitedObservers,proto3" json:"awaited_observers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The nodes whose disks have not completed a write that the start needs: this one, or observers that have answered.
+	AwaitedDisks  []uint32 `protobuf:"varint,3,rep,packed,name=awaited_disks,json=awaitedDisks,proto3" json:"awaited_disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaitingNode) Reset() {
@@ -599,6 +601,13 @@ func (x *WaitingNode) GetId() uint32 {
 func (x *WaitingNode) GetAwaitedObservers() []uint32 {
 	if x != nil {
 		return x.AwaitedObservers
+	}
+	return nil
+}
+
+func (x *WaitingNode) GetAwaitedDisks() []uint32 {
+	if x != nil {
+		return x.AwaitedDisks
 	}
 	return nil
 }
@@ -2079,10 +2088,11 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x12last_auto_failover\x18\xc1\x02 \x01(\v2\x19.plimsoll.v1.AutoFailoverR\x10lastAutoFailover\x12>\n" +
 	"\rwaiting_nodes\x18\xf4\x03 \x03(\v2\x18.plimsoll.v1.WaitingNodeR\fwaitingNodes\x12-\n" +
 	"\x0fprocedure_count\x18\xe2\x04 \x01(\x04H\x00R\x0eprocedureCount\x88\x01\x01B\x12\n" +
-	"\x10_procedure_count\"J\n" +
+	"\x10_procedure_count\"o\n" +
 	"\vWaitingNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12+\n" +
-	"\x11awaited_observers\x18\x02 \x03(\rR\x10awaitedObservers\"<\n" +
+	"\x11awaited_observers\x18\x02 \x03(\rR\x10awaitedObservers\x12#\n" +
+	"\rawaited_disks\x18\x03 \x03(\rR\fawaitedDisks\"<\n" +
 	"\x10DifferingSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"9\n" +

@@ -158,6 +158,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.HasDataStall = m.HasDataStall
 	r.HasUncomparedReplicas = m.HasUncomparedReplicas
 	r.IsForwarded = m.IsForwarded
+	r.IsUnvouched = m.IsUnvouched
 	if rhs := m.Dead; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1060,6 +1061,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnvouched {
+		i--
+		if m.IsUnvouched {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.LinkProbeAgeMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LinkProbeAgeMs))
@@ -3238,6 +3251,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.LinkProbeAgeMs != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.LinkProbeAgeMs))
+	}
+	if m.IsUnvouched {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5860,6 +5876,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LinkProbeAgeMs = &v
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnvouched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnvouched = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11313,6 +11349,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LinkProbeAgeMs = &v
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnvouched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnvouched = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

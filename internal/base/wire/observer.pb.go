@@ -141,8 +141,12 @@ type ObserverRequest struct {
 	UptimeMs     uint64     `protobuf:"varint,6,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// The observers that the sender waits for, for the status.
 	AwaitedObservers []uint32 `protobuf:"varint,7,rep,packed,name=awaited_observers,json=awaitedObservers,proto3" json:"awaited_observers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The nodes whose disks have not completed a write that the start needs. They may include the sender.
+	AwaitedDisks []uint32 `protobuf:"varint,8,rep,packed,name=awaited_disks,json=awaitedDisks,proto3" json:"awaited_disks,omitempty"`
+	// In any step: the node that has forwarded the request, and through which the reply must return. Zero if there is none.
+	Intermediate  uint32 `protobuf:"varint,9,opt,name=intermediate,proto3" json:"intermediate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObserverRequest) Reset() {
@@ -222,6 +226,20 @@ func (x *ObserverRequest) GetAwaitedObservers() []uint32 {
 		return x.AwaitedObservers
 	}
 	return nil
+}
+
+func (x *ObserverRequest) GetAwaitedDisks() []uint32 {
+	if x != nil {
+		return x.AwaitedDisks
+	}
+	return nil
+}
+
+func (x *ObserverRequest) GetIntermediate() uint32 {
+	if x != nil {
+		return x.Intermediate
+	}
+	return 0
 }
 
 // ObserverReply answers an ObserverRequest.
@@ -377,9 +395,15 @@ type StartRecord struct {
 	// The observers in both sites.
 	Observers []uint32 `protobuf:"varint,3,rep,packed,name=observers,proto3" json:"observers,omitempty"`
 	// The disk has been marked as restored, and no process has run on it since.
-	IsRestored    bool `protobuf:"varint,4,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRestored bool `protobuf:"varint,4,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	// After a clean stop: the observer that must register the next start, and may vouch for it alone.
+	TieBreaker uint32 `protobuf:"varint,5,opt,name=tie_breaker,json=tieBreaker,proto3" json:"tie_breaker,omitempty"`
+	// The last process has run without the external vote, and has reported its log position within the site.
+	HasRunUnvouched bool `protobuf:"varint,6,opt,name=has_run_unvouched,json=hasRunUnvouched,proto3" json:"has_run_unvouched,omitempty"`
+	// Unless it is zero, the log position at the start that followed such a process. The site's observers compare this one.
+	LocalUnvouchedPosition uint64 `protobuf:"varint,7,opt,name=local_unvouched_position,json=localUnvouchedPosition,proto3" json:"local_unvouched_position,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StartRecord) Reset() {
@@ -438,6 +462,27 @@ func (x *StartRecord) GetIsRestored() bool {
 		return x.IsRestored
 	}
 	return false
+}
+
+func (x *StartRecord) GetTieBreaker() uint32 {
+	if x != nil {
+		return x.TieBreaker
+	}
+	return 0
+}
+
+func (x *StartRecord) GetHasRunUnvouched() bool {
+	if x != nil {
+		return x.HasRunUnvouched
+	}
+	return false
+}
+
+func (x *StartRecord) GetLocalUnvouchedPosition() uint64 {
+	if x != nil {
+		return x.LocalUnvouchedPosition
+	}
+	return 0
 }
 
 type ObservedStamps_Entry struct {
@@ -500,7 +545,7 @@ const file_internal_base_wire_observer_proto_rawDesc = "" +
 	"\tDiskStamp\x12\x1f\n" +
 	"\vstart_count\x18\x01 \x01(\x04R\n" +
 	"startCount\x12!\n" +
-	"\flog_position\x18\x02 \x01(\x04R\vlogPosition\"\xc1\x02\n" +
+	"\flog_position\x18\x02 \x01(\x04R\vlogPosition\"\x8a\x03\n" +
 	"\x0fObserverRequest\x127\n" +
 	"\x04step\x18\x01 \x01(\x0e2#.plimsoll.wire.ObserverRequest.StepR\x04step\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12.\n" +
@@ -508,7 +553,9 @@ const file_internal_base_wire_observer_proto_rawDesc = "" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12#\n" +
 	"\rstate_version\x18\x05 \x01(\x04R\fstateVersion\x12\x1b\n" +
 	"\tuptime_ms\x18\x06 \x01(\x04R\buptimeMs\x12+\n" +
-	"\x11awaited_observers\x18\a \x03(\rR\x10awaitedObservers\",\n" +
+	"\x11awaited_observers\x18\a \x03(\rR\x10awaitedObservers\x12#\n" +
+	"\rawaited_disks\x18\b \x03(\rR\fawaitedDisks\x12\"\n" +
+	"\fintermediate\x18\t \x01(\rR\fintermediate\",\n" +
 	"\x04Step\x12\v\n" +
 	"\aREFRESH\x10\x00\x12\t\n" +
 	"\x05QUERY\x10\x01\x12\f\n" +
@@ -526,14 +573,18 @@ const file_internal_base_wire_observer_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2#.plimsoll.wire.ObservedStamps.EntryR\aentries\x1aK\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12.\n" +
-	"\x05stamp\x18\x02 \x01(\v2\x18.plimsoll.wire.DiskStampR\x05stamp\"\x9c\x01\n" +
+	"\x05stamp\x18\x02 \x01(\v2\x18.plimsoll.wire.DiskStampR\x05stamp\"\xa3\x02\n" +
 	"\vStartRecord\x12\x1f\n" +
 	"\vstart_count\x18\x01 \x01(\x04R\n" +
 	"startCount\x12-\n" +
 	"\x12unvouched_position\x18\x02 \x01(\x04R\x11unvouchedPosition\x12\x1c\n" +
 	"\tobservers\x18\x03 \x03(\rR\tobservers\x12\x1f\n" +
 	"\vis_restored\x18\x04 \x01(\bR\n" +
-	"isRestoredB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
+	"isRestored\x12\x1f\n" +
+	"\vtie_breaker\x18\x05 \x01(\rR\n" +
+	"tieBreaker\x12*\n" +
+	"\x11has_run_unvouched\x18\x06 \x01(\bR\x0fhasRunUnvouched\x128\n" +
+	"\x18local_unvouched_position\x18\a \x01(\x04R\x16localUnvouchedPositionB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_observer_proto_rawDescOnce sync.Once

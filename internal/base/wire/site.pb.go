@@ -930,9 +930,13 @@ type SiteState struct {
 	// On a standby, ascending by shard and start. They end with the timeline, and need deployment version 4.
 	OutageLogs []*OutageLog `protobuf:"bytes,470,rep,name=outage_logs,json=outageLogs,proto3" json:"outage_logs,omitempty"`
 	// Ascending by shard, for the shards that a standby has re-formed. They outlast its role, and need deployment version 5.
-	Formations    []*Formation `protobuf:"bytes,475,rep,name=formations,proto3" json:"formations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Formations []*Formation `protobuf:"bytes,475,rep,name=formations,proto3" json:"formations,omitempty"`
+	// The NodeSettings.process_id of the nodes that ran before the site's first commit. Earlier releases record none.
+	FoundingProcessIds []uint64 `protobuf:"fixed64,700,rep,packed,name=founding_process_ids,json=foundingProcessIds,proto3" json:"founding_process_ids,omitempty"`
+	// The last state version at which a group had continued without its majority. From deployment version 5.
+	LastRecoveryVersion uint64 `protobuf:"varint,701,opt,name=last_recovery_version,json=lastRecoveryVersion,proto3" json:"last_recovery_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SiteState) Reset() {
@@ -1320,6 +1324,20 @@ func (x *SiteState) GetFormations() []*Formation {
 		return x.Formations
 	}
 	return nil
+}
+
+func (x *SiteState) GetFoundingProcessIds() []uint64 {
+	if x != nil {
+		return x.FoundingProcessIds
+	}
+	return nil
+}
+
+func (x *SiteState) GetLastRecoveryVersion() uint64 {
+	if x != nil {
+		return x.LastRecoveryVersion
+	}
+	return 0
 }
 
 // Formation names the one Raft lineage of a shard that is valid: the logs with an entry of term.
@@ -2175,8 +2193,10 @@ type SiteSummary struct {
 	OutageLogShardCount uint32 `protobuf:"varint,470,opt,name=outage_log_shard_count,json=outageLogShardCount,proto3" json:"outage_log_shard_count,omitempty"`
 	// The dead members whose shards a standby refills on other nodes. It needs deployment version 4.
 	EvacuatedNodes []uint32 `protobuf:"varint,471,rep,packed,name=evacuated_nodes,json=evacuatedNodes,proto3" json:"evacuated_nodes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Attachment.removed_nodes. From deployment version 5.
+	KnownRemovedNodes []uint32 `protobuf:"varint,700,rep,packed,name=known_removed_nodes,json=knownRemovedNodes,proto3" json:"known_removed_nodes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SiteSummary) Reset() {
@@ -2408,6 +2428,13 @@ func (x *SiteSummary) GetOutageLogShardCount() uint32 {
 func (x *SiteSummary) GetEvacuatedNodes() []uint32 {
 	if x != nil {
 		return x.EvacuatedNodes
+	}
+	return nil
+}
+
+func (x *SiteSummary) GetKnownRemovedNodes() []uint32 {
+	if x != nil {
+		return x.KnownRemovedNodes
 	}
 	return nil
 }
@@ -2846,8 +2873,12 @@ type Liveness struct {
 	StalledPeers []uint32 `protobuf:"varint,310,rep,packed,name=stalled_peers,json=stalledPeers,proto3" json:"stalled_peers,omitempty"`
 	// This node drains for no other reason than its slow disk.
 	DrainsOnlyForDisk bool `protobuf:"varint,311,opt,name=drains_only_for_disk,json=drainsOnlyForDisk,proto3" json:"drains_only_for_disk,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// This node runs while it awaits the external vote on its disk. It refuses clients.
+	IsUnvouched bool `protobuf:"varint,700,opt,name=is_unvouched,json=isUnvouched,proto3" json:"is_unvouched,omitempty"`
+	// SiteState.founding_process_ids has this process, so its newly initialized logs replace none.
+	HasOriginalDisk bool `protobuf:"varint,701,opt,name=has_original_disk,json=hasOriginalDisk,proto3" json:"has_original_disk,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Liveness) Reset() {
@@ -2932,6 +2963,20 @@ func (x *Liveness) GetStalledPeers() []uint32 {
 func (x *Liveness) GetDrainsOnlyForDisk() bool {
 	if x != nil {
 		return x.DrainsOnlyForDisk
+	}
+	return false
+}
+
+func (x *Liveness) GetIsUnvouched() bool {
+	if x != nil {
+		return x.IsUnvouched
+	}
+	return false
+}
+
+func (x *Liveness) GetHasOriginalDisk() bool {
+	if x != nil {
+		return x.HasOriginalDisk
 	}
 	return false
 }
@@ -3918,7 +3963,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xbb\x14\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xa3\x15\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -3982,7 +4027,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"outageLogs\x129\n" +
 	"\n" +
 	"formations\x18\xdb\x03 \x03(\v2\x18.plimsoll.wire.FormationR\n" +
-	"formations\"n\n" +
+	"formations\x121\n" +
+	"\x14founding_process_ids\x18\xbc\x05 \x03(\x06R\x12foundingProcessIds\x123\n" +
+	"\x15last_recovery_version\x18\xbd\x05 \x01(\x04R\x13lastRecoveryVersion\"n\n" +
 	"\tFormation\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -4065,8 +4112,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
 	"\aSIBLING\x10\x05\x12\x10\n" +
-	"\fLOST_HISTORY\x10\x06J\x04\bi\x10jJ\x04\bj\x10k\"\xf3\n" +
-	"\n" +
+	"\fLOST_HISTORY\x10\x06J\x04\bi\x10jJ\x04\bj\x10k\"\xa4\v\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
@@ -4103,7 +4149,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\rauto_failover\x18\xc0\x02 \x01(\v2!.plimsoll.wire.AutoFailoverPolicyR\fautoFailover\x12&\n" +
 	"\x0eexport_holders\x18\xae\x03 \x03(\rR\rexportHolders\x124\n" +
 	"\x16outage_log_shard_count\x18\xd6\x03 \x01(\rR\x13outageLogShardCount\x12(\n" +
-	"\x0fevacuated_nodes\x18\xd7\x03 \x03(\rR\x0eevacuatedNodes\"\x98\x02\n" +
+	"\x0fevacuated_nodes\x18\xd7\x03 \x03(\rR\x0eevacuatedNodes\x12/\n" +
+	"\x13known_removed_nodes\x18\xbc\x05 \x03(\rR\x11knownRemovedNodes\"\x98\x02\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
@@ -4141,7 +4188,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fShardBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\rR\x04node\"\xb4\x02\n" +
+	"\x04node\x18\x03 \x01(\rR\x04node\"\x85\x03\n" +
 	"\bLiveness\x12\x12\n" +
 	"\x04dead\x18\x01 \x03(\rR\x04dead\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12%\n" +
@@ -4150,7 +4197,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0fwithdrawn_peers\x18\x05 \x03(\rR\x0ewithdrawnPeers\x122\n" +
 	"\x15has_unchecked_restore\x18d \x01(\bR\x13hasUncheckedRestore\x12$\n" +
 	"\rstalled_peers\x18\xb6\x02 \x03(\rR\fstalledPeers\x120\n" +
-	"\x14drains_only_for_disk\x18\xb7\x02 \x01(\bR\x11drainsOnlyForDisk\"\xae\x01\n" +
+	"\x14drains_only_for_disk\x18\xb7\x02 \x01(\bR\x11drainsOnlyForDisk\x12\"\n" +
+	"\fis_unvouched\x18\xbc\x05 \x01(\bR\visUnvouched\x12+\n" +
+	"\x11has_original_disk\x18\xbd\x05 \x01(\bR\x0fhasOriginalDisk\"\xae\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\rR\apercent\x12*\n" +
 	"\x11is_busiest_worker\x18\x02 \x01(\bR\x0fisBusiestWorker\x12\x19\n" +
