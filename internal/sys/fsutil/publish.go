@@ -34,33 +34,67 @@ func WriteNewFile(path string, permissions fs.FileMode, write func(io.Writer) er
 	if _, err := os.Lstat(path); err == nil {
 		return existsErr
 	}
-	directory := filepath.Dir(path)
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(permissions))
+	file, err := createUnpublishedFile(path, permissions)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Cleanup() }()
+	defer file.close()
 	if err := write(file); err != nil {
 		return err
 	}
-	if err := file.Sync(); err != nil {
-		return err
-	}
-	if err := PublishFile(file.Name(), path); errors.Is(err, fs.ErrExist) {
+	if err := file.publish(path); errors.Is(err, fs.ErrExist) {
 		return existsErr
 	} else if err != nil {
 		return err
 	}
-	return SyncDirectory(vfs.Default, directory)
+	return SyncDirectory(vfs.Default, filepath.Dir(path))
 }
 
-// PublishFile gives the file at source the path target, and returns fs.ErrExist if that exists.
-// The caller must then remove source, if it remains, and sync the directory.
+// unpublishedFile is a file that is being written. If the file system permits, it has no name, so that a crash leaves nothing of it.
+type unpublishedFile struct {
+	*os.File
+	hasName bool
+}
+
+func createUnpublishedFile(path string, permissions fs.FileMode) (unpublishedFile, error) {
+	if file, err := createUnnamedFile(filepath.Dir(path), permissions); err == nil {
+		return unpublishedFile{File: file}, nil
+	}
+	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(permissions))
+	if err != nil {
+		return unpublishedFile{}, err
+	}
+	return unpublishedFile{File: pending.File, hasName: true}, nil
+}
+
+func (f unpublishedFile) publish(path string) error {
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	if f.hasName {
+		return PublishFile(f.Name(), path)
+	}
+	if err := linkUnnamedFile(f.File, path); err != nil {
+		return err
+	}
+	// The link count has changed.
+	return f.Sync()
+}
+
+func (f unpublishedFile) close() {
+	if _ = f.Close(); f.hasName { // publish has reported any write error.
+		_ = os.Remove(f.Name()) // A published file has lost that name.
+	}
+}
+
+// PublishFile renames the file at source to target, and returns fs.ErrExist if that exists. The caller must then sync the directory.
 func PublishFile(source, target string) error {
 	err := os.Link(source, target)
 	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrPermission) {
 		// The file system has no hard links. link(2) would have reported an existing target first.
 		return os.Rename(source, target)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return os.Remove(source)
 }
