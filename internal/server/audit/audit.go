@@ -54,6 +54,7 @@ func encodeLine(record *pb.AuditRecord) ([]byte, error) {
 type Log struct {
 	directory    string
 	maxFileBytes int64
+	syncFile     func(*os.File) error
 	timeout      time.Duration
 
 	// mutex guards roles and each nextBatch. It is never held during I/O.
@@ -67,13 +68,16 @@ type roleLog struct {
 	// fileLock has an element while the reserve is used or a file is written.
 	fileLock chan struct{}
 	reserve  reserve
+	// hasFailedAppend means that the current file may have lines after keptBytes, which the next append repeats from the reserve.
+	hasFailedAppend bool
+	keptBytes       int64
 	// nextBatch is nil unless records wait for fileLock.
 	nextBatch *batch
 }
 
 // NewLog returns the log in directory, which the first write creates.
 func NewLog(directory string, maxFileBytes int64) *Log {
-	return &Log{directory: directory, maxFileBytes: maxFileBytes, timeout: timing.AuditWriteTimeout, roles: map[string]*roleLog{}}
+	return &Log{directory: directory, maxFileBytes: maxFileBytes, syncFile: (*os.File).Sync, timeout: timing.AuditWriteTimeout, roles: map[string]*roleLog{}}
 }
 
 func (l *Log) getRoleLog(role string) *roleLog {
@@ -132,7 +136,19 @@ func (l *Log) appendLines(files *roleLog, lines []byte) error {
 	if err := fsutil.CreateDirectory(vfs.Default, l.directory); err != nil {
 		return err
 	}
-	if info, err := os.Stat(files.currentPath); err == nil && info.Size() >= l.maxFileBytes {
+	if files.hasFailedAppend {
+		if err := os.Truncate(files.currentPath, files.keptBytes); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	files.keptBytes, files.hasFailedAppend = 0, false
+	switch info, err := os.Stat(files.currentPath); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case info.Size() < l.maxFileBytes:
+		files.keptBytes = info.Size()
+	default:
 		if err := os.Rename(files.currentPath, files.previousPath); err != nil {
 			return err
 		}
@@ -142,7 +158,9 @@ func (l *Log) appendLines(files *roleLog, lines []byte) error {
 		return err
 	}
 	_, err = file.Write(lines)
-	return errors.Join(err, file.Sync(), file.Close(), fsutil.SyncDirectory(vfs.Default, l.directory))
+	err = errors.Join(err, l.syncFile(file), file.Close(), fsutil.SyncDirectory(vfs.Default, l.directory))
+	files.hasFailedAppend = err != nil
+	return err
 }
 
 // ListRecords returns the newest limit records of each role, in ascending order of time.

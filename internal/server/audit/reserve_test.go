@@ -72,3 +72,17 @@ func TestLostRecordsLeaveOneGap(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedSyncsKeepTheHistory(t *testing.T) {
+	log := NewLog(t.TempDir(), 4<<10)
+	require.NoError(t, log.ReserveSpace("admin"))
+	var expectedTimes []int64
+	for time := range int64(40) {
+		if log.syncFile = (*os.File).Sync; time > 0 && time < 39 {
+			log.syncFile = func(*os.File) error { return os.ErrInvalid }
+		}
+		appendRecords(t, log, &pb.AuditRecord{UnixNs: time + 1, Role: "admin"})
+		expectedTimes = append(expectedTimes, time+1)
+	}
+	requireTimes(t, log, 100, expectedTimes...)
+}
