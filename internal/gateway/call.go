@@ -59,11 +59,14 @@ type Call struct {
 	// finalError is the response, if the site proves that it is the current primary.
 	finalError *pb.Error
 	// readPoint is as requested, and may be nil.
-	readPoint   *pb.ReadPoint
-	priority    callPriority
-	byteCount   int
-	arrivalTime time.Duration
-	keyBuckets  keyBuckets
+	readPoint *pb.ReadPoint
+	priority  callPriority
+	byteCount int
+	// encodedBytes is the request's size for the caller's byte rate.
+	encodedBytes int
+	fanOut       fanOutReservation
+	arrivalTime  time.Duration
+	keyBuckets   keyBuckets
 	// hasHotKey means that one of keyBuckets was hot when the call started.
 	hasHotKey bool
 	// These are as in CallOptions.
@@ -100,7 +103,8 @@ type Call struct {
 // Mutation messages. The call aliases all else, which must not be modified afterwards.
 // Any goroutine may call NewCall, which keeps its cost off the loop.
 func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *Call {
-	call := &Call{sink: sink, byteCount: measureRequest(request), arrivalTime: options.ArrivalTime, ignoresLag: options.IgnoresLag}
+	call := &Call{sink: sink, encodedBytes: request.SizeVT(), arrivalTime: options.ArrivalTime, ignoresLag: options.IgnoresLag}
+	call.byteCount = call.encodedBytes + measureLists(request)
 	call.caller, call.reservation.caller, call.maxBytesPerSecond = options.Caller, options.Caller, options.MaxBytesPerSecond
 	call.response.Id, call.keyBuckets = request.GetId(), computeKeyBuckets(request)
 	planner := planner{planning.Planner{ShardCount: g.config.ShardCount, IsInternal: options.Internal}, options.Scope}
@@ -125,18 +129,22 @@ func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *
 	if call.rejection = cmp.Or(call.rejection, planner.checkReadPoint(call.readPoint)); call.rejection != nil {
 		call.operation = nil
 	}
+	if options.Internal {
+		// The node's own work must not wait for clients without authentication, whose share it would have.
+		call.fanOut.byteCount = 0
+	}
 	if request.GetCommit().GetRepeatable() {
 		call.sink = &repeatableCommit{site: &g.siteView, followUps: &g.followUps, sink: sink, commit: call}
 	}
 	return call
 }
 
-// measureRequest estimates the memory that a call holds. Mutations are packed, and the other lists stay decoded.
-func measureRequest(request *pb.Request) int {
+// measureLists estimates the memory that a call holds beyond the request's encoding. Mutations are packed, and the other lists stay decoded.
+func measureLists(request *pb.Request) int {
 	const elementBytes = 96
 	commit := request.GetCommit()
 	elementCount := len(request.GetGet().GetKeys()) + len(commit.GetReadKeys()) + len(commit.GetReadRanges()) + len(commit.GetConditions())
-	return request.SizeVT() + elementCount*elementBytes
+	return elementCount * elementBytes
 }
 
 // GetByteCount returns the approximate memory of the call's request.
@@ -182,7 +190,7 @@ func (g *Gateway) Submit(call *Call) {
 		return
 	}
 	if call.maxBytesPerSecond != 0 {
-		call.chargeBytes(call.byteCount, g.env.Now())
+		call.chargeBytes(call.encodedBytes, g.env.Now())
 	}
 	g.calls.overload.addCall(call)
 	g.calls.ordinary.schedule(&call.timeoutLink, call, g.env.Now())
@@ -190,7 +198,9 @@ func (g *Gateway) Submit(call *Call) {
 }
 
 func (g *Gateway) startOperation(call *Call) {
-	if !call.isPaced() || !g.calls.pacer.delayCall(call, g.env.Now()) {
+	if call.fanOut.byteCount > 0 {
+		g.admitFanOut(call)
+	} else if !call.isPaced() || !g.calls.pacer.delayCall(call, g.env.Now()) {
 		g.startAdmittedCall(call)
 	}
 }

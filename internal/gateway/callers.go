@@ -6,12 +6,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
 // Caller is a node's account of the clients with one authenticated name.
 type Caller struct {
 	Name string
+	// nameHash identifies the caller to shards.
+	nameHash uint64
 	// The server adds to these counters, because direct reads and feeds bypass the gateway's calls.
 	RequestCount, RequestBytes, ResponseBytes, DeniedCount atomic.Uint64
 	// UnsentBytes is the server's count of the responses that the clients have not read.
@@ -22,10 +26,19 @@ type Caller struct {
 	// The other fields belong to the gateway's loop. callCount and byteCount are in flight.
 	callCount, byteCount int
 	pacing               callerPacing
+	fanOut               fanOutAccount
 	abortRecords         abortRecordBucket
 	// debtBytes is what CallOptions.MaxBytesPerSecond had not yet covered at chargeTime.
 	debtBytes  float64
 	chargeTime time.Duration
+}
+
+// getNameHash returns zero for a nil caller.
+func (caller *Caller) getNameHash() uint64 {
+	if caller == nil {
+		return 0
+	}
+	return caller.nameHash
 }
 
 // CallerTable has at most one Caller per issued token or certificate name. It is safe for concurrent use.
@@ -40,7 +53,7 @@ func (t *CallerTable) GetCaller(name string) *Caller {
 	defer t.mutex.Unlock()
 	index := slices.IndexFunc(t.callers, func(caller *Caller) bool { return caller.Name == name })
 	if index < 0 {
-		index, t.callers = len(t.callers), append(t.callers, &Caller{Name: name, pacing: newCallerPacing()})
+		index, t.callers = len(t.callers), append(t.callers, &Caller{Name: name, nameHash: xxhash.Sum64String(name), pacing: newCallerPacing()})
 	}
 	return t.callers[index]
 }
@@ -71,7 +84,9 @@ func (call *Call) checkRateLimit(now time.Duration) *pb.Error {
 	if _, isPin := call.operation.(*pinOperation); isPin || call.priority == recoveryWork || call.computeDebtBytes(now) <= maxDebtBytes {
 		return nil
 	}
-	return newError(pb.Error_THROTTLED, "%q has exceeded its limit of %d bytes per second", call.caller.Name, call.maxBytesPerSecond)
+	err := newError(pb.Error_THROTTLED, "%q has exceeded its limit of %d bytes per second", call.caller.Name, call.maxBytesPerSecond)
+	err.ByteRateExceeded = true
+	return err
 }
 
 func (call *Call) computeDebtBytes(now time.Duration) float64 {
@@ -79,7 +94,11 @@ func (call *Call) computeDebtBytes(now time.Duration) float64 {
 }
 
 // chargeBytes counts byteCount toward the byte rate of a call that has a limit.
+// Begin is free, or under a low rate the commit that it precedes would be refused until its ID has expired.
 func (call *Call) chargeBytes(byteCount int, now time.Duration) {
+	if _, isBegin := call.operation.(beginOperation); isBegin {
+		return
+	}
 	call.caller.debtBytes, call.caller.chargeTime = call.computeDebtBytes(now)+float64(byteCount), now
 }
 
@@ -98,9 +117,10 @@ func (l *overloadLimiter) addCallerUsage(caller *Caller, callCount, byteCount in
 }
 
 // isBelowFairShare reports whether caller, which may be nil, has less than an equal share of both limits in flight.
-// It may then exceed them by a factor of two, and the others are refused until the totals have fallen again.
+// It may then exceed them, and the others are refused until the totals have fallen again. The bound on those
+// totals is above what one caller can reach with recoveryWork, which has the highest limits.
 func (l *overloadLimiter) isBelowFairShare(caller *Caller, callLimit, byteLimit int) bool {
-	if caller == nil || l.callCount >= 2*callLimit || l.byteCount >= 2*byteLimit {
+	if caller == nil || l.callCount >= 3*l.maxCallCount || l.byteCount >= 5*l.maxByteCount {
 		return false
 	}
 	callerCount := l.activeCallerCount

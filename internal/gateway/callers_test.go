@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -57,4 +58,25 @@ func TestCallerBelowFairShareExceedsCallLimit(t *testing.T) {
 		return count
 	}
 	require.Equal(t, []int{callLimit, callLimit / 2, 0}, []int{countAdmitted("customs"), countAdmitted("billing"), countAdmitted("customs")})
+}
+
+func TestFloodOfContinuingWorkLeavesFairShare(t *testing.T) {
+	h := newHarness(t, func(config *Config, _ *wire.SiteState) { config.MaxInFlightCalls = 8 })
+	customs, billing := h.gateway.GetCallers().GetCaller("customs"), h.gateway.GetCallers().GetCaller("billing")
+	for h.submitWithOptions(newResolve(h.newSizedCommit(1)), CallOptions{Caller: customs}).Response == nil {
+	}
+	h.requirePending(h.submitWithOptions(h.newSizedCommit(1), CallOptions{Caller: billing}))
+}
+
+func TestByteRateCountsEncodedBytesAndDeletedKeys(t *testing.T) {
+	h := newHarness(t)
+	options := CallOptions{Caller: h.gateway.GetCallers().GetCaller("customs"), MaxBytesPerSecond: 1000}
+	request := h.newRangeDeleteCommit("a", "b")
+	h.requirePending(h.submitWithOptions(request, options))
+	require.EqualValues(t, request.SizeVT(), options.Caller.debtBytes)
+
+	h.answerReads([]*pb.Row{{Key: bytes.Repeat([]byte("a"), 2000)}})
+	refused := h.submitWithOptions(h.newSizedCommit(1), options)
+	h.requireError(refused, pb.Error_THROTTLED, "limit of 1000 bytes per second")
+	require.True(t, refused.Error.ByteRateExceeded)
 }

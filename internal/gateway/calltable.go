@@ -14,6 +14,7 @@ type callTable struct {
 	requests    *requestTable
 	overload    overloadLimiter
 	reads       readBudget
+	fanOut      fanOutBudget
 	largeWrites largeWriteWindow
 	pacer       writePacer
 
@@ -30,6 +31,7 @@ func newCallTable(env actor.Env, config Config, stats *Stats, requests *requestT
 		env: env, stats: stats, requests: requests,
 		overload:    newOverloadLimiter(config),
 		reads:       newReadBudget(config),
+		fanOut:      fanOutBudget{limitBytes: fanOutLimitFactor * config.MaxInFlightBytes},
 		largeWrites: newLargeWriteWindow(),
 		ordinary:    timeoutQueue[Call]{timeout: timing.GatewayCallTimeout},
 		pins:        timeoutQueue[Call]{timeout: timing.PinTimeout},
@@ -62,6 +64,9 @@ func (t *callTable) finishCall(call *Call, err *pb.Error) {
 	}
 	t.overload.removeCall(call, err)
 	t.reads.release(&call.reservation)
+	if call.fanOut.byteCount > 0 {
+		t.fanOut.release(call)
+	}
 	if call.largeWrite != nil {
 		t.largeWrites.release(*call.largeWrite, err == nil, t.env.Now())
 	}
@@ -124,11 +129,18 @@ func (t *callTable) recordLatency(call *Call, histogram *stagetime.Histogram, in
 	}
 }
 
-// growCall adds byteCount to the memory of call, unless a request of the resulting size would be refused.
+// growCall adds the byteCount that a commit also writes to its memory and to its caller's rates,
+// unless a request of the resulting size would be refused.
 func (t *callTable) growCall(call *Call, byteCount int) *pb.Error {
 	if _, byteLimit := t.overload.getLimits(call.priority); byteCount > maxSmallCallBytes && t.overload.byteCount-call.byteCount >= byteLimit {
 		t.stats.OverloadRefusalCount.Add(1)
 		return errTooManyBytes
+	}
+	if call.maxBytesPerSecond != 0 {
+		call.chargeBytes(byteCount, t.env.Now())
+	}
+	if call.caller != nil {
+		call.caller.pacing.usedBytes += measurePacedBytes(call.byteCount+byteCount) - measurePacedBytes(call.byteCount)
 	}
 	call.byteCount, t.overload.byteCount = call.byteCount+byteCount, t.overload.byteCount+byteCount
 	t.overload.addCallerUsage(call.caller, 0, byteCount)

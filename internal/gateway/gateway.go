@@ -165,6 +165,7 @@ func (g *Gateway) Tick() {
 func (g *Gateway) Flush() {
 	g.followUps.drain(g.Submit)
 	g.startLargeWrites()
+	g.startFanOutWaiters()
 	g.calls.reads.serveWaiters(g.env.Now())
 	if g.epochs.maybeStartFetch(g.calls.overload.callCount) {
 		g.announceBoundReads()

@@ -114,10 +114,27 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	call.operation, call.readPoint, call.priority = get, request.ReadPoint, getReadPriority(request.ReadPoint)
 	if request.Unlock {
 		call.priority = recoveryWork
-	} else if request.UnlockedKeyCount > 0 || request.LockPriority != 0 {
+		return nil
+	}
+	if request.UnlockedKeyCount > 0 || request.LockPriority != 0 {
 		call.priority = continuingWork
 	}
+	call.setFanOutBytes(get.measureFanOut())
 	return nil
+}
+
+// measureFanOut returns the memory of the Get's messages, without the keys that Call.byteCount covers.
+func (get *getOperation) measureFanOut() (byteCount int) {
+	for index := range get.parts {
+		part := &get.parts[index]
+		if byteCount += shardRequestBytes; len(part.keys) > 0 {
+			byteCount += minReadBytes
+		}
+		for _, name := range part.rangeLocks {
+			byteCount += len(name) + rangeLockCopyBytes
+		}
+	}
+	return byteCount
 }
 
 func (get *getOperation) start(s *services, call *Call) {

@@ -78,7 +78,7 @@ func (p planner) planLockRanges(shards planning.ShardSet, request *pb.GetRequest
 			}
 		}
 	}
-	return p.PlanRanges(shards, deleteFromCopy(request.LockRanges, p.isReadOnlyRange))
+	return p.PlanRanges(shards, deleteFromCopy(p.reduceToScope(request.LockRanges), p.isReadOnlyRange))
 }
 
 // selectLockedKeys leaves the keys for which isReadOnly holds unlocked, so that a reader delays none of their writers.
@@ -188,6 +188,7 @@ func (lock *lockState) newMessage(s *services, request *shardRequest, keys [][]b
 	return &wire.Lock{
 		Shard: uint32(request.shard), RequestId: request.id, Owner: lock.owner, Priority: lock.priority,
 		Keys: keys, TimeoutMs: uint32(max(remaining.Milliseconds(), 0)), HoldMs: lock.holdMs, Timeline: s.getTimeline(),
+		Caller: request.call.caller.getNameHash(),
 	}
 }
 

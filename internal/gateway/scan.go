@@ -150,6 +150,7 @@ func (p planner) planScan(call *Call, request *pb.ScanRequest) *pb.Error {
 	}
 	call.allocateRequests(planning.ShardSet{}.AddRange(scanned.FirstShard, scanned.EndShard))
 	call.readPoint, call.priority = request.ReadPoint, getReadPriority(request.ReadPoint)
+	call.setFanOutBytes(len(call.requests) * (shardRequestBytes + scanned.Bounds.SizeVT() + minReadBytes))
 	call.operation = &scanOperation{
 		bounds:    scanned.Bounds,
 		direction: kv.Direction(request.Reverse),

@@ -78,7 +78,7 @@ func (p *writePacer) tryAcquire(call *Call) bool {
 	if !hasQuota && p.isContended(pacing) {
 		return false
 	}
-	pacing.usedBytes += call.byteCount
+	pacing.usedBytes += measurePacedBytes(call.byteCount)
 	return true
 }
 
@@ -134,9 +134,18 @@ func (p *writePacer) finishPeriod(now time.Duration) {
 	p.quotaBytes = max(min(p.quotaBytes, 2*maxUsedBytes), p.getBaseQuota())
 }
 
+// isPaced includes a range delete of any size. It needs quota before it lists its keys, and growCall charges those.
 func (call *Call) isPaced() bool {
-	_, isCommit := call.operation.(*commitOperation)
-	return call.byteCount > maxSmallCallBytes && isCommit && call.caller != nil
+	commit, isCommit := call.operation.(*commitOperation)
+	return isCommit && call.caller != nil && (call.byteCount > maxSmallCallBytes || commit.expansion != nil)
+}
+
+// measurePacedBytes returns what a commit of byteCount bytes takes from its caller's quota.
+func measurePacedBytes(byteCount int) int {
+	if byteCount <= maxSmallCallBytes {
+		return 0
+	}
+	return byteCount
 }
 
 // startPacedWrites starts the waiting commits whose callers have quota, and refuses those that have waited too long.

@@ -1,12 +1,16 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 func TestLargeCommitsArePacedOnlyBesideAnotherCaller(t *testing.T) {
@@ -62,4 +66,22 @@ func TestPacingQuotaFollowsSlowdown(t *testing.T) {
 		}
 		require.InDelta(t, targetSlowdown, float64(totalStallTime)/float64(duration), 0.02, "stallTime is %v", stallTime)
 	}
+}
+
+func TestRangeDeletesArePacedByTheirKeys(t *testing.T) {
+	h := newHarness(t)
+	options := CallOptions{Caller: h.gateway.GetCallers().GetCaller("customs")}
+	h.gateway.GetCallers().GetCaller("billing").RequestCount.Add(minProtectedRequestCount)
+	h.advance(pacingPeriod)
+	for _, rowCount := range []int{1, minQuotaBytes/kv.MaxKeyBytes + 1} {
+		h.requirePending(h.submitWithOptions(h.newRangeDeleteCommit("{a}0", "{a}9"), options))
+		require.Zero(t, options.Caller.PacedCount.Load())
+		page := &wire.ReadResult{}
+		for index := range rowCount {
+			page.Rows = append(page.Rows, &pb.Row{Key: fmt.Appendf(nil, "{a}%0*d", kv.MaxKeyBytes-3, index)})
+		}
+		h.answerKeyPage(page)
+	}
+	h.requirePending(h.submitWithOptions(h.newRangeDeleteCommit("{a}0", "{a}9"), options))
+	require.EqualValues(t, 1, options.Caller.PacedCount.Load())
 }

@@ -3,6 +3,8 @@ package gateway
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -14,6 +16,23 @@ type WriteScope interface {
 	CanWrite(key []byte) bool
 	// CanWriteRange takes an empty end for no upper bound.
 	CanWriteRange(start, end []byte) bool
+	// ListWritableRanges returns the parts of a range for which CanWriteRange holds.
+	ListWritableRanges(start, end []byte) []kv.Range
+}
+
+// reduceToScope returns the distinct parts of ranges that the caller may write. Those are at most two per range and one per prefix.
+func (p planner) reduceToScope(ranges []*pb.KeyRange) (parts []*pb.KeyRange) {
+	if p.scope == nil {
+		return ranges
+	}
+	for _, bounds := range ranges {
+		for _, writable := range p.scope.ListWritableRanges(bounds.GetStart(), bounds.GetEnd()) {
+			if part := (&pb.KeyRange{Start: writable.Start, End: writable.End, Shard: bounds.Shard}); !slices.ContainsFunc(parts, func(other *pb.KeyRange) bool { return proto.Equal(other, part) }) {
+				parts = append(parts, part)
+			}
+		}
+	}
+	return parts
 }
 
 // isReadOnlyKey reports whether key is a system key that the call cannot write, or outside its scope.

@@ -13,6 +13,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/config/security"
 )
 
 type prefixScope string
@@ -21,6 +22,40 @@ func (s prefixScope) CanWrite(key []byte) bool { return bytes.HasPrefix(key, []b
 
 func (s prefixScope) CanWriteRange(start, end []byte) bool {
 	return s.CanWrite(start) && s.CanWrite(end)
+}
+
+func (s prefixScope) ListWritableRanges(start, end []byte) []kv.Range {
+	if !s.CanWriteRange(start, end) {
+		return nil
+	}
+	return []kv.Range{{Start: start, End: end}}
+}
+
+func TestLockRangeIsReducedToItsWritableParts(t *testing.T) {
+	restrictions := security.Restrictions{ReadPrefixes: []string{"billing/", "cu", "tracking/"}, WritePrefixes: []string{"customs/", "duties/"}}
+	identity, err := security.NewClientIdentity("customs", security.RoleWrite, restrictions)
+	require.NoError(t, err)
+	for requested, expected := range map[[2]string][]string{
+		{"customs/1", "customs/2"}:  {"customs/1", "customs/2"},
+		{"customs/1", "duties/2"}:   {"customs/1", "customs0", "duties/", "duties/2"},
+		{"billing/", "customs/2"}:   {"customs/", "customs/2"},
+		{"cu", ""}:                  {"customs/", "customs0", "duties/", "duties0"},
+		{"billing/", "billing0"}:    nil,
+		{"tracking/1", "tracking0"}: nil,
+	} {
+		h := newHarness(t)
+		ranges := slices.Repeat([]*pb.KeyRange{{Start: []byte(requested[0]), End: []byte(requested[1])}}, maxLockRangeCount)
+		result := h.submitWithOptions(&pb.Request{Get: &pb.GetRequest{LockOwner: 1, LockRanges: ranges}}, CallOptions{Scope: &identity.Scope})
+		require.Nil(t, result.GetError())
+		var bounds []string
+		if locks := actortest.Take[*wire.Lock](h.env); len(locks) > 0 {
+			for _, name := range locks[0].Message.Keys {
+				locked, _ := kv.DecodeRangeLock(name)
+				bounds = append(bounds, string(locked.Start), string(locked.End))
+			}
+		}
+		require.Equal(t, expected, bounds, "requested %q", requested)
+	}
 }
 
 func TestCommitWithReadOnlyReadsYieldsToWriters(t *testing.T) {

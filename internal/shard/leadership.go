@@ -16,6 +16,7 @@ type leadership struct {
 func (r *replica) SetLeading(leading bool) {
 	if r.primary != nil {
 		r.primary.transactions.keepUnappliedDecisions(&r.strayDecisions)
+		r.primary.advisory.Close()
 	}
 	if r.leader != nil {
 		r.leader.hasEnded = true

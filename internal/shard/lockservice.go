@@ -13,6 +13,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
 )
 
+// lockMemoryDivisor relates the memory of a worker's advisory locks to its budget.
+const lockMemoryDivisor = 8
+
 // lockRequest is a wire.Lock in progress.
 type lockRequest struct {
 	from    kv.NodeID
@@ -32,8 +35,8 @@ type lockService struct {
 	onGrant func(lockRequest)
 }
 
-func newLockService(env actor.Env, waiters *waiterQueue, onGrant func(lockRequest)) *lockService {
-	return &lockService{Advisory: locks.NewAdvisory(timing.AdvisoryLockTTL), env: env, waiters: waiters, onGrant: onGrant}
+func newLockService(env actor.Env, budget *locks.Budget, waiters *waiterQueue, onGrant func(lockRequest)) *lockService {
+	return &lockService{Advisory: locks.NewAdvisory(timing.AdvisoryLockTTL, budget), env: env, waiters: waiters, onGrant: onGrant}
 }
 
 // releaseLater frees the locks of owner after the waiters that are ready have run.
@@ -73,10 +76,15 @@ func (s *lockService) receiveLock(from kv.NodeID, request *wire.Lock, round uint
 // acquireLocks takes or renews the locks of received. After a wait it is called again from the start.
 func (s *lockService) acquireLocks(received lockRequest) {
 	request, now := received.request, s.env.Now()
-	owner := locks.Owner{Token: request.Owner, Priority: request.Priority, Gateway: received.from, HoldTime: time.Duration(request.HoldMs) * time.Millisecond}
+	owner := locks.Owner{
+		Token: request.Owner, Priority: request.Priority, Gateway: received.from, Caller: request.Caller, HoldTime: time.Duration(request.HoldMs) * time.Millisecond,
+	}
 	var awaited []*awaitedLock
 	for _, requested := range request.Keys {
 		switch key := s.FindLockName(requested, owner); {
+		case !s.HasRoom(owner) && !s.IsHeld(key):
+			// Validation needs no lock. A refusal would fail a transaction whose locks alone exceed the share, on every attempt.
+			continue
 		case s.TryAcquire(key, requested, owner, now):
 			if !request.HoldsLocks || !s.HasSuccessor(key) {
 				continue

@@ -75,7 +75,7 @@ func newPrimaryLeader(local *localShard, shared *resources, reads *readServer) *
 		locks:        shared.lockPool.NewTable(),
 		waiters:      waiterQueue{env: local.env, scheduleResume: local.flushTask.schedule},
 	}
-	l.advisory = newLockService(local.env, &l.waiters, l.answerLock)
+	l.advisory = newLockService(local.env, shared.lockBudget, &l.waiters, l.answerLock)
 	l.transactions = transactionTable{localShard: local, timeline: l.timeline, locks: l.locks, waiters: &l.waiters, recycled: &shared.freeTransactions}
 	l.validator = validator{store: local.store, locks: l.locks, at: kv.MaxTimestamp}
 	l.shipper, l.lastSubscription = newShipper(local, &l.leader), local.env.Now()

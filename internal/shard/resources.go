@@ -34,13 +34,14 @@ type resources struct {
 	sizeHints  sizeHints
 	scanQueues scanQueues
 
+	lockBudget       *locks.Budget
 	lockPool         locks.Pool[*transaction]
 	freeTransactions intrusive.FreeList[transaction]
 }
 
 func newResources(env actor.Env, log wal.Log, config Config, isDead func(kv.NodeID) bool) *resources {
 	shared := &resources{
-		env: env, config: config, budgets: newBudgets(config),
+		env: env, config: config, budgets: newBudgets(config), lockBudget: locks.NewBudget(int(config.MemoryBytes) / lockMemoryDivisor),
 		site:      siteView{SiteState: &wire.SiteState{}, self: config.Node, progress: &wire.SiteProgress{}, isDead: isDead, intervalScale: 1},
 		slowReads: slowReads{}, sizeHints: sizeHints{}, scanQueues: newScanQueues(),
 	}

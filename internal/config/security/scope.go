@@ -81,13 +81,13 @@ func (s Scope) CanWriteRange(start, end []byte) bool {
 	return !s.IsRestricted() || s.write.coversRange(start, end)
 }
 
-// FindWritableRange returns the part of [start, end) under the first write prefix that it overlaps.
-func (s Scope) FindWritableRange(start, end []byte) (writable kv.Range, exists bool) {
+// ListWritableRanges returns the part of [start, end) under each write prefix that it overlaps.
+func (s Scope) ListWritableRanges(start, end []byte) (parts []kv.Range) {
 	if s.CanWriteRange(start, end) {
-		return kv.Range{Start: start, End: end}, true
+		return []kv.Range{{Start: start, End: end}}
 	}
 	for _, prefix := range s.write.listPrefixes() {
-		writable = kv.PrefixRange([]byte(prefix))
+		writable := kv.PrefixRange([]byte(prefix))
 		if bytes.Compare(start, writable.Start) > 0 {
 			writable.Start = start
 		}
@@ -95,8 +95,8 @@ func (s Scope) FindWritableRange(start, end []byte) (writable kv.Range, exists b
 			writable.End = end
 		}
 		if bytes.Compare(writable.Start, writable.End) < 0 {
-			return writable, true
+			parts = append(parts, writable)
 		}
 	}
-	return kv.Range{}, false
+	return parts
 }

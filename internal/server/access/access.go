@@ -74,21 +74,16 @@ func (c checker) newRefusal(format string, arguments ...any) *pb.Error {
 }
 
 // checkGet accepts a lock request for any readable key, because a client locks what a transaction has read once it has
-// conflicted, and merges the ranges. Only writable keys get a lock: the ranges are reduced here, and the gateway skips the keys.
+// conflicted, and merges the ranges. The gateway locks only what the caller may write.
 func (c checker) checkGet(request *pb.GetRequest) *pb.Error {
 	if request == nil {
 		return nil
 	}
-	var writableRanges []*pb.KeyRange
 	for _, keyRange := range request.LockRanges {
 		if !c.Scope.CanRead(keyRange.GetStart()) {
 			return c.checkRanges(readPermission, keyRange)
 		}
-		if writable, exists := c.Scope.FindWritableRange(keyRange.Start, keyRange.End); exists {
-			writableRanges = append(writableRanges, &pb.KeyRange{Start: writable.Start, End: writable.End, Shard: keyRange.Shard})
-		}
 	}
-	request.LockRanges = writableRanges
 	return c.checkKeys(readPermission, request.Keys...)
 }
 

@@ -16,8 +16,9 @@ import (
 // a younger owner (wait-die). Waits therefore form no cycle, and the oldest owner never yields.
 // An owner with a successor yields instead of requesting more locks, so they form no chain either.
 type Advisory struct {
-	ttl  time.Duration
-	keys map[string]*advisoryLock
+	ttl    time.Duration
+	budget *Budget
+	keys   map[string]*advisoryLock
 	// owners lists the keys that each Owner.Token holds.
 	owners map[uint64][]string
 	// expiries has an element per grant or renewal, in time order.
@@ -40,6 +41,8 @@ type Owner struct {
 	Priority uint64
 	// Gateway sent the transaction's latest request.
 	Gateway kv.NodeID
+	// Caller identifies the clients whose share of the Budget the locks take.
+	Caller uint64
 	// HoldTime is how long a lock lasts at least after a request for it, if that is above the table's ttl.
 	HoldTime time.Duration
 }
@@ -49,6 +52,8 @@ func (o Owner) isOlderThan(other Owner) bool {
 }
 
 type advisoryLock struct {
+	// name is the lock's key in Advisory.keys.
+	name                           string
 	owner                          Owner
 	grantTime, requestTime, expiry time.Duration
 	// ownerIndex is the lock's index in Advisory.owners.
@@ -65,6 +70,7 @@ type advisoryLock struct {
 type advisoryExpiry struct {
 	key    string
 	expiry time.Duration
+	caller uint64
 }
 
 // Waiter waits for an advisory lock.
@@ -78,9 +84,9 @@ type Waiter struct {
 }
 
 // NewAdvisory returns a table whose locks expire ttl after their last grant.
-func NewAdvisory(ttl time.Duration) *Advisory {
+func NewAdvisory(ttl time.Duration, budget *Budget) *Advisory {
 	return &Advisory{
-		ttl: ttl, keys: map[string]*advisoryLock{}, owners: map[uint64][]string{}, rangeNames: map[ownedRange]string{}, successorCounts: map[uint64]int{},
+		ttl: ttl, budget: budget, keys: map[string]*advisoryLock{}, owners: map[uint64][]string{}, rangeNames: map[ownedRange]string{}, successorCounts: map[uint64]int{},
 	}
 }
 
@@ -104,11 +110,11 @@ func (a *Advisory) TryAcquire(key, requested []byte, owner Owner, now time.Durat
 	if lock != nil && lock.owner.Token != owner.Token {
 		return false
 	}
-	name := string(key)
 	if lock == nil {
-		a.keys[name] = &advisoryLock{}
+		lock = &advisoryLock{name: string(key)}
+		a.keys[lock.name] = lock
 	}
-	a.grant(name, requested, owner, now)
+	a.grant(lock.name, requested, owner, now)
 	return true
 }
 
@@ -117,9 +123,12 @@ func (a *Advisory) grant(key string, requested []byte, owner Owner, now time.Dur
 	if lock.owner.Token != owner.Token {
 		lock.ownerIndex = len(a.owners[owner.Token])
 		a.owners[owner.Token], lock.owner, lock.grantTime = append(a.owners[owner.Token], key), owner, now
+	} else {
+		a.budget.addBytes(lock.owner.Caller, -lock.measure())
 	}
 	lock.owner, lock.requestTime = owner, now
 	a.coverRange(key, requested)
+	a.budget.addBytes(owner.Caller, lock.measure())
 	a.extend(key, now)
 }
 
@@ -236,6 +245,7 @@ func (a *Advisory) passOn(key string, now time.Duration) {
 	for _, resume := range lock.writers {
 		resume()
 	}
+	a.budget.addBytes(lock.owner.Caller, -lock.measure())
 	a.uncoverRange(lock)
 	next := a.takeSuccessor(lock)
 	lock.owner, lock.writers = Owner{}, nil

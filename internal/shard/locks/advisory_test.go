@@ -14,7 +14,7 @@ import (
 // The order of the renewals must not change the cost of the expiry.
 func TestExpiryTakesLinearTimeInAnyRenewalOrder(t *testing.T) {
 	measureExpiry := func(isReversed bool) time.Duration {
-		table, owner, keys := NewAdvisory(time.Second), Owner{Token: 1}, make([][]byte, kv.MaxTransactionKeys)
+		table, owner, keys := NewAdvisory(time.Second, NewBudget(1<<30)), Owner{Token: 1}, make([][]byte, kv.MaxTransactionKeys)
 		for index := range keys {
 			keys[index] = fmt.Appendf(nil, "%06d", index)
 			table.TryAcquire(keys[index], keys[index], owner, 0)
@@ -38,7 +38,7 @@ func TestExpiryTakesLinearTimeInAnyRenewalOrder(t *testing.T) {
 
 func TestSearchSkipsOwnOverlappingRangesAtOnce(t *testing.T) {
 	measureSearches := func(isOverlapping bool) time.Duration {
-		table, owner := NewAdvisory(time.Second), Owner{Token: 1}
+		table, owner := NewAdvisory(time.Second, NewBudget(1<<30)), Owner{Token: 1}
 		for index := range 4000 {
 			keys := kv.Range{Start: fmt.Appendf(nil, "a/%04d", index), End: fmt.Appendf(nil, "a/%04d~", index)}
 			if isOverlapping {
@@ -60,7 +60,7 @@ func TestSearchSkipsOwnOverlappingRangesAtOnce(t *testing.T) {
 }
 
 func TestOwnerOfALockThatIsNamedAfterItsSecondRangeCoversBoth(t *testing.T) {
-	table, earlier, owner := NewAdvisory(time.Second), Owner{Token: 1}, Owner{Token: 2}
+	table, earlier, owner := NewAdvisory(time.Second, NewBudget(1<<30)), Owner{Token: 1}, Owner{Token: 2}
 	first, second := kv.EncodeRangeLock(kv.Range{Start: []byte("a"), End: []byte("d")}), kv.EncodeRangeLock(kv.Range{Start: []byte("c"), End: []byte("z")})
 	require.True(t, table.TryAcquire(second, second, earlier, 0))
 	table.Enqueue(table.FindLockName(first, owner), &Waiter{Owner: owner, Requested: first, Resume: func() {}})

@@ -15,21 +15,23 @@ type formerOwners struct {
 }
 
 type formerOwner struct {
-	token, priority uint64
-	expiry          time.Duration
+	token, priority, caller uint64
+	expiry                  time.Duration
 }
 
-func (f *formerOwners) add(owner Owner, now time.Duration) {
+func (f *formerOwners) add(owner Owner, budget *Budget, now time.Duration) {
 	if f.byToken == nil {
 		f.byToken = map[uint64]formerOwner{}
 	}
-	if added := (formerOwner{owner.Token, owner.Priority, now + timing.SnapshotLifetime}); f.byToken[owner.Token] != added {
+	if added := (formerOwner{owner.Token, owner.Priority, owner.Caller, now + timing.SnapshotLifetime}); f.byToken[owner.Token] != added {
 		f.byToken[owner.Token], f.order = added, append(f.order, added)
+		budget.addBytes(owner.Caller, formerOwnerBytes)
 	}
 }
 
-func (f *formerOwners) removeExpired(now time.Duration) {
+func (f *formerOwners) removeExpired(budget *Budget, now time.Duration) {
 	for ; len(f.order) > 0 && f.order[0].expiry <= now; f.order = f.order[1:] {
+		budget.addBytes(f.order[0].caller, -formerOwnerBytes)
 		if first := f.order[0]; f.byToken[first.token] == first {
 			delete(f.byToken, first.token)
 		}
@@ -62,11 +64,12 @@ func (a *Advisory) Renew(token uint64, now time.Duration) {
 
 // Expire frees the locks whose time is up. Those of a successor stay, because it cannot renew them while it waits.
 func (a *Advisory) Expire(now time.Duration) {
-	a.former.removeExpired(now)
+	a.former.removeExpired(a.budget, now)
 	a.commitPriorities.removeExpired(now)
 	for len(a.expiries) > 0 && a.expiries[0].expiry <= now {
 		key := a.expiries[0].key
-		a.expiries = a.expiries[1:]
+		a.budget.addBytes(a.expiries[0].caller, -a.expiries[0].measure())
+		a.expiries[0], a.expiries = advisoryExpiry{}, a.expiries[1:]
 		switch lock := a.keys[key]; {
 		case lock == nil || lock.expiry > now:
 		case now < lock.requestTime+lock.owner.HoldTime || a.successorCounts[lock.owner.Token] > 0:
@@ -85,13 +88,19 @@ func (a *Advisory) Preempt(key []byte, waiter *Waiter, now time.Duration) {
 }
 
 func (a *Advisory) extend(key string, now time.Duration) {
-	a.keys[key].expiry = now + a.ttl
-	a.expiries = append(a.expiries, advisoryExpiry{key, now + a.ttl})
+	lock := a.keys[key]
+	if lock.expiry == now+a.ttl {
+		return
+	}
+	lock.expiry = now + a.ttl
+	added := advisoryExpiry{lock.name, lock.expiry, lock.owner.Caller}
+	a.expiries = append(a.expiries, added)
+	a.budget.addBytes(added.caller, added.measure())
 }
 
 func (a *Advisory) revoke(key string, now time.Duration) {
 	lock := a.keys[key]
-	a.former.add(lock.owner, now)
+	a.former.add(lock.owner, a.budget, now)
 	a.removeFromOwner(lock)
 	a.passOn(key, now)
 }
