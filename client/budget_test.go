@@ -170,3 +170,14 @@ func TestRetriesOfFullLockQueueHaveTheirOwnBound(t *testing.T) {
 	requireEqual(t, "Key", requireErrorKind(t, updateAfterRefusals(1), ErrThrottled).Key, key)
 	requireEqual(t, "lockRetryCount", db.pool.lockRetryCount.Load(), maxLockRetryCount)
 }
+
+func TestByteRateOnlyDelaysClientThatWaitsForIt(t *testing.T) {
+	for _, waits := range []bool{false, true} {
+		db := startFakeCluster(t).openClient(t, Config{WaitsForByteRate: waits})
+		for _, isByteRate := range []bool{false, true} {
+			retries := retrier{client: db, failureCount: 1, firstFailureTime: time.Now().Add(-time.Hour)}
+			failure := retries.waitForRetry(t.Context(), convertServerError(&pb.Error{Code: pb.Error_THROTTLED, ByteRateExceeded: isByteRate}))
+			requireEqual(t, "the request is retried", failure == nil, waits && isByteRate)
+		}
+	}
+}

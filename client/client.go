@@ -33,6 +33,9 @@ type Config struct {
 	// RetryTimeout bounds the time from an operation's first failure to its last
 	// retry if its context has no deadline. Zero means 30 seconds.
 	RetryTimeout time.Duration
+	// WaitsForByteRate restarts RetryTimeout at each refusal for the byte rate of the
+	// credentials, so that an operation without a deadline is only slowed by that limit.
+	WaitsForByteRate bool
 	// ReadPendingWrites lets the first read of an Update or Submit return a write
 	// whose commit is still being replicated, instead of waiting for it. That raises
 	// one hot row from 900 to 2,200 updates per second (journal/hot-rows.md). It is

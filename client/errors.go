@@ -68,6 +68,8 @@ type Error struct {
 	permanent bool
 	// isAborted means that the transaction commits through no other node either.
 	isAborted bool
+	// exceedsByteRate is pb.Error.ByteRateExceeded.
+	exceedsByteRate bool
 	// isFinal means that the operation has already waited as long as a retry could.
 	isFinal bool
 	// keepsLocks means that the next attempt starts at once, with the advisory locks of this one.
@@ -157,7 +159,7 @@ func convertServerError(failure *pb.Error) *Error {
 	}
 	return &Error{
 		Kind: kind, Message: failure.Message, Key: bytes.Clone(failure.Key), Fork: Timestamp(failure.ForkTimestamp), HasUnreachableSource: failure.HasUnreachableSource,
-		permanent: failure.Permanent, isAborted: failure.Aborted, lockPriority: failure.LockPriority,
+		permanent: failure.Permanent, isAborted: failure.Aborted, lockPriority: failure.LockPriority, exceedsByteRate: failure.ByteRateExceeded,
 	}
 }
 

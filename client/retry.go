@@ -39,13 +39,14 @@ func (r *retrier) waitForRetry(ctx context.Context, failure *Error) *Error {
 		// The previous failure explains why the context ran out.
 		failure = r.lastFailure
 	}
+	waitsForByteRate := failure.exceedsByteRate && r.client.config.WaitsForByteRate
 	// A hot row must not spend the budget that the other rows need after a node failure.
-	isOverload := failure.is(ErrThrottled) && !failure.isLockQueueFull()
+	isOverload := failure.is(ErrThrottled) && !failure.isLockQueueFull() && !waitsForByteRate
 	if r.hasToken && isOverload {
 		r.client.pool.retryBudget.recordRefusedRetry()
 	}
 	r.lastFailure, r.hasToken = failure, isOverload && !r.unlimited
-	if r.failureCount++; r.failureCount == 1 {
+	if r.failureCount++; r.failureCount == 1 || waitsForByteRate {
 		r.firstFailureTime = time.Now()
 	}
 	delay, retryable := r.computeDelay(failure)

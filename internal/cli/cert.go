@@ -155,6 +155,12 @@ A running process uses its new file from its next handshake on. No restart is ne
 				if err := authority.RenewAll(files.config.Nodes, validity); err != nil {
 					return err
 				}
+				// RenewAll keeps the hosts of the witness's previous certificate.
+				if witness := files.config.Witness; witness != nil {
+					if err := authority.IssueWitnessCertificate(witness, validity); err != nil {
+						return err
+					}
+				}
 				return a.printCertificates(files, nil)
 			}
 			node, err := files.config.FindNode(kv.NodeID(nodeID))

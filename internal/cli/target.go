@@ -14,6 +14,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/admin/jsonl"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
 )
@@ -81,23 +82,34 @@ func (a *app) loadClientConfig() (client.Config, error) {
 		flags.applyDefaults(cfg)
 		deploymentID = cfg.DeploymentID
 	}
-	result := client.Config{Endpoints: flags.endpoints, DeploymentID: deploymentID}
+	result := client.Config{Endpoints: flags.endpoints, DeploymentID: deploymentID, WaitsForByteRate: true}
 	if flags.caPath == "" && flags.certPath == "" && flags.tokenPath == "" {
 		return result, nil
 	}
+	var err error
 	if flags.tokenPath != "" {
-		token, err := os.ReadFile(flags.tokenPath)
-		if err != nil {
+		if result.Token, err = readTokenFile(flags.tokenPath); err != nil {
 			return client.Config{}, fmt.Errorf("--token-file: %w", err)
 		}
-		if result.Token = strings.TrimSpace(string(token)); result.Token == "" {
-			return client.Config{}, fmt.Errorf("--token-file: %s is empty", flags.tokenPath)
-		}
 	}
-	var err error
 	result.CAFile = flags.caPath
 	result.TLS, err = security.LoadClientConfig(flags.caPath, flags.certPath)
 	return result, err
+}
+
+func readTokenFile(path string) (string, error) {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	switch token := strings.TrimSpace(jsonl.DecodeText(contents)); {
+	case token == "":
+		return "", fmt.Errorf("%s is empty", path)
+	case strings.ContainsFunc(token, func(character rune) bool { return character <= ' ' || character > '~' }):
+		return "", fmt.Errorf("%s has spaces, several lines or characters outside ASCII, expected only the token", path)
+	default:
+		return token, nil
+	}
 }
 
 func (t *targetFlags) applyDefaults(cfg *config.Config) {

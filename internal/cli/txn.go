@@ -46,7 +46,7 @@ Put an operand with spaces or binary data in double quotes: "two words", "\x00\n
 				if err != nil {
 					return err
 				}
-				lines = strings.Split(strings.TrimPrefix(string(input), "\ufeff"), "\n")
+				lines = strings.Split(jsonl.DecodeText(input), "\n")
 			}
 			script, err := txnscript.Parse(lines)
 			if err != nil {

@@ -129,7 +129,7 @@ func (w watchFlags) printSnapshot(ctx context.Context, db *client.Client, output
 	}
 	defer snapshot.Close()
 	// The first batch arrives once the feed may deliver everything that the snapshot has.
-	for _, err := range db.Watch(ctx, client.WatchOptions{After: snapshot.ReadPoint(), Standby: w.options.Standby, Unconfirmed: w.options.Unconfirmed}) {
+	for _, err := range db.Watch(ctx, client.WatchOptions{After: snapshot.ReadPoint(), Prefix: w.options.Prefix, Standby: w.options.Standby, Unconfirmed: w.options.Unconfirmed}) {
 		if err != nil {
 			return client.ReadPoint{}, fmt.Errorf("wait for the standby to confirm the snapshot: %w", err)
 		}

@@ -16,6 +16,12 @@ const invalidUTF8Byte = 0xff
 // decodeText returns input as UTF-8, without its byte order mark.
 func decodeText(input io.Reader) io.Reader { return transform.NewReader(input, new(textDecoder)) }
 
+// DecodeText returns the contents of a UTF-8 or UTF-16 file as UTF-8, without the byte order mark.
+func DecodeText(contents []byte) string {
+	decoded, _, _ := transform.Bytes(new(textDecoder), contents) // A textDecoder refuses no input.
+	return string(decoded)
+}
+
 // textDecoder is unicode.BOMOverride, except that invalid UTF-16 stays invalid. That
 // decoder writes U+FFFD, which is also a valid character of the input.
 type textDecoder struct {
