@@ -26,6 +26,8 @@ type committer struct {
 	result    Result
 	// omitsID lets the node assign the ID, because one that is chosen before the upload expires during it.
 	omitsID bool
+	// hasOwnReadPoint excludes omitsID, because that read point expires too.
+	hasOwnReadPoint bool
 }
 
 // runCommit takes one attempt to a definite outcome, or to ErrOutcomeUnknown.
@@ -100,7 +102,7 @@ func (c *committer) finishCommit(e *exchange) *Error {
 			// Each node has its own memory for large requests.
 			c.target.excluded = conn
 		}
-		c.omitsID = c.point.Timestamp == 0 && (c.omitsID || failure.is(ErrSnapshotExpired) && conn.hasSlowUpload())
+		c.omitsID = !c.hasOwnReadPoint && (c.omitsID || failure.is(ErrSnapshotExpired) && conn.hasSlowUpload())
 	}
 	return failure
 }

@@ -44,6 +44,10 @@ type attempt struct {
 	prefetched prefetchedRows
 	// grantTime is when the attempt last got locks.
 	grantTime time.Time
+	// hasOwnReadPoint means that the function itself, and not only the locks of its range deletes, has used a snapshot.
+	hasOwnReadPoint bool
+	// isUploadSlow means that those locks, and their snapshot, would not outlast the upload of the commit.
+	isUploadSlow bool
 }
 
 // scannedRange is the part of a scan's range that the caller has observed.
@@ -61,7 +65,8 @@ func (a *attempt) run(fn func(*Txn) error) (*Error, error) {
 	t := &Txn{attempt: a}
 	defer func() { t.attempt = finishedAttempt }()
 	err := fn(t)
-	if err == nil && t.getFailure() == nil && hasRangeDelete(t.writes.mutations) {
+	a.hasOwnReadPoint = a.reader.point.Timestamp != 0
+	if err == nil && t.getFailure() == nil && hasRangeDelete(t.writes.mutations) && (a.hasOwnReadPoint || !a.isUploadSlow) {
 		t.prepareRangeDeletes()
 	}
 	failure := t.getFailure()

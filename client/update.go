@@ -83,7 +83,7 @@ func (u *update) startAttempt() {
 		u.attempt.reset()
 		u.commit, u.failure, u.err, source.isRetry = pb.CommitRequest{}, nil, nil, true
 	}
-	u.attempt.ctx, u.attempt.locks, u.attempt.reader = u.exchange.ctx, &u.locks, source
+	u.attempt.ctx, u.attempt.locks, u.attempt.reader, u.attempt.isUploadSlow = u.exchange.ctx, &u.locks, source, u.omitsID
 	u.result = Result{AttemptCount: u.failureCount + 1}
 }
 
@@ -97,6 +97,7 @@ func (u *update) runFunction(fn func(*Txn) error) bool {
 		return false
 	}
 	u.point.Timestamp, u.point.Timeline, u.point.Binding = uint64(point.Timestamp), uint64(point.Timeline), u.attempt.reader.binding
+	u.hasOwnReadPoint = u.attempt.hasOwnReadPoint
 	u.byteCount, u.failure = u.attempt.buildCommitRequest(&u.commit)
 	return u.failure == nil
 }

@@ -224,7 +224,7 @@ func (w *watcher) receiveStreams(ctx context.Context, selected route, isStandby 
 	streams.openStream = func(index int, request *pb.WatchRequest) (responseReceiver, *Error) {
 		return openWatchStream(ctx, addresses[index%len(addresses)], w.client.config, w.client.DeploymentID(), request)
 	}
-	for openedAt := time.Now(); ; {
+	for openedAt, isFirst := time.Now(), true; ; isFirst = false {
 		response, failure := streams.receive()
 		if response == nil {
 			return failure
@@ -233,7 +233,9 @@ func (w *watcher) receiveStreams(ctx context.Context, selected route, isStandby 
 			// A replaced primary whose lag limit is lifted never stalls.
 			return newError(ErrUnavailable, "the timeline of the nodes %s has been superseded", addresses)
 		}
-		if response.Stalled || len(response.ResumeToken) > 0 || time.Since(openedAt) >= timing.DefaultRetryTimeout {
+		// Every stream starts by naming its position, even if the next batch never crosses the link.
+		isRepeatedStart := isFirst && w.hasStarted && bytes.Equal(response.ResumeToken, w.request.ResumeToken)
+		if response.Stalled || len(response.ResumeToken) > 0 && !isRepeatedStart || time.Since(openedAt) >= timing.DefaultRetryTimeout {
 			w.failingSince = time.Time{}
 		}
 		if response.Stalled {

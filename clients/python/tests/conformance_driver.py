@@ -6,6 +6,7 @@ import itertools
 import json
 import sys
 import threading
+import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -68,6 +69,8 @@ def run_steps(target: Any, steps: list[Message]) -> list[list[Message]]:
             case "add":
                 bounds = {name: int(step.get(name, 0)) for name in ("minimum", "maximum") if step.get("bounded")}
                 target.add(key, int(step.get("amount", 0)), **bounds)
+            case "sleep":
+                time.sleep(step["duration_ms"] / 1000)
             case "fail":
                 raise ApplicationError
             case unknown:
@@ -113,9 +116,12 @@ class Driver:
                 self.client = plimsoll.Client(
                     request["endpoints"],
                     ca_file=request.get("ca_file"),
+                    certificate_file=request.get("certificate_file"),
                     token=request.get("token", ""),
                     timeout=timeout,
                 )
+            case "close":
+                self.client.close()
             case "update":
                 return encode_result(
                     self.client.update(lambda transaction: run_steps(transaction, steps), timeout=timeout)
@@ -140,7 +146,7 @@ class Driver:
             case "close_snapshot":
                 self.snapshots[request["snapshot"]].close()
             case "watch":
-                feed = self.client.watch(after=point, prefix=decode_field(request, "prefix"), timeout=timeout)
+                feed = self.client.watch(after=point, prefix=decode_field(request, "prefix"))
                 with contextlib.closing(feed):
                     transactions = (encode_transaction(item) for batch in feed for item in batch.transactions)
                     return {"transactions": list(itertools.islice(transactions, request["count"]))}

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import multiprocessing
 import os
 import subprocess
@@ -159,3 +160,20 @@ def test_feed_resumes_after_each_transaction(db: Client) -> None:
         assert [later.timestamp for later in read_feed(resume_token=transaction.resume_token)] == timestamps[
             index + 1 :
         ]
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda db: db.get(b"key", timeout="1"),
+        lambda db: db.get(b"key", timeout=math.nan),
+        lambda db: db.open_snapshot(ttl=math.inf),
+        lambda db: db.open_snapshot(label=1),
+        lambda db: db.watch(timeout=0),
+        lambda db: db.watch(end_timestamp=-1),
+        lambda db: db.watch(prefix="text"),
+    ],
+)
+def test_invalid_argument(db: Client, call: Callable[[Any], object]) -> None:
+    with pytest.raises(plimsoll.InvalidArgumentError):
+        call(db)

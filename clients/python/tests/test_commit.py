@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 import threading
+import time
 from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -15,6 +16,7 @@ from grpc_status import rpc_status
 import plimsoll
 from plimsoll._connection import Connection
 from plimsoll._locks import Locks
+from plimsoll._pool import Pool
 from plimsoll._proto import kv_pb2 as pb
 
 LOST = pb.Error()
@@ -202,3 +204,36 @@ def test_commit_works_if_no_thread_can_start(node: ScriptedNode, monkeypatch: py
     with monkeypatch.context() as patch:
         patch.setattr(threading.Thread, "start", refuse_main_thread)
         assert node.client.put(b"key", b"").commit_timestamp == 7
+
+
+def test_timeout_after_conflict_is_conflict(node: ScriptedNode) -> None:
+    def write_slowly(transaction: plimsoll.Transaction) -> None:
+        transaction.put(b"key", b"")
+        if not node.errors:
+            time.sleep(3)
+
+    node.errors = [CONFLICT]
+    with pytest.raises(plimsoll.ConflictError):
+        node.client.update(write_slowly, timeout=3)
+
+
+def test_monitor_survives_unexpected_error(node: ScriptedNode, monkeypatch: pytest.MonkeyPatch) -> None:
+    has_raised = threading.Event()
+
+    def raise_error(*_: object) -> None:
+        has_raised.set()
+        raise ZeroDivisionError
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Pool, "_record_topology", raise_error)
+        assert has_raised.wait(60)
+    has_polled = threading.Event()
+    monkeypatch.setattr(Pool, "_record_topology", lambda *_: has_polled.set())
+    assert has_polled.wait(20)
+
+
+def test_close_ends_threads(node: ScriptedNode) -> None:
+    monitors = [thread for thread in threading.enumerate() if thread.name.startswith("plimsoll 127.0.0.1")]
+    node.client.close()
+    assert monitors
+    assert not any(monitor.is_alive() for monitor in monitors)

@@ -51,28 +51,44 @@ type fixture struct {
 	driverCommand string
 }
 
-func TestConformance(t *testing.T) {
+// runForEachClient gives each client a deployment of its own, and opens it.
+func runForEachClient(t *testing.T, options localcluster.Options, run func(*testing.T, fixture)) {
+	t.Helper()
 	for name, command := range listDriverCommands() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := fixture{startDriver(t, command), startDeployment(t, localcluster.Options{StandbyReplicaCount: 3}), command}
+			f := fixture{startDriver(t, command), startDeployment(t, options), command}
 			f.requireSuccess(t, f.cluster.openRequest)
-			t.Run("InvalidToken", f.testInvalidToken)
-			t.Run("InvalidAuthority", f.testInvalidAuthority)
-			t.Run("ByteOrder", f.testByteOrder)
-			t.Run("Integers", f.testIntegers)
-			t.Run("ReadYourWrites", f.testReadYourWrites)
-			t.Run("Pages", f.testPages)
-			t.Run("Conditions", f.testConditions)
-			t.Run("Contention", f.testContention)
-			t.Run("ContendedOverwrites", f.testContendedOverwrites)
-			t.Run("Snapshots", f.testSnapshots)
-			t.Run("Feed", f.testFeed)
-			t.Run("DroppedReplies", f.testDroppedReplies)
-			t.Run("Faults", f.testFaults)
-			t.Run("LargeValues", f.testLargeValues)
+			run(t, f)
 		})
 	}
+}
+
+func TestConformance(t *testing.T) {
+	runForEachClient(t, localcluster.Options{StandbyReplicaCount: 3}, func(t *testing.T, f fixture) {
+		t.Helper()
+		t.Run("InvalidToken", f.testInvalidToken)
+		t.Run("InvalidAuthority", f.testInvalidAuthority)
+		t.Run("Addresses", f.testAddresses)
+		t.Run("KeyFormats", f.testKeyFormats)
+		t.Run("LongTimeout", f.testLongTimeout)
+		t.Run("Close", f.testClose)
+		t.Run("ByteOrder", f.testByteOrder)
+		t.Run("Integers", f.testIntegers)
+		t.Run("ReadYourWrites", f.testReadYourWrites)
+		t.Run("Pages", f.testPages)
+		t.Run("Conditions", f.testConditions)
+		t.Run("Contention", f.testContention)
+		t.Run("ContendedOverwrites", f.testContendedOverwrites)
+		t.Run("QueueHead", f.testQueueHead)
+		t.Run("ManyRanges", f.testManyRanges)
+		t.Run("ManyKeys", f.testManyKeys)
+		t.Run("Snapshots", f.testSnapshots)
+		t.Run("Feed", f.testFeed)
+		t.Run("DroppedReplies", f.testDroppedReplies)
+		t.Run("Faults", f.testFaults)
+		t.Run("LargeValues", f.testLargeValues)
+	})
 }
 
 func (f fixture) testInvalidToken(t *testing.T) {

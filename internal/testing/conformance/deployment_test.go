@@ -4,12 +4,9 @@ package conformance
 
 import (
 	"fmt"
-	"io"
-	"net"
 	"net/http"
 	"os"
 	"regexp"
-	"sync"
 	"testing"
 	"time"
 
@@ -28,10 +25,7 @@ type deployment struct {
 	*localcluster.Cluster
 	// openRequest has a token with the role write.
 	openRequest request
-	// replyGate is write-locked while replies are withheld.
-	replyGate sync.RWMutex
-	// dropCount counts the calls of dropReplies. replyGate guards it.
-	dropCount int
+	proxyGroup
 }
 
 func startDeployment(t *testing.T, options localcluster.Options) *deployment {
@@ -45,7 +39,7 @@ func startDeployment(t *testing.T, options localcluster.Options) *deployment {
 	text, err := os.ReadFile(d.ConfigPath())
 	require.NoError(t, err)
 	for _, node := range d.Config().Nodes {
-		address := d.startProxy(t, node.ClientAddress)
+		address := d.startProxy(t, "127.0.0.1", node.ClientAddress)
 		pattern := regexp.MustCompile(`client_address\s*=\s*.` + regexp.QuoteMeta(node.ClientAddress) + `.`)
 		require.Regexp(t, pattern, string(text))
 		text = pattern.ReplaceAll(text, fmt.Appendf(nil, "client_address = %q\nclient_listen_address = %q", address, node.ClientAddress))
@@ -58,61 +52,6 @@ func startDeployment(t *testing.T, options localcluster.Options) *deployment {
 	require.NoError(t, d.Up(t.Context()))
 	require.NoError(t, d.WaitUntilStarted(t.Context()))
 	return d
-}
-
-// startProxy returns the address of a TCP proxy to target.
-func (d *deployment) startProxy(t *testing.T, target string) string {
-	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { listener.Close() })
-	go func() {
-		for {
-			caller, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go d.forwardConnection(caller, target)
-		}
-	}()
-	return listener.Addr().String()
-}
-
-func (d *deployment) forwardConnection(caller net.Conn, target string) {
-	defer caller.Close()
-	node, err := net.Dial("tcp", target)
-	if err != nil {
-		return
-	}
-	go func() {
-		defer node.Close()
-		_, _ = io.Copy(node, caller) // Any error ends the connection.
-	}()
-	initialDropCount, buffer := d.getDropCount(), make([]byte, 64<<10)
-	for {
-		length, err := node.Read(buffer)
-		if err != nil || d.getDropCount() != initialDropCount {
-			return
-		}
-		if _, err := caller.Write(buffer[:length]); err != nil {
-			return
-		}
-	}
-}
-
-// getDropCount blocks while replies are withheld.
-func (d *deployment) getDropCount() int {
-	d.replyGate.RLock()
-	defer d.replyGate.RUnlock()
-	return d.dropCount
-}
-
-// dropReplies forwards requests but no replies while run runs. Each open connection then breaks in place of its next reply.
-func (d *deployment) dropReplies(run func()) {
-	d.replyGate.Lock()
-	defer d.replyGate.Unlock()
-	d.dropCount++
-	run()
 }
 
 // hasKey asks the first node over HTTP.

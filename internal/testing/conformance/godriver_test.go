@@ -67,8 +67,13 @@ func (g *goDriver) runRequest(ctx context.Context, call request, reply *response
 	var result client.Result
 	switch call.Op {
 	case "open":
-		g.database, err = client.Open(ctx, client.Config{Endpoints: call.Endpoints, CAFile: call.CAFile, Token: call.Token})
+		g.database, err = client.Open(ctx, client.Config{
+			Endpoints: call.Endpoints, CAFile: call.CAFile, CertificateFile: call.CertificateFile, Token: call.Token,
+			RetryTimeout: time.Duration(call.TimeoutMs) * time.Millisecond,
+		})
 		return err
+	case "close":
+		return g.database.Close()
 	case "update":
 		result, err = g.database.UpdateWithResult(ctx, func(txn *client.Txn) error { return runTransaction(txn, call.Steps, reply) })
 	case "commit":
@@ -159,6 +164,8 @@ func runTransaction(txn *client.Txn, steps []step, reply *response) (err error) 
 			if values, err = reply.recordGet([][]byte{current.Key}, txn.GetMany); err == nil {
 				txn.Put(current.Key, slices.Concat(values[0].Data, current.Value))
 			}
+		case "sleep":
+			time.Sleep(time.Duration(current.DurationMs) * time.Millisecond)
 		case "fail":
 			err = errApplication
 		default:

@@ -29,33 +29,35 @@ type position struct {
 
 type request struct {
 	position
-	ID        int64    `json:"id"`
-	Op        string   `json:"op"`
-	TimeoutMs int64    `json:"timeout_ms"`
-	Endpoints []string `json:"endpoints,omitempty"`
-	CAFile    string   `json:"ca_file,omitempty"`
-	Token     string   `json:"token,omitempty"`
-	Steps     []step   `json:"steps,omitempty"`
-	Standby   bool     `json:"standby,omitempty"`
-	Snapshot  int64    `json:"snapshot,omitempty"`
-	Prefix    []byte   `json:"prefix,omitempty"`
-	Count     int      `json:"count,omitempty"`
+	ID              int64    `json:"id"`
+	Op              string   `json:"op"`
+	TimeoutMs       int64    `json:"timeout_ms"`
+	Endpoints       []string `json:"endpoints,omitempty"`
+	CAFile          string   `json:"ca_file,omitempty"`
+	CertificateFile string   `json:"certificate_file,omitempty"`
+	Token           string   `json:"token,omitempty"`
+	Steps           []step   `json:"steps,omitempty"`
+	Standby         bool     `json:"standby,omitempty"`
+	Snapshot        int64    `json:"snapshot,omitempty"`
+	Prefix          []byte   `json:"prefix,omitempty"`
+	Count           int      `json:"count,omitempty"`
 }
 
 type step struct {
-	Op      string   `json:"op"`
-	Keys    [][]byte `json:"keys,omitempty"`
-	Key     []byte   `json:"key,omitempty"`
-	Value   []byte   `json:"value,omitempty"`
-	Start   []byte   `json:"start,omitempty"`
-	End     []byte   `json:"end,omitempty"`
-	Limit   int      `json:"limit,omitempty"`
-	Reverse bool     `json:"reverse,omitempty"`
-	Amount  int64    `json:"amount,string,omitempty"`
-	Bounded bool     `json:"bounded,omitempty"`
-	Minimum int64    `json:"minimum,string,omitempty"`
-	Maximum int64    `json:"maximum,string,omitempty"`
-	Version uint64   `json:"version,string,omitempty"`
+	Op         string   `json:"op"`
+	Keys       [][]byte `json:"keys,omitempty"`
+	Key        []byte   `json:"key,omitempty"`
+	Value      []byte   `json:"value,omitempty"`
+	Start      []byte   `json:"start,omitempty"`
+	End        []byte   `json:"end,omitempty"`
+	Limit      int      `json:"limit,omitempty"`
+	Reverse    bool     `json:"reverse,omitempty"`
+	Amount     int64    `json:"amount,string,omitempty"`
+	Bounded    bool     `json:"bounded,omitempty"`
+	Minimum    int64    `json:"minimum,string,omitempty"`
+	Maximum    int64    `json:"maximum,string,omitempty"`
+	Version    uint64   `json:"version,string,omitempty"`
+	DurationMs int64    `json:"duration_ms,omitempty"`
 }
 
 type row struct {
@@ -140,7 +142,7 @@ func (d *driver) sendRequest(call request) response {
 			return reply
 		case <-d.outputEnded:
 			err = fmt.Errorf("read the driver's output: %w", d.outputError)
-		case <-time.After(time.Duration(call.TimeoutMs)*time.Millisecond + callTimeout/2):
+		case <-time.After(min(time.Duration(call.TimeoutMs)*time.Millisecond, poller.Timeout) + callTimeout/2):
 			err = fmt.Errorf("%s has no response %v after its timeout", call.Op, callTimeout/2)
 		}
 	}
@@ -152,6 +154,16 @@ func (d *driver) requireSuccess(t testing.TB, call request) response {
 	reply := d.sendRequest(call)
 	require.Empty(t, reply.Error, "%s: %s", call.Op, reply.Message)
 	return reply
+}
+
+func (d *driver) waitForSuccess(t *testing.T, call request) {
+	t.Helper()
+	poller.WaitForSuccess(t, call.Op+" succeeds", func() error {
+		if reply := d.sendRequest(call); reply.Error != "" {
+			return fmt.Errorf("%s: %s", reply.Error, reply.Message)
+		}
+		return nil
+	})
 }
 
 func (d *driver) runSteps(t testing.TB, op string, steps ...step) response {
@@ -197,6 +209,10 @@ func newStep(op, key, value string) step { return step{Op: op, Key: []byte(key),
 func newPut(key, value string) step { return newStep("put", key, value) }
 
 func newAdd(key string, amount int64) step { return step{Op: "add", Key: []byte(key), Amount: amount} }
+
+func newSleep(duration time.Duration) step {
+	return step{Op: "sleep", DurationMs: duration.Milliseconds()}
+}
 
 func newScan(prefix string, limit int, reverse bool) step {
 	bounds := client.PrefixRange([]byte(prefix))

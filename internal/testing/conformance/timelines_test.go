@@ -3,28 +3,68 @@
 package conformance
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 )
 
 // TestTimelines needs a witness, and so has a deployment of its own. Its lag limit outlasts the cut link on a slow machine.
 func TestTimelines(t *testing.T) {
-	for name, command := range listDriverCommands() {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			options := localcluster.Options{HasWitness: true, PrimaryNodeCount: 1, StandbyNodeCount: 1, LagLimit: callTimeout}
-			f := fixture{startDriver(t, command), startDeployment(t, options), command}
-			f.requireSuccess(t, f.cluster.openRequest)
-			f.waitForCommand(t, "status", "--check")
-			t.Run("WaitAfterRead", f.testWaitAfterRead)
-			t.Run("Siblings", f.testSiblings)
+	options := localcluster.Options{HasWitness: true, PrimaryNodeCount: 1, StandbyNodeCount: 1, LagLimit: callTimeout}
+	runForEachClient(t, options, func(t *testing.T, f fixture) {
+		t.Helper()
+		f.waitForCommand(t, "status", "--check")
+		t.Run("WaitAfterRead", f.testWaitAfterRead)
+		t.Run("Siblings", f.testSiblings)
+	})
+}
+
+func TestAutomaticFailover(t *testing.T) {
+	options := localcluster.Options{HasWitness: true, PrimaryNodeCount: 1, StandbyNodeCount: 1, AutoFailoverDelay: timing.MinAutoFailoverDelay}
+	runForEachClient(t, options, func(t *testing.T, f fixture) {
+		t.Helper()
+		feed := f.startFeedCheck(t, "failover/")
+		feed.commitNext(t)
+		confirmed := f.runSteps(t, "commit", newPut("confirmed", "1"))
+		f.requireSuccess(t, request{Op: "wait_for_standby", position: confirmed.position})
+		f.waitForCommand(t, "status", "--check")
+		require.NoError(t, f.cluster.Kill(f.cluster.NodeIDsOf(localcluster.East)...))
+		reply := f.runSteps(t, "update", newStep("append", "confirmed", "2"))
+		requireReads(t, reply, "confirmed=1")
+		require.NotEqual(t, confirmed.Timeline, reply.Timeline)
+		feed.requireDelivery(t)
+	})
+}
+
+// TestRevertedDisks reverts both sites to below a standby read. Its reads end before a standby's wait for that timestamp does.
+func TestRevertedDisks(t *testing.T) {
+	runForEachClient(t, localcluster.Options{PrimaryNodeCount: 1, StandbyNodeCount: 1}, func(t *testing.T, f fixture) {
+		t.Helper()
+		ctx, ids := t.Context(), f.cluster.NodeIDs()
+		require.NoError(t, f.cluster.Kill(ids...))
+		require.NoError(t, errors.Join(f.cluster.SaveDisk(ids[0]), f.cluster.SaveDisk(ids[1]), f.cluster.StartNodes(ctx, ids...)))
+		// Each election skips a range of epochs, which the reverted primary needs minutes to reach.
+		for range 3 {
+			require.NoError(t, f.cluster.Restart(ctx, ids[0]))
+			f.requireSuccess(t, request{Op: "wait_for_standby", position: f.runSteps(t, "commit", newPut("reverted", "")).position})
+		}
+		require.NoError(t, f.cluster.Kill(ids...))
+		require.NoError(t, errors.Join(f.cluster.RollBackDisk(ids[0]), f.cluster.RollBackDisk(ids[1]), f.cluster.StartNodes(ctx, ids...)))
+		read := request{Op: "view", Standby: true, Steps: []step{newGet("reverted")}, TimeoutMs: time.Second.Milliseconds() / 2}
+		poller.WaitUntil(t, "a standby read reports the rollback", func() bool {
+			reply := f.sendRequest(read)
+			require.Contains(t, []string{"unavailable", "history_diverged"}, reply.Error, reply.Message)
+			return reply.Error == "history_diverged"
 		})
-	}
+		read.TimeoutMs = 0
+		requireReads(t, f.requireSuccess(t, read), "")
+	})
 }
 
 func (f fixture) waitForCommand(t *testing.T, arguments ...string) {

@@ -1,5 +1,7 @@
 """The entry point of the package."""
 
+import contextlib
+import re
 import time
 from collections.abc import Callable, Generator, Iterable
 from datetime import datetime
@@ -14,7 +16,7 @@ from ._pool import Pool
 from ._proto import feed_pb2
 from ._proto import kv_pb2 as pb
 from ._reader import Reader, StandbyFloor
-from ._retry import Retrier
+from ._retry import Retrier, clamp_duration
 from ._snapshot import Snapshot
 from ._transaction import Transaction
 from ._types import Range, ReadPoint, Result
@@ -43,7 +45,7 @@ class Client:
         timeout: float = 30.0,
     ) -> None:
         addresses = [address.strip() for address in (endpoints.split(",") if isinstance(endpoints, str) else endpoints)]
-        if not addresses or not all(":" in address and address.rpartition(":")[2].isdigit() for address in addresses):
+        if not addresses or not all(re.fullmatch(r"[^/,\s]+:[0-9]{1,5}", address) for address in addresses):
             raise InvalidArgumentError(f"endpoints is {addresses!r}, but must list one or more HOST:PORT")
         token = token.strip()
         if not ((token + deployment_id).isascii() and (token + deployment_id).isprintable()):
@@ -69,7 +71,7 @@ class Client:
         try:
             return self._run_attempts(function, Locks(), None, timeout, sent)
         except BaseException as cause:
-            if sent.transaction_id:
+            if sent.may_have_committed:
                 raise sent.describe_failure(cause) from cause
             raise
 
@@ -130,10 +132,11 @@ class Client:
 
         Unless unconfirmed is set, a snapshot of the primary first waits until the standby has it.
         """
-        if ttl < _MIN_SNAPSHOT_TTL:
+        if (ttl := clamp_duration("ttl", ttl)) < _MIN_SNAPSHOT_TTL:
             raise InvalidArgumentError(f"ttl is {ttl} s, the minimum is {_MIN_SNAPSHOT_TTL} s")
         reader = Reader(self._pool, self._create_retrier(timeout), self._floor if standby else None)
-        request = pb.PinSnapshotRequest(ttl_ms=int(ttl * 1000), label=label, unconfirmed=unconfirmed)
+        with _convert_argument_errors():
+            request = pb.PinSnapshotRequest(ttl_ms=int(ttl * 1000), label=label, unconfirmed=unconfirmed)
         return Snapshot(reader, request, self._timeout)
 
     def watch(
@@ -157,23 +160,25 @@ class Client:
         standby prefers that site. With unconfirmed, a forced promotion can lose what was delivered.
         The iteration fails once no node has served it for timeout seconds.
         """
-        if not 0 <= partition < partition_count:
-            raise InvalidArgumentError(f"partition is {partition}, but must be in [0, {partition_count})")
-        request = feed_pb2.WatchRequest(
-            resume_token=resume_token,
-            timeline=after.timeline if after else 0,
-            after_timestamp=after.timestamp if after else 0,
-            start_wall_time=_encode_time(start_time),
-            end_timestamp=end_timestamp,
-            end_wall_time=_encode_time(end_time),
-            prefix=prefix,
-            partition=partition,
-            partition_count=partition_count,
-            unconfirmed=unconfirmed,
-            accepts_fingerprints=True,
-            accepts_long_tokens=True,
-        )
-        return watch_changes(self._pool, request, standby, self._timeout if timeout is None else timeout)
+        with _convert_argument_errors():
+            if not 0 <= partition < partition_count:
+                raise InvalidArgumentError(f"partition is {partition}, but must be in [0, {partition_count})")
+            request = feed_pb2.WatchRequest(
+                resume_token=resume_token,
+                timeline=after.timeline if after else 0,
+                after_timestamp=after.timestamp if after else 0,
+                start_wall_time=_encode_time(start_time),
+                end_timestamp=end_timestamp,
+                end_wall_time=_encode_time(end_time),
+                prefix=prefix,
+                partition=partition,
+                partition_count=partition_count,
+                unconfirmed=unconfirmed,
+                accepts_fingerprints=True,
+                accepts_long_tokens=True,
+            )
+        timeout = clamp_duration("timeout", self._timeout if timeout is None else timeout)
+        return watch_changes(self._pool, request, standby, timeout)
 
     def close(self) -> None:
         """Close all connections. Calls in progress raise ClosedError, or OutcomeUnknownError if a commit was sent."""
@@ -204,10 +209,10 @@ class Client:
             start_time = time.monotonic()
             transaction = Transaction(Reader(self._pool, retrier, floor), locks)
             try:
-                value = transaction._run_function(function)
+                value = transaction._run_function(function, sent.is_upload_slow)
                 return transaction._commit_writes(value, locks, attempt_count, sent) if locks else Result(value)
             except PlimsollError as error:
-                if transaction._has_application_error or sent.transaction_id:
+                if transaction._has_application_error or sent.may_have_committed:
                     raise
                 failure = error
             finally:
@@ -216,6 +221,15 @@ class Client:
             if locks and isinstance(failure, ConflictError):
                 transaction._record_conflict(locks, failure.key, time.monotonic() - start_time)
             retrier.wait_for_retry(failure)
+
+
+@contextlib.contextmanager
+def _convert_argument_errors() -> Generator[None]:
+    """Protobuf refuses a value of the wrong type, or outside its field's range, with a built-in error."""
+    try:
+        yield
+    except (TypeError, ValueError, OverflowError) as cause:
+        raise InvalidArgumentError(f"an argument is invalid: {cause}") from None
 
 
 def _encode_time(instant: datetime | None) -> int:

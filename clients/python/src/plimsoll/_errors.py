@@ -1,6 +1,9 @@
 """The error types, and their conversion from gRPC failures."""
 
+import contextlib
+
 import grpc
+from google.protobuf.message import DecodeError
 from grpc_status import rpc_status
 
 from ._proto import kv_pb2 as pb
@@ -57,11 +60,11 @@ class HistoryDivergedError(PlimsollError):
 
 
 class ClosedError(PlimsollError):
-    """The Client, Snapshot or Transaction has ended, or belongs to the parent of this forked process."""
+    """The Client, Snapshot or Transaction has ended, or this process was forked from one that had used a Client."""
 
 
 class OutcomeUnknownError(PlimsollError):
-    """The transaction with transaction_id may or may not have committed."""
+    """The transaction may or may not have committed. transaction_id is empty if its upload was too slow to have one."""
 
     transaction_id = b""
 
@@ -100,9 +103,11 @@ class CallError(Exception):
         if isinstance(cause, grpc.Call):
             message = cause.details()
             is_denied = cause.code() in (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED)
-            status = rpc_status.from_call(cause)
-            for packed in status.details if status else ():
-                packed.Unpack(self.detail)
+            # A call that was cancelled here can keep the trailer of another status, which counts as no reply.
+            with contextlib.suppress(ValueError, DecodeError):
+                status = rpc_status.from_call(cause)
+                for packed in status.details if status else ():
+                    packed.Unpack(self.detail)
         error_type = _ERROR_TYPES.get(self.detail.code, PermissionDeniedError if is_denied else UnavailableError)
         self.error = error_type(self.detail.message or f"node {address}: {message}", self.detail.key)
         if isinstance(self.error, HistoryDivergedError):

@@ -79,15 +79,16 @@ def watch_changes(
                 standby = not standby
             route = pool.select_route(standby, route)
             with contextlib.closing(route.connection.stream_feed(request)) as responses:
-                for response in responses:
+                for index, response in enumerate(responses):
                     if pool.is_superseded(route.timeline):
                         # A replaced primary whose lag limit is lifted never stalls.
                         raise UnavailableError(f"the timeline of node {route.connection.address} is superseded")
-                    if response.stalled or response.resume_token:
+                    is_repeated = has_started and response.resume_token == request.resume_token
+                    # Every stream starts by naming its position, even if the next batch never crosses the link.
+                    if response.stalled or (response.resume_token and (index or not is_repeated)):
                         retrier = None
                     if response.stalled:
                         raise UnavailableError(f"the feed of node {route.connection.address} has stalled")
-                    is_repeated = has_started and response.resume_token == request.resume_token
                     if response.resume_token and not is_repeated:
                         request.resume_token = response.resume_token
                         request.timeline = request.after_timestamp = request.start_wall_time = 0

@@ -1,5 +1,6 @@
 """Discovery of the nodes, detection of their failures, and the choice of one for a request."""
 
+import contextlib
 import os
 import random
 import threading
@@ -11,13 +12,16 @@ from ._errors import CallError, ClosedError, InvalidArgumentError, PlimsollError
 from ._proto import kv_pb2 as pb
 
 _POLL_INTERVAL = 0.25
-# A node that answers no GetTopology for this many seconds has failed, and its calls go to other nodes.
-_POLL_TIMEOUT = 2.0
 # The first call on a connection includes the handshake.
 _CONNECT_TIMEOUT = 10.0
+# The channel itself detects a silent node. A poll can wait behind a full socket buffer of responses.
+_POLL_TIMEOUT = 60.0
 _SITE_DISCOVERY_TIMEOUT = 2.0
+# It ends the wait of a close in a signal handler, whose thread may hold the lock that a monitor needs.
+_CLOSE_TIMEOUT = 1.0
 
-_open_pools: set["Pool"] = set()
+# gRPC's threads outlive its channels, and its process-wide state is unusable in a child that was forked beside them.
+_grpc_process_id = 0
 
 
 @dataclass(frozen=True)
@@ -36,17 +40,17 @@ class Pool:
     """Polls each node's topology from a thread of its own."""
 
     def __init__(self, credentials: Credentials, deployment_id: str) -> None:
-        # gRPC's process-wide state is unusable in the child of a process that had open channels.
-        for pool in tuple(_open_pools):
-            pool.check_process()
+        global _grpc_process_id
+        _grpc_process_id = _grpc_process_id or os.getpid()
+        self.check_process()
         self.deployment_id = deployment_id
         self._credentials = credentials
-        self._process_id = os.getpid()
         self._closed = threading.Event()
         # _lock guards the fields below, which are indexed by address. An interrupt could leave a Condition entered.
         self._lock = threading.RLock()
         self._changed = threading.Condition(self._lock)
-        self._connections: dict[str, Connection | None] = {}
+        self._monitors: dict[str, threading.Thread] = {}
+        self._connections: dict[str, Connection] = {}
         self._routes: dict[str, Route] = {}
         self._failures: dict[str, PlimsollError] = {}
         self._superseded_timelines: set[int] = set()
@@ -57,13 +61,12 @@ class Pool:
         self._attachment_counts: Counter[int] = Counter()
         # The route with the newest epoch, of the primary if one is connected. It outlasts its connection.
         self.last_contact: Route | None = None
-        _open_pools.add(self)
 
     def discover_nodes(self, endpoints: list[str], timeout: float) -> None:
         """Wait for both sites, because the first to answer may be a primary that does not know of its replacement."""
 
         def have_all_answered_or_failed() -> bool:
-            return len(self._routes) + len(self._failures) == len(self._connections)
+            return len(self._routes) + len(self._failures) == len(self._monitors)
 
         with self._lock:
             for address in endpoints:
@@ -76,7 +79,7 @@ class Pool:
             )
 
     def select_route(self, standby: bool, excluded: Route | None = None) -> Route:
-        """Return a node of the site with that role, if possible not that of excluded."""
+        """Return a node of the site with that role, if possible one that is neither avoided nor that of excluded."""
         self.check_open()
         with self._lock:
             routes = self.list_routes(standby)
@@ -84,7 +87,7 @@ class Pool:
                 role = "standby" if standby else "primary"
                 raise self._describe_failures(f"no {role} node of the current timeline is reachable")
         others = [route for route in routes if not excluded or route.connection is not excluded.connection]
-        return random.choice(others or routes)
+        return random.choice([route for route in others if not route.connection.is_avoided()] or others or routes)
 
     def list_routes(self, standby: bool) -> list[Route]:
         role = pb.STANDBY if standby else pb.PRIMARY
@@ -110,12 +113,12 @@ class Pool:
             return timeline in self._superseded_timelines
 
     def is_inherited(self) -> bool:
-        return os.getpid() != self._process_id
+        return os.getpid() != _grpc_process_id
 
     def check_process(self) -> None:
         if self.is_inherited():
             raise ClosedError(
-                f"this process was forked while process {self._process_id} had an open Client: "
+                f"this process was forked after process {_grpc_process_id} had opened a Client: "
                 "open clients only after the fork, or use the start method 'spawn'"
             )
 
@@ -129,10 +132,13 @@ class Pool:
             return
         with self._lock:
             self._closed.set()
-            connections = list(filter(None, self._connections.values()))
+            connections, monitors = list(self._connections.values()), list(self._monitors.values())
         for connection in connections:
             connection.close()
-        _open_pools.discard(self)
+        # A thread that is still inside gRPC can abort the process when the interpreter exits.
+        for monitor in monitors:
+            if monitor is not threading.current_thread():
+                monitor.join(_CLOSE_TIMEOUT)
 
     def _is_replaced_node(self, route: Route) -> bool:
         """A standby that `standby attach` has replaced does not learn of that while it cannot reach the primary."""
@@ -164,11 +170,14 @@ class Pool:
         return error_type("; ".join([summary, *map(str, self._failures.values())]))
 
     def _add_node(self, address: str) -> None:
-        if address not in self._connections:
-            self._connections[address] = None
-            threading.Thread(
+        if address and address not in self._monitors and not self._closed.is_set():
+            monitor = threading.Thread(
                 target=self._monitor_node, args=(address,), name=f"plimsoll {address}", daemon=True
-            ).start()
+            )
+            # If the process cannot start a thread, the next poll of any node tries again.
+            with contextlib.suppress(RuntimeError):
+                monitor.start()
+                self._monitors[address] = monitor
 
     def _monitor_node(self, address: str) -> None:
         while True:
@@ -181,6 +190,8 @@ class Pool:
                 error = self._poll_until_failure(connection)
             except OSError as cause:
                 error = InvalidArgumentError(f"cannot read ca_file or certificate_file: {cause}")
+            except Exception as cause:  # Without this thread, the node's route would stay outdated for good.
+                error = UnavailableError(f"node {address}: {cause!r}")
             with self._lock:
                 self._routes.pop(address, None)
                 self._failures[address] = error

@@ -1,6 +1,8 @@
 """Reads at one read point."""
 
+import bisect
 import contextlib
+import itertools
 import threading
 from collections.abc import Iterator, Sequence
 
@@ -19,12 +21,18 @@ from ._retry import Retrier
 from ._types import Range, ReadPoint, Row, encode_range
 from ._writes import check_key
 
-# This many keys of the maximum size take 4 MiB.
-MAX_KEYS_PER_GET = 1000
+_MAX_KEYS_PER_GET = 10_000
+_MAX_KEY_BYTES_PER_GET = 4 << 20
 EPOCH_SHIFT = 16
 _PAGE_ROW_COUNT = 1000
 
 type _Request = pb.BeginRequest | pb.GetRequest | pb.ScanRequest | pb.PinSnapshotRequest
+
+
+def take_key_chunk(keys: Sequence[bytes], start: int = 0) -> Sequence[bytes]:
+    """Return as many of keys, from the index start, as one Get may have."""
+    chunk = keys[start : start + _MAX_KEYS_PER_GET]
+    return chunk[: bisect.bisect(list(itertools.accumulate(map(len, chunk))), _MAX_KEY_BYTES_PER_GET)]
 
 
 class StandbyFloor:
@@ -33,6 +41,8 @@ class StandbyFloor:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._timestamps: dict[int, int] = {}
+        # Set from a failed standby read until the primary is asked about the floor, which may be in a later call.
+        self.needs_check = False
 
     def get_timestamps(self) -> dict[int, int]:
         with self._lock:
@@ -41,6 +51,7 @@ class StandbyFloor:
     def record_point(self, point: pb.ReadPoint) -> None:
         with self._lock:
             self._timestamps[point.timeline] = max(point.timestamp, self._timestamps.get(point.timeline, 0))
+            self.needs_check = False
 
     def remove_timeline(self, timeline: int) -> None:
         with self._lock:
@@ -70,7 +81,7 @@ class Reader:
         rows: list[Row | None] = []
         while len(rows) < len(keys) or first_request:
             request, first_request = first_request or pb.GetRequest(), None
-            chunk = keys[len(rows) : len(rows) + MAX_KEYS_PER_GET]
+            chunk = take_key_chunk(keys, len(rows))
             request.keys.extend(chunk)
             response = self.send_request("Get", request, pb.GetResponse)
             request.lock_priority = response.lock_priority
@@ -106,15 +117,15 @@ class Reader:
         self.pool.check_open()
         floor = None if self.point.timestamp else self._floor
         minimums = floor.get_timestamps() if floor else {}
-        route = None
+        route, retrier = None, self.retrier.create_request_retrier()
+        if floor and floor.needs_check:
+            self._check_lost_history(floor, minimums)
         while True:
             error: PlimsollError
             try:
                 route = self.pool.select_route(self.point.standby, route)
                 request.read_point.CopyFrom(self._build_point(route.timeline, minimums.get(route.timeline, 0)))
-                response = route.connection.call_method(
-                    method, request, response_type, self.retrier.get_remaining_time()
-                )
+                response = route.connection.call_method(method, request, response_type, retrier.get_remaining_time())
             except CallError as failure:
                 error = failure.error
                 if isinstance(request, pb.GetRequest) and failure.detail.lock_priority:
@@ -132,8 +143,9 @@ class Reader:
             if needs_new_point:
                 raise error
             if self._floor and isinstance(error, UnavailableError):
+                self._floor.needs_check = True
                 self._check_lost_history(self._floor, minimums)
-            self.retrier.wait_for_retry(error)
+            retrier.wait_for_retry(error)
 
     def _build_point(self, timeline: int, floor_timestamp: int) -> pb.ReadPoint:
         if self.point.timestamp:
@@ -161,14 +173,15 @@ class Reader:
             if required.timestamp and required.timeline not in (0, primary.timeline):
                 request.read_point.timeline = required.timeline
                 request.read_point.min_timestamp = required.timestamp
+            # A silent primary must leave time for the standby.
+            timeout = self.retrier.get_remaining_time() / 2
             try:
-                point = primary.connection.call_method(
-                    "Begin", request, pb.BeginResponse, self.retrier.get_remaining_time()
-                ).read_point
+                point = primary.connection.call_method("Begin", request, pb.BeginResponse, timeout).read_point
             except CallError as failure:
                 if request.read_point.min_timestamp and isinstance(failure.error, SnapshotExpiredError):
                     raise failure.error from None
                 return
+            floor.needs_check = False
             minimum = minimums.get(point.timeline, 0)
             if point.timestamp >> EPOCH_SHIFT < minimum >> EPOCH_SHIFT:
                 floor.remove_timeline(point.timeline)

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 from ._commit import SentCommit, generate_transaction_id, send_commit
 from ._errors import ClosedError, ConflictError, InvalidArgumentError, SnapshotExpiredError
-from ._locks import Locks
+from ._locks import Locks, ValidatedRange
 from ._overlay import Overlay
 from ._reader import EPOCH_SHIFT, Reader, check_limit
 from ._types import Range, ReadPoint, Result, Row, encode_range
@@ -35,6 +35,8 @@ class Transaction(WriteBuffer):
         self._observed_ranges: dict[int, Range] = {}
         # Tells this attempt's errors from those that the function got elsewhere, which are not retried.
         self._has_application_error = False
+        # Whether the function itself, and not only the locks of its commit, has used a snapshot.
+        self._has_read_point = False
 
     def get(self, key: bytes) -> bytes | None:
         """Return the value of key, or None if it is absent."""
@@ -51,7 +53,7 @@ class Transaction(WriteBuffer):
         return row.value if row else None
 
     def get_many_for_update(self, keys: Iterable[bytes]) -> list[Row | None]:
-        """Like get_many, after queueing for locks on keys. A transaction locks at most 1,000 keys."""
+        """Like get_many, after queueing for locks on keys. A transaction locks at most 10,000 keys."""
         return self._read_keys(list(keys), lock=True)
 
     def scan(self, key_range: Range, *, limit: int | None = None, reverse: bool = False) -> Iterator[Row]:
@@ -120,7 +122,7 @@ class Transaction(WriteBuffer):
         self._reader = reader
         return rows
 
-    def _run_function[T](self, function: Callable[["Transaction"], T]) -> T:
+    def _run_function[T](self, function: Callable[["Transaction"], T], is_upload_slow: bool) -> T:
         try:
             try:
                 value = function(self)
@@ -136,8 +138,9 @@ class Transaction(WriteBuffer):
                 raise InvalidArgumentError("function returns a generator that would use the transaction after its end")
             if self._request.mutations and not self._locks:
                 raise InvalidArgumentError("a read-only transaction cannot write")
-            if self._request.mutations:
-                # A transaction without reads has not taken them yet.
+            self._has_read_point = bool(self._reader.point.timestamp)
+            # A transaction without reads has not taken them yet. They would not outlast a slow upload.
+            if self._request.mutations and not is_upload_slow:
                 self._acquire_earlier_locks()
             return value
         finally:
@@ -170,10 +173,12 @@ class Transaction(WriteBuffer):
             timestamp, request.read_point.timeline = recent.timestamp, recent.timeline
         locks.priority = locks.priority or timestamp
         request.priority, request.lock_owner = locks.priority, locks.owner
-        request.transaction_id = generate_transaction_id(timestamp)
-        commit_timestamp = send_commit(reader.pool, request, reader.retrier, sent)
+        if self._has_read_point or not sent.is_upload_slow:
+            request.transaction_id = generate_transaction_id(timestamp)
+        response = send_commit(reader.pool, request, reader.retrier, sent)
         locks.release(reader.pool, released_keys=self._read_versions)
-        return Result(value, commit_timestamp, request.read_point.timeline, request.transaction_id, attempt_count)
+        transaction_id = request.transaction_id or response.transaction_id
+        return Result(value, response.commit_timestamp, request.read_point.timeline, transaction_id, attempt_count)
 
     def _find_recent_point(self, may_use_topology: bool) -> ReadPoint:
         """Return a point for the ID of a transaction without reads. The polled topology saves a round trip."""
@@ -184,7 +189,8 @@ class Transaction(WriteBuffer):
 
     def _record_conflict(self, locks: Locks, key: bytes, duration: float) -> None:
         self._overlay.index_mutations(self._request.mutations)
-        ranges = [*self._observed_ranges.values(), *self._overlay.deleted_ranges]
+        ranges = [ValidatedRange(self._scanned_ranges[index], part) for index, part in self._observed_ranges.items()]
+        ranges += [ValidatedRange(deleted, deleted) for deleted in self._overlay.deleted_ranges]
         locks.record_conflict(key, self._overlay.has_put_or_delete(key), self._read_versions, ranges, duration)
 
 

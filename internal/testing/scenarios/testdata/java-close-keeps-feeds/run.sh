@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A Java process opens a Client, reads one batch of a feed, and closes the Client, 16 times. With CONTROL=1, it also closes each feed.
-# expected-failure: a feed is refused
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/java.sh" || exit 2
 

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # A Java update scans 20 ranges under its token's two prefixes, beside one writer under the second. With CONTROL=1, the token has no prefixes.
-# expected-failure: the update failed
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/java.sh" || exit 2
 

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # A one-shot with a range delete takes 12 s to upload, and conflicts with writers that later stop. It must not expire. CONTROL=1 has no writers.
-# expected-failure: expired
-# intermittent: the first attempts must conflict
 source "$(dirname "$0")/../lib/common.sh"
 
 build_probe

@@ -1,12 +1,16 @@
 package com.jinhaifreight.plimsoll;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import plimsoll.v1.Kv;
 
 /** The locks of one update, across its attempts. They only order writers: safety rests on the validation at commit. */
@@ -16,6 +20,7 @@ final class AdvisoryLocks {
   /** From this many conflicts on, it locks all that it has read. */
   private static final int WIDENING_CONFLICT_COUNT = 4;
   private static final int MAX_RANGE_COUNT = 16;
+  private static final Comparator<ByteString> END_ORDER = Comparator.comparing(ByteString::isEmpty).thenComparing(Range.KEY_ORDER);
   private static final long MAX_WAIT_MILLIS = 2000;
   private static final long MAX_HOLD_MILLIS = 5000;
 
@@ -23,7 +28,7 @@ final class AdvisoryLocks {
   long owner;
   long priority;
 
-  private final Set<Kv.KeyRange> ranges = new LinkedHashSet<>();
+  private List<Kv.KeyRange> ranges = new ArrayList<>();
   private int conflictCount;
   private long holdMillis;
 
@@ -62,9 +67,7 @@ final class AdvisoryLocks {
         ranges.add(range);
       }
     }
-    if (ranges.size() > MAX_RANGE_COUNT) {
-      mergeRanges();
-    }
+    ranges = mergeRanges(ranges);
     if (commitPriority != 0 && (locksAllReads || !ranges.isEmpty())) {
       // A shard compares a lock with the priority of other transactions' commits.
       priority = commitPriority;
@@ -72,12 +75,36 @@ final class AdvisoryLocks {
     holdMillis = Math.min(Math.max(holdMillis, 2 * failed.getLockedMillis()), MAX_HOLD_MILLIS);
   }
 
-  private void mergeRanges() {
-    ByteString start = ranges.stream().map(Kv.KeyRange::getStart).min(Range.KEY_ORDER).orElseThrow();
-    ByteString end =
-        ranges.stream().map(Kv.KeyRange::getEnd).max(Comparator.comparing(ByteString::isEmpty).thenComparing(Range.KEY_ORDER)).orElseThrow();
-    ranges.clear();
-    ranges.add(Kv.KeyRange.newBuilder().setStart(start).setEnd(end).build());
+  /** Returns at most MAX_RANGE_COUNT ranges that cover ranges. Neighbors with long common prefixes merge first. */
+  static List<Kv.KeyRange> mergeRanges(List<Kv.KeyRange> ranges) {
+    List<Kv.KeyRange> disjoint = new ArrayList<>();
+    for (Kv.KeyRange range : ranges.stream().sorted(Comparator.comparing(Kv.KeyRange::getStart, Range.KEY_ORDER)).toList()) {
+      if (disjoint.isEmpty() || !Range.fromProto(disjoint.get(disjoint.size() - 1)).containsKey(range.getStart())) {
+        disjoint.add(range);
+      } else {
+        extendLastRange(disjoint, range);
+      }
+    }
+    Set<Integer> keptGaps = IntStream.range(1, disjoint.size()).boxed()
+        .sorted(Comparator.comparingInt(index ->
+            Arrays.mismatch(disjoint.get(index - 1).getStart().toByteArray(), disjoint.get(index).getStart().toByteArray())))
+        .limit(MAX_RANGE_COUNT - 1).collect(Collectors.toSet());
+    List<Kv.KeyRange> merged = new ArrayList<>();
+    for (int index = 0; index < disjoint.size(); index++) {
+      if (index == 0 || keptGaps.contains(index)) {
+        merged.add(disjoint.get(index));
+      } else {
+        extendLastRange(merged, disjoint.get(index));
+      }
+    }
+    return merged;
+  }
+
+  private static void extendLastRange(List<Kv.KeyRange> ranges, Kv.KeyRange later) {
+    Kv.KeyRange last = ranges.get(ranges.size() - 1);
+    if (END_ORDER.compare(later.getEnd(), last.getEnd()) > 0) {
+      ranges.set(ranges.size() - 1, last.toBuilder().setEnd(later.getEnd()).build());
+    }
   }
 
   /** Unlocks without waiting. If that fails, the locks expire. Later locks get a new owner, because they may overtake the release. */
@@ -85,11 +112,13 @@ final class AdvisoryLocks {
     Site site = pool.getSite(false);
     if (owner != 0 && !isEmpty() && !site.isEmpty()) {
       List<ByteString> locked = List.copyOf(keys);
-      for (int offset = 0; offset < Math.max(locked.size(), 1); offset += Reader.MAX_KEYS_PER_GET) {
-        Kv.GetRequest.Builder request = Kv.GetRequest.newBuilder().setLockOwner(owner).setUnlock(true).addAllLockRanges(ranges)
-            .addAllKeys(locked.subList(offset, Math.min(locked.size(), offset + Reader.MAX_KEYS_PER_GET)));
-        site.selectNode(locked.isEmpty() ? null : locked.get(offset), null).sendRequest(Kv.Request.newBuilder().setGet(request));
-      }
+      int offset = 0;
+      do {
+        List<ByteString> chunk = Reader.takeKeyChunk(locked, offset);
+        Kv.GetRequest.Builder request = Kv.GetRequest.newBuilder().setLockOwner(owner).setUnlock(true).addAllLockRanges(ranges).addAllKeys(chunk);
+        site.selectNode(chunk.isEmpty() ? null : chunk.get(0), null).sendRequest(Kv.Request.newBuilder().setGet(request));
+        offset += chunk.size();
+      } while (offset < locked.size());
     }
     owner = 0;
   }

@@ -13,9 +13,12 @@ import javax.net.ssl.SSLSessionContext;
 @SuppressWarnings("deprecation")
 final class AlpnSslContext extends SslContext {
   private final SslContext delegate;
+  /** It replaces the channel's authority as the name that the node's certificate must have. */
+  private final Address address;
 
-  AlpnSslContext(SslContext delegate) {
+  AlpnSslContext(SslContext delegate, Address address) {
     this.delegate = delegate;
+    this.address = address;
   }
 
   /** Includes null, which is the protocol that Netty reports to gRPC for an engine that it has not wrapped. */
@@ -31,7 +34,7 @@ final class AlpnSslContext extends SslContext {
 
   @Override
   public SSLEngine newEngine(ByteBufAllocator allocator, String host, int port) {
-    SSLEngine engine = delegate.newEngine(allocator, host, port);
+    SSLEngine engine = delegate.newEngine(allocator, address.host(), address.port());
     SSLParameters parameters = engine.getSSLParameters();
     parameters.setApplicationProtocols(new String[] {"h2"});
     parameters.setEndpointIdentificationAlgorithm("HTTPS");

@@ -1,6 +1,5 @@
 package com.jinhaifreight.plimsoll;
 
-import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -10,7 +9,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import plimsoll.v1.Kv;
@@ -26,10 +24,10 @@ final class BatchStream extends ClientCall.Listener<Kv.BatchResponse> {
   private final Runnable topologyListener;
   private final BlockingQueue<Kv.Request> queue = new LinkedBlockingQueue<>(MAX_QUEUED_REQUESTS);
   private final Map<Long, CompletableFuture<Kv.Response>> pending = new ConcurrentHashMap<>();
+  private final SilenceTracer silence = new SilenceTracer();
   private final AtomicLong lastId = new AtomicLong();
   private final Thread writer = Transport.newDaemonThread(this::writeBatches);
   private long topologyVersion;
-  private volatile long lastReceiveTime = System.nanoTime();
   volatile long epoch;
   /** Null while the stream is open. */
   volatile PlimsollException failure;
@@ -37,7 +35,7 @@ final class BatchStream extends ClientCall.Listener<Kv.BatchResponse> {
   BatchStream(String address, ManagedChannel channel, Runnable topologyListener) {
     this.address = address;
     this.topologyListener = topologyListener;
-    call = channel.newCall(Transport.BATCH, CallOptions.DEFAULT);
+    call = channel.newCall(Transport.BATCH, silence.buildCallOptions());
   }
 
   void start(Metadata headers) {
@@ -47,7 +45,7 @@ final class BatchStream extends ClientCall.Listener<Kv.BatchResponse> {
   }
 
   long getSilenceMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastReceiveTime);
+    return silence.getSilenceMillis();
   }
 
   /** Queues a request. The future fails only with a PlimsollException. Cancelling it frees the request's memory. */
@@ -100,7 +98,6 @@ final class BatchStream extends ClientCall.Listener<Kv.BatchResponse> {
   @Override
   public void onMessage(Kv.BatchResponse batch) {
     call.request(1);
-    lastReceiveTime = System.nanoTime();
     if (batch.getEpoch() != 0) {
       epoch = batch.getEpoch();
     }

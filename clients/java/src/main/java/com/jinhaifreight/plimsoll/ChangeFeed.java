@@ -23,6 +23,7 @@ public final class ChangeFeed implements AutoCloseable {
   private Node node;
   private long timeline;
   private long openTime;
+  private long responseCount;
   private boolean usesStandby;
   private boolean hasStarted;
   private boolean hasEnded;
@@ -63,9 +64,11 @@ public final class ChangeFeed implements AutoCloseable {
           closeStream();
           break;
         }
-        // The node is alive, so the timeout restarts.
-        operation = new Operation(timeout);
-        retrier = new Retrier(operation);
+        // The node is alive, so the timeout restarts. But every stream starts by naming its position, even if the next batch never crosses the link.
+        if (response.getStalled() || responseCount++ > 0) {
+          operation = new Operation(timeout);
+          retrier = new Retrier(operation);
+        }
         if (advancePosition(response)) {
           return Optional.of(ChangeBatch.fromResponse(response));
         }
@@ -95,13 +98,14 @@ public final class ChangeFeed implements AutoCloseable {
       node = site.selectNode(null, node);
       timeline = site.timeline;
       openTime = System.nanoTime();
+      responseCount = 0;
       current = new WatchStream(pool.transport, node.address, request.build());
       stream = current;
       if (isClosed) {
         current.close();
       }
     }
-    // The tolerated silence grows, so that a large response can cross a slow link.
+    // The tolerated silence grows, so that a handshake can cross a lossy link.
     return current.receiveResponse(SILENCE_MILLIS * Math.min(failureCount + 1, 8));
   }
 

@@ -2,10 +2,6 @@ package com.jinhaifreight.plimsoll;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -16,15 +12,13 @@ import java.util.function.Function;
  * To keep that true, the future of an asynchronous call refuses {@code cancel} and {@code orTimeout} while its commit is in flight.
  */
 public final class Client implements AutoCloseable {
-  private static final int MAX_QUEUED_CALLS = 65_536;
-
   private final Pool pool;
-  private final ThreadPoolExecutor executor;
+  private final AsyncCalls calls;
   private final Duration timeout;
 
-  private Client(Pool pool, ThreadPoolExecutor executor, Duration timeout) {
+  private Client(Pool pool, AsyncCalls calls, Duration timeout) {
     this.pool = pool;
-    this.executor = executor;
+    this.calls = calls;
     this.timeout = timeout;
   }
 
@@ -37,15 +31,12 @@ public final class Client implements AutoCloseable {
       pool.close();
       throw failure;
     }
-    ThreadPoolExecutor executor = new ThreadPoolExecutor(config.asyncThreadCount, config.asyncThreadCount, 1, TimeUnit.MINUTES,
-        new LinkedBlockingQueue<>(MAX_QUEUED_CALLS), Transport::newDaemonThread);
-    executor.allowCoreThreadTimeOut(true);
-    return new Client(pool, executor, config.timeout);
+    return new Client(pool, new AsyncCalls(config.asyncThreadCount), config.timeout);
   }
 
   /** Returns a client with another timeout. It shares the connections of this one, so closing either closes both. */
   public Client withTimeout(Duration callTimeout) {
-    return new Client(pool, executor, callTimeout);
+    return new Client(pool, calls, callTimeout);
   }
 
   /**
@@ -66,7 +57,7 @@ public final class Client implements AutoCloseable {
   }
 
   public <T> CompletableFuture<Result<T>> updateAndGetAsync(Function<Transaction, T> function) {
-    return submitCall(operation -> new Update(pool, operation).runAttempts(function));
+    return calls.submitCall(timeout, operation -> new Update(pool, operation).runAttempts(function));
   }
 
   /** Commits transaction in one round trip, and retries it after conflicts and node failures. */
@@ -86,7 +77,7 @@ public final class Client implements AutoCloseable {
   }
 
   public <T> CompletableFuture<T> viewAsync(Function<ReadView, T> function) {
-    return submitCall(operation -> runView(operation, false, function));
+    return calls.submitCall(timeout, operation -> runView(operation, false, function));
   }
 
   /** Is {@link #view} on the standby. The snapshot is a prefix of the commit order, and no older than this client's earlier ones. */
@@ -95,7 +86,7 @@ public final class Client implements AutoCloseable {
   }
 
   public <T> CompletableFuture<T> viewStandbyAsync(Function<ReadView, T> function) {
-    return submitCall(operation -> runView(operation, true, function));
+    return calls.submitCall(timeout, operation -> runView(operation, true, function));
   }
 
   /**
@@ -107,7 +98,7 @@ public final class Client implements AutoCloseable {
   }
 
   public CompletableFuture<ReadPoint> waitForStandbyAsync(ReadPoint commit) {
-    return submitCall(operation -> readStandbyPoint(operation, commit));
+    return calls.submitCall(timeout, operation -> readStandbyPoint(operation, commit));
   }
 
   /** Pins the latest state of all shards, and renews the pin in the background. */
@@ -120,11 +111,11 @@ public final class Client implements AutoCloseable {
     return new ChangeFeed(pool, options, timeout);
   }
 
-  /** Closes the connections. A call in progress fails with CLOSED or, if its commit is in flight, with OUTCOME_UNKNOWN. */
+  /** Closes the connections, those of feeds too. A queued or running call fails with CLOSED or, if its commit is in flight, with OUTCOME_UNKNOWN. */
   @Override
   public void close() {
     pool.close();
-    executor.shutdown();
+    calls.close();
   }
 
   private static Function<Transaction, Void> toFunction(Consumer<Transaction> consumer) {
@@ -161,17 +152,5 @@ public final class Client implements AutoCloseable {
       }
       retrier.waitForRetry(attempt.getRetryableFailure());
     }
-  }
-
-  private <T> CompletableFuture<T> submitCall(Function<Operation, T> call) {
-    OperationFuture<T> future = new OperationFuture<>(new Operation(timeout));
-    try {
-      executor.execute(() -> future.runCall(call));
-    } catch (RejectedExecutionException rejection) {
-      future.completeExceptionally(executor.isShutdown()
-          ? new PlimsollException(ErrorKind.CLOSED, "the Client was closed")
-          : new PlimsollException(ErrorKind.THROTTLED, MAX_QUEUED_CALLS + " asynchronous calls are queued"));
-    }
-    return future;
   }
 }

@@ -6,6 +6,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import plimsoll.v1.Kv;
 
 /** The connection to one node, and the topology that it last reported. */
@@ -14,6 +15,9 @@ final class Node {
   static final long SILENCE_MILLIS = 1000;
   private static final long HANDSHAKE_MILLIS = 10_000;
   private static final long RECONNECT_SILENCE_MILLIS = 23_000;
+  /** A node that is cut off from its peers answers topology requests, but fails every other. */
+  private static final int AVOIDANCE_FAILURE_COUNT = 3;
+  private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final String address;
   /** Null unless the node is connected. */
@@ -23,6 +27,8 @@ final class Node {
 
   private final Pool pool;
   private final AtomicBoolean isProbing = new AtomicBoolean();
+  private final AtomicInteger consecutiveFailureCount = new AtomicInteger();
+  private volatile long lastFailureTime;
   private volatile ManagedChannel channel;
   private volatile BatchStream stream;
 
@@ -63,6 +69,21 @@ final class Node {
     return stream.failure == null && stream.getSilenceMillis() < SILENCE_MILLIS;
   }
 
+  /** Whether the node has just failed several requests, so that others are preferred. */
+  boolean isAvoided() {
+    return consecutiveFailureCount.get() >= AVOIDANCE_FAILURE_COUNT && System.nanoTime() - lastFailureTime < AVOIDANCE_NANOS;
+  }
+
+  private void recordResponse(Kv.Response response) {
+    Kv.Error.Code code = response.getError().getCode();
+    if (!response.hasError() && consecutiveFailureCount.get() != 0) {
+      consecutiveFailureCount.set(0);
+    } else if (code == Kv.Error.Code.UNAVAILABLE || code == Kv.Error.Code.OUTCOME_UNKNOWN || code == Kv.Error.Code.WRONG_SITE) {
+      lastFailureTime = System.nanoTime();
+      consecutiveFailureCount.updateAndGet(count -> Math.min(count + 1, AVOIDANCE_FAILURE_COUNT));
+    }
+  }
+
   long getEpoch() {
     return stream.epoch;
   }
@@ -71,7 +92,7 @@ final class Node {
     return stream.sendRequest(request);
   }
 
-  /** Sends request and waits for its response. The tolerated silence doubles with retryCount, so that a slow link makes progress. */
+  /** Sends request and waits for its response. The tolerated silence doubles with retryCount, so that a lossy link makes progress. */
   Kv.Response executeRequest(Operation operation, Kv.Request.Builder request, int retryCount) {
     operation.checkActive();
     BatchStream current = stream;
@@ -80,6 +101,7 @@ final class Node {
     do {
       try {
         Kv.Response response = future.get(Math.min(Operation.POLL_NANOS, operation.getRemainingNanos()), TimeUnit.NANOSECONDS);
+        recordResponse(response);
         if (response.hasError()) {
           throw PlimsollException.fromError(response.getError());
         }
@@ -109,7 +131,7 @@ final class Node {
     }
   }
 
-  void close() {
+  private void close() {
     if (channel != null) {
       channel.shutdownNow();
     }

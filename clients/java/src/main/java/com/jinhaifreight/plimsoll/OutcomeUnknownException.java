@@ -11,10 +11,12 @@ public final class OutcomeUnknownException extends PlimsollException {
 
   OutcomeUnknownException(ByteString transactionId, PlimsollException cause) {
     super(ErrorKind.OUTCOME_UNKNOWN,
-        "transaction " + HexFormat.of().formatHex(transactionId.toByteArray()) + ": " + cause.detail.getMessage());
+        "transaction " + (transactionId.isEmpty() ? "without an ID" : HexFormat.of().formatHex(transactionId.toByteArray()))
+        + ": " + cause.detail.getMessage());
     this.transactionId = transactionId;
   }
 
+  /** Returns an empty array if the upload was too slow for the transaction to have an ID. */
   public byte[] getTransactionId() {
     return transactionId.toByteArray();
   }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import plimsoll.v1.Kv;
 
 /** Discovers the nodes of both sites, and tracks which are the primary and the standby. */
@@ -18,8 +19,7 @@ final class Pool {
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(2);
 
   final Transport transport;
-  /** The highest timestamp that was read from the standby, by timeline. */
-  final Map<Long, Long> standbyFloors = new ConcurrentHashMap<>();
+  final StandbyFloor standbyFloor = new StandbyFloor();
 
   final Map<String, Node> nodes = new ConcurrentHashMap<>();
   private final Set<Long> supersededTimelines = ConcurrentHashMap.newKeySet();
@@ -37,12 +37,12 @@ final class Pool {
   Pool(ClientConfig config) {
     transport = new Transport(config);
     for (String address : config.endpoints) {
-      Limits.checkArgument(address.matches("[^/,\\s]+:\\d{1,5}"), "the endpoint '" + address + "' is not HOST:PORT");
+      transport.checkEndpoint(address);
       nodes.put(address, new Node(this, address));
     }
   }
 
-  /** Waits for a first node, and briefly for all others: the first may be of a primary that was replaced and does not know it. */
+  /** Waits for a first node, and briefly for both sites: the first may be of a primary that was replaced and does not know it. */
   void discoverNodes(Operation operation) {
     prober.start();
     while (nodes.values().stream().allMatch(node -> node.topology == null)) {
@@ -53,14 +53,27 @@ final class Pool {
       operation.sleepNanos(ROUTE_POLL_NANOS);
     }
     Operation discovery = new Operation(DISCOVERY_TIMEOUT);
-    while (isConnecting() && discovery.getRemainingNanos() > 0) {
-      operation.checkActive();
-      operation.sleepNanos(ROUTE_POLL_NANOS);
+    // This wait is optional, so the call's timeout does not fail it.
+    while (isConnecting() && !hasEverySiteAnswered() && discovery.getRemainingNanos() > 0) {
+      if (Thread.currentThread().isInterrupted()) {
+        operation.checkActive();
+      }
+      discovery.sleepNanos(ROUTE_POLL_NANOS);
     }
   }
 
   private synchronized boolean isConnecting() {
     return nodes.values().stream().anyMatch(node -> node.topology == null && node.failure == null);
+  }
+
+  /** Requires a majority of each site: a node that is cut off, or has just started, may have missed a promotion. */
+  private synchronized boolean hasEverySiteAnswered() {
+    List<Kv.GetTopologyResponse> topologies = nodes.values().stream().map(node -> node.topology).filter(Objects::nonNull).toList();
+    Set<Integer> answeredIds = topologies.stream().filter(topology -> topology.getShardLeadersList().stream().anyMatch(leader -> leader != 0))
+        .map(Kv.GetTopologyResponse::getNodeId).collect(Collectors.toSet());
+    Map<String, Integer> margins = topologies.stream().flatMap(topology -> topology.getNodesList().stream()).distinct()
+        .collect(Collectors.toMap(Kv.NodeAddress::getSite, member -> answeredIds.contains(member.getId()) ? 1 : -1, Integer::sum));
+    return !answeredIds.isEmpty() && margins.values().stream().allMatch(margin -> margin > 0);
   }
 
   private void probeNodes() {
@@ -70,11 +83,13 @@ final class Pool {
           node.checkConnection();
         } catch (PlimsollException failure) {
           recordFailure(node, failure);
+        } catch (RuntimeException failure) {
+          // Without this thread, no node would ever be connected again.
+          recordFailure(node, new PlimsollException(ErrorKind.UNAVAILABLE, "node " + node.address + ": " + failure));
         }
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PROBE_INTERVAL_MILLIS));
     }
-    nodes.values().forEach(Node::close);
   }
 
   synchronized void recordFailure(Node node, PlimsollException failure) {
@@ -168,12 +183,17 @@ final class Pool {
 
   void checkOpen() {
     if (isClosed) {
-      throw new PlimsollException(ErrorKind.CLOSED, "the Client was closed");
+      throw newClosedException();
     }
+  }
+
+  static PlimsollException newClosedException() {
+    return new PlimsollException(ErrorKind.CLOSED, "the Client was closed");
   }
 
   void close() {
     isClosed = true;
+    transport.close();
     LockSupport.unpark(prober);
   }
 }

@@ -10,8 +10,8 @@ import plimsoll.v1.Kv;
 
 /** Issues reads at one read point, which its first response fixes. Once pinned it is immutable, and so thread-safe. */
 final class Reader {
-  /** The number of keys of the maximum length in 4 MiB. */
-  static final int MAX_KEYS_PER_GET = 1024;
+  private static final int MAX_KEYS_PER_GET = 10_000;
+  private static final int MAX_KEY_BYTES_PER_GET = 4 << 20;
 
   final Pool pool;
   /** Permits a read point that is bound to a shard's leader, which saves a round trip. */
@@ -39,12 +39,22 @@ final class Reader {
     return Kv.Request.newBuilder().setBegin(Kv.BeginRequest.newBuilder().setReadPoint(requested));
   }
 
+  /** Returns as many of keys, from offset, as one Get may have. */
+  static List<ByteString> takeKeyChunk(List<ByteString> keys, int offset) {
+    int end = offset;
+    long byteCount = 0;
+    while (end < Math.min(keys.size(), offset + MAX_KEYS_PER_GET) && byteCount + keys.get(end).size() <= MAX_KEY_BYTES_PER_GET) {
+      byteCount += keys.get(end++).size();
+    }
+    return keys.subList(offset, end);
+  }
+
   /** Reads keys. Unless locks is null, it first locks the first lockCount of them. */
   List<Kv.Value> readValues(Operation operation, List<ByteString> keys, AdvisoryLocks locks, int lockCount) {
     List<Kv.Value> values = new ArrayList<>(keys.size());
     do {
       int offset = values.size();
-      List<ByteString> chunk = keys.subList(offset, Math.min(keys.size(), offset + MAX_KEYS_PER_GET));
+      List<ByteString> chunk = takeKeyChunk(keys, offset);
       boolean isLocking = locks != null && offset < Math.max(lockCount, 1);
       Kv.GetResponse response = sendRead(operation, chunk.isEmpty() ? null : chunk.get(0), isLocking ? locks : null, requested -> {
         Kv.GetRequest.Builder request = Kv.GetRequest.newBuilder().addAllKeys(chunk).setReadPoint(requested).setBindToLeader(mayBind);
@@ -77,7 +87,10 @@ final class Reader {
   /** Retries an idempotent request until it has an answer, whose read point it adopts. routingKey and locks may be null. */
   Kv.Response sendRead(Operation operation, ByteString routingKey, AdvisoryLocks locks, Function<Kv.ReadPoint, Kv.Request.Builder> buildRequest) {
     Retrier retrier = new Retrier(operation);
-    Map<Long, Long> floors = point.getStandby() && !hasReadPoint() ? Map.copyOf(pool.standbyFloors) : Map.of();
+    Map<Long, Long> floors = point.getStandby() && !hasReadPoint() ? pool.standbyFloor.copyTimestamps() : Map.of();
+    if (!floors.isEmpty() && pool.standbyFloor.needsCheck) {
+      checkPointExists(operation, minimum, floors);
+    }
     Node node = null;
     for (int retryCount = 0; ; retryCount++) {
       try {
@@ -94,7 +107,8 @@ final class Reader {
           locks.priority = failure.detail.getLockPriority();
         }
         if (failure.getKind() == ErrorKind.UNAVAILABLE) {
-          checkPointExists(operation, point.getStandby() && hasReadPoint() ? getReadPoint() : minimum);
+          pool.standbyFloor.needsCheck |= !floors.isEmpty();
+          checkPointExists(operation, point.getStandby() && hasReadPoint() ? getReadPoint() : minimum, floors);
         } else {
           node = null;
         }
@@ -104,22 +118,29 @@ final class Reader {
   }
 
   /**
-   * Throws SNAPSHOT_EXPIRED if the primary knows that its history lacks required. A new timeline has no standby
-   * to ask until the rejoin, and a standby cannot tell an abandoned timeline from a later one.
+   * Throws SNAPSHOT_EXPIRED if the primary knows that its history lacks required, and HISTORY_DIVERGED if it lacks the floor. A new
+   * timeline has no standby to ask until the rejoin, and a standby cannot tell an abandoned timeline from a later one.
    */
-  private void checkPointExists(Operation operation, ReadPoint required) {
+  private void checkPointExists(Operation operation, ReadPoint required, Map<Long, Long> floors) {
     Site primary = pool.getSite(false);
-    if (primary.isEmpty() || required.timestamp() == 0 || required.timeline() == 0 || required.timeline() == primary.timeline) {
+    boolean isOfOtherTimeline = required.timestamp() != 0 && required.timeline() != 0 && required.timeline() != primary.timeline;
+    if (primary.isEmpty() || !isOfOtherTimeline && !floors.containsKey(primary.timeline)) {
       return;
     }
-    Kv.ReadPoint requested = Kv.ReadPoint.newBuilder().setTimeline(required.timeline()).setMinTimestamp(required.timestamp()).build();
+    Kv.ReadPoint requested = isOfOtherTimeline
+        ? Kv.ReadPoint.newBuilder().setTimeline(required.timeline()).setMinTimestamp(required.timestamp()).build()
+        : Kv.ReadPoint.getDefaultInstance();
+    Kv.Response response;
     try {
-      primary.selectNode(null, null).executeRequest(operation, buildBegin(requested), 0);
+      // A silent primary must leave time for the standby.
+      response = primary.selectNode(null, null).executeRequest(new Operation(Duration.ofNanos(operation.getRemainingNanos() / 2)), buildBegin(requested), 0);
     } catch (PlimsollException failure) {
-      if (failure.getKind() == ErrorKind.SNAPSHOT_EXPIRED) {
+      if (isOfOtherTimeline && failure.getKind() == ErrorKind.SNAPSHOT_EXPIRED) {
         throw failure;
       }
+      return;
     }
+    pool.standbyFloor.checkPrimaryPoint(response.getBegin().getReadPoint(), floors);
   }
 
   private Kv.ReadPoint buildRequestPoint(long timeline, Map<Long, Long> floors) {
@@ -130,7 +151,7 @@ final class Reader {
       // Only the node knows whether its timeline has inherited the commit.
       return point.toBuilder().setTimeline(minimum.timeline()).setMinTimestamp(minimum.timestamp()).build();
     }
-    return point.toBuilder().setTimeline(timeline).setMinTimestamp(selectLater(minimum.timestamp(), floors.getOrDefault(timeline, 0L))).build();
+    return point.toBuilder().setTimeline(timeline).setMinTimestamp(StandbyFloor.selectLater(minimum.timestamp(), floors.getOrDefault(timeline, 0L))).build();
   }
 
   private void adoptReadPoint(Kv.ReadPoint received, Map<Long, Long> floors) {
@@ -144,13 +165,9 @@ final class Reader {
       if (Long.compareUnsigned(received.getTimestamp(), floors.getOrDefault(received.getTimeline(), 0L)) < 0) {
         throw new PlimsollException(ErrorKind.UNAVAILABLE, "the standby node is behind an earlier standby read of this client");
       }
-      pool.standbyFloors.merge(received.getTimeline(), received.getTimestamp(), Reader::selectLater);
+      pool.standbyFloor.recordPoint(received);
     }
     point = received.toBuilder().setStandby(point.getStandby()).build();
-  }
-
-  private static long selectLater(long left, long right) {
-    return Long.compareUnsigned(left, right) > 0 ? left : right;
   }
 
   private static Kv.ReadPoint getResponsePoint(Kv.Response response) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import plimsoll.v1.Kv;
 
 /** An immutable view of the connected nodes that have one role in one timeline. */
@@ -56,19 +57,18 @@ final class Site {
     return nodes.isEmpty();
   }
 
-  /** Prefers the leader of key's shard, and then any responsive node but excluded. Both may be null. The site must not be empty. */
+  /** Prefers the leader of key's shard, and then any responsive node but excluded and the avoided ones. Both may be null. The site must not be empty. */
   Node selectNode(ByteString key, Node excluded) {
     Node leader = key == null || shardCount == 0 ? null : leaders.get(ShardHash.computeShard(key, shardCount));
-    if (leader != null && leader != excluded && leader.isResponsive()) {
+    if (leader != null && computePenalty(leader, excluded) == 0) {
       return leader;
     }
     int offset = ThreadLocalRandom.current().nextInt(nodes.size());
-    for (int index = 0; index < nodes.size(); index++) {
-      Node node = nodes.get((offset + index) % nodes.size());
-      if (node != excluded && node.isResponsive()) {
-        return node;
-      }
-    }
-    return nodes.contains(excluded) && excluded.isResponsive() ? excluded : nodes.get(offset);
+    return IntStream.range(0, nodes.size()).mapToObj(index -> nodes.get((offset + index) % nodes.size()))
+        .min(Comparator.comparingInt(node -> computePenalty(node, excluded))).orElseThrow();
+  }
+
+  private static int computePenalty(Node node, Node excluded) {
+    return (node.isResponsive() ? 0 : 4) + (node == excluded ? 2 : 0) + (node.isAvoided() ? 1 : 0);
   }
 }

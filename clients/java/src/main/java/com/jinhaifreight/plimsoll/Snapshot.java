@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import plimsoll.v1.Kv;
 
@@ -63,15 +64,26 @@ public final class Snapshot implements ReadView, AutoCloseable {
     return reader.getReadPoint();
   }
 
-  /** Releases the snapshot. If no node answers, it expires after its TTL. */
+  /** Releases the snapshot, also on an interrupted thread. If no node answers, it expires after its TTL. */
   @Override
   public void close() {
     if (!isClosed.getAndSet(true)) {
       renewer.interrupt();
-      try {
-        sendPin(new Operation(RELEASE_TIMEOUT), Duration.ZERO);
-      } catch (PlimsollException ignored) {
-        // The pin expires.
+      Operation operation = new Operation(RELEASE_TIMEOUT);
+      boolean wasInterrupted = false;
+      boolean isReleased = false;
+      // An interrupt ends a request, so the release is repeated after one.
+      do {
+        wasInterrupted |= Thread.interrupted();
+        try {
+          sendPin(operation, Duration.ZERO);
+          isReleased = true;
+        } catch (PlimsollException ignored) {
+          // The pin expires.
+        }
+      } while (!isReleased && Thread.currentThread().isInterrupted() && operation.getRemainingNanos() > 0);
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
       }
     }
   }
@@ -86,14 +98,14 @@ public final class Snapshot implements ReadView, AutoCloseable {
   /** Is synchronized, so that the release follows an interrupted renewal. */
   private synchronized void sendPin(Operation operation, Duration ttl) {
     Kv.PinSnapshotRequest.Builder request =
-        Kv.PinSnapshotRequest.newBuilder().setTtlMs(ttl.toMillis()).setLabel(options.label()).setUnconfirmed(options.unconfirmed());
+        Kv.PinSnapshotRequest.newBuilder().setTtlMs(TimeUnit.MILLISECONDS.convert(ttl)).setLabel(options.label()).setUnconfirmed(options.unconfirmed());
     reader.sendRead(operation, null, null, point -> Kv.Request.newBuilder().setPinSnapshot(request.setReadPoint(point)));
   }
 
   private void renewPin() {
     while (!isClosed.get()) {
       try {
-        Thread.sleep(options.ttl().toMillis() / RENEWALS_PER_TTL);
+        Thread.sleep(TimeUnit.MILLISECONDS.convert(options.ttl()) / RENEWALS_PER_TTL);
         sendPin(new Operation(options.ttl()), options.ttl());
       } catch (InterruptedException interrupt) {
         return;

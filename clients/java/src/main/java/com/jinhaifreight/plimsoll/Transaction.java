@@ -27,6 +27,10 @@ public final class Transaction implements ReadView {
   final WriteOverlay overlay = new WriteOverlay();
   final Map<ByteString, Long> readVersions = new TreeMap<>(Range.KEY_ORDER);
   Reader reader;
+  /** Whether the function itself, and not only the locks of its commit, has used a snapshot. */
+  boolean hasOwnReadPoint;
+  /** Locks would not outlast the upload of the commit, so it takes none. */
+  boolean isUploadSlow;
 
   private final Operation operation;
   /** Null in a read-only transaction. */
@@ -103,7 +107,8 @@ public final class Transaction implements ReadView {
     try {
       T value = function.apply(this);
       return runStep(() -> {
-        if (!writes.mutations.isEmpty()) {
+        hasOwnReadPoint = reader.hasReadPoint();
+        if (!writes.mutations.isEmpty() && !isUploadSlow) {
           acquireLockSet();
         }
         return value;

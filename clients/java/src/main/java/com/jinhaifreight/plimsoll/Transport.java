@@ -10,6 +10,15 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import plimsoll.v1.FeedOuterClass.WatchRequest;
 import plimsoll.v1.FeedOuterClass.WatchResponse;
 import plimsoll.v1.Kv;
@@ -22,14 +31,21 @@ final class Transport {
       MethodDescriptor.MethodType.SERVER_STREAMING, WatchRequest.getDefaultInstance(), WatchResponse.getDefaultInstance());
   private static final int MAX_RESPONSE_BYTES = 128 << 20;
 
-  private final SslContext sslContext;
+  private final boolean usesTls;
+  private final Path caFile;
+  private final Path certificateFile;
   private final String token;
+  private final Set<ManagedChannel> channels = new HashSet<>();
   private String deploymentId = "";
+  private boolean isClosed;
 
   Transport(ClientConfig config) {
     Limits.checkArgument(config.usesTls || config.token.isEmpty(), "a token requires TLS: call setCaFile or enableTls");
+    Limits.checkArgument(config.token.matches("\\p{Print}*"), "the token is not printable ASCII");
+    usesTls = config.usesTls;
+    caFile = config.caFile;
+    certificateFile = config.certificateFile;
     token = config.token;
-    sslContext = config.usesTls ? loadSslContext(config) : null;
   }
 
   static Thread newDaemonThread(Runnable task) {
@@ -38,13 +54,33 @@ final class Transport {
     return thread;
   }
 
-  ManagedChannel openChannel(String address) {
-    try {
-      NettyChannelBuilder builder = NettyChannelBuilder.forTarget("dns:///" + address).maxInboundMessageSize(MAX_RESPONSE_BYTES);
-      return (sslContext == null ? builder.usePlaintext() : builder.sslContext(sslContext)).directExecutor().disableRetry().build();
-    } catch (IllegalArgumentException failure) {
-      throw new PlimsollException(ErrorKind.INVALID_ARGUMENT, "the endpoint '" + address + "' is not HOST:PORT: " + failure.getMessage());
+  /** Reads the certificate files for each channel, so that a renewed certificate takes effect. */
+  ManagedChannel openChannel(String addressText) {
+    Address address = Address.parseAddress(addressText);
+    @SuppressWarnings("deprecation") // Its replacement is a registry that the whole process shares.
+    NettyChannelBuilder builder = NettyChannelBuilder.forTarget(DirectResolver.AUTHORITY).nameResolverFactory(new DirectResolver(address));
+    builder.maxInboundMessageSize(MAX_RESPONSE_BYTES).directExecutor().disableRetry();
+    return trackChannel(usesTls ? builder.sslContext(loadSslContext(address)) : builder.usePlaintext());
+  }
+
+  private synchronized ManagedChannel trackChannel(NettyChannelBuilder builder) {
+    if (isClosed) {
+      throw Pool.newClosedException();
     }
+    channels.removeIf(ManagedChannel::isShutdown);
+    ManagedChannel channel = builder.build();
+    channels.add(channel);
+    return channel;
+  }
+
+  /** Closes all channels, which fails their calls. */
+  void close() {
+    List<ManagedChannel> open;
+    synchronized (this) {
+      isClosed = true;
+      open = List.copyOf(channels);
+    }
+    open.forEach(ManagedChannel::shutdownNow);
   }
 
   synchronized Metadata buildHeaders() {
@@ -66,18 +102,41 @@ final class Transport {
     return deploymentId.equals(id);
   }
 
-  private static SslContext loadSslContext(ClientConfig config) {
+  private SslContext loadSslContext(Address address) {
     try {
-      SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK).protocols("TLSv1.3");
-      if (config.caFile != null) {
-        builder.trustManager(config.caFile.toFile());
+      X509TrustManager trustManager = loadTrustManager();
+      SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK).protocols("TLSv1.3")
+          .trustManager(ExactHostTrustManager.isNeededFor(address.host()) ? new ExactHostTrustManager(trustManager, address.host()) : trustManager);
+      if (certificateFile != null) {
+        PemFile identity = new PemFile(certificateFile);
+        builder.keyManager(identity.parsePrivateKey(), identity.certificates);
       }
-      if (config.certificateFile != null) {
-        builder.keyManager(config.certificateFile.toFile(), config.certificateFile.toFile());
+      return new AlpnSslContext(builder.build(), address);
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException failure) {
+      throw new PlimsollException(ErrorKind.INVALID_ARGUMENT, "cannot load caFile or certificateFile: " + failure);
+    }
+  }
+
+  /** Without caFile, it has the JVM's trust store. */
+  private X509TrustManager loadTrustManager() throws IOException, GeneralSecurityException {
+    KeyStore authorities = null;
+    if (caFile != null) {
+      authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+      authorities.load(null, null);
+      for (X509Certificate certificate : new PemFile(caFile).certificates) {
+        authorities.setCertificateEntry(Integer.toString(authorities.size()), certificate);
       }
-      return new AlpnSslContext(builder.build());
-    } catch (IOException | IllegalArgumentException failure) {
-      throw new PlimsollException(ErrorKind.INVALID_ARGUMENT, "cannot load caFile or certificateFile: " + failure.getMessage());
+    }
+    TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(authorities);
+    return (X509TrustManager) factory.getTrustManagers()[0];
+  }
+
+  /** Throws INVALID_ARGUMENT unless openChannel would accept addressText and the certificate files. */
+  void checkEndpoint(String addressText) {
+    Address address = Address.parseAddress(addressText);
+    if (usesTls) {
+      loadSslContext(address);
     }
   }
 

@@ -3,6 +3,7 @@ package com.jinhaifreight.plimsoll;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import plimsoll.v1.Kv;
 
@@ -12,6 +13,10 @@ final class Update {
   static final int EPOCH_SHIFT = 16;
   private static final int EPOCH_BYTES = 6;
   private static final int UNIQUE_BYTES = 10;
+  /** An ID is valid for 10 s, and its epoch may be a few seconds old when the upload starts. */
+  private static final long SLOW_UPLOAD_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** A smaller request takes under 2 s at the lowest rate that a node accepts. */
+  private static final int LARGE_REQUEST_BYTES = 128 << 10;
 
   private final Pool pool;
   private final Operation operation;
@@ -20,6 +25,8 @@ final class Update {
   private long priority;
   private int retryCount;
   private boolean hasExpired;
+  /** An ID has expired during its upload. Later attempts without reads let the node assign one. */
+  private boolean isUploadSlow;
   private Node excludedNode;
 
   Update(Pool pool, Operation operation) {
@@ -30,6 +37,7 @@ final class Update {
   <T> Result<T> runAttempts(Function<? super Transaction, T> function) {
     for (Retrier retrier = new Retrier(operation); ; retryCount++) {
       Transaction attempt = new Transaction(operation, new Reader(pool, false, true), locks);
+      attempt.isUploadSlow = isUploadSlow;
       PlimsollException failure;
       try {
         T value = attempt.runFunction(function);
@@ -64,6 +72,7 @@ final class Update {
     Kv.CommitRequest.Builder request = attempt.buildCommitRequest();
     Site site = pool.requireSite(false);
     Node node = site.selectNode(request.getMutationsCount() > 0 ? request.getMutations(0).getKey() : request.getConditions(0).getKey(), excludedNode);
+    long startTime = System.nanoTime();
     try {
       long timestamp = request.getReadPoint().getTimestamp();
       if (timestamp == 0) {
@@ -71,14 +80,20 @@ final class Update {
         timestamp = getRecentTimestamp(node, request.getReadPoint());
       }
       recordPriority(timestamp);
-      long commitTimestamp = sendCommit(node, request.setTransactionId(newTransactionId(timestamp)).setPriority(priority).build());
+      if (attempt.hasOwnReadPoint || !isUploadSlow) {
+        request.setTransactionId(newTransactionId(timestamp));
+      }
+      Kv.CommitResponse response = sendCommit(node, request.setPriority(priority).build());
+      ByteString transactionId = request.getTransactionId().isEmpty() ? response.getTransactionId() : request.getTransactionId();
       // The commit has released the locks on its read keys.
       locks.keys.removeAll(attempt.readVersions.keySet());
-      return new Result<>(value, commitTimestamp, request.getReadPoint().getTimeline(), request.getTransactionId().toByteArray(), retryCount + 1);
+      return new Result<>(value, response.getCommitTimestamp(), request.getReadPoint().getTimeline(), transactionId.toByteArray(), retryCount + 1);
     } catch (PlimsollException failure) {
       if (failure.getKind() != ErrorKind.OUTCOME_UNKNOWN) {
         operation.recordAbort();
       }
+      isUploadSlow |= failure.getKind() == ErrorKind.SNAPSHOT_EXPIRED && System.nanoTime() - startTime >= SLOW_UPLOAD_NANOS
+          && request.build().getSerializedSize() >= LARGE_REQUEST_BYTES;
       excludedNode = failure.getKind() == ErrorKind.UNAVAILABLE ? node : null;
       throw failure;
     }
@@ -98,25 +113,25 @@ final class Update {
     return ByteString.copyFrom(ByteBuffer.allocate(EPOCH_BYTES + UNIQUE_BYTES).putLong(timestamp).put(EPOCH_BYTES, unique).array());
   }
 
-  /** Returns the commit timestamp. Any exception but OutcomeUnknownException means that request never commits. */
-  private long sendCommit(Node node, Kv.CommitRequest request) {
+  /** Any exception but OutcomeUnknownException means that request never commits. */
+  private Kv.CommitResponse sendCommit(Node node, Kv.CommitRequest request) {
     operation.beginCommit();
     try {
-      return node.executeRequest(operation, Kv.Request.newBuilder().setCommit(request), retryCount).getCommit().getCommitTimestamp();
+      return node.executeRequest(operation, Kv.Request.newBuilder().setCommit(request), retryCount).getCommit();
     } catch (PlimsollException failure) {
       if (failure.isDefinite()) {
         Limits.checkArgument(!isUnknownRangeDelete(request, failure),
             "the node's release has no range deletes: upgrade all nodes, and run `plimsoll upgrade finalize`");
         throw failure;
       }
-      if (failure.detail.getPermanent()) {
+      if (failure.detail.getPermanent() || request.getTransactionId().isEmpty()) {
         throw new OutcomeUnknownException(request.getTransactionId(), failure);
       }
       Kv.ResolveResponse outcome = resolveCommit(node, request);
       if (!outcome.getCommitted()) {
         throw new PlimsollException(ErrorKind.UNAVAILABLE, "the attempt was aborted after its reply was lost: " + failure.detail.getMessage());
       }
-      return outcome.getCommitTimestamp();
+      return Kv.CommitResponse.newBuilder().setCommitTimestamp(outcome.getCommitTimestamp()).build();
     }
   }
 

@@ -2,7 +2,6 @@ package com.jinhaifreight.plimsoll;
 
 import com.google.protobuf.Any;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -23,23 +22,27 @@ final class WatchStream extends ClientCall.Listener<WatchResponse> {
   private final ClientCall<WatchRequest, WatchResponse> call;
   /** Holds the one requested response, and an empty element at the end of the stream. */
   private final BlockingQueue<Optional<WatchResponse>> responses = new LinkedBlockingQueue<>(2);
+  private final SilenceTracer silence = new SilenceTracer();
   private volatile PlimsollException failure;
 
   WatchStream(Transport transport, String address, WatchRequest request) {
     this.address = address;
     channel = transport.openChannel(address);
-    call = channel.newCall(Transport.WATCH, CallOptions.DEFAULT);
+    call = channel.newCall(Transport.WATCH, silence.buildCallOptions());
     call.start(this, transport.buildHeaders());
     call.sendMessage(request);
     call.halfClose();
     call.request(1);
   }
 
-  /** Returns an empty value at the end of the feed. */
-  Optional<WatchResponse> receiveResponse(long timeoutMillis) {
+  /** Returns an empty value at the end of the feed. It fails once no byte has arrived for maxSilenceMillis. */
+  Optional<WatchResponse> receiveResponse(long maxSilenceMillis) {
     Optional<WatchResponse> response = null;
+    silence.restartSilence();
     try {
-      response = responses.poll(timeoutMillis, TimeUnit.MILLISECONDS);
+      while (response == null && silence.getSilenceMillis() < maxSilenceMillis) {
+        response = responses.poll(maxSilenceMillis - silence.getSilenceMillis(), TimeUnit.MILLISECONDS);
+      }
     } catch (InterruptedException interrupt) {
       Thread.currentThread().interrupt();
     }

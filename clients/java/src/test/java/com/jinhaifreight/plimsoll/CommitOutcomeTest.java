@@ -15,6 +15,7 @@ import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -172,6 +173,29 @@ public final class CommitOutcomeTest {
     client.close();
     assertEquals(ErrorKind.OUTCOME_UNKNOWN, getFailure(future).getKind());
     assertEquals(ErrorKind.CLOSED, getFailure(client.commitAsync(INCREMENT)).getKind());
+  }
+
+  @Test(timeout = 60_000)
+  public void endsQueuedAndBlockedCallsAtTimeoutOrClose() throws Exception {
+    CompletableFuture<Void> gate = new CompletableFuture<>();
+    CompletableFuture<Result<Void>> blocked = client.withTimeout(Duration.ofHours(1)).updateAsync(transaction -> gate.join());
+    CompletableFuture<Result<Void>> queued = client.withTimeout(Duration.ofHours(1)).commitAsync(INCREMENT);
+    CompletableFuture<Result<Void>> expired = client.withTimeout(Duration.ofMillis(50)).commitAsync(INCREMENT);
+    assertEquals(ErrorKind.UNAVAILABLE, getFailure(expired).getKind());
+    // These callbacks block the thread that completes their future.
+    CompletableFuture<Throwable> firstFailure = new CompletableFuture<>();
+    CompletableFuture<Throwable> secondFailure = new CompletableFuture<>();
+    blocked.whenComplete((result, failure) -> recordAndWait(firstFailure, failure, gate));
+    queued.whenComplete((result, failure) -> recordAndWait(secondFailure, failure, gate));
+    client.close();
+    assertEquals(ErrorKind.CLOSED, ((PlimsollException) firstFailure.get()).getKind());
+    assertEquals(ErrorKind.CLOSED, ((PlimsollException) secondFailure.get()).getKind());
+    gate.complete(null);
+  }
+
+  private static void recordAndWait(CompletableFuture<Throwable> record, Throwable failure, CompletableFuture<Void> gate) {
+    record.complete(failure);
+    gate.join();
   }
 
   @Test

@@ -71,6 +71,7 @@ public final class ConformanceDriver {
     List<Fields> steps = request.getList("steps").stream().map(step -> new Fields(step.getAsJsonObject())).toList();
     ReadPoint point = new ReadPoint(request.getLong("timestamp"), request.getLong("timeline"));
     switch (request.getText("op")) {
+      case "close" -> client.close();
       case "update" -> addResult(response, client.update(transaction -> response.add("reads", runSteps(transaction, steps))));
       case "commit" -> addResult(response, client.commit(buildOneShot(steps)));
       case "view" -> {
@@ -90,7 +91,7 @@ public final class ConformanceDriver {
       case "close_snapshot" -> snapshots.get(request.getLong("snapshot")).close();
       case "watch" -> {
         WatchOptions options = new WatchOptions().startAfter(point).setPrefix(request.getBytes("prefix"));
-        response.add("transactions", readFeed(client.watch(options), request.getLong("count"), timeout));
+        response.add("transactions", readFeed(sharedClient.watch(options), request.getLong("count"), timeout));
       }
       default -> throw new IllegalArgumentException("unknown op " + request.getText("op"));
     }
@@ -100,6 +101,9 @@ public final class ConformanceDriver {
     ClientConfig config = new ClientConfig(request.getList("endpoints").stream().map(JsonElement::getAsString).toArray(String[]::new));
     if (!request.getText("ca_file").isEmpty()) {
       config.setCaFile(Path.of(request.getText("ca_file")));
+    }
+    if (!request.getText("certificate_file").isEmpty()) {
+      config.setCertificateFile(Path.of(request.getText("certificate_file")));
     }
     return config.setToken(request.getText("token"));
   }
@@ -130,6 +134,7 @@ public final class ConformanceDriver {
       switch (step.getStepName()) {
         case "get" -> reads.add(encodeFoundRows(view.getMany(step.getKeys())));
         case "scan" -> reads.add(encodeRows(view.scan(step.getRange())));
+        case "sleep" -> CompletableFuture.runAsync(() -> { }, CompletableFuture.delayedExecutor(step.getLong("duration_ms"), TimeUnit.MILLISECONDS)).join();
         case "fail" -> throw new ApplicationException();
         default -> runUpdateStep((Transaction) view, step, reads);
       }
