@@ -54,6 +54,8 @@ type connection struct {
 	termProbes
 	relays *relayTable
 	epoch  atomic.Pointer[observedEpoch]
+	// firstEpoch and lastEpoch ignore the zero that a node reports while its site starts or changes its timeline.
+	firstEpoch, lastEpoch atomic.Uint64
 }
 
 // observedEpoch is the node's newest epoch and when it first reported it.
@@ -191,6 +193,14 @@ func (conn *connection) getFlushInterval() time.Duration {
 	return min(cmp.Or(time.Duration(conn.flushNanoseconds.Load()), defaultFlushInterval), flush.MaxInterval)
 }
 
+func (conn *connection) recordEpoch(epoch uint64) {
+	conn.epoch.Store(&observedEpoch{value: epoch, time: time.Now()})
+	if epoch != 0 {
+		conn.firstEpoch.CompareAndSwap(0, epoch)
+		conn.lastEpoch.Store(epoch)
+	}
+}
+
 func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) error {
 	var topologyVersion uint64
 	var completed []*call
@@ -200,7 +210,7 @@ func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) erro
 			return err
 		}
 		if message.Epoch != conn.epoch.Load().value {
-			conn.epoch.Store(&observedEpoch{value: message.Epoch, time: time.Now()})
+			conn.recordEpoch(message.Epoch)
 		}
 		if message.IsReceiving {
 			conn.recordUploadProgress()

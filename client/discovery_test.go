@@ -72,7 +72,7 @@ func TestOneNodeThatNamesItselfLeaderDoesNotAnswerForItsSite(t *testing.T) {
 	var nodes []*node
 	for index, expected := range []bool{false, false, true} {
 		member := members[index]
-		nodes = append(nodes, &node{topology: &pb.GetTopologyResponse{NodeId: member.Id, Site: member.Site, Nodes: members, ShardLeaders: []uint32{member.Id}}})
+		nodes = append(nodes, &node{conn: new(connection), topology: &pb.GetTopologyResponse{NodeId: member.Id, Site: member.Site, Nodes: members, ShardLeaders: []uint32{member.Id}}})
 		require.Equal(t, expected, hasEverySiteAnswered(nodes), "after %d answers", len(nodes))
 	}
 }

@@ -222,6 +222,8 @@ func (p *pool) publishRoutes() {
 	table := buildRoutingTable(nodes, p.superseded, previous)
 	if table.isDiscovered = p.advanceDiscovery(nodes); !table.isDiscovered {
 		table.primary, table.standby = siteRoutes{}, siteRoutes{}
+	} else if table.discoveryTime = previous.discoveryTime; !previous.isDiscovered {
+		table.discoveryTime = time.Now()
 	}
 	p.routes.Store(table)
 	close(previous.replaced)

@@ -17,7 +17,7 @@ const anyShard = -1
 // routingTable is an immutable view of the usable nodes.
 type routingTable struct {
 	primary, standby siteRoutes
-	// lastContact is primary, or else standby, of the newest table that has had a route.
+	// lastContact is primary, or else standby, of the newest table that had a node with an epoch.
 	lastContact siteRoutes
 	// servingTimeline is that of primary, or zero if its nodes refuse reads.
 	servingTimeline uint64
@@ -30,6 +30,8 @@ type routingTable struct {
 	allFailed bool
 	// isDiscovered is false, and both sites have no routes, until the pool's discovery has finished.
 	isDiscovered bool
+	// discoveryTime is when that happened.
+	discoveryTime time.Time
 	// replaced is closed when a newer table is published.
 	replaced chan struct{}
 }
@@ -76,9 +78,9 @@ func buildRoutingTable(nodes []*node, superseded map[uint64]bool, previous *rout
 	})
 	table.standby = buildSiteRoutes(standbys, table.shardCount, table.primary.timeline)
 	switch {
-	case len(table.primary.connections) > 0:
+	case table.primary.findEpoch(false) != 0:
 		table.lastContact = table.primary
-	case len(table.standby.connections) > 0:
+	case table.standby.findEpoch(false) != 0:
 		table.lastContact = table.standby
 	default:
 		table.lastContact = previous.lastContact
@@ -175,6 +177,18 @@ func countConfirmations(nodes []*node, shard int, leaderID uint32) int {
 		}
 	}
 	return count
+}
+
+// findEpoch returns the highest of the last or, with isFirst, the first epochs that the site's nodes have reported, or zero.
+func (site *siteRoutes) findEpoch(isFirst bool) (epoch uint64) {
+	for _, conn := range site.connections {
+		if isFirst {
+			epoch = max(epoch, conn.firstEpoch.Load())
+		} else {
+			epoch = max(epoch, conn.lastEpoch.Load())
+		}
+	}
+	return epoch
 }
 
 // selectConnection returns the leader of shard or, if that is unknown, avoided

@@ -10,7 +10,7 @@ import (
 
 func TestReinitializedNodeGetsRequestsOnlyUntilThePrimaryAnswers(t *testing.T) {
 	newPrimary := func(timeline uint64, awaitsStandby bool) *node {
-		return &node{topology: &pb.GetTopologyResponse{Role: pb.SiteRole_PRIMARY, Timelines: []uint64{timeline}, AwaitsStandby: awaitsStandby}}
+		return &node{conn: new(connection), topology: &pb.GetTopologyResponse{Role: pb.SiteRole_PRIMARY, Timelines: []uint64{timeline}, AwaitsStandby: awaitsStandby}}
 	}
 	reinitialized, serving := newPrimary(1, true), newPrimary(2, false)
 	table := buildRoutingTable([]*node{reinitialized}, nil, &routingTable{})

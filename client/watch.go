@@ -28,6 +28,7 @@ type WatchOptions struct {
 	After     ReadPoint
 	StartTime time.Time
 	// Without any of them, the feed starts up to about a second before the iteration does, or where the Client last had contact.
+	// If no node has served since Open, it fails with ErrUnavailable.
 	// AllowLaterStart takes the present of the first node that answers instead. Commits until that answer may be missing.
 	AllowLaterStart bool
 	// EndTimestamp and EndTime, unless they are zero, end the feed after the last transaction that is not above them.
@@ -84,12 +85,14 @@ func toWallTime(instant time.Time) int64 {
 func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[*ChangeBatch, error] {
 	return func(yield func(*ChangeBatch, error) bool) {
 		request, failure := options.toProto()
+		if failure == nil && !options.AllowLaterStart && len(request.ResumeToken) == 0 && request.Timeline == 0 && request.AfterTimestamp == 0 && request.StartWallTime == 0 {
+			failure = c.fixFeedStart(request)
+		}
 		if failure == nil {
 			w := &watcher{
 				client: c, request: request, prefersStandby: options.Standby, mayFallBack: !options.DisableFallback, streamCount: max(options.StreamCount, 1),
 				consume: func(batch *ChangeBatch) bool { return yield(batch, nil) },
 			}
-			w.needsStart = len(request.ResumeToken) == 0 && request.Timeline == 0 && request.AfterTimestamp == 0 && request.StartWallTime == 0 && !options.AllowLaterStart
 			failure = w.run(ctx)
 		}
 		if failure != nil {
@@ -111,8 +114,6 @@ type watcher struct {
 	streamCount    int
 	consume        func(*ChangeBatch) bool
 
-	// needsStart means that request has none, so each attempt would start later than the one before.
-	needsStart   bool
 	hasStarted   bool
 	lastWallTime int64
 	// wasRefused means that one site has refused the current position.
@@ -132,7 +133,6 @@ func (w *watcher) run(ctx context.Context) *Error {
 	defer context.AfterFunc(w.client.pool.ctx, cancel)()
 	target := destination{standby: w.prefersStandby, shard: anyShard}
 	for ; ; w.failureCount++ {
-		w.fixStart()
 		selected, failure := w.selectRoute(ctx, &target)
 		if failure == nil {
 			failure = w.receiveStreams(ctx, selected, target.standby)
@@ -160,18 +160,18 @@ func (w *watcher) run(ctx context.Context) *Error {
 	}
 }
 
-// fixStart gives a request without a start the newest epoch that the client has seen. Every later commit is above it.
-func (w *watcher) fixStart() {
-	if !w.needsStart || w.hasStarted {
-		return
+// fixFeedStart gives request an epoch that the client has seen, which every later commit is above. Otherwise each attempt would start later than the last.
+func (c *Client) fixFeedStart(request *pb.WatchRequest) *Error {
+	routes := c.pool.routes.Load()
+	// A feed that directly follows Open also covers its wait for a silent site.
+	followsOpen := time.Since(routes.discoveryTime) < timing.TopologyRefreshInterval
+	for _, site := range []*siteRoutes{&routes.primary, &routes.standby, &routes.lastContact} {
+		if epoch := site.findEpoch(followsOpen); epoch != 0 {
+			request.Timeline, request.AfterTimestamp, request.AllowsEarlierStart = site.timeline, uint64(kv.Epoch(epoch).Timestamp()), true
+			return nil
+		}
 	}
-	site, epoch := w.client.pool.routes.Load().lastContact, uint64(0)
-	for _, conn := range site.connections {
-		epoch = max(epoch, conn.epoch.Load().value)
-	}
-	if w.needsStart = epoch == 0; !w.needsStart {
-		w.request.Timeline, w.request.AfterTimestamp, w.request.AllowsEarlierStart = site.timeline, uint64(kv.Epoch(epoch).Timestamp()), true
-	}
+	return newError(ErrUnavailable, "the feed has no start, because no node has served since the client opened: watch again later, or pass a start")
 }
 
 // selectSite reports whether the standby gets the attempt after one that was throttled or unavailable.

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model), on the Java and Python clients.
 
-**Symptom.** Each failed with `UNAVAILABLE`, while a new client read at once. Python did the same with short timeouts.
+**Symptom.** Each failed with `UNAVAILABLE`, while a new client read at once.
 
 **Cause.** Java's floor only rose. Python asked the primary only with the time that the failed read had left.
 

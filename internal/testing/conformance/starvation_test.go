@@ -18,8 +18,8 @@ import (
 const (
 	// Each attempt of the slow update overlaps about 20 writes of its competitors.
 	slowUpdateDuration = 200 * time.Millisecond
-	competitorCount    = 4
-	competitorInterval = 40 * time.Millisecond
+	writeInterval      = 10 * time.Millisecond
+	writeTimeout       = time.Second
 )
 
 // requireCommitBesideWriters runs a slow update of reads, while Go clients repeat write with increasing indexes.
@@ -34,27 +34,36 @@ func (f fixture) requireCommitBesideWriters(t *testing.T, reads []step, write fu
 	defer writers.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	for first := range competitorCount {
-		writers.Go(func() {
-			for index := first; ctx.Err() == nil; index += competitorCount {
-				_ = database.Update(ctx, func(txn *client.Txn) error { return write(txn, index) }) // The locks of the slow update may fail it.
-				time.Sleep(competitorInterval)
-			}
-		})
-	}
+	// A write that waits for a lock must not delay those to other rows.
+	writers.Go(func() {
+		for index := 0; ctx.Err() == nil; index++ {
+			writers.Go(func() {
+				writeContext, cancelWrite := context.WithTimeout(ctx, writeTimeout)
+				defer cancelWrite()
+				_ = database.Update(writeContext, func(txn *client.Txn) error { return write(txn, index) }) // The locks of the slow update may fail it.
+			})
+			time.Sleep(writeInterval)
+		}
+	})
 	f.runSteps(t, "update", slices.Concat(reads, []step{newSleep(slowUpdateDuration), newPut("unstarved", "")})...)
 }
 
 // testQueueHead scans one row, which moves with every write.
 func (f fixture) testQueueHead(t *testing.T) {
-	f.requireCommitBesideWriters(t, []step{newScan("queue/", 1, false)}, func(txn *client.Txn, index int) error {
-		for head, err := range txn.Scan(client.PrefixRange([]byte("queue/"))) {
+	var rows []step
+	for index := range int(callTimeout / writeInterval) {
+		rows = append(rows, newPut(fmt.Sprintf("queue/%08d", index), ""))
+	}
+	f.runSteps(t, "commit", rows...)
+	f.requireCommitBesideWriters(t, []step{newScan("queue/", 1, false)}, func(txn *client.Txn, _ int) error {
+		queue := client.PrefixRange([]byte("queue/"))
+		queue.Limit = 1
+		for head, err := range txn.Scan(queue) {
 			if err != nil {
 				return err
 			}
 			txn.Delete(head.Key)
 		}
-		txn.Put(fmt.Appendf(nil, "queue/%08d", index), nil)
 		return nil
 	})
 }

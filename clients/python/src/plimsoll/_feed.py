@@ -66,6 +66,8 @@ class ChangeBatch:
 def watch_changes(
     pool: Pool, request: feed_pb2.WatchRequest, prefers_standby: bool, timeout: float
 ) -> Generator[ChangeBatch]:
+    pool.check_open()
+    _fix_start(pool, request)
     retrier: Retrier | None = None
     route = None
     standby, has_started, was_refused = prefers_standby, False, False
@@ -74,7 +76,6 @@ def watch_changes(
         error: PlimsollError
         try:
             pool.check_open()
-            _fix_start(pool, request)
             if not pool.list_routes(standby):
                 standby = not standby
             route = pool.select_route(standby, route)
@@ -121,10 +122,15 @@ def watch_changes(
 
 def _fix_start(pool: Pool, request: feed_pb2.WatchRequest) -> None:
     """Give a request without a start the newest known epoch. Otherwise each attempt would start later than the last."""
-    has_start = request.resume_token or request.timeline or request.after_timestamp or request.start_wall_time
-    if not has_start and (route := pool.last_contact) and route.topology.epoch:
-        request.timeline, request.after_timestamp = route.timeline, route.topology.epoch << EPOCH_SHIFT
-        request.allows_earlier_start = True
+    if request.resume_token or request.timeline or request.after_timestamp or request.start_wall_time:
+        return
+    if not (route := pool.last_contact):
+        raise UnavailableError(
+            "the feed has no start, because no node has served since the client opened: "
+            "watch again later, or pass a start"
+        )
+    request.timeline, request.after_timestamp = route.timeline, route.topology.epoch << EPOCH_SHIFT
+    request.allows_earlier_start = True
 
 
 def _decode_batch(response: feed_pb2.WatchResponse) -> ChangeBatch:

@@ -59,7 +59,7 @@ class Pool:
         self._members: set[tuple[int, str]] = set()
         # The highest count that a standby has reported on each timeline.
         self._attachment_counts: Counter[int] = Counter()
-        # The route with the newest epoch, of the primary if one is connected. It outlasts its connection.
+        # The route with the newest epoch, of the primary if that has one. It outlasts its connection.
         self.last_contact: Route | None = None
 
     def discover_nodes(self, endpoints: list[str], timeout: float) -> None:
@@ -230,8 +230,9 @@ class Pool:
                 self._attachment_counts[recorded.timeline] = topology.attachment_count
             self._failures.pop(connection.address, None)
             self._record_serving_primary()
-            routes = self.list_routes(standby=False) or self.list_routes(standby=True)
-            self.last_contact = max(routes, key=lambda route: route.topology.epoch, default=self.last_contact)
+            for standby in (True, False):
+                routes = [route for route in self.list_routes(standby) if route.topology.epoch]
+                self.last_contact = max(routes, key=lambda route: route.topology.epoch, default=self.last_contact)
             for node in topology.nodes:
                 self._add_node(node.client_address)
             self._changed.notify_all()

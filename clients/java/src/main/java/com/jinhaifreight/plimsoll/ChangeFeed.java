@@ -43,10 +43,15 @@ public final class ChangeFeed implements AutoCloseable {
   /** Gives a request without a start the newest known epoch. Otherwise each attempt would start later than the one before. */
   private void fixStart() {
     boolean hasStart = !request.getResumeToken().isEmpty() || request.getTimeline() != 0 || request.getAfterTimestamp() != 0 || request.getStartWallTime() != 0;
-    Site site = pool.getLastContact();
-    if (!hasStart && site.epoch != 0) {
-      request.setTimeline(site.timeline).setAfterTimestamp(site.epoch << Update.EPOCH_SHIFT).setAllowsEarlierStart(true);
+    if (hasStart) {
+      return;
     }
+    Site site = pool.getLastContact();
+    if (site.epoch == 0) {
+      throw new PlimsollException(ErrorKind.UNAVAILABLE,
+          "the feed has no start, because no node has served since the client opened: watch again later, or pass a start");
+    }
+    request.setTimeline(site.timeline).setAfterTimestamp(site.epoch << Update.EPOCH_SHIFT).setAllowsEarlierStart(true);
   }
 
   /**
@@ -92,7 +97,6 @@ public final class ChangeFeed implements AutoCloseable {
     }
     WatchStream current = stream;
     if (current == null) {
-      fixStart();
       usesStandby ^= pool.getSite(usesStandby).isEmpty();
       Site site = pool.requireSite(usesStandby);
       node = site.selectNode(null, node);

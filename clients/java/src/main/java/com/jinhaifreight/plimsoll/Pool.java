@@ -26,7 +26,7 @@ final class Pool {
   private final Thread prober = Transport.newDaemonThread(this::probeNodes);
   private volatile Site primary = new Site(Map.of(), 0);
   private volatile Site standby = primary;
-  /** The primary, or else the standby, as of the last time that either had a node. */
+  /** The primary, or else the standby, as of the last time that either had an epoch. */
   private volatile Site lastContact = primary;
   /** The members that the last serving primary has listed. */
   private Set<Kv.NodeAddress> members = Set.of();
@@ -123,8 +123,8 @@ final class Pool {
     primary = buildSite(Kv.SiteRole.PRIMARY);
     members = primary.isServing ? primary.members : members;
     standby = buildSite(Kv.SiteRole.STANDBY);
-    if (!primary.isEmpty() || !standby.isEmpty()) {
-      lastContact = getSite(primary.isEmpty());
+    if (primary.epoch != 0 || standby.epoch != 0) {
+      lastContact = getSite(primary.epoch == 0);
     }
   }
 
