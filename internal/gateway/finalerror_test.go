@@ -108,3 +108,18 @@ func TestOutcomeIsNotPermanentlyUnknownDuringLeaseWait(t *testing.T) {
 	h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "lease may not have expired")
 	requireEqual(t, "permanent", result.Error.Permanent, false)
 }
+
+func TestStandbyRefusesTimestampThatRestoreMayHaveLost(t *testing.T) {
+	h := newHarness(t, withStandbySite, withStandbyRole)
+	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: 5, VisibleCut: 5})
+	lost := &pb.ReadPoint{Standby: true, Timeline: testTimeline, MinTimestamp: 6}
+	waiting := h.submitWithoutEpoch(newBegin(lost))
+	h.changeSite(func(site *wire.SiteState) {
+		site.Timelines = []*wire.Timeline{{Id: testTimeline, Continuations: []*wire.Continuation{{Id: 71, StartTimestamp: 10, KeptTimestamp: new(uint64(5))}}}}
+	})
+	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: 20, VisibleCut: 20})
+	h.requireError(waiting, pb.Error_UNAVAILABLE, "has started a timeline")
+	for _, point := range []*pb.ReadPoint{lost, {Standby: true, Timeline: testTimeline, Timestamp: 6}} {
+		h.requireError(h.submitWithoutEpoch(newBegin(point)), pb.Error_SNAPSHOT_EXPIRED, "restored disks")
+	}
+}

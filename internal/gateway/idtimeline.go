@@ -68,12 +68,15 @@ func (v *siteView) checkUnknownTimeline(call *Call) *pb.Error {
 	return nil
 }
 
-// enterContinuation ends the calls of the previous timeline, and withdraws its epoch, with which a new ID would be expired.
+// enterContinuation ends the calls of the previous timeline. A primary also withdraws its epoch, with which a new ID would be expired.
 func (g *Gateway) enterContinuation() {
 	err := newError(pb.Error_UNAVAILABLE, "site %q has started a timeline", g.site.Site)
 	g.abandonMatchingCalls(err, func(call *Call) bool {
 		return call.readPoint.GetTimeline() != 0 && !call.readPoint.Pinned || call.finalError != nil
 	})
+	if !g.getRole().IsPrimary() {
+		return
+	}
 	// Shards do not know continuations. A late prepare would complete a second commit of a request whose first one the site has lost.
 	g.coordinator.replacePreparesWithQueries()
 	g.Bypass.view.Store(nil)

@@ -26,7 +26,7 @@ func (g *Gateway) handleSiteState(site *wire.SiteState) {
 	g.admission.setSite(site)
 	if g.getTimeline() != previousTimeline || g.getRole().IsPrimary() != wasPrimary {
 		g.leaveTimeline()
-	} else if g.clientTimeline != previousClientTimeline && wasPrimary {
+	} else if g.clientTimeline != previousClientTimeline {
 		g.enterContinuation()
 	}
 	g.updateLeaseRequirement()

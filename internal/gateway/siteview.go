@@ -113,7 +113,10 @@ func (v *siteView) checkTimeline(call *Call) *pb.Error {
 		isExpired = false
 	case *commitOperation:
 	default:
-		// A continuation changes no row of a pinned snapshot, or of a standby.
+		if kept := uint64(wire.FindRestoreLimit(v.site.Timelines, point.Timeline)); kept < point.MinTimestamp || kept < point.Timestamp && !point.Pinned {
+			return newError(pb.Error_SNAPSHOT_EXPIRED, "restored disks may have lost the commits of timeline %016x above timestamp %d", point.Timeline, kept)
+		}
+		// A continuation changes no other row of a standby, and none of a snapshot that is still pinned.
 		outlastsContinuation := len(descendants) == 0 && (point.Pinned || point.Standby)
 		isExpired = point.Timestamp != 0 && !outlastsContinuation || uint64(wire.FindLowestFork(descendants)) < point.MinTimestamp
 	}

@@ -53,6 +53,21 @@ func FindClientTimeline(history []*Timeline, baseID uint64, timestamp kv.Timesta
 	return baseID
 }
 
+// FindRestoreLimit returns the timestamp up to which the restores that have followed the client timeline id have kept every commit, or kv.MaxTimestamp.
+func FindRestoreLimit(history []*Timeline, id uint64) kv.Timestamp {
+	limit, isLater := kv.MaxTimestamp, false
+	for _, timeline := range history {
+		isLater = isLater || timeline.Id == id
+		for _, continuation := range timeline.Continuations {
+			if isLater && continuation.KeptTimestamp != nil {
+				limit = min(limit, kv.Timestamp(*continuation.KeptTimestamp))
+			}
+			isLater = isLater || continuation.Id == id
+		}
+	}
+	return limit
+}
+
 // IsFirstTimelineUnused reports whether a continuation has replaced the first timeline before its first timestamp. state may be nil.
 func (state *SiteState) IsFirstTimelineUnused() bool {
 	history := state.GetTimelines()

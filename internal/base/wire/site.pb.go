@@ -637,7 +637,9 @@ type Continuation struct {
 	// Its timestamps are above this one.
 	StartTimestamp uint64 `protobuf:"varint,2,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
 	// The standby's history has been found to be a prefix of it, so the standby enters it too.
-	IsConfirmed   bool `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	IsConfirmed bool `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// After restored disks: they had every commit up to this timestamp, and may lack later ones. From deployment version 5.
+	KeptTimestamp *uint64 `protobuf:"varint,4,opt,name=kept_timestamp,json=keptTimestamp,proto3,oneof" json:"kept_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +693,13 @@ func (x *Continuation) GetIsConfirmed() bool {
 		return x.IsConfirmed
 	}
 	return false
+}
+
+func (x *Continuation) GetKeptTimestamp() uint64 {
+	if x != nil && x.KeptTimestamp != nil {
+		return *x.KeptTimestamp
+	}
+	return 0
 }
 
 type Member struct {
@@ -3949,11 +3958,13 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0eTombstoneState\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bOBSOLETE\x10\x01\x12\r\n" +
-	"\tRECORDING\x10\x02\"j\n" +
+	"\tRECORDING\x10\x02\"\xa9\x01\n" +
 	"\fContinuation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12!\n" +
-	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\"\xcd\x01\n" +
+	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12*\n" +
+	"\x0ekept_timestamp\x18\x04 \x01(\x04H\x00R\rkeptTimestamp\x88\x01\x01B\x11\n" +
+	"\x0f_kept_timestamp\"\xcd\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12!\n" +
@@ -4432,6 +4443,7 @@ func file_internal_base_wire_site_proto_init() {
 	}
 	file_internal_base_wire_arbiter_proto_init()
 	file_internal_base_wire_history_proto_init()
+	file_internal_base_wire_site_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_base_wire_site_proto_msgTypes[18].OneofWrappers = []any{}
 	file_internal_base_wire_site_proto_msgTypes[27].OneofWrappers = []any{}
 	file_internal_base_wire_site_proto_msgTypes[28].OneofWrappers = []any{}

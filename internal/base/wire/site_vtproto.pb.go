@@ -103,6 +103,10 @@ func (m *Continuation) CloneVT() *Continuation {
 	r.Id = m.Id
 	r.StartTimestamp = m.StartTimestamp
 	r.IsConfirmed = m.IsConfirmed
+	if rhs := m.KeptTimestamp; rhs != nil {
+		tmpVal := *rhs
+		r.KeptTimestamp = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1332,6 +1336,11 @@ func (m *Continuation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeptTimestamp != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.KeptTimestamp))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsConfirmed {
 		i--
@@ -4777,6 +4786,9 @@ func (m *Continuation) SizeVT() (n int) {
 	if m.IsConfirmed {
 		n += 2
 	}
+	if m.KeptTimestamp != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.KeptTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6626,6 +6638,26 @@ func (m *Continuation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsConfirmed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptTimestamp", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeptTimestamp = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15558,6 +15590,26 @@ func (m *Continuation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsConfirmed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptTimestamp", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeptTimestamp = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -187,6 +187,11 @@ func (f *Feed) resolveStart() (failure *pb.Error) {
 		if f.start, failure = f.start.followForks(descendants); failure != nil {
 			return failure
 		}
+		// Only a token's proof tells whether a later position belongs to the restored history.
+		if kept := wire.FindRestoreLimit(f.view.site.Timelines, f.start.Timeline); f.start.Timestamp > kept && !f.start.hasProof && !f.start.isUpperBound {
+			return newError(pb.Error_HISTORY_DIVERGED, "position %v of timeline %016x is above timestamp %v, after which restored disks may have lost commits",
+				f.start.Timestamp, f.start.Timeline, kept)
+		}
 	} else if f.freshEpoch != 0 && f.view.wasOnlyPrimaryAt(f.freshEpoch) {
 		return newError(pb.Error_HISTORY_DIVERGED, "timeline %016x is not an ancestor of the timeline of site %q: it was abandoned, or belongs to another deployment", f.start.Timeline, f.view.site.Site)
 	} else {

@@ -313,3 +313,12 @@ func TestUpperBoundStartsAtNewestDeliverablePositionBelowIt(t *testing.T) {
 		}
 	}
 }
+
+func TestReadPointAboveRestoreIsRefused(t *testing.T) {
+	const continuation = 9
+	f := newFixture(t)
+	f.site.Timelines[0].Continuations = []*wire.Continuation{{Id: continuation, StartTimestamp: 10, KeptTimestamp: new(uint64(5))}}
+	f.requireNext(f.open(&pb.WatchRequest{Timeline: testTimeline, AfterTimestamp: 6}), 0, pb.Error_HISTORY_DIVERGED)
+	f.requireNext(f.open(&pb.WatchRequest{Timeline: testTimeline, AfterTimestamp: 5}), 10, 0)
+	f.requireNext(f.open(&pb.WatchRequest{Timeline: continuation, AfterTimestamp: 20}), 100, 0)
+}

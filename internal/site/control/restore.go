@@ -33,23 +33,28 @@ func (a *Agent) isCheckedByOtherSite() bool {
 	return restorecheck.IsWaived(a.state, []uint64{a.settings.ProcessId}) || a.progress.Watermark != 0 && a.isCheckedByLeader()
 }
 
-// compareRestoredShards aggregates the restore reports of a primary's shards under mode (H10).
-func (table shardTable) compareRestoredShards(mode *wire.Mode) (comparison failover.RestoreComparison) {
-	completeUpTo := uint64(kv.MaxTimestamp)
+// findRestorePoint returns the lowest RestoreReport.CompleteUpTo under mode or nil, and the number of shards without a report.
+func (table shardTable) findRestorePoint(mode *wire.Mode) (completeUpTo *uint64, pendingCount int) {
 	for index := range table {
-		if entry := &table[index]; entry.HasApplied(mode) && entry.Restore != nil {
-			completeUpTo = min(completeUpTo, entry.Restore.CompleteUpTo)
-		} else {
-			comparison.PendingCount++
+		if entry := &table[index]; !entry.HasApplied(mode) || entry.Restore == nil {
+			pendingCount++
+		} else if completeUpTo == nil || entry.Restore.CompleteUpTo < *completeUpTo {
+			completeUpTo = new(entry.Restore.CompleteUpTo)
 		}
 	}
-	if comparison.PendingCount > 0 {
+	return completeUpTo, pendingCount
+}
+
+// compareRestoredShards aggregates the restore reports of a primary's shards under mode (H10).
+func (table shardTable) compareRestoredShards(mode *wire.Mode) (comparison failover.RestoreComparison) {
+	completeUpTo, pendingCount := table.findRestorePoint(mode)
+	if comparison.PendingCount = pendingCount; pendingCount > 0 {
 		return comparison
 	}
-	comparison.CompleteUpTo = &completeUpTo
+	comparison.CompleteUpTo = completeUpTo
 	var checksum uint64
 	for index := range table {
-		if report := table[index].Restore; isSameTimestamp(report.CheckedAfter, &completeUpTo) {
+		if report := table[index].Restore; isSameTimestamp(report.CheckedAfter, completeUpTo) {
 			checksum += report.Checksum
 			comparison.HasMismatch = comparison.HasMismatch || report.HasMergedCommits
 		} else {

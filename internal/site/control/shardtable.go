@@ -84,6 +84,9 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector.Detector, r
 	if shards.RestoredCount = restoredCount; restoredCount > 0 && failover.NeedsRestoreComparison(state) {
 		shards.Restore = table.compareRestoredShards(mode)
 	}
+	if restoredCount > 0 {
+		shards.RestoredUpTo, _ = table.findRestorePoint(mode)
+	}
 	for index := range table {
 		entry, shard := &table[index], kv.ShardID(index)
 		if entry.getLeader(d, now) == 0 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -18,7 +19,11 @@ func (t *transition) continueTimeline() {
 	// The copy of the control group may be older than that of a shard.
 	epoch := max(t.NextEpoch, t.EpochCeiling, t.Shards.LastCommit.Epoch(), kv.Epoch(max(t.state.EpochFloor, t.state.RestoredEpoch)))
 	t.edit().RestoredEpoch = uint64(epoch)
-	t.appendContinuation(&wire.Continuation{StartTimestamp: uint64((epoch + 1).Timestamp() - 1)})
+	continuation := &wire.Continuation{StartTimestamp: uint64((epoch + 1).Timestamp() - 1)}
+	if t.state.Allows(version.V5) {
+		continuation.KeptTimestamp = t.Shards.RestoredUpTo
+	}
+	t.appendContinuation(continuation)
 }
 
 // continueFirstTimeline runs when a new primary starts to serve. The first timeline derives from the deployment ID, so

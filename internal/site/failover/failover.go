@@ -85,6 +85,8 @@ type Shards struct {
 	// ResolvedTimestamp, and of every visible cut that the standby has lost with its disks.
 	EarliestWallTime, ResolvedWallTime int64
 	LastCommit                         kv.Timestamp
+	// RestoredUpTo is how far the shards that await the check of restored disks had every commit, or nil if none has reported.
+	RestoredUpTo *uint64
 }
 
 // HasCut reports whether a standby with the given cut can be promoted.
