@@ -48,7 +48,7 @@ It may only be cut off from its site, and in any case has batches above the log'
 | The budget is used up | The holder closes its window, so writes are refused at the lag limit. |
 | `rereplication_delay` passes | The shards move as in `node remove`: the new replica stages its rows before it gives up the old disk. |
 | Switchover, forced or automatic promotion | Refused while a log exists. Catching up needs no primary, so a disk that returns after the primary's loss makes the site promotable at the cut. |
-| `node recover` on the primary, or a rejoin | A replica reads its logs before it follows a new Mode. Logs end with their timeline. The fetch for a recovered shard needs that shard's standby replica, as before. |
+| `node recover` on the primary, or a rejoin | A replica reads its logs before it follows a new Mode. The logs [continue on the new timeline](bugs/recover-beside-dead-standby-node.md). The fetch for a recovered shard needs that shard's standby replica, as before. |
 | A restored replica | It is below the start, and refills. |
 | A restored holder | Its log is below the cut, and is replaced. |
 | The lag limit is lifted | The same, until the primary's checkpoint passes the log. The cut then stands still, as before. |
@@ -58,8 +58,8 @@ It may only be cut off from its site, and in any case has batches above the log'
 ### What the first batch proves
 
 A holder has no digest of the shard at the start, and a new control leader has none either. Replicating a position per shard with every cut would tax the main job.
-So the primary vouches: only a leader whose process has been checked against the standby (H3) serves a log's first batch. If that leader's node has restarted since the standby node died,
-and before the log began, writes stop as before. The replica compares the digests when it returns.
+So at first the primary vouched: only a leader whose process had been checked against the standby (H3) served a log's first batch. That [stopped the writes after a restart](bugs/primary-restart-blocks-outage-log.md),
+and each cut now carries the digests that have changed. The replica compares the digests when it returns.
 
 ## Results
 

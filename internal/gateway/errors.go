@@ -47,7 +47,7 @@ func convertFailure(failure wire.Failure, key []byte) *pb.Error {
 	case wire.Failure_FAILURE_LOCK_QUEUE_FULL:
 		code, message = pb.Error_THROTTLED, "too many transactions are queued for the lock on a key"
 	case wire.Failure_FAILURE_LOW_DISK_SPACE:
-		code, message = pb.Error_THROTTLED, "a shard's node is low on disk space"
+		code, message = pb.Error_THROTTLED, "a shard's node is low on disk space, in this site or in the standby"
 	}
 	return &pb.Error{Code: code, Message: message, Key: key}
 }

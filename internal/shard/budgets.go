@@ -43,6 +43,8 @@ type budgets struct {
 	// outcomeBytes grows for as long as the watermark does not advance.
 	outcomeBytes   int
 	isDiskSpaceLow bool
+	// isDiskSpaceCritical is wal.Stats.CriticalSpace.
+	isDiskSpaceCritical bool
 	// spareDiskBytes is wal.Stats.SpareBytes.
 	spareDiskBytes uint64
 	// pinningShards keep the shared log over its budget.
@@ -120,6 +122,7 @@ func (w *Worker) measureUsage() {
 		w.pins.releaseForSpace()
 	}
 	b.isDiskSpaceLow, b.spareDiskBytes, b.pinningShards = logStats.LowSpace, logStats.SpareBytes, logStats.PinningGroups
+	b.isDiskSpaceCritical = logStats.CriticalSpace
 }
 
 // isUnderPressure reports whether checkpoints should run as early as they may.

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -36,6 +37,12 @@ func (b *budgets) isOutcomeMemoryLow() bool {
 
 // acceptsOnlyDeletes lets an operator free the disk space whose lack refuses other writes.
 func (b *budgets) acceptsOnlyDeletes() bool { return b.isDiskSpaceLow && !b.isDeltaFull() }
+
+// hasSpaceForStream reports whether a node of the standby with state may receive batches. Deletes can free its space only if it takes
+// the writes that precede them. From deployment version 5, the primary accepts no others once it has heard of the shortage.
+func (b *budgets) hasSpaceForStream(state *wire.SiteState) bool {
+	return !b.isDiskSpaceLow || !b.isDiskSpaceCritical && state.Allows(version.V5)
+}
 
 // getMaxWriteBytes falls as the deltas grow, so that large writes are refused before small ones.
 // It is a power of two, which keeps announcements rare, or zero for no limit.

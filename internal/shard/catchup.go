@@ -42,7 +42,8 @@ type importer struct {
 	catchUp *catchUp
 	repair  repairState
 	// replacement is set while the replica needs the rows at the cut in order to re-form its group.
-	replacement *changestream.Receiver
+	replacement           *changestream.Receiver
+	nextReplacementReport time.Duration
 }
 
 // catchUp is a row diff into the replica's base. No checkpoint runs meanwhile.

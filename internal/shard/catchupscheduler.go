@@ -49,7 +49,7 @@ func (s *replicaSet) countFetches() (count int) {
 func (s *replicaSet) paceRefills() {
 	pacing, shardCount := s.site.progress.RefillPacing, uint64(0)
 	for _, r := range s.running {
-		if r.standby != nil && r.standby.getRefillProgress(r.imports.catchUp) == wire.Refill_REFILL_FETCHING {
+		if r.imports.isFetchingReplacement() || r.standby != nil && r.standby.getRefillProgress(r.imports.catchUp) == wire.Refill_REFILL_FETCHING {
 			shardCount++
 		}
 	}

@@ -81,11 +81,11 @@ func (l *leader) maybeProposeMode() {
 	if l.isSuperseded() {
 		return
 	}
-	// A fenced replica takes no batch, so it would stay below the cut.
-	if l.mode.Role == wire.Role_ROLE_STANDBY && mode.Role != l.mode.Role && l.hasOutageLogs() && !l.hasReadOutageLogs {
+	// A fenced or forked replica takes no batch of its outage logs, so it would stay below the cut.
+	isFork := mode.Timeline != l.mode.Timeline
+	if l.mode.Role == wire.Role_ROLE_STANDBY && (isFork || mode.Role != l.mode.Role) && l.hasOutageLogs() && !l.hasReadOutageLogs {
 		return
 	}
-	isFork := mode.Timeline != l.mode.Timeline
 	hasStalePrepares := isFork && !mode.ExportsPrepares && l.state.InDoubtCount() > 0 && !l.state.IsRecovered()
 	if hasStalePrepares && !mode.Role.IsStandby() {
 		return

@@ -43,5 +43,5 @@ func (s *localShard) getProgress() *wire.SiteProgress {
 	if progress := s.site.progress; progress.Timeline == s.state.Mode().Timeline {
 		return progress
 	}
-	return nil
+	return s.getFormerProgress()
 }

@@ -10,7 +10,7 @@ import (
 func (l *primaryLeader) receiveStreamAck(from kv.NodeID, ack *wire.StreamAck) {
 	s, now := &l.shipper, l.env.Now()
 	if ack.StartsOutageLog {
-		if !s.mayStartOutageLog() {
+		if !s.mayStartOutageLog(ack) {
 			return
 		}
 		ack = ack.CloneVT()
@@ -27,10 +27,12 @@ func (l *primaryLeader) receiveStreamAck(from kv.NodeID, ack *wire.StreamAck) {
 	}
 }
 
-// mayStartOutageLog reports whether the shard is known to have the standby's history without a comparison (O3).
-// A leader on rolled-back disks would otherwise pass its challenge against the empty log, and lose confirmed commits unnoticed.
-func (s *shipper) mayStartOutageLog() bool {
-	return s.getProgress().GetCut() != 0 && !s.isShippingHeld()
+// mayStartOutageLog reports whether the shard is known to have the standby's history up to the start of the empty log of ack (O3).
+// A leader on rolled-back disks would otherwise pass its challenge against that log, and lose confirmed commits unnoticed.
+func (s *shipper) mayStartOutageLog(ack *wire.StreamAck) bool {
+	isChecked := s.getProgress().GetCut() != 0 && !s.isShippingHeld()
+	// A promotion decides against whatever else the other site has up to the fork (H4).
+	return isChecked || ack.Received <= s.state.Mode().ForkTimestamp || s.state.MatchesProof(kv.Timestamp(ack.Received), ack.StartProof)
 }
 
 // receivePassiveAck checks the history of a replica that needs a refill, and leaves the stream to its subscriber.

@@ -19,7 +19,8 @@ func (w *Worker) openOutageLogs(store storage.OutageLogStore) (err error) {
 }
 
 func (w *Worker) tickOutageLogs() {
-	site := outagelog.Site{State: w.site.SiteState, IsStateConfirmed: w.isStateConfirmed, PrimaryNodes: w.site.remoteNodes, IsDiskSpaceLow: w.budgets.isDiskSpaceLow}
+	site := outagelog.Site{State: w.site.SiteState, IsStateConfirmed: w.isStateConfirmed, PrimaryNodes: w.site.remoteNodes}
+	site.IsDiskSpaceLow, site.IsDiskFull = w.budgets.isDiskSpaceLow, !w.budgets.hasSpaceForStream(w.site.SiteState)
 	if progress := w.site.progress; progress.Timeline == w.site.GetMode().GetTimeline() {
 		site.Cut = kv.Timestamp(progress.Cut)
 	}

@@ -28,23 +28,44 @@ type outageReader struct {
 	damagedLogID uint64
 }
 
-// listOutageLogs returns nil unless the replica is on the site's timeline.
+// listOutageLogs returns the shard's logs of the timeline that the replica has applied.
 func (s *localShard) listOutageLogs() []*wire.OutageLog {
-	if len(s.site.OutageLogs) == 0 || s.state.Mode().Timeline != s.site.Mode.Timeline {
+	if len(s.site.OutageLogs) == 0 {
 		return nil
 	}
-	return s.site.ListOutageLogs(s.shard)
+	former, current := s.site.SplitOutageLogs(s.shard)
+	switch timeline := s.state.Mode().Timeline; {
+	case timeline == s.site.Mode.Timeline:
+		return current
+	case len(former) > 0 && timeline == former[0].FormerTimeline:
+		return former
+	}
+	return nil
+}
+
+// getFormerProgress returns nil unless the replica is on a timeline that the site has left with outage logs of the shard (O6).
+// The result has the last cut of that timeline. No fork is below it, so checkpoints may reach it.
+func (s *localShard) getFormerProgress() *wire.SiteProgress {
+	former, current := s.site.SplitOutageLogs(s.shard)
+	if timeline := s.state.Mode().Timeline; len(former) > 0 && timeline == former[0].FormerTimeline {
+		return &wire.SiteProgress{Timeline: timeline, Cut: current[0].Start, Watermark: current[0].Start}
+	}
+	return nil
 }
 
 func (s *localShard) hasOutageLogs() bool { return len(s.listOutageLogs()) > 0 }
 
 // getApplyLimit returns how far a standby replica may apply the batches in its log.
 func (s *localShard) getApplyLimit() kv.Timestamp {
-	cut := kv.Timestamp(s.getProgress().GetCut())
+	return min(kv.Timestamp(s.getProgress().GetCut()), max(s.getUnloggedEnd(), s.state.GetCheckedTimestamp()))
+}
+
+// getUnloggedEnd returns how far the replica's own batches, and no outage log, define the shard's history.
+func (s *localShard) getUnloggedEnd() kv.Timestamp {
 	if logs := s.listOutageLogs(); len(logs) > 0 {
-		return min(cut, max(kv.Timestamp(logs[0].Start), s.state.GetCheckedTimestamp()))
+		return kv.Timestamp(logs[0].Start)
 	}
-	return cut
+	return kv.MaxTimestamp
 }
 
 // getCheckedTimestamp returns wire.ShardReport.CheckedTimestamp.
@@ -85,7 +106,7 @@ func (l *standbyLeader) hasLostCut() bool {
 func (l *standbyLeader) mayReadOutageLog(c *catchUp) bool {
 	isBacklogFull := l.state.Applied() < l.getApplyLimit() && (l.state.BacklogBytes() > 2*outagelog.PageBytes || l.getFreeBacklogBytes() <= 0)
 	isDeltaFull := l.budgets.isNearlyFull() && l.store.DeltaBytes() > l.budgets.deltaBytes/l.budgets.replicaCount/4
-	return l.isLogApplied() && !isBacklogFull && !isDeltaFull && !l.budgets.isDiskSpaceLow && !c.isInstallingRefill()
+	return l.isLogApplied() && !isBacklogFull && !isDeltaFull && l.budgets.hasSpaceForStream(l.site.SiteState) && !c.isInstallingRefill()
 }
 
 // tickOutageReader requests the next page, and decides whether the shard needs a refill.

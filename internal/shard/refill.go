@@ -165,11 +165,16 @@ func (refill *refill) isSource(node kv.NodeID) bool {
 	return l.isCurrent() && l.needsRefill() && l.mode.Timeline == refill.timeline && l.receiver.GetSource() == node
 }
 
-// describeRefill adds what the control leader needs to measure and pace the site's refills.
-func (l *standbyLeader) describeRefill(report *wire.ShardReport, c *catchUp) {
+// describeFetch accepts a nil catchUp.
+func (c *catchUp) describeFetch(report *wire.ShardReport) {
 	if c != nil && c.refill != nil && report.Refill == wire.Refill_REFILL_FETCHING {
 		report.RefillReceivedBytes, report.RefillExpectedBytes = c.receivedBytes, c.expectedBytes
 	}
+}
+
+// describeRefill adds what the control leader needs to measure and pace the site's refills.
+func (l *standbyLeader) describeRefill(report *wire.ShardReport, c *catchUp) {
+	c.describeFetch(report)
 	if c != nil && c.refill != nil {
 		report.RefillTimestamp = uint64(c.refill.rowsTimestamp)
 	}
@@ -177,9 +182,9 @@ func (l *standbyLeader) describeRefill(report *wire.ShardReport, c *catchUp) {
 		report.RefillDigest = c.sourceHistory.GetEndDigest()
 	}
 	report.CheckedTimestamp, report.IsReadingOutageLog = uint64(l.getCheckedTimestamp()), l.hasOutageLogs() && !l.outage.hasGap && c == nil
-	report.HasDamagedOutageLog = l.hasDamagedOutageLog()
+	report.HasDamagedOutageLog, report.LastIncarnationId = l.hasDamagedOutageLog(), l.state.GetLastIncarnationID()
 	report.AppliedEarliestWallTime = l.state.GetEarliestWallTime(l.state.Applied())
-	report.IsStreaming = report.Refill == wire.Refill_REFILL_NONE && l.isReceiving() && l.getFreeBacklogBytes() > 0 && !l.budgets.isDiskSpaceLow
+	report.IsStreaming = report.Refill == wire.Refill_REFILL_NONE && l.isReceiving() && l.getFreeBacklogBytes() > 0 && l.budgets.hasSpaceForStream(l.site.SiteState)
 }
 
 // tickRefill takes the replica's current leader, or nil.
@@ -205,7 +210,7 @@ func (i *importer) tickRefill(c *catchUp, current *standbyLeader) {
 	case c.refill.phase == refillFetching:
 		if rows := c.refill.rowsTimestamp; rows != 0 && l.isCurrent() && !i.state.IsStale() && rows < l.getRefillTimestamp() {
 			c.fetcher.MaybeCancel(errRefillSuperseded)
-		} else if i.raft.IsRemoved() {
+		} else if i.raft.IsRemoved() || i.isFetchObsolete(c.refill, current) {
 			c.fetcher.MaybeCancel(errRefillAbandoned)
 		}
 	case !l.isCurrent() || i.raft.IsRemoved() || c.refill.phase == refillStaged && !l.isStagedDiffUseful(c.target.Timestamp()):
@@ -213,6 +218,14 @@ func (i *importer) tickRefill(c *catchUp, current *standbyLeader) {
 	case c.refill.phase == refillStaged && l.mayInstallRefill(c.refill.rowsTimestamp):
 		c.refill.propose(l)
 	}
+}
+
+// isFetchObsolete reports whether the stream or an outage log has taken the place of refill, which would keep the replica from its checkpoints.
+// l is the current leader, or nil. A round keeps its fetches, and so does a leader that has yet to hear from the primary.
+func (i *importer) isFetchObsolete(refill *refill, l *standbyLeader) bool {
+	hasPassedRows := refill.rowsTimestamp != 0 && !i.state.IsStale() && i.state.Applied() >= refill.rowsTimestamp
+	isFollowing := l == refill.leader && l.isReceiving() && !l.needsRefill() && l.getRefillTimestamp() == 0
+	return hasPassedRows || isFollowing
 }
 
 func (refill *refill) propose(l *standbyLeader) {

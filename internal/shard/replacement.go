@@ -5,6 +5,9 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
 )
 
@@ -58,10 +61,10 @@ func (i *importer) hasSiteCut() bool {
 // isStagedRefillBehind reports whether the retained refill reaches neither the site's cut nor the outage logs that lead to it.
 func (i *importer) isStagedRefillBehind() bool {
 	required := i.site.progress.Cut
-	if logs := i.site.ListOutageLogs(i.shard); len(logs) > 0 {
+	if _, logs := i.site.SplitOutageLogs(i.shard); len(logs) > 0 {
 		required = logs[0].Start
 	}
-	return uint64(i.catchUp.refill.rowsTimestamp) < required
+	return uint64(i.catchUp.refill.rowsTimestamp) < required || i.catchUp.refill.timeline != i.site.Mode.Timeline
 }
 
 // setAwaitsReplacementRefill starts or ends the wait of a group's best survivor for the rows at the cut.
@@ -69,7 +72,7 @@ func (i *importer) setAwaitsReplacementRefill(isAwaited bool) {
 	switch {
 	case !isAwaited:
 		i.replacement = nil
-	case i.replacement == nil:
+	case i.replacement == nil || i.replacement.GetTimeline() != i.site.Mode.Timeline:
 		i.env.Logger().Info("fetching a shard's rows from the primary before its removed replica is given up", "shard", i.shard)
 		i.replacement = changestream.NewReceiver(i.env, changestream.SoleLeadership{}, i.shard, i.site.Mode.Timeline, i.state.ResolvedTimestamp(), i.describeHistoryEnd())
 	case i.catchUp.hasRetainedRefill() && i.isStagedRefillBehind():
@@ -85,6 +88,16 @@ func (i *importer) tickReplacement() {
 	i.replacement.SetHistoryEndDigest(i.describeHistoryEnd().EndDigest)
 	i.replacement.SetSiteCut(kv.Timestamp(i.site.progress.Cut))
 	i.replacement.Tick(i.state, 0, i.site.remoteNodes)
+	if now := i.env.Now(); now >= i.nextReplacementReport && i.site.Allows(version.V5) && i.isFetchingReplacement() {
+		report := &wire.ShardReport{Shard: uint32(i.shard), Refill: wire.Refill_REFILL_FETCHING}
+		i.catchUp.describeFetch(report)
+		i.env.Send(i.site.self, &wire.ReplacementReport{Node: uint32(i.site.self), Report: report})
+		i.nextReplacementReport = now + timing.ReportRepeatInterval
+	}
+}
+
+func (i *importer) isFetchingReplacement() bool {
+	return i.replacement != nil && !i.catchUp.hasRetainedRefill()
 }
 
 // maybeStartReplacementRefill fetches the rows at the cut, so that the site can be promoted as soon as they are installed.

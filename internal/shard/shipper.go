@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
@@ -17,6 +18,8 @@ type shipper struct {
 	predecessorID uint64
 	digests       *digestChecker
 	recorder      *digestRecorder
+	// isStandbyDiskSpaceLow is from the subscriber's last acknowledgment.
+	isStandbyDiskSpaceLow bool
 }
 
 func newShipper(local *localShard, log *leader) shipper {
@@ -67,7 +70,7 @@ func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 	if history, isProven := s.checkAck(subscriber, ack); isProven {
 		s.fencingTokens.ReceiveToken(ack.FencingToken)
 		s.recordAcceptedAck(ack, history)
-		s.recorder.acknowledged = kv.Timestamp(ack.Received)
+		s.recorder.acknowledged, s.isStandbyDiskSpaceLow = kv.Timestamp(ack.Received), ack.IsDiskSpaceLow && s.site.Allows(version.V5)
 		s.sender.ReceiveAck(subscriber, ack)
 	}
 }

@@ -87,9 +87,10 @@ func (l *standbyLeader) tick(c *catchUp) {
 	}
 	freeBytes := l.getFreeBacklogBytes()
 	// A stale replica would discard the batches, and its refill brings the same rows.
-	if l.budgets.isDiskSpaceLow || l.state.IsStale() {
+	if !l.budgets.hasSpaceForStream(l.site.SiteState) || l.state.IsStale() {
 		freeBytes = 0
 	}
+	l.receiver.SetDiskSpaceLow(l.budgets.isDiskSpaceLow)
 	l.receiver.SetRefillTimestamp(l.getRefillTimestamp())
 	l.receiver.SetSiteCut(kv.Timestamp(l.getProgress().GetCut()))
 	l.receiver.SetRefillHistory(c.getRefillHistory())

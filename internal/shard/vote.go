@@ -169,6 +169,8 @@ func (l *primaryLeader) checkAdmission(t *transaction) wire.Failure {
 		return wire.Failure_FAILURE_WRONG_MODE
 	case l.entry.Len() >= maxUnproposedBytes || l.waiters.count+len(l.awaitingEpoch) >= maxWaiterCount || l.reads.loads.isFull():
 		return wire.Failure_FAILURE_OVERLOADED
+	case l.shipper.isStandbyDiskSpaceLow && l.site.IsLimitEnforced() && len(t.request.Mutations) > 0 && !kv.Mutations(t.request.Mutations).IsDeletion():
+		return wire.Failure_FAILURE_LOW_DISK_SPACE
 	}
 	return l.budgets.checkMutations(t.request.Mutations)
 }

@@ -1,13 +1,18 @@
 # After `node recover` beside a dead standby node, the primary stops
 
-**Status.** Open. **Found by** an independent tester (a model), on outage logs.
+**Found by** an independent tester (a model), on outage logs.
 
 **Symptom.** Outage logs stood in for a dead standby node, and the primary lost two disks. `node recover` reported the site as available, and 20 s later it refused writes and reads.
 `status` advises `standby suspend`, after which a write succeeded.
 
 **Cause.** The standby follows a new timeline through a rejoin, which waits for the replica of every shard. An outage log cannot stand in for one, and ends with its timeline.
 
-**No fix was built.** A refusal would leave both sites down, because that standby cannot be promoted either. Lifting the lag limit would allow an unbounded loss without consent.
-A fix needs outage logs that continue across a fork, and a replica that rolls back when it returns.
+**Fix.** From deployment version 5, the standby follows without the replicas that are dead or logged, if the fork keeps its cut (O6). Their logs are marked with the old timeline, and new ones start at the cut.
+A returning replica reads the former, forks, and reads the latter, so it needs no primary. A fork applies batches that no log has been compared with, so the cut passes the fork in one step.
 
-**Test.** `recover-during-standby-outage-stops-primary`, an expected failure.
+**Rejected.** A refusal would leave both sites down. Lifting the lag limit would allow an unbounded loss without consent. Dropping the old logs would destroy the standby's only copy of confirmed commits.
+
+**Limit.** A replica can miss [only one timeline](../standby-limits.md) this way.
+
+**Tests.** `TestWritesOutlastStandbyFaultBeforeRecovery`, `TestReturningReplicaReadsOutageLogsOfBothTimelines`, `TestEvacuationOutlastsRecovery`, `TestCutBesideOutageLogsPassesForkInOneStep`,
+and the scenario `recover-during-standby-outage-stops-primary`.

@@ -37,6 +37,13 @@ func (state *SiteState) ListOutageLogs(shard kv.ShardID) []*OutageLog {
 	return logs[:sort.Search(len(logs), func(index int) bool { return logs[index].Shard > uint32(shard) })]
 }
 
+// SplitOutageLogs divides the result of ListOutageLogs into the logs of the former and of the current timeline.
+func (state *SiteState) SplitOutageLogs(shard kv.ShardID) (former, current []*OutageLog) {
+	logs := state.ListOutageLogs(shard)
+	formerCount := sort.Search(len(logs), func(index int) bool { return logs[index].FormerTimeline == 0 })
+	return logs[:formerCount], logs[formerCount:]
+}
+
 // FindOpenOutageLog returns the log that receives the change stream of shard, or nil.
 func (state *SiteState) FindOpenOutageLog(shard kv.ShardID) *OutageLog {
 	if logs := state.ListOutageLogs(shard); len(logs) > 0 {

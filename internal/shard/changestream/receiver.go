@@ -53,6 +53,8 @@ type Receiver struct {
 	isPassive       bool
 	// outageLogStart is zero unless StartOutageLog has been called.
 	outageLogStart kv.Timestamp
+	startProof     *wire.ShardProof
+	isDiskSpaceLow bool
 
 	// lastCommits describes the log at lastCommitsEnd.
 	lastCommits    *wire.LastCommits
@@ -183,8 +185,10 @@ func (r *Receiver) computeSenderDigest(batch *wire.ChangeBatch) uint64 {
 	return incarnation.ComputeBatchDigest(batch, r.accepted)
 }
 
-// StartOutageLog makes a new receiver without a history take the primary's word for the commits up to its start.
-func (r *Receiver) StartOutageLog() { r.outageLogStart = r.accepted }
+// StartOutageLog makes a new receiver without a history take the primary's word for the commits up to its start. proof may be nil.
+func (r *Receiver) StartOutageLog(proof *wire.ShardProof) {
+	r.outageLogStart, r.startProof = r.accepted, proof
+}
 
 func (r *Receiver) isOutageLogStart(timestamp kv.Timestamp) bool {
 	return r.outageLogStart != 0 && timestamp == r.outageLogStart
@@ -226,6 +230,12 @@ func (r *Receiver) GetAccepted() kv.Timestamp { return r.accepted }
 
 // SetRefillTimestamp sets the timestamp that acknowledgments ask the primary to pin, or zero.
 func (r *Receiver) SetRefillTimestamp(timestamp kv.Timestamp) { r.refillTimestamp = timestamp }
+
+// SetDiskSpaceLow sets wire.StreamAck.IsDiskSpaceLow.
+func (r *Receiver) SetDiskSpaceLow(isLow bool) { r.isDiskSpaceLow = isLow }
+
+// GetTimeline returns the timeline of the stream.
+func (r *Receiver) GetTimeline() uint64 { return r.timeline }
 
 // SetSiteCut sets the cut that acknowledgments name while the log is below it.
 func (r *Receiver) SetSiteCut(cut kv.Timestamp) { r.siteCut = cut }
@@ -283,6 +293,9 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 		ReceivedDigest: r.receivedDigest, LastCommits: r.lastCommits,
 	}
 	ack.StateVersion, ack.IsPassive, ack.StartsOutageLog = r.stateVersion, r.isPassive, r.isOutageLogStart(log.ResolvedTimestamp())
+	if ack.IsDiskSpaceLow = r.isDiskSpaceLow; ack.StartsOutageLog {
+		ack.StartProof = r.startProof
+	}
 	if r.siteCut > log.ResolvedTimestamp() {
 		ack.MissingCut = uint64(r.siteCut)
 	}

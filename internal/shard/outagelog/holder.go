@@ -35,9 +35,10 @@ type Site struct {
 	// IsStateConfirmed is set by wire.StateConfirmed.
 	IsStateConfirmed bool
 	// Cut is zero while it is unknown.
-	Cut            kv.Timestamp
-	PrimaryNodes   []kv.NodeID
-	IsDiskSpaceLow bool
+	Cut          kv.Timestamp
+	PrimaryNodes []kv.NodeID
+	// IsDiskSpaceLow restricts the primary to deletes, and IsDiskFull closes the window.
+	IsDiskSpaceLow, IsDiskFull bool
 }
 
 // Holder runs the outage logs of one worker's shards.
@@ -115,10 +116,10 @@ func (h *Holder) tickLog(log *heldLog, site Site) bool {
 		log.subscriber = nil
 	case site.Cut != 0:
 		if log.subscriber == nil {
-			log.subscriber = newSubscriber(log.segmentedLog, site.State.Mode.Timeline)
+			log.subscriber = newSubscriber(log.segmentedLog, site.State.Mode.Timeline, assigned[index].StartProof)
 		}
 		usedBytes := h.config.UsedBytes.Load()
-		log.subscriber.tick(site, usedBytes, site.IsDiskSpaceLow || usedBytes >= h.config.BudgetBytes)
+		log.subscriber.tick(site, usedBytes, site.IsDiskFull || usedBytes >= h.config.BudgetBytes)
 	}
 	log.startNextJob()
 	return true

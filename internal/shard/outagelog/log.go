@@ -244,18 +244,29 @@ func (l *segmentedLog) startRead() {
 	if segment := l.segments[count-1].OutageSegmentID; cursor.segment != segment || cursor.timestamp > after {
 		cursor = readCursor{segment: segment}
 	}
+	// Segments can be as small as one sync, and a replica reads one page per sync of its own log.
+	starts := []readCursor{cursor}
+	for _, segment := range l.segments[count:min(len(l.segments), count+PageBytes/minSegmentBytes)] {
+		starts = append(starts, readCursor{segment: segment.OutageSegmentID})
+	}
+	addBatch := func(before readCursor, batch *wire.ChangeBatch) bool {
+		if kv.Timestamp(batch.UpTo) <= after {
+			return true
+		}
+		// The replica uses only the part of the page that the cut has passed, and then asks again.
+		if len(page.Batches) == 0 {
+			cursor = before
+		}
+		page.Batches, byteCount = append(page.Batches, batch), byteCount+batch.SizeVT()
+		return byteCount < PageBytes
+	}
 	l.runJob("read", func() error {
-		return l.readBatches(cursor, func(before readCursor, batch *wire.ChangeBatch) bool {
-			if kv.Timestamp(batch.UpTo) <= after {
-				return true
+		for _, start := range starts {
+			if err := l.readBatches(start, addBatch); err != nil || byteCount >= PageBytes {
+				return err
 			}
-			// The replica uses only the part of the page that the cut has passed, and then asks again.
-			if len(page.Batches) == 0 {
-				cursor = before
-			}
-			page.Batches, byteCount = append(page.Batches, batch), byteCount+batch.SizeVT()
-			return byteCount < PageBytes
-		})
+		}
+		return nil
 	}, func(error) {
 		// A replica asks only for batches below the cut, so an empty page proves their loss.
 		l.cursor = cursor

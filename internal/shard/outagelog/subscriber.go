@@ -25,10 +25,10 @@ type subscriber struct {
 	nextReport   time.Duration
 }
 
-func newSubscriber(log *segmentedLog, timeline uint64) *subscriber {
+func newSubscriber(log *segmentedLog, timeline uint64, startProof *wire.ShardProof) *subscriber {
 	receiver := changestream.NewReceiver(log.env, changestream.SoleLeadership{}, log.shard, timeline, log.appended.timestamp, log.appended.history)
 	if log.appended.history == nil {
-		receiver.StartOutageLog()
+		receiver.StartOutageLog(startProof)
 	}
 	receiver.SetReceivedDigest(log.appended.timestamp, log.appended.digest, false)
 	return &subscriber{log: log, receiver: receiver}
@@ -69,6 +69,7 @@ func (s *subscriber) tick(site Site, nodeUsedBytes int64, isFull bool) {
 		s.receiver.SetSubscription(site.State.Version, false)
 		s.receiver.SetReceivedDigest(log.synced.timestamp, log.synced.digest, false)
 		s.receiver.SetHistoryEndDigest(log.synced.digest)
+		s.receiver.SetDiskSpaceLow(site.IsDiskSpaceLow)
 		s.receiver.Tick(s, freeBytes, site.PrimaryNodes)
 	}
 	newEnds, now := log.takeSyncedEnds(), log.env.Now()
@@ -106,5 +107,6 @@ func (s *subscriber) buildReport(site Site, newEnds []batchEnd) *wire.OutageLogR
 		Shard: uint32(log.shard), ModeVersion: mode.Version, Timeline: mode.Timeline,
 		ResolvedTimestamp: uint64(log.synced.timestamp), AppliedTimestamp: uint64(min(log.synced.timestamp, site.Cut)),
 		AppliedWallTime: s.passedEnd.wallTime, AppliedEarliestWallTime: s.passedEnd.earliestWallTime,
+		LastIncarnationId: incarnation.GetLastID(log.synced.history),
 	}}
 }

@@ -179,6 +179,8 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 		a.receiveStreamPositions(from, message)
 	case *wire.OutageLogReport:
 		a.receiveOutageLogReport(from, message)
+	case *wire.ReplacementReport:
+		a.receiveReplacementReport(from, message)
 	case *wire.FormationRequest:
 		a.receiveFormationRequest(from, message)
 	case *wire.DigestVector:

@@ -17,8 +17,8 @@ func (a *Agent) receiveFormationRequest(from kv.NodeID, request *wire.FormationR
 			l.formationRequests = slices.DeleteFunc(l.formationRequests, func(other *wire.FormationRequest) bool { return other.Formation.Shard == shard })
 			l.formationRequests, l.isStale = append(l.formationRequests, request), true
 		}
-	} else if leader := a.view.leader; from == a.config.Self && leader != 0 && leader != from {
-		a.env.Send(leader, request)
+	} else {
+		a.forwardToLeader(from, request)
 	}
 }
 

@@ -109,6 +109,9 @@ func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
 	if record.ModeVersion == machine.State.Mode.Version {
 		machine.Cut = max(machine.Cut, uint64(limitToHold(machine.State, kv.Timestamp(record.Cut))))
 		machine.ProvenTimestamp = max(machine.ProvenTimestamp, record.ProvenTimestamp)
+		if record.CutProof != nil {
+			applyCutProof(machine, record.CutProof)
+		}
 	}
 	// A state that is still ahead was derived from one that this group has not committed. Its own must not outrank that.
 	if version := record.MinStateVersion; version > machine.State.Version && record.State.GetVersion() <= machine.State.Version {
@@ -134,7 +137,7 @@ func applyState(machine *wire.ControlSnapshot, state *wire.SiteState) {
 		machine.Cut = min(machine.Cut, next.ForkTimestamp)
 	}
 	if state.Mode.Timeline != machine.State.Mode.Timeline {
-		machine.ProvenTimestamp = min(machine.ProvenTimestamp, state.Mode.ForkTimestamp)
+		machine.ProvenTimestamp, machine.CutProof = min(machine.ProvenTimestamp, state.Mode.ForkTimestamp), nil
 	}
 	machine.State = state
 }

@@ -70,6 +70,8 @@ type leader struct {
 	rebuildMeter  rebuildMeter
 	streamMonitor streamMonitor
 	refillPacing  *wire.RefillPacing
+	// replacements has the recent wire.ReplacementReport of each shard.
+	replacements map[uint32]shardEntry
 
 	updates             updateSchedule
 	crossSiteHeartbeats crossSiteHeartbeatSchedule
@@ -77,7 +79,7 @@ type leader struct {
 }
 
 func newLeader(node *nodeView, g *group) *leader {
-	l := &leader{nodeView: node, group: g, term: g.replica.Term(), startedAt: node.env.Now(), isStale: true}
+	l := &leader{nodeView: node, group: g, term: g.replica.Term(), startedAt: node.env.Now(), isStale: true, replacements: map[uint32]shardEntry{}}
 	l.sequencer = sequencer.New(node.env, g.replica, g.propose)
 	l.continuity, l.promotableAt = node.takeContinuity(l.term), node.findLastPromotableTime()
 	l.monitor = shardMonitor{nodeView: node, group: g, table: make(shardTable, len(node.state.Shards))}
@@ -169,9 +171,10 @@ func (l *leader) maybeProposeCut() {
 	}
 	cut, now := uint64(l.monitor.logged.ResolvedTimestamp), l.env.Now()
 	proven := uint64(l.monitor.getUnreplicatedRoundProof())
-	isNew := cut > l.group.machine.Cut || proven != 0
+	// A fork applies a replica's batches without comparing them with its outage logs. Only a later batch does (O6).
+	isNew := (cut > l.group.machine.Cut || proven != 0) && (len(l.state.OutageLogs) == 0 || cut > l.state.Mode.ForkTimestamp)
 	if l.state.Mode.Role == wire.Role_ROLE_STANDBY && isNew && !l.isProposingCut && now-l.lastCut >= timing.UrgentReportInterval {
-		l.isProposingCut = l.group.propose(&wire.ControlRecord{Cut: cut, ProvenTimestamp: proven, ModeVersion: l.state.Mode.Version})
+		l.isProposingCut = l.group.propose(&wire.ControlRecord{Cut: cut, ProvenTimestamp: proven, ModeVersion: l.state.Mode.Version, CutProof: l.monitor.buildCutProof(cut)})
 		l.lastCut = now
 	}
 }
@@ -214,7 +217,7 @@ func (l *leader) observe() failover.Observation {
 	return failover.Observation{
 		Shards: l.monitor.shards, Redundancy: l.monitor.redundancy, GrowthObstacle: l.membership.GetGrowthObstacle(),
 		PrimaryCut: kv.Timestamp(l.getPrimaryProgress().GetCut()), PrimaryWatermark: l.getPrimaryWatermark(),
-		RecoveryOrder: l.describeRecoveryOrder(), IsProposingCut: l.isProposingCut,
+		RecoveryOrder: l.describeRecoveryOrder(), IsProposingCut: l.isProposingCut, MayDeferForks: l.mayDeferPendingForks(),
 		Rollback: l.monitor.assessRollback(), Cut: kv.Timestamp(l.progress.Cut),
 		RemoteCut: kv.Timestamp(l.link.getStandbyProgress(l.state.Mode.Timeline).GetCut()), DivergedShards: l.monitor.listDivergedShards(),
 		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.monitor.shards.StagedCount > 0,
@@ -245,7 +248,7 @@ func (l *leader) proposeState(next *wire.SiteState) {
 		l.skipRestoredEpochs()
 	}
 	if next.Mode.Timeline != l.state.Mode.Timeline {
-		next.OutageLogs = nil
+		next.OutageLogs = l.continueOutageLogs(next)
 	}
 	next.ExportHolders = l.getMembershipView().ListExportHolders(next)
 	if failover.CompletesHandover(l.state, next) {

@@ -97,7 +97,7 @@ func (c *lifecycle) sendSnapshot(to kv.NodeID) {
 	}
 	machine, position := c.group.machine, c.group.replica.AppliedPosition()
 	c.group.replica.Supervisor.HoldLog(to, position.Index)
-	c.env.Send(to, &wire.ControlSnapshot{Position: position, State: machine.State, EpochCeiling: machine.EpochCeiling, Cut: machine.Cut})
+	c.env.Send(to, &wire.ControlSnapshot{Position: position, State: machine.State, EpochCeiling: machine.EpochCeiling, Cut: machine.Cut, CutProof: machine.CutProof.CloneVT()})
 }
 
 func (c *lifecycle) installSnapshot(from kv.NodeID, snapshot *wire.ControlSnapshot) {

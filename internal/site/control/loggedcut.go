@@ -12,8 +12,14 @@ import (
 // A standby's cut, reads and checkpoints follow shardMonitor.logged, in which the holder of a shard's
 // outage log stands for its replica. Promotions and switchovers follow shardMonitor.shards, which has only replicas.
 
-// maxGapGrowth outlasts the pause of a replica that waits for a checkpoint to free its memory.
-const maxGapGrowth = timing.SnapshotLifetime + timing.CheckpointInterval
+const (
+	// maxGapGrowth outlasts the pause of a replica that waits for a checkpoint to free its memory.
+	maxGapGrowth = timing.SnapshotLifetime + timing.CheckpointInterval
+	// A replica must gain on the cut by 1/gapDecayDivisor of the elapsed time.
+	gapDecayDivisor = 10
+	// The cut waits for a replica within 1/closeGapDivisor of the lag limit.
+	closeGapDivisor = 5
+)
 
 // outageEntry is what the control leader knows about the open outage log of one shard.
 type outageEntry struct {
@@ -23,16 +29,25 @@ type outageEntry struct {
 	// report is the holder's newest, or nil.
 	report     *wire.OutageLogReport
 	receivedAt time.Duration
-	// lowestGap is how close the replica has come to the visible cut while it reads the log, or zero.
-	lowestGap time.Duration
+	// blockedSince is when the replica ceased to be able to take the stream, or zero.
+	blockedSince time.Duration
+	// maxGap is how far behind the visible cut the replica may be at gapTime, which is zero unless it reads the log.
+	maxGap, gapTime time.Duration
 }
 
 func (a *Agent) receiveOutageLogReport(from kv.NodeID, report *wire.OutageLogReport) {
 	if a.leader != nil {
 		a.leader.monitor.recordOutageLogReport(report)
 		a.leader.isStale = true
-	} else if leader := a.view.leader; from == a.config.Self && leader != 0 && leader != from {
-		a.env.Send(leader, report)
+	} else {
+		a.forwardToLeader(from, report)
+	}
+}
+
+// forwardToLeader passes on a message from one of this node's workers, and drops any other.
+func (a *Agent) forwardToLeader(from kv.NodeID, message wire.Message) {
+	if leader := a.view.leader; from == a.config.Self && leader != 0 && leader != from {
+		a.env.Send(leader, message)
 	}
 }
 
@@ -58,7 +73,7 @@ func (m *shardMonitor) followOutageLogs() {
 	for shard := range m.outages {
 		if id := m.state.FindOpenOutageLog(kv.ShardID(shard)).GetId(); id != m.outages[shard].logID {
 			m.outages[shard] = outageEntry{logID: id, startTime: m.env.Now()}
-			m.matcher.positions[shard], m.matcher.matchedTimestamp = nil, 0
+			m.matcher.positions[shard], m.matcher.matchedTimestamp, m.matcher.matched = nil, 0, nil
 		}
 	}
 }
@@ -81,22 +96,31 @@ func (m *shardMonitor) aggregateLoggedShards() {
 }
 
 // awaitsReturnedReplica reports whether the cut must wait for a replica that reads its outage log. One that is close could never
-// reach a moving cut. One that falls further behind is a slow replica like any other, and must throttle the writes.
+// reach a moving cut. One that does not gain on it is a slow replica like any other, and must throttle the writes.
 func (m *shardMonitor) awaitsReturnedReplica() (isAwaited bool) {
+	now := m.env.Now()
 	for _, log := range m.state.OutageLogs {
 		entry, outage := &m.table[log.Shard], &m.outages[log.Shard]
-		if entry.getLeader(m.detector, m.env.Now()) == 0 || !entry.IsReadingOutageLog {
-			outage.lowestGap = 0
+		if entry.getLeader(m.detector, now) == 0 || !entry.IsReadingOutageLog {
+			outage.gapTime = 0
 			continue
 		}
 		if recentCut := m.frontiers.old.cut; recentCut != 0 && entry.AppliedTimestamp >= recentCut {
 			isAwaited = true
 		}
-		if gap := time.Duration(m.progress.VisibleWallTime - entry.AppliedWallTime); outage.lowestGap <= 0 || gap < outage.lowestGap {
-			outage.lowestGap = gap
-		} else if gap > outage.lowestGap+maxGapGrowth {
-			isAwaited = true
+		if m.progress.VisibleWallTime != 0 {
+			gap := time.Duration(m.progress.VisibleWallTime - entry.AppliedWallTime)
+			outage.updateMaxGap(gap, now)
+			isAwaited = isAwaited || gap > outage.maxGap || gap <= m.getLagLimit()/closeGapDivisor
 		}
 	}
 	return isAwaited
+}
+
+func (e *outageEntry) updateMaxGap(gap, now time.Duration) {
+	maxGap := gap + maxGapGrowth
+	if e.gapTime != 0 {
+		maxGap = min(maxGap, e.maxGap-(now-e.gapTime)/gapDecayDivisor)
+	}
+	e.maxGap, e.gapTime = maxGap, now
 }

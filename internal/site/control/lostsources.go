@@ -37,7 +37,7 @@ func (table shardTable) hasProvenStandby(shard uint32, timeline uint64) bool {
 }
 
 func (m *shardMonitor) listLocalLostSources() []*wire.LostSource {
-	sources := m.table.listLostSources()
+	sources := slices.DeleteFunc(m.table.listLostSources(), func(source *wire.LostSource) bool { return m.mayRollBackBelowFork(kv.ShardID(source.Shard)) })
 	for _, source := range sources {
 		source.AbandonedTimelines = m.state.AbandonedTimelines
 	}
@@ -47,7 +47,7 @@ func (m *shardMonitor) listLocalLostSources() []*wire.LostSource {
 // countUnreportedShards returns how many shards of this site may hold lost commits that its table lacks.
 func (m *shardMonitor) countUnreportedShards() (count uint32) {
 	for index := range m.table {
-		if !m.table[index].HasApplied(m.state.Mode) && !m.state.IsDestroyed(kv.ShardID(index)) {
+		if shard := kv.ShardID(index); !m.table[shard].HasApplied(m.state.Mode) && !m.state.IsDestroyed(shard) || m.mayRollBackBelowFork(shard) {
 			count++
 		}
 	}

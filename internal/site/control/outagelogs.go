@@ -7,6 +7,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -15,17 +16,20 @@ const (
 	minOutageLogNodeCount = 3
 	// maxOutageLogCount bounds the logs of one shard. Each failure of its holder adds one.
 	maxOutageLogCount = 64
+	// liveNodeDelayFactor lets a running node open its replica, or end a small refill, without a log.
+	liveNodeDelayFactor = 3
 )
 
-// maybeChangeOutageLogs opens logs for the shards of dead nodes, and drops those of the replicas that have the cut.
+// maybeChangeOutageLogs opens logs for the shards whose replicas cannot take the stream, and drops those of the replicas that have the cut.
 // No cut is in flight beside such a state, so each interval of the cut comes from one receiver of each shard (O1).
 func (l *leader) maybeChangeOutageLogs() {
 	m := &l.monitor
-	isNeeded := l.state.Mode.Role.IsStandby() && len(l.state.OutageLogs)+len(m.shards.Leaderless) > 0
+	cut := max(l.group.machine.Cut, l.progress.Cut)
+	isNeeded := m.updateBlockedReplicas(cut) > 0 || l.state.Mode.Role.IsStandby() && len(l.state.OutageLogs) > 0
 	if l.isChangingReceivers = l.isChangingReceivers && l.isProposingState; !isNeeded || l.isProposingState || l.isProposingCut {
 		return
 	}
-	cut, mayOpen := max(l.group.machine.Cut, l.progress.Cut), l.mayOpenOutageLogs()
+	mayOpen := l.mayOpenOutageLogs()
 	var logs []*wire.OutageLog
 	var holders []outageLogHolder
 	for index := range m.table {
@@ -39,8 +43,7 @@ func (l *leader) maybeChangeOutageLogs() {
 				holders = l.listOutageLogHolders()
 			}
 			if holder := selectHolder(holders, l.state.FindOpenOutageLog(shard).GetHolder()); holder != 0 {
-				kept = slices.DeleteFunc(slices.Clone(kept), func(log *wire.OutageLog) bool { return log.Start >= cut })
-				kept = append(kept, &wire.OutageLog{Id: l.env.Random() | 1, Shard: uint32(shard), Holder: holder, Start: cut, OutageWallTime: l.getOutageWallTime()})
+				kept = l.appendOutageLog(kept, shard, holder, cut)
 			}
 		}
 		logs = append(logs, kept...)
@@ -55,15 +58,61 @@ func (l *leader) maybeChangeOutageLogs() {
 	l.isChangingReceivers = l.isProposingState
 }
 
-// mayOpenOutageLogs requires a cut that the primary has confirmed on this timeline. Before that, a replica may have to roll back.
+// appendOutageLog returns a copy of logs, without the empty ones and with a new one that starts at cut.
+func (l *leader) appendOutageLog(logs []*wire.OutageLog, shard kv.ShardID, holder uint32, cut uint64) []*wire.OutageLog {
+	return append(slices.DeleteFunc(slices.Clone(logs), func(log *wire.OutageLog) bool { return log.Start >= cut }), &wire.OutageLog{
+		Id: l.env.Random() | 1, Shard: uint32(shard), Holder: holder, Start: cut,
+		OutageWallTime: l.getOutageWallTime(), StartProof: l.group.findShardProof(shard, cut),
+	})
+}
+
+func (n *nodeView) hasOutageLogLayout() bool {
+	return n.state.GetEffectiveReplicaCount() == 1 && len(n.localNodes) >= minOutageLogNodeCount
+}
+
 func (l *leader) mayOpenOutageLogs() bool {
 	state := l.state
-	hasLayout := state.GetEffectiveReplicaCount() == 1 && len(l.localNodes) >= minOutageLogNodeCount
 	isPromoting := wire.IsRunning(state.SiteProcedure) && state.SiteProcedure.Kind == pb.ProcedureKind_PROMOTE
 	isFollowing := state.Mode.Role == wire.Role_ROLE_STANDBY && !isPromoting && state.RecoveryHold == nil && l.progress.RefillTimestamp == 0
-	confirmedCut := l.getPrimaryProgress().GetCut()
-	hasConfirmedCut := state.Mode.ForkTimestamp < confirmedCut && confirmedCut <= l.group.machine.Cut
-	return hasLayout && isFollowing && hasConfirmedCut && l.link.getSilence(l.env.Now()) < timing.LinkTimeout
+	return l.hasOutageLogLayout() && isFollowing && l.hasCutForOutageLogs() && l.link.getSilence(l.env.Now()) < timing.LinkTimeout
+}
+
+// hasCutForOutageLogs reports whether the site's cut is the highest that it has confirmed, and the primary can start a log there (O3).
+func (l *leader) hasCutForOutageLogs() bool {
+	state, primary, cut := l.state, l.getPrimaryProgress(), l.group.machine.Cut
+	if primary == nil || primary.Cut > cut {
+		return false
+	}
+	if primary.Cut > state.Mode.ForkTimestamp {
+		return true
+	}
+	// The primary has restarted, or the timeline is new. It confirms no cut before every shard has a receiver.
+	isIntact := cut != 0 && cut >= state.RequiredCut && !state.HasRecoveredControlGroup && l.monitor.shards.RestoredCount == 0
+	// A rejoin after a forced promotion needs rounds of refills, and its lifted limit stops no write.
+	return state.Allows(version.V5) && isIntact && (cut > state.Mode.ForkTimestamp || l.isPrimaryLimitEnforced())
+}
+
+func (n *nodeView) isPrimaryLimitEnforced() bool {
+	return n.state.Remote.GetLimitState().GetPolicy() == wire.LimitEnforced
+}
+
+// updateBlockedReplicas sets outageEntry.blockedSince, and returns the number of replicas that cannot take the stream above cut.
+// A replica that is merely slow is not among them, because it must throttle the writes.
+func (m *shardMonitor) updateBlockedReplicas(cut uint64) (blockedCount int) {
+	if !isStandby(m.state) || !m.hasOutageLogLayout() {
+		return 0
+	}
+	now := m.env.Now()
+	for shard := range m.table {
+		entry, outage := &m.table[shard], &m.outages[shard]
+		needsRefill := entry.GetBaseStale() || entry.GetRefill() != wire.Refill_REFILL_NONE && entry.ResolvedTimestamp < cut
+		if needsRefill || entry.getLeader(m.detector, now) == 0 {
+			outage.blockedSince, blockedCount = cmp.Or(outage.blockedSince, now), blockedCount+1
+		} else {
+			outage.blockedSince = 0
+		}
+	}
+	return blockedCount
 }
 
 // hasCaughtUp reports whether the replica of shard has cut, and has compared it with the logs (O2).
@@ -81,7 +130,12 @@ func (m *shardMonitor) needsNewOutageLog(shard kv.ShardID) bool {
 	if open := m.state.FindOpenOutageLog(shard); open != nil {
 		return isDown(open.Holder) || m.outages[shard].report.GetIsBroken() && now-m.outages[shard].startTime >= delay
 	}
-	return m.table[shard].getLeader(m.detector, now) == 0 && slices.ContainsFunc(m.state.Shards[shard].ListPossibleHosts(), isDown)
+	if m.table[shard].getLeader(m.detector, now) == 0 && slices.ContainsFunc(m.state.Shards[shard].ListPossibleHosts(), isDown) {
+		return true
+	}
+	// Under a lifted limit, the primary may have discarded the commits after the cut, and a log would only delay the round of refills.
+	blockedSince := m.outages[shard].blockedSince
+	return blockedSince != 0 && now-blockedSince >= liveNodeDelayFactor*delay && m.isPrimaryLimitEnforced()
 }
 
 // outageLogHolder is a node that can take a log.

@@ -1,8 +1,11 @@
 package control
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -42,11 +45,34 @@ func (n *nodeView) getRefillRate() (lowest uint64) {
 	return lowest
 }
 
+func (a *Agent) receiveReplacementReport(from kv.NodeID, report *wire.ReplacementReport) {
+	if l, shard := a.leader, report.Report.GetShard(); l == nil {
+		a.forwardToLeader(from, report)
+	} else if int(shard) < len(l.monitor.table) {
+		l.replacements[shard] = shardEntry{localReport: localReport{ShardReport: report.Report, receivedAt: a.env.Now()}, leader: kv.NodeID(report.Node)}
+	}
+}
+
+// includeReplacements returns table with the replicas that are being refilled in place of its leaderless ones.
+func (l *leader) includeReplacements(table shardTable) shardTable {
+	now := l.env.Now()
+	if maps.DeleteFunc(l.replacements, func(_ uint32, entry shardEntry) bool { return !entry.isRecent(now) }); len(l.replacements) > 0 {
+		table = slices.Clone(table)
+	}
+	for shard, entry := range l.replacements {
+		if table[shard].getLeader(l.detector, now) == 0 {
+			table[shard] = entry
+		}
+	}
+	return table
+}
+
 // superviseRefills measures a standby's row diffs, and divides the link among them.
 func (l *leader) superviseRefills() {
 	now := l.env.Now()
-	if l.refillMeter.update(l.monitor.table, now); l.refillMeter.status == nil {
-		l.streamMonitor, l.refillPacing = streamMonitor{}, nil
+	if l.refillMeter.update(l.includeReplacements(l.monitor.table), now); l.refillMeter.status == nil {
+		// A fetch begins before its report arrives.
+		l.streamMonitor, l.refillPacing = streamMonitor{}, &wire.RefillPacing{BytesPerSecond: l.getRefillRate()}
 		return
 	}
 	l.streamMonitor.update(l.monitor.loggedTable, l.link.heartbeat.GetProgress().GetWatermark(), now)

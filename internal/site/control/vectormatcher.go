@@ -29,6 +29,8 @@ type vectorMatcher struct {
 	unmatchedShard   int
 	matchedTimestamp kv.Timestamp
 	matchedHash      uint64
+	// matched is the vector with matchedHash, or nil.
+	matched *wire.DigestVector
 }
 
 func newVectorMatcher(shardCount int) *vectorMatcher {
@@ -62,7 +64,7 @@ func (m *vectorMatcher) matchVectors(table shardTable) {
 	for index, vector := range slices.Backward(m.pending) {
 		if m.isMatched(vector, table) {
 			m.matchedTimestamp, m.matchedHash = max(m.matchedTimestamp, kv.Timestamp(vector.Timestamp)), vector.ComputeHash()
-			m.pending = slices.Delete(m.pending, 0, index+1)
+			m.matched, m.pending = vector, slices.Delete(m.pending, 0, index+1)
 			return
 		}
 	}

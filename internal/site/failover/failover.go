@@ -10,7 +10,8 @@
 // Invariants:
 //   - The timeline changes only while every shard has applied a fenced Mode and
 //     has no transaction in doubt. A rejoin excepts the shards that an operator has
-//     declared destroyed, and the transactions that only they could resolve. After a loss
+//     declared destroyed, and the transactions that only they could resolve. A site that becomes or stays the standby
+//     excepts those that outage logs can stand for, after a handover or if the fork keeps its cut. After a loss
 //     of commits, the fork is below every transaction in doubt, and exports them.
 //   - Every fork keeps only whole transactions, and is at or above every cut that a standby has confirmed.
 //   - A primary that has offered a handover accepts writes on its timeline again
@@ -124,6 +125,8 @@ type Observation struct {
 	IsInstallingRefills bool
 	// IsProposingCut means that a cut above Cut is being replicated.
 	IsProposingCut bool
+	// MayDeferForks means that a fenced site's pending shards are down or read their outage logs, and can fork later.
+	MayDeferForks bool
 	// Remote and RemoteMembers are the latest from the other site, or nil if it is silent.
 	// RemoteMembers is also nil between the cross-site heartbeats that list them.
 	Remote        *wire.SiteSummary

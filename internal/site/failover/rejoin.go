@@ -127,6 +127,20 @@ func (t *transition) awaitsResolvedTimestamp() bool {
 	return t.getRole().IsPrimary() && canResolve && t.Shards.ResolvedTimestamp < min(t.Shards.LastCommit, divergence)
 }
 
+// mayFollowWithoutReplicas reports whether the site need not wait for its pending shards (O6).
+func (t *transition) mayFollowWithoutReplicas() bool {
+	if !t.MayDeferForks || t.Shards.PendingCount == 0 {
+		return false
+	}
+	if t.getRole().IsPrimary() {
+		// Every shard was drained before the offer, and has shipped its commits up to the fork.
+		return t.isHandoverAccepted() && t.Shards.InDoubtCount == 0 && t.Shards.RestoredCount == 0 && !t.Shards.HasStaleBase
+	}
+	// Above the fork, the outage logs would have commits that only the replicas can export.
+	_, divergence := t.compareWithRemote()
+	return t.Cut != 0 && t.Cut <= divergence
+}
+
 func (t *transition) advanceRejoin() {
 	switch {
 	case t.getRole() == wire.Role_ROLE_STANDBY:
@@ -141,7 +155,7 @@ func (t *transition) advanceRejoin() {
 			t.setRole(wire.Role_ROLE_STANDBY)
 		}
 	case t.isFetchingCommits():
-	case !t.maySiblingRejoin() && (t.isDrained() && !t.awaitsResolvedTimestamp() || t.mayRejoinUndrained()):
+	case !t.maySiblingRejoin() && (t.isDrained() && !t.awaitsResolvedTimestamp() || t.mayRejoinUndrained() || t.mayFollowWithoutReplicas()):
 		t.followRemote()
 	default:
 		t.recordDestroyedShards()

@@ -111,7 +111,7 @@ func (t *transition) findOwnStripe(epoch kv.Epoch) kv.Epoch {
 // followRemote makes a drained site the standby of the other site's timeline.
 func (t *transition) followRemote() {
 	_, divergence := t.compareWithRemote()
-	if t.getRole().IsPrimary() {
+	if t.getRole().IsPrimary() && !t.mayFollowWithoutReplicas() {
 		// A site that was restored from old disks may end below the divergence.
 		divergence = min(divergence, t.Shards.ResolvedTimestamp)
 	}

@@ -209,6 +209,7 @@ func (l *FileLog) GetStats() Stats {
 		DiskBytes: space.diskBytes, FreeBytes: space.freeBytes, PinningGroups: space.pinningGroups,
 		LowSpace: space.isLow || l.isWriterBlocked.Load(), SpareBytes: space.freeBytes - min(space.freeBytes, l.options.MinFreeBytes),
 	}
+	stats.CriticalSpace = space.freeBytes < l.options.MinFreeBytes/2 || l.isWriterBlocked.Load()
 	if start := l.writeStart.Load(); start != 0 {
 		stats.SyncStall = time.Since(l.openTime) - time.Duration(start)
 	}

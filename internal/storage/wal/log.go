@@ -89,6 +89,8 @@ type Stats struct {
 	SpareBytes uint64
 	// LowSpace reports that the node should refuse new writes.
 	LowSpace bool
+	// CriticalSpace reports that less than half of the minimum is free, or that a write has found the disk full.
+	CriticalSpace bool
 	// PinningGroups lists the groups whose unreleased entries keep the log over
 	// its budget. Callers must not modify it.
 	PinningGroups []kv.ShardID

@@ -16,8 +16,8 @@ var outageMutants = []mutant{
 	},
 	{
 		name: "O2 a returning replica applies uncompared batches", test: "TestReturningReplicaRollsBackBatchesOfLostHistory",
-		original:    `return min(cut, max(kv.Timestamp(logs[0].Start), s.state.GetCheckedTimestamp()))`,
-		replacement: `return cut`,
+		original:    `max(s.getUnloggedEnd(), s.state.GetCheckedTimestamp())`,
+		replacement: `kv.MaxTimestamp`,
 	},
 	{
 		name: "O2 a node takes a cut without its state", test: "TestReturningReplicaRollsBackBatchesOfLostHistory",
@@ -30,9 +30,44 @@ var outageMutants = []mutant{
 		replacement: ``,
 	},
 	{
-		name: "O3 an unchecked primary starts an outage log", test: "TestUncheckedPrimaryStartsNoOutageLog",
-		original:    `return s.getProgress().GetCut() != 0 && !s.isShippingHeld()`,
-		replacement: `return true`,
+		name: "O3 an unchecked primary starts an outage log", test: "TestRolledBackPrimaryStartsNoOutageLog",
+		original:    `isChecked := s.getProgress().GetCut() != 0 && !s.isShippingHeld()`,
+		replacement: `isChecked := true`,
+	},
+	{
+		name: "O3 a cut is replicated without its proof", test: "TestWritesOutlastStandbyFaultAtRestartOfBothSites",
+		original:    `, CutProof: l.monitor.buildCutProof(cut)`,
+		replacement: ``,
+	},
+	{
+		name: "O3 no outage log starts at a fork", test: "TestWritesOutlastStandbyFaultAfterRecovery",
+		original:    `|| ack.Received <= s.state.Mode().ForkTimestamp `,
+		replacement: ``,
+	},
+	{
+		name: "O6 outage logs end with their timeline", test: "TestReturningReplicaReadsOutageLogsOfBothTimelines",
+		original:    `next.OutageLogs = l.continueOutageLogs(next)`,
+		replacement: `next.OutageLogs = nil`,
+	},
+	{
+		name: "O6 a replica forks before it has read its outage logs", test: "TestReturningReplicaReadsOutageLogsOfBothTimelines",
+		original:    `(isFork || mode.Role != l.mode.Role)`,
+		replacement: `mode.Role != l.mode.Role`,
+	},
+	{
+		name: "P6 a running replica without rows gets no outage log", test: "TestWritesOutlastStandbyFault$",
+		original:    `return blockedSince != 0 &&`,
+		replacement: `return false &&`,
+	},
+	{
+		name: "P9 a replica need not gain on the cut", test: "TestReplicaAtSpeedOfCutCatchesUp",
+		original:    `e.maxGap-(now-e.gapTime)/gapDecayDivisor`,
+		replacement: `e.maxGap`,
+	},
+	{
+		name: "P9 a refill continues beside the outage log", test: "TestOutageLogEndsRefillOfReturnedReplica",
+		original:    `return hasPassedRows || isFollowing`,
+		replacement: `return hasPassedRows && isFollowing`,
 	},
 	{
 		name: "P6 an isolated standby node keeps its streams", test: "TestIsolatedStandbyNodeLosesItsStreams",

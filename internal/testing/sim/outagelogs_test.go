@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"runtime"
 	"slices"
 	"testing"
@@ -107,7 +108,7 @@ func (o standbyOutage) requireNoRefusals() {
 }
 
 func (o standbyOutage) requireMovingCut() {
-	t := o.monitor.timelineOrder[0]
+	t := o.monitor.timelineOrder[len(o.monitor.timelineOrder)-1]
 	visibleCut := t.visibleCut
 	o.waitForCondition(o.process, "a later visible cut", func() bool { return t.visibleCut > visibleCut })
 }
@@ -327,21 +328,27 @@ func TestReturningReplicaRollsBackBatchesOfLostHistory(t *testing.T) {
 	})
 }
 
-func TestUncheckedPrimaryStartsNoOutageLog(t *testing.T) {
-	runOutageScript(t, Options{}, func(o standbyOutage) {
+// With one shard, only the dead node could tell that the primary has lost confirmed commits.
+func TestRolledBackPrimaryStartsNoOutageLog(t *testing.T) {
+	runOutageScript(t, Options{shardCount: 1}, func(o standbyOutage) {
+		backups := o.copyDisks(o.process, o.listMachines(east), false)
+		o.requirePut(o.process, o.machines[0], o.findKeyOfFirstShard(paddingPrefix))
+		o.process.sleep(time.Second)
 		allowStart := o.dropMessages(isOutageLogStart)
 		o.failed.crash(true)
 		holder := o.getHolder()
-		o.crashPrimary()
-		for _, m := range o.listMachines(east) {
-			m.start()
-		}
+		o.faults.clientsPausedUntil = math.MaxInt64
+		o.recordHistoryLoss(&historyLoss{survivor: west})
+		startFromBackups(o.listMachines(east), diskRolledBack, backups)
+		// The primary first closes the timestamps that it has lost.
+		o.process.sleep(3 * time.Second)
 		allowStart()
 		if o.process.sleep(5 * time.Second); holder.measureOutageLogs() > 0 {
-			o.fail("H3 challenge", "the restarted primary ships shard 0, whose history it has not compared with the standby's")
+			o.fail("H3 challenge", "the primary ships shard 0, although it lacks commits of the dead node")
 		}
 		o.failed.start()
-		o.waitForCatchUp()
+		o.waitForEast(o.process, "the fence", func(state *wire.SiteState) bool { return state.Fence.GetCause() == wire.Fence_LOST_HISTORY })
+		panic(endOfScript)
 	})
 }
 

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # `node recover` starts a timeline, and one node of the one-copy standby dies as it follows. The survivors must log its shards,
 # so that writes continue. With CONTROL=1, the node dies after the deployment is healthy again.
-# expected-failure: writes are refused
 source "$(dirname "$0")/../lib/common.sh"
 
 run_step run_cli local up --shards 4 --memory 400MiB --lag-limit 5s

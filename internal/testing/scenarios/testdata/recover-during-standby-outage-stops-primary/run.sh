@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # One standby node is dead, and outage logs keep writes going. The primary loses two disks, and `node recover` reports that it is
 # available. It must then keep serving. CONTROL=1 starts the standby node before the recovery.
-# expected-failure: 20 s after|a read fails
-# intermittent: The command refuses instead if the survivor needs a commit from the dead node.
 source "$(dirname "$0")/../lib/common.sh"
 cli_timeout_seconds=60
 has_outage_logs() { run_cli status | grep 'logs . shards without their rows'; }

@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"math"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+const writeProgressCheck = "P6 writes beside a standby fault"
+
+// toleratedFault disables the replicas of one standby node. heal must be safe to call twice.
+type toleratedFault struct {
+	name         string
+	destroysDisk bool
+	inject       func(o standbyOutage) (heal func())
+}
+
+var toleratedFaults = []toleratedFault{
+	{"crash", false, func(o standbyOutage) func() {
+		o.failed.crash(o.drawChance(0.5))
+		return o.failed.start
+	}},
+	{"pause", false, func(o standbyOutage) func() {
+		i := o.failed.instance
+		i.pauseCount++
+		return func() { i.pauseCount = 0 }
+	}},
+	{"isolation", false, func(o standbyOutage) func() { return o.isolateFromSite(o.failed) }},
+	{"empty disk", true, func(o standbyOutage) func() {
+		diskLoss{machine: o.failed, kind: diskWiped}.replaceDisk()
+		o.failed.start()
+		return o.dropMessages(func(_, to *machine, message wire.Message) bool {
+			return to == o.failed && isMessageOfType[*wire.DiffResponse](message)
+		})
+	}},
+}
+
+// requireCommitsForLagLimits requires an acknowledged write and a later cut in each of three lag limits. The first follows the elections.
+func (o standbyOutage) requireCommitsForLagLimits() {
+	lagLimit, keys := o.scenario.deployment.LagLimit.Duration, o.listKeysOfDifferentShards(paddingPrefix)
+	o.process.sleep(max(lagLimit, 6*time.Second))
+	for index := range 3 {
+		site, _ := o.findSite(wire.Role_ROLE_PRIMARY)
+		state, deadline := o.monitor.siteStates[site], o.now+lagLimit
+		if !state.IsLimitEnforced() {
+			o.logStatuses()
+			o.fail(writeProgressCheck, "no site is a primary with an enforced lag limit")
+		}
+		timeline := o.monitor.timelines[state.Mode.Timeline]
+		cut := timeline.cut
+		isAcknowledged := o.tryPut(o.process, o.drawMachine(site), keys...) && o.now <= deadline
+		if o.process.sleep(max(deadline-o.now, 0)); !isAcknowledged || timeline.cut == cut {
+			o.logStatuses()
+			o.fail(writeProgressCheck, "no write or no cut in lag limit %d, with the role %v and the outage logs %v", index+1, o.getState().Mode.Role, o.getState().OutageLogs)
+		}
+	}
+}
+
+// runToleratedFaults calls surround with the function that injects a fault, and then keeps the fault for three lag limits.
+// Half of the runs in which all disks survive then lose the primary, so that no refill can hide a lost commit.
+func runToleratedFaults(t *testing.T, faults []toleratedFault, surround func(o standbyOutage, inject func())) {
+	t.Parallel()
+	runSeeds(t, Options{standbyShapes: outageShapes}, func(s *simulation, p *process) {
+		p.sleep(3 * time.Second)
+		o, fault := s.newStandbyOutage(p), faults[s.options.Seed%uint64(len(faults))]
+		o.scenario.maxThinkTime = 300 * time.Millisecond
+		surround(o, func() {
+			s.logger.Info("injecting a tolerated fault", "kind", fault.name, "node", o.failed.settings.ID)
+			s.faults.undos = append(s.faults.undos, fault.inject(o))
+		})
+		o.requireCommitsForLagLimits()
+		if !fault.destroysDisk && o.getState().Mode.Role.IsStandby() && s.drawChance(0.5) {
+			s.requirePromotionWithoutPrimary(p)
+		}
+	}, min(8, max(len(faults), runtime.GOMAXPROCS(0))), loggedCutCountName)
+}
+
+func TestWritesOutlastStandbyFault(t *testing.T) {
+	runToleratedFaults(t, toleratedFaults, func(_ standbyOutage, inject func()) { inject() })
+}
+
+func TestWritesOutlastStandbyFaultAtPrimaryRestart(t *testing.T) {
+	runToleratedFaults(t, toleratedFaults, func(o standbyOutage, inject func()) {
+		inject()
+		o.process.sleep(o.drawDuration(0, 700*time.Millisecond))
+		machines := o.listMachines(east)
+		restartAfter(o.process, o.drawDuration(0, time.Second), machines[:drawElement(o.simulation, 1, len(machines), len(machines))]...)
+	})
+}
+
+// No process remembers the failed replica's history.
+func TestWritesOutlastStandbyFaultAtRestartOfBothSites(t *testing.T) {
+	runToleratedFaults(t, toleratedFaults, func(o standbyOutage, inject func()) {
+		inject()
+		others := slices.DeleteFunc(o.listMachines(west), func(m *machine) bool { return m == o.failed })
+		restartAfter(o.process, o.drawDuration(0, time.Second), append(others, o.listMachines(east)...)...)
+	})
+}
+
+// recoverPrimary wipes two replicas of shard 0 while the link is down, so that the survivor needs no commit from the standby.
+func (o standbyOutage) recoverPrimary() {
+	o.faults.clientsPausedUntil = math.MaxInt64
+	heal := o.dropMessages(isBetweenSites)
+	o.process.sleep(time.Second)
+	leader, followers := o.splitReplicasOfFirstShard()
+	order, survivors := o.wipeMachines([]*machine{leader, followers[0]})
+	o.recordHistoryLoss(&historyLoss{survivor: east})
+	heal()
+	o.requireRecovery(o.process, survivors, order)
+	o.startLostNodes(order)
+	o.faults.clientsPausedUntil = 0
+}
+
+func TestWritesOutlastStandbyFaultBeforeRecovery(t *testing.T) {
+	runToleratedFaults(t, toleratedFaults, func(o standbyOutage, inject func()) {
+		inject()
+		o.process.sleep(drawElement(o.simulation, 0, 4*time.Second, 4*time.Second))
+		o.recoverPrimary()
+	})
+}
+
+func TestWritesOutlastStandbyFaultAfterRecovery(t *testing.T) {
+	runToleratedFaults(t, toleratedFaults, func(o standbyOutage, inject func()) {
+		o.startProcess(func(p *process) {
+			o.waitForEast(p, "the fork", func(state *wire.SiteState) bool { return len(state.Timelines) > 1 })
+			p.sleep(o.drawDuration(0, 3*o.scenario.linkLatency))
+			inject()
+		})
+		o.recoverPrimary()
+	})
+}
+
+func TestReturningReplicaReadsOutageLogsOfBothTimelines(t *testing.T) {
+	runOutageScript(t, Options{}, func(o standbyOutage) {
+		o.crashUntilPrimaryLoss(o.failed)
+		o.process.sleep(4 * time.Second)
+		o.recoverPrimary()
+		o.requirePut(o.process, o.machines[0], o.findKeyOfFirstShard(paddingPrefix))
+		o.process.sleep(2 * time.Second)
+		o.requirePromotionWithoutPrimary(o.process)
+	})
+}
+
+func TestEvacuationOutlastsRecovery(t *testing.T) {
+	runOutageScript(t, Options{rereplicationDelay: 2 * time.Second}, func(o standbyOutage) {
+		allowRefills := o.holdRefills()
+		o.crashUntilPrimaryLoss(o.failed)
+		o.process.sleep(o.drawDuration(time.Second, 8*time.Second))
+		o.recoverPrimary()
+		allowRefills()
+		o.waitForEvacuation(o.failed)
+		o.waitForCatchUp()
+		o.requireMovingCut()
+	})
+}
