@@ -114,3 +114,28 @@ func TestStandbySnapshotAboveCheckpointSurvivesRefill(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbySnapshotSurvivesCrashBeforeInstallation(t *testing.T) {
+	c := newCluster(t, 1)
+	c.commit(newPut("key", "pinned"))
+	c.advance(time.Second)
+	pin, n := c.newPin(), c.waitForLeader(c.standby)
+	pin.Timestamp, c.isCutFrozen = c.standby.progress.VisibleCut, true
+	c.commit(newPut("key", "above the cut"))
+	c.advance(time.Second)
+	c.requirePinResult(n, pin, noFailure)
+	c.passStandbyWithCheckpoint()
+	c.isRefillHeld, c.refillTimestamp = true, c.issueTimestamp()
+	c.waitForStagedRefill()
+	n.env.HoldsJobs, c.isRefillHeld = true, false
+	c.waitUntil("the replica closes for the installation", 5*time.Second, func() bool { return n.stats.ReplicaCount.Load() == 0 })
+	c.crash(n)
+	// The replica leads again before its site has a control leader that could tell it the cut.
+	c.standby.progress = &wire.SiteProgress{Timeline: c.standby.progress.Timeline}
+	c.start(n)
+	c.advance(2 * time.Second)
+	c.isCutFrozen = false
+	c.advance(20 * time.Second)
+	c.requireStandbyValue(n, "key", "during the outage")
+	c.requirePinnedValue(n, pin, "pinned")
+}

@@ -50,10 +50,25 @@ func (s *snapshotSet) pinSnapshot(p *pin) *storage.PinnedSnapshot {
 		return snapshot.Share()
 	}
 	at := kv.Timestamp(p.Timestamp)
-	if s.isClosed || s.state.IsStale() || at > s.state.Applied() || p.Timeline != s.state.Mode().Timeline {
+	if s.isClosed || p.Timeline != s.state.Mode().Timeline || !s.hasCommitsUpTo(at) {
 		return nil
 	}
 	return s.store.Pin(at, p.name)
+}
+
+// hasCommitsUpTo is also true for a replica that has restarted between its refill record and the installation, which stores its snapshots.
+func (s *snapshotSet) hasCommitsUpTo(timestamp kv.Timestamp) bool {
+	if !s.state.IsStale() {
+		return timestamp <= s.state.Applied()
+	}
+	if s.site.GetMode() == nil {
+		return false
+	}
+	hasCommits, err := s.state.ApplyReplacedLog(timestamp, s.getUnloggedEnd())
+	if err != nil {
+		s.jobs.fail(err)
+	}
+	return hasCommits
 }
 
 func (s *snapshotSet) findHeldSnapshot(timestamp, timeline uint64) *storage.PinnedSnapshot {

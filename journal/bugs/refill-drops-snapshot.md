@@ -12,6 +12,7 @@
 
 **Cost.** The installation first writes the delta once for each such snapshot.
 
-**Limits.** A replica that crashes between its refill record and that write loses the snapshot, and so does one whose rows have not migrated from deployment version 1. Reads then fail as expired.
+**A crash before that write** still lost the snapshot. The replay reached the refill record before the replica knew the cut, and dropped the batches that lead to the snapshot.
+The stale state now keeps them until the installation, and applies them as far as a snapshot needs.
 
-**Tests.** `TestStandbySnapshotAboveCheckpointSurvivesRefill` in `shard`, `TestPinWithChangesSurvivesCrashAndLeavesBaseUnchanged` in `diskbase`, and the scenario `refill-drops-snapshot`.
+**Tests.** `TestStandbySnapshotSurvivesCrashBeforeInstallation` and `TestStandbySnapshotAboveCheckpointSurvivesRefill` in `shard`, `TestPinWithChangesSurvivesCrashAndLeavesBaseUnchanged` in `diskbase`, and the scenario `refill-drops-snapshot`.

@@ -1,6 +1,8 @@
 package shardstate
 
 import (
+	"math"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -24,6 +26,14 @@ type Staleness struct {
 	IsRefilled bool
 	// historyEnd is how far the state's incarnations describe the store.
 	historyEnd kv.Timestamp
+	// replaced is nil unless one refill record is all that has invalidated the store.
+	replaced *replacedLog
+}
+
+// replacedLog is what a standby had received before a refill record.
+type replacedLog struct {
+	backlog           backlog
+	applied, received kv.Timestamp
 }
 
 // GetStaleness returns nil while the store is valid, and a new value after every record that invalidates it.
@@ -36,7 +46,7 @@ func (s *State) markStale(validUpTo kv.Timestamp) {
 	staleness := Staleness{ValidUpTo: s.store.CheckpointTimestamp(), historyEnd: s.resolved}
 	if s.staleness != nil {
 		staleness = *s.staleness
-		staleness.IsRefilled = false
+		staleness.IsRefilled, staleness.replaced = false, nil
 	}
 	staleness.ValidUpTo, staleness.historyEnd = min(staleness.ValidUpTo, validUpTo), min(staleness.historyEnd, validUpTo)
 	s.staleness, s.marks, s.backlog, s.applied = &staleness, nil, backlog{}, 0
@@ -44,10 +54,27 @@ func (s *State) markStale(validUpTo kv.Timestamp) {
 }
 
 func (s *State) applyRefill(timestamp kv.Timestamp) {
+	var replaced *replacedLog
+	if s.staleness == nil {
+		replaced = &replacedLog{s.backlog, s.applied, s.resolved}
+	}
 	s.markStale(kv.MaxTimestamp)
-	s.staleness.IsRefilled, s.prepares = true, prepareTable{}
+	s.staleness.IsRefilled, s.staleness.replaced, s.prepares = true, replaced, prepareTable{}
 	// The outcomes up to timestamp are unknown here, so they count as forgotten until the refill brings them.
 	s.closed, s.resolved, s.gcThreshold = timestamp, timestamp, max(s.gcThreshold, timestamp)
+}
+
+// ApplyReplacedLog reports whether a stale store has every commit up to timestamp, once it has applied the batches that precede its refill record.
+// A replay reaches that record before it knows the cut. The batches above comparedUpTo count only if they came from an outage log (O2).
+func (s *State) ApplyReplacedLog(timestamp, comparedUpTo kv.Timestamp) (bool, error) {
+	replaced := s.staleness.replaced
+	if replaced == nil || timestamp > min(replaced.received, max(comparedUpTo, replaced.applied, replaced.backlog.checkedUpTo)) {
+		return false, nil
+	}
+	s.backlog, s.applied = replaced.backlog, replaced.applied
+	err := s.ApplyUpTo(timestamp, math.MaxInt)
+	replaced.backlog, replaced.applied, s.backlog, s.applied = s.backlog, s.applied, backlog{}, 0
+	return err == nil, err
 }
 
 // BuildRefillMetadata returns the metadata for a base that has every commit up

@@ -55,7 +55,7 @@ var outageMutants = []mutant{
 		replacement: `mode.Role != l.mode.Role`,
 	},
 	{
-		name: "P6 a running replica without rows gets no outage log", test: "TestWritesOutlastStandbyFault$",
+		name: "P6 a running replica without rows gets no outage log", test: "TestWritesOutlastStandbyFault",
 		original:    `return blockedSince != 0 &&`,
 		replacement: `return false &&`,
 	},
