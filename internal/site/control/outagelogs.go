@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 const (
@@ -87,7 +88,8 @@ func (l *leader) hasCutForOutageLogs() bool {
 		return true
 	}
 	// The primary has restarted, or the timeline is new. It confirms no cut before every shard has a receiver.
-	isIntact := cut != 0 && cut >= state.RequiredCut && !state.HasRecoveredControlGroup && l.monitor.shards.RestoredCount == 0
+	hasIntactMajority := placement.CountMatchingNodes(state.Control.Nodes, l.restore.HasUncheckedDisk) <= (len(state.Control.Nodes)-1)/2
+	isIntact := cut != 0 && cut >= state.RequiredCut && !state.HasRecoveredControlGroup && hasIntactMajority
 	// A rejoin after a forced promotion needs rounds of refills, and its lifted limit stops no write.
 	return state.Allows(version.V5) && isIntact && (cut > state.Mode.ForkTimestamp || l.isPrimaryLimitEnforced())
 }

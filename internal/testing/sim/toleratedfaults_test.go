@@ -33,9 +33,7 @@ var toleratedFaults = []toleratedFault{
 	{"empty disk", true, func(o standbyOutage) func() {
 		diskLoss{machine: o.failed, kind: diskWiped}.replaceDisk()
 		o.failed.start()
-		return o.dropMessages(func(_, to *machine, message wire.Message) bool {
-			return to == o.failed && isMessageOfType[*wire.DiffResponse](message)
-		})
+		return o.holdRefills()
 	}},
 }
 
@@ -155,5 +153,24 @@ func TestEvacuationOutlastsRecovery(t *testing.T) {
 		o.waitForEvacuation(o.failed)
 		o.waitForCatchUp()
 		o.requireMovingCut()
+	})
+}
+
+// The primary's checkpoints have passed the restored disk, so its replicas need refills.
+func TestWritesOutlastRestoredStandbyDisk(t *testing.T) {
+	runOutageScript(t, Options{}, func(o standbyOutage) {
+		backup := o.failed.disk.clone()
+		for range 4 {
+			o.requirePut(o.process, o.machines[0], o.findKeyOfFirstShard(paddingPrefix))
+			o.skipped += 6 * time.Minute
+			o.process.sleep(2 * time.Second)
+		}
+		defer o.holdRefills()()
+		if startFromBackups([]*machine{o.failed}, diskRestored, []*disk{backup}); o.options.Seed%2 == 0 {
+			restartAfter(o.process, 0, o.listMachines(east)...)
+		}
+		if o.requireCommitsForLagLimits(); len(o.getState().OutageLogs) == 0 {
+			o.fail("setup", "the restored node has caught up without a refill")
+		}
 	})
 }

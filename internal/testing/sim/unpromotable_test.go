@@ -41,7 +41,11 @@ func TestStatusReportsTimeWithoutPromotableStandby(t *testing.T) {
 
 		o.failed.start()
 		o.waitForCatchUp()
-		o.process.sleep(2 * time.Second)
+		leader = o.findControlLeader(west)
+		if o.process.sleep(2 * time.Second); o.findControlLeader(west) != leader {
+			// The leadership has returned to the started node, and no promotion starts before its first reports.
+			o.process.sleep(time.Second)
+		}
 		o.requireUnpromotableTime(0, 0)
 	})
 }
