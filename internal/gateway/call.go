@@ -121,6 +121,7 @@ func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *
 		call.rejection = planner.planResolve(call, request.Resolve)
 	case request.PinSnapshot != nil:
 		call.rejection = planner.planPin(call, request.PinSnapshot, options.MaxSnapshotCount)
+		call.setFanOutBytes(g.config.ShardCount * (shardRequestBytes + minReadBytes))
 	case request.Begin != nil:
 		call.readPoint, call.operation = request.Begin.ReadPoint, beginOperation{}
 	default:
@@ -147,8 +148,8 @@ func measureLists(request *pb.Request) int {
 	return elementCount * elementBytes
 }
 
-// GetByteCount returns the approximate memory of the call's request.
-func (call *Call) GetByteCount() int { return call.byteCount }
+// GetByteCount returns the approximate memory of the call before it has started.
+func (call *Call) GetByteCount() int { return call.byteCount + call.fanOut.byteCount/fanOutQueueFactor }
 
 func (p planner) checkReadPoint(point *pb.ReadPoint) *pb.Error {
 	switch shard := point.GetBinding().GetShard(); {

@@ -26,7 +26,7 @@ type Caller struct {
 	// The other fields belong to the gateway's loop. callCount and byteCount are in flight.
 	callCount, byteCount int
 	pacing               callerPacing
-	fanOut               fanOutAccount
+	fanOut               fanOutAccounts
 	abortRecords         abortRecordBucket
 	// debtBytes is what CallOptions.MaxBytesPerSecond had not yet covered at chargeTime.
 	debtBytes  float64

@@ -98,6 +98,11 @@ func (t *callTable) sendResponse(call *Call, err *pb.Error) {
 	} else if call.maxBytesPerSecond != 0 {
 		call.chargeBytes(call.response.SizeVT(), t.env.Now())
 	}
+	if err != nil && call.fanOut.byteCount > 0 {
+		// A refusal that waits to be sent must not retain the call's state for each shard.
+		call.sink.Reply(&pb.Response{Id: call.response.Id, Error: err})
+		return
+	}
 	call.sink.Reply(&call.response)
 }
 

@@ -22,15 +22,15 @@ const (
 	fanOutShareFactor = 3
 )
 
-var errTooManyShardReads = newError(pb.Error_THROTTLED, "the caller has too many reads or range locks of many shards in flight")
+var errTooManyShardReads = newError(pb.Error_THROTTLED, "the caller has too many reads, range locks or pins of many shards in flight")
 
-// fanOutBudget bounds what the reads and locks that go to many shards hold for each of them: a message
+// fanOutBudget bounds what the reads, locks and pins that go to many shards hold for each of them: a message
 // with a copy of their ranges, and a result of up to minReadBytes. Each caller has a share and its own queue.
 type fanOutBudget struct {
 	limitBytes int
 	total      fanOutUsage
 	// anonymous is shared by the calls without a Caller.
-	anonymous fanOutAccount
+	anonymous fanOutAccounts
 	// waitingAccounts includes all that have waiters.
 	waitingAccounts []*fanOutAccount
 }
@@ -38,7 +38,9 @@ type fanOutBudget struct {
 // fanOutUsage has the bytes of the calls that have started, and of those that wait.
 type fanOutUsage struct{ startedBytes, waitingBytes int }
 
-// fanOutAccount is one caller's part of a fanOutBudget.
+// fanOutAccounts is one caller's part of a fanOutBudget. The renewal of a snapshot must not wait behind its scans.
+type fanOutAccounts struct{ reads, pins fanOutAccount }
+
 type fanOutAccount struct {
 	fanOutUsage
 	waiters timeoutQueue[Call]
@@ -59,10 +61,14 @@ func (call *Call) setFanOutBytes(byteCount int) {
 }
 
 func (b *fanOutBudget) getAccount(call *Call) *fanOutAccount {
-	if call.caller == nil {
-		return &b.anonymous
+	accounts := &b.anonymous
+	if call.caller != nil {
+		accounts = &call.caller.fanOut
 	}
-	return &call.caller.fanOut
+	if _, isPin := call.operation.(*pinOperation); isPin {
+		return &accounts.pins
+	}
+	return &accounts.reads
 }
 
 // setCharge replaces what is counted for call.

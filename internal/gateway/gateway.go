@@ -37,6 +37,8 @@ import (
 const (
 	defaultMaxInFlightCalls = 100_000
 	defaultMaxInFlightBytes = 256 << 20
+	// inFlightBytesPerCall lowers the limit on calls with that on bytes, which does not count a call's own memory.
+	inFlightBytesPerCall = 1 << 10
 )
 
 // Config holds a gateway's fixed settings.
@@ -71,8 +73,8 @@ type Gateway struct {
 // New returns a gateway that serves requests once it has received a wire.SiteState.
 func New(env actor.Env, config Config) *Gateway {
 	config.LagLimit = cmp.Or(config.LagLimit, timing.DefaultLagLimit)
-	config.MaxInFlightCalls = cmp.Or(config.MaxInFlightCalls, defaultMaxInFlightCalls)
 	config.MaxInFlightBytes = cmp.Or(config.MaxInFlightBytes, defaultMaxInFlightBytes)
+	config.MaxInFlightCalls = cmp.Or(config.MaxInFlightCalls, min(config.MaxInFlightBytes/inFlightBytesPerCall, defaultMaxInFlightCalls))
 	g := &Gateway{config: config}
 	g.services = newServices(env, config, &g.Bypass)
 	g.Bypass = ReadBypass{env: env, node: config.NodeID, epochs: g.epochs, stats: &g.stats, getUnsentPercent: g.calls.reads.getUnsentPercent}

@@ -61,11 +61,15 @@ func newAuditor(node kv.NodeID, logger *slog.Logger, directory string) *auditor 
 func (a *auditor) wrapService(description grpc.ServiceDesc) *grpc.ServiceDesc {
 	description.Methods, description.Streams = slices.Clone(description.Methods), slices.Clone(description.Streams)
 	for index, method := range description.Methods {
-		if slices.Contains(unauditedMethods, method.MethodName) {
-			continue
-		}
+		isAudited := !slices.Contains(unauditedMethods, method.MethodName)
 		description.Methods[index].Handler = func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 			return method.Handler(service, ctx, decode, func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+				if !isAudited {
+					if call := getAuditedCall(ctx); call != nil {
+						call.request = request.(proto.Message)
+					}
+					return handler(ctx, request)
+				}
 				record := a.recordCommand(ctx, method.MethodName, describeRequest(request.(proto.Message)))
 				response, err := handler(ctx, request)
 				a.recordResult(record, err)
@@ -136,6 +140,9 @@ func (a *auditor) recordCommand(ctx context.Context, command, arguments string) 
 	record.Arguments, record.Caller, record.Role = truncateAuditField(arguments), identity.Name, identity.Role.String()
 	if remote, isKnown := peer.FromContext(ctx); isKnown {
 		record.Address = remote.Addr.String()
+	}
+	if call := getAuditedCall(ctx); call != nil {
+		call.hasRecord = true
 	}
 	a.writeRecord("administrative command received", record)
 	return record

@@ -57,6 +57,11 @@ func (a adminService) ListLostTransactions(ctx context.Context, request *pb.List
 }
 
 func (a adminService) FindLostTransactions(ctx context.Context, request *pb.FindLostTransactionsRequest) (*pb.FindLostTransactionsResponse, error) {
+	finish, err := a.server.frontend.requests.admitLookup(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer finish()
 	log, err := a.openReconciliationLog(ctx, 0)
 	if err != nil {
 		return nil, err

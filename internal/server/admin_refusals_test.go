@@ -6,8 +6,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 )
@@ -27,6 +29,30 @@ func TestRefusedAdminCallsAreRecorded(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{"read/read/ReleaseSnapshots", "/none/ListSnapshots"}, refusals)
+}
+
+func TestRefusalsAfterTheAuthenticationAreRecordedOnce(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := newContext(t), startSingleNode(t, localcluster.Options{UseTLS: true})
+	admin := connect(t, cluster, createToken(t, cluster, security.RoleAdmin))
+	_, err := admin.ReleaseSnapshots(metadata.AppendToOutgoingContext(ctx, kv.DeploymentHeader, "other"), &pb.ReleaseSnapshotsRequest{})
+	require.Error(t, err)
+	admin.expectHTTP(t, "POST /v1/Admin/CollectDigests", "{}", http.StatusForbidden, "", kv.DeploymentHeader, "other")
+	admin.expectHTTP(t, "POST /v1/Admin/ReformGroups", `{"unknown": 1}`, http.StatusBadRequest, "")
+	admin.expectHTTP(t, "POST /v1/Admin/PurgeLostTransactions?dry_run=true", "{}", http.StatusBadRequest, "")
+	_, err = admin.ListAuditRecords(ctx, &pb.ListAuditRecordsRequest{Limit: 77777})
+	require.Error(t, err)
+
+	listed, err := admin.ListAuditRecords(ctx, &pb.ListAuditRecordsRequest{})
+	requireSuccess(t, err)
+	var commands []string
+	for _, record := range listed.Records {
+		require.Equal(t, "admin", record.Caller)
+		require.Regexp(t, "^refused: ", record.Result)
+		commands = append(commands, record.Command)
+	}
+	require.Equal(t, []string{"ReleaseSnapshots", "CollectDigests", "ReformGroups", "PurgeLostTransactions", "ListAuditRecords"}, commands)
+	require.Contains(t, listed.Records[4].Arguments, "77777")
 }
 
 func TestOversizedProcedureRequestFails(t *testing.T) {

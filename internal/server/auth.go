@@ -105,24 +105,26 @@ func (s *server) authenticate(ctx context.Context, origin callOrigin, call callD
 			err = convertError(failure)
 		}
 	}
+	if audited := getAuditedCall(ctx); audited != nil {
+		audited.identity, audited.credentialsErr = &c.identity, err
+	}
 	if err != nil {
-		s.auditor.recordRefusal(call.method, c.identity, origin.conn.RemoteAddr(), err)
 		return nil, err
 	}
 	s.sessions.addCaller(c, origin, s.frontend.gateway.GetCallers())
 	return context.WithValue(ctx, callerKey{}, c), nil
 }
 
-func (s *server) finishCall(c *caller) {
+func (s *server) finishCall(ctx context.Context) {
+	c := getCaller(ctx)
 	if c == nil {
 		return
 	}
 	s.sessions.removeCaller(c)
-	c.mutex.Lock()
-	refusal := c.refusal
-	c.mutex.Unlock()
-	if refusal != nil {
-		s.auditor.recordRefusal(c.call.method, c.identity, c.session.conn.RemoteAddr(), refusal)
+	if audited := getAuditedCall(ctx); audited != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		audited.credentialsErr = c.refusal
 	}
 }
 

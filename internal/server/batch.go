@@ -32,12 +32,22 @@ const (
 
 	// A BatchResponse ends with the response that takes it to this size.
 	targetResponseBytes = 1 << 20
+	// A send that takes blockedSendDelay counts as blocked.
+	blockedSendDelay = 10 * time.Millisecond
 )
 
 // sizedResponse is a response with the memory that it is charged.
 type sizedResponse struct {
 	response  *pb.Response
 	byteCount int
+}
+
+// detach replaces the response by a copy, unless it is larger than a small request's message. A response is part
+// of its gateway.Call, which retains the request's plan and its whole message, and only the response is charged.
+func (r *sizedResponse) detach() {
+	if r.byteCount <= streamWindowBytes {
+		r.response = r.response.CloneVT()
+	}
 }
 
 // batchStream serves one Batch call with two goroutines. The receiver validates
@@ -61,6 +71,9 @@ type batchStream struct {
 	// These have capacity one. urgentWakeup ends the sender's wait for the flush interval.
 	senderWakeup, urgentWakeup, receiverWakeup chan struct{}
 
+	// blockedSendTimer belongs to the sender, and runs during each send.
+	blockedSendTimer *time.Timer
+
 	// largeSendMutex is held until gRPC has freed a large message. No such send starts once isEnding is set.
 	largeSendMutex sync.Mutex
 	isEnding       atomic.Bool
@@ -75,6 +88,8 @@ type batchStream struct {
 	sampleTime  time.Duration
 	unsentBytes int
 	isClosed    bool
+	// isSendBlocked is set by blockedSendTimer, and means that all elements of ready are detached.
+	isSendBlocked bool
 }
 
 func (f *frontend) serveBatch(stream *limitedStream) error {
@@ -176,9 +191,6 @@ func computeTransferTime(byteCount int) time.Duration {
 // waitForClient blocks while the client is behind with reading responses. Meanwhile gRPC buffers up to streamWindowBytes
 // of requests. If the windows of all paused streams exceed half of the budget for responses, the stream must make progress.
 func (b *batchStream) waitForClient(ctx context.Context) error {
-	if !b.isClientBehind() {
-		return nil
-	}
 	pausedCount := b.frontend.pausedStreamCount.Add(1)
 	defer b.frontend.pausedStreamCount.Add(-1)
 	for ; b.isClientBehind(); pausedCount = b.frontend.pausedStreamCount.Load() {
@@ -246,10 +258,25 @@ func (b *batchStream) publish(responses []sizedResponse) {
 		if next.response.Get.GetLockPriority() != 0 {
 			wakeup.Notify(b.urgentWakeup)
 		}
+		if b.isSendBlocked {
+			next.detach()
+		}
 		b.ready = append(b.ready, next)
 		b.unsentBytes += next.byteCount
 	}
 	b.account.addBytes(b.unsentBytes - chargedBytes)
+}
+
+// detachReady runs once a send has blocked, because the queued responses may then stay for long.
+func (b *batchStream) detachReady() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isSendBlocked {
+		for index := range b.ready {
+			b.ready[index].detach()
+		}
+	}
+	b.isSendBlocked = true
 }
 
 // hasRoomLocked reports whether the result of a read may join the unsent responses, of which unchargedBytes are not in the account yet.
@@ -273,6 +300,8 @@ func (b *batchStream) wakeSender() { wakeup.Notify(b.senderWakeup) }
 func (b *batchStream) sendResponses(stalled *time.Timer) error {
 	var taken []sizedResponse
 	var spacer flush.Spacer
+	b.blockedSendTimer = time.AfterFunc(blockedSendDelay, b.detachReady)
+	b.blockedSendTimer.Stop()
 	message := &pb.BatchResponse{
 		TopologyVersion:    b.frontend.gateway.GetTopologyVersion(),
 		AcceptsCompression: !b.stream.conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback(),
@@ -288,7 +317,7 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 			spacer.Wait(b.frontend.runtime.GetFlushIntervals().Write, b.urgentWakeup)
 		}
 		b.mutex.Lock()
-		taken, b.ready = b.ready, taken[:0]
+		taken, b.ready, b.isSendBlocked = b.ready, taken[:0], false
 		b.frontend.runtime.Stages[stagetime.Reply].Record(b.frontend.runtime.Now()-b.sampleTime, len(taken))
 		b.mutex.Unlock()
 		for remaining := taken; len(remaining) > 0 || b.hasProgress.Load() || b.termProbes.isAnswerDue() || message.TopologyVersion != b.frontend.gateway.GetTopologyVersion(); {
@@ -318,7 +347,9 @@ func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedRe
 	clear(responses[:count])
 	b.caller.countResponseBytes(byteCount - count*messageOverheadBytes)
 	stalled.Reset(timing.StreamSendTimeout + computeTransferTime(byteCount))
+	b.blockedSendTimer.Reset(blockedSendDelay)
 	err := b.sendAndClear(message, byteCount > count*messageOverheadBytes+socketBufferBytes)
+	b.blockedSendTimer.Stop()
 
 	b.unansweredCount.Add(-int64(count))
 	b.mutex.Lock()

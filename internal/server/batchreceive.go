@@ -3,6 +3,12 @@ package server
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
@@ -16,11 +22,17 @@ const (
 	maxBytesPerPost = 1 << 20
 	// A large request learns of THROTTLED late, so that its retries take at most this bandwidth.
 	refusedBytesPerSecond = 16 << 20
+	// maxExcessBacklogBytes spares the slow readers that wait for their responses before they send much more.
+	maxExcessBacklogBytes = 64 << 10
+	// backlogCheckInterval is short enough that the network cannot fill the windows of many streams meanwhile.
+	backlogCheckInterval = 50 * time.Millisecond
 
 	batchRequestsField  = 1
 	batchTermProbeField = 10
 	requestIDField      = 1
 )
+
+var errTooManyStalledStreams = status.Error(codes.ResourceExhausted, "too many streams of the caller send requests faster than the node serves them, or than their responses are read")
 
 // callGroup holds the requests of a stream that go to the gateway together.
 type callGroup struct {
@@ -50,11 +62,16 @@ func (b *batchStream) receiveMessage() error {
 		return err
 	}
 	var reservation requestReservation
-	// Flow control lets the client send streamWindowBytes whether or not they are read.
+	// Flow control lets the client send streamWindowBytes whether or not they are read, so a message within that must not wait.
 	if length > streamWindowBytes {
 		if reservation, err = b.reserveMessage(length); err != nil {
 			return b.refuseLargeRequests(length)
 		}
+	} else if length > maxSmallMessageBytes {
+		if !b.stream.tryChargeMessage(length) {
+			return b.refuseLargeRequests(length)
+		}
+		defer b.stream.releaseMessage()
 	}
 	defer b.frontend.requests.release(&reservation)
 	encoded, err := b.stream.readBody(length, reservation)
@@ -76,30 +93,66 @@ func (b *batchStream) submitMessage(encoded []byte, reservation *requestReservat
 	defer b.decoder.Reset()
 	options := b.caller.newCallOptions(b.frontend.runtime.Now())
 	for len(encoded) > 0 {
-		if err := b.waitForClient(b.stream.ctx); err != nil {
-			return err
-		}
-		group := callGroup{calls: make([]*gateway.Call, 0, min(len(encoded)/decodedElementBytes+1, maxCallsPerPost))}
-		remainingBytes := len(encoded)
-		for len(encoded) > 0 && group.countRequests() < maxCallsPerPost && group.byteCount < maxBytesPerPost {
-			field, rest, err := grpccodec.CutField(encoded)
-			if err != nil {
-				b.dropGroup(group)
-				return errMalformedBatch
-			}
-			if encoded = rest; field.Number == batchRequestsField {
-				b.addRequest(&group, field.Bytes, reservation, options)
-			} else if field.Number == batchTermProbeField {
-				b.termProbes.received.Store(field.Varint)
-				b.wakeSender()
-			} else if field.Number == batchRelayClientField {
-				b.frontend.relays.register(field.Varint, b)
+		if b.isClientBehind() {
+			if err := b.stallReceiver(b.waitForClient); err != nil {
+				return err
 			}
 		}
-		b.caller.countRequests(len(group.calls)+len(group.reads), remainingBytes-len(encoded))
-		if err := b.submitGroup(group); err != nil {
+		if encoded, err = b.submitNextGroup(encoded, reservation, options); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// submitNextGroup submits the first requests of encoded, and returns the others.
+func (b *batchStream) submitNextGroup(encoded []byte, reservation *requestReservation, options gateway.CallOptions) ([]byte, error) {
+	if slots := b.frontend.getPlanningSlots(b.stream.ctx); slots != nil {
+		if err := b.stallReceiver(func(ctx context.Context) error { return slots.Acquire(ctx, 1) }); err != nil {
+			return nil, err
+		}
+		defer slots.Release(1)
+	}
+	group := callGroup{calls: make([]*gateway.Call, 0, min(len(encoded)/decodedElementBytes+1, maxCallsPerPost))}
+	remainingBytes := len(encoded)
+	for len(encoded) > 0 && group.countRequests() < maxCallsPerPost && group.byteCount < maxBytesPerPost {
+		field, rest, err := grpccodec.CutField(encoded)
+		if err != nil {
+			b.dropGroup(group)
+			return nil, errMalformedBatch
+		}
+		if encoded = rest; field.Number == batchRequestsField {
+			b.addRequest(&group, field.Bytes, reservation, options)
+		} else if field.Number == batchTermProbeField {
+			b.termProbes.received.Store(field.Varint)
+			b.wakeSender()
+		} else if field.Number == batchRelayClientField {
+			b.frontend.relays.register(field.Varint, b)
+		}
+	}
+	b.caller.countRequests(len(group.calls)+len(group.reads), remainingBytes-len(encoded))
+	return encoded, b.submitGroup(group)
+}
+
+// stallReceiver runs wait, during which gRPC buffers up to streamWindowBytes of the stream's requests. Only ending
+// the stream frees those, so that happens beyond the caller's share of such streams, once the connection has a backlog.
+func (b *batchStream) stallReceiver(wait func(context.Context) error) error {
+	stalled := b.frontend.stalledStreams
+	if stalled.tryAcquire(b.stream.holder) {
+		defer stalled.release(b.stream.holder)
+		return wait(b.stream.ctx)
+	}
+	ctx, cancel := context.WithCancelCause(b.stream.ctx)
+	defer cancel(nil)
+	go func() {
+		for ticks := time.Tick(backlogCheckInterval); ctx.Err() == nil; {
+			if <-ticks; b.stream.conn.EstimateBacklogBytes() > maxExcessBacklogBytes {
+				cancel(errTooManyStalledStreams)
+			}
+		}
+	}()
+	if err := wait(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil
 }

@@ -7,9 +7,12 @@ import (
 	"io"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
@@ -53,6 +56,8 @@ func (b *batchStream) refuseLargeRequests(length int) error {
 			if _, err = io.ReadFull(reader, encoded[len(field.encoded):]); err == nil {
 				err = b.submitMessage(encoded, &requestReservation{})
 			}
+		case field.number == grpccodec.BatchCompressedField:
+			err = status.Error(codes.ResourceExhausted, errTooManyLargeRequests.Message)
 		case field.number != batchRequestsField:
 			err = errMalformedBatch
 		default:

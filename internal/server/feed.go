@@ -38,10 +38,9 @@ func (s feedService) Watch(request *pb.WatchRequest, stream pb.Feed_WatchServer)
 		}
 		cancel(errStopping)
 	}()
-	call := &watchCall{
-		ctx: ctx, frontend: s.frontend, request: request,
-		sender: feedSender{stream: stream.(*grpc.GenericServerStream[pb.WatchRequest, pb.WatchResponse]).ServerStream.(*limitedStream).ServerStream},
-	}
+	limited := stream.(*grpc.GenericServerStream[pb.WatchRequest, pb.WatchResponse]).ServerStream.(*limitedStream)
+	call := &watchCall{ctx: ctx, frontend: s.frontend, request: request, sender: feedSender{stream: limited.ServerStream}}
+	defer func() { limited.discardIfClosed(call.sender.buffer) }()
 	call.sender.encoder.Compresses = request.AcceptsCompression
 	defer s.frontend.loop.Post(call.closeFeed)
 	if _, err := callLoop(ctx, s.frontend.runtime, actor.Gateway, func(reply func(struct{}, error)) { reply(struct{}{}, call.openFeed(s.hub)) }); err != nil {
@@ -125,9 +124,9 @@ func (c *watchCall) run() error {
 type feedSender struct {
 	stream  grpc.ServerStream
 	encoder grpccodec.WatchEncoder
-	// queued belongs to gRPC until freed is closed. freed is nil if nothing is queued.
+	// queued belongs to gRPC until that has freed buffer, which is nil if nothing is queued.
 	queued, spare []byte
-	freed         <-chan struct{}
+	buffer        *responseBuffer
 }
 
 func (s *feedSender) send(ctx context.Context, response *pb.WatchResponse) error {
@@ -139,15 +138,14 @@ func (s *feedSender) send(ctx context.Context, response *pb.WatchResponse) error
 		return context.Cause(ctx)
 	}
 	getCaller(ctx).countResponseBytes(len(encoded))
-	buffer := newResponseBuffer(encoded)
-	s.spare, s.queued, s.freed = s.queued, encoded, buffer.freed
-	return s.stream.SendMsg(grpccodec.Encoded{buffer})
+	s.spare, s.queued, s.buffer = s.queued, encoded, newResponseBuffer(encoded)
+	return s.stream.SendMsg(grpccodec.Encoded{s.buffer})
 }
 
 func (s *feedSender) waitUntilSent(ctx context.Context) {
-	if s.freed != nil {
+	if s.buffer != nil {
 		select {
-		case <-s.freed:
+		case <-s.buffer.freed:
 		case <-ctx.Done():
 		}
 	}

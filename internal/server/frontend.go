@@ -23,11 +23,11 @@ import (
 )
 
 const (
-	// maxQueuedRequestBytes bounds the requests in the gateway's mailbox. Once
-	// submitted, requests are bounded by the gateway's admission control.
-	maxQueuedRequestBytes = 32 << 20
-	// messageOverheadBytes is the approximate memory of a decoded request or response beyond its encoding.
-	messageOverheadBytes = 512
+	// maxQueuedRequestBytes, or the budget for requests if that is less, bounds those in the
+	// gateway's mailbox. Once submitted, requests are bounded by the gateway's admission control.
+	maxQueuedRequestBytes = 96 << 20
+	// messageOverheadBytes is the approximate memory of a gateway.Call, which its response retains too.
+	messageOverheadBytes = 1536
 	// sendBudgetDivisor derives the limit of the sendBudget from the budget for responses.
 	sendBudgetDivisor = 4
 )
@@ -40,9 +40,15 @@ type frontend struct {
 	runtime *eventloop.Runtime
 	loop    *eventloop.Loop
 
-	requests           *requestBudget
+	requests *requestBudget
+	// mediumMessages has the bytes of the messages that are too small for requests, but too large for a call's own memory.
+	mediumMessages     *quota
 	queuedRequestBytes *semaphore.Weighted
-	responses          *responseBudget
+	// mailboxWaiterCount counts the calls of submitCalls that wait for queuedRequestBytes.
+	mailboxWaiterCount atomic.Int64
+	// stalledStreams has a unit for each Batch stream whose requests gRPC may buffer, because its receiver waits.
+	stalledStreams *quota
+	responses      *responseBudget
 	// sends has the small responses that have left responses, or never were in it.
 	sends *sendBudget
 	// pausedStreamCount counts the streams that read no requests, which gRPC buffers meanwhile.
@@ -72,7 +78,9 @@ func newFrontend(target *gateway.Gateway, runtime *eventloop.Runtime, limits bud
 		gateway: target, runtime: runtime, loop: runtime.GetLoop(actor.Gateway),
 		requests: newRequestBudget(limits.requestBytes), responses: &responseBudget{limitBytes: limits.responseBytes},
 		sends:              &sendBudget{limitBytes: limits.responseBytes / sendBudgetDivisor, getTime: runtime.Now},
-		queuedRequestBytes: semaphore.NewWeighted(maxQueuedRequestBytes),
+		mediumMessages:     newQuota("bytes of messages", 2*int(limits.requestBytes), defaultShareFactor),
+		stalledStreams:     newQuota("stalled streams", int(limits.responseBytes/streamWindowBytes), defaultShareFactor),
+		queuedRequestBytes: semaphore.NewWeighted(min(limits.requestBytes, maxQueuedRequestBytes)),
 		stopping:           make(chan struct{}), streams: map[*batchStream]struct{}{},
 	}
 }
@@ -106,9 +114,13 @@ func (f *frontend) newCall(request *pb.Request, sink gateway.Sink, options gatew
 // submitCalls passes calls, whose requests take byteCount bytes, to the gateway.
 // It waits while the gateway's mailbox is full, and submits nothing if it fails.
 func (f *frontend) submitCalls(ctx context.Context, byteCount int, calls ...*gateway.Call) error {
-	weight := int64(min(byteCount, maxQueuedRequestBytes))
-	if err := f.queuedRequestBytes.Acquire(ctx, weight); err != nil {
-		return err
+	weight := min(int64(byteCount), f.requests.limitBytes, maxQueuedRequestBytes)
+	if !f.queuedRequestBytes.TryAcquire(weight) {
+		f.mailboxWaiterCount.Add(1)
+		err := f.queuedRequestBytes.Acquire(ctx, weight)
+		if f.mailboxWaiterCount.Add(-1); err != nil {
+			return err
+		}
 	}
 	f.countRequests(len(calls))
 	f.loop.Post(func() {
@@ -116,6 +128,15 @@ func (f *frontend) submitCalls(ctx context.Context, byteCount int, calls ...*gat
 		f.queuedRequestBytes.Release(weight)
 	})
 	return nil
+}
+
+// getPlanningSlots returns nil unless the gateway's mailbox is full. Then the caller in ctx needs one of the returned slots
+// from before it creates calls until it has submitted them. That bounds their memory, and how many are ahead of another caller's.
+func (f *frontend) getPlanningSlots(ctx context.Context) *semaphore.Weighted {
+	if f.mailboxWaiterCount.Load() == 0 {
+		return nil
+	}
+	return f.requests.getIdentityShare(ctx).planningSlots
 }
 
 func (f *frontend) countRequests(count int) {
@@ -149,8 +170,7 @@ func (f *frontend) callGatewayWithOptions(ctx context.Context, request *pb.Reque
 		}
 		responses <- response
 	})
-	call := f.newCall(request, sink, options)
-	if err := f.submitCalls(ctx, call.GetByteCount()+messageOverheadBytes, call); err != nil {
+	if err := f.submitRequest(ctx, request, sink, options); err != nil {
 		return nil, convertError(adaptRefusal(request, &pb.Error{Code: pb.Error_THROTTLED, Message: "the request was not started: " + err.Error()}))
 	}
 	response, err := receiveResult(ctx, f.runtime, responses)
@@ -160,20 +180,37 @@ func (f *frontend) callGatewayWithOptions(ctx context.Context, request *pb.Reque
 	return response, err
 }
 
-// chargeResponse counts a large response and its encoding as unsent until ctx ends, which follows the write.
+func (f *frontend) submitRequest(ctx context.Context, request *pb.Request, sink gateway.Sink, options gateway.CallOptions) error {
+	if slots := f.getPlanningSlots(ctx); slots != nil {
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer slots.Release(1)
+	}
+	call := f.newCall(request, sink, options)
+	return f.submitCalls(ctx, call.GetByteCount()+messageOverheadBytes, call)
+}
+
+// chargeResponse counts a large response as unsent until ctx ends, which follows the write.
 // It returns response, or a THROTTLED error in place of a read's result that exceeds the caller's share.
 func (f *frontend) chargeResponse(ctx context.Context, response *pb.Response) *pb.Response {
 	byteCount := response.SizeVT()
-	if byteCount > maxSmallMessageBytes {
-		account := f.getResponseAccount(ctx)
-		if isReadResult(response) && !account.canKeepResult(2*byteCount) {
-			return &pb.Response{Error: errTooManyUnreadBytes}
-		}
-		account.addBytes(2 * byteCount)
-		context.AfterFunc(ctx, func() { account.addBytes(-2 * byteCount) })
+	if byteCount > maxSmallMessageBytes && !f.tryChargeUnsentBytes(ctx, byteCount, isReadResult(response)) {
+		return &pb.Response{Error: errTooManyUnreadBytes}
 	}
 	getCaller(ctx).countResponseBytes(byteCount)
 	return response
+}
+
+// tryChargeUnsentBytes counts a response of byteCount bytes and its encoding until ctx ends. With mayRefuse, it fails beyond the caller's share.
+func (f *frontend) tryChargeUnsentBytes(ctx context.Context, byteCount int, mayRefuse bool) bool {
+	account := f.getResponseAccount(ctx)
+	if mayRefuse && !account.canKeepResult(2*byteCount) {
+		return false
+	}
+	account.addBytes(2 * byteCount)
+	context.AfterFunc(ctx, func() { account.addBytes(-2 * byteCount) })
+	return true
 }
 
 // isReadResult reports whether response may be replaced by an error. Only reads are large, and a client can repeat them safely.

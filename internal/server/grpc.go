@@ -34,7 +34,7 @@ func (s *server) listServices() []grpcService {
 	return []grpcService{
 		{&pb.KeyValue_ServiceDesc, keyValueService{frontend: s.frontend}},
 		{&pb.Feed_ServiceDesc, feedService{frontend: s.frontend, hub: s.node.Feeds}},
-		{s.auditor.wrapService(pb.Admin_ServiceDesc), adminService{server: s}},
+		{s.frontend.chargeAdminResponses(s.auditor.wrapService(pb.Admin_ServiceDesc)), adminService{server: s}},
 	}
 }
 

@@ -25,7 +25,7 @@ func (s *server) serveHTTP() {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	httpServer := &http.Server{
-		Handler: limitResponseTime(s.rejectForeignRequests(s.rejectOtherDeployments(rejectUncleanKeyPaths(mux)))), Protocols: &protocols,
+		Handler: limitResponseTime(s.rejectForeignRequests(s.auditRefusals(s.rejectOtherDeployments(rejectUncleanKeyPaths(mux))))), Protocols: &protocols,
 		ReadHeaderTimeout: timing.ClientHandshakeTimeout, MaxHeaderBytes: maxHeaderBytes, ReadTimeout: timing.HTTPReadTimeout, IdleTimeout: timing.HTTPIdleTimeout,
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 	}
@@ -51,23 +51,26 @@ func (s *server) addDebugRoutes(mux *http.ServeMux) {
 	}
 }
 
+func (s *server) findHTTPOrigin(request *http.Request) callOrigin {
+	return callOrigin{
+		conn: connlimit.FindConn(request.Context().Value(http.LocalAddrContextKey).(net.Addr)), connections: s.httpConnections,
+		tlsState: request.TLS, authorization: request.Header.Get("Authorization"),
+	}
+}
+
 // requireRole passes on only the requests of a caller that has role.
 func (s *server) requireRole(role security.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		origin := callOrigin{
-			conn: connlimit.FindConn(request.Context().Value(http.LocalAddrContextKey).(net.Addr)), connections: s.httpConnections,
-			tlsState: request.TLS, authorization: request.Header.Get("Authorization"),
-		}
 		call := callDescription{role: role}
 		if name, isMethod := strings.CutPrefix(request.Pattern, "POST /v1/"); isMethod {
 			call.method = "/plimsoll.v1." + name
 		}
-		ctx, err := s.authenticate(request.Context(), origin, call)
+		ctx, err := s.authenticate(request.Context(), s.findHTTPOrigin(request), call)
 		if err != nil {
 			writeHTTPError(writer, err)
 			return
 		}
-		defer s.finishCall(getCaller(ctx))
+		defer s.finishCall(ctx)
 		s.frontend.serveWithinLimits(ctx, role, next, writer, request)
 	})
 }

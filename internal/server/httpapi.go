@@ -124,6 +124,9 @@ var httpStatuses = map[codes.Code]int{
 
 // writeHTTPError writes a gRPC status error as a google.rpc.Status in JSON.
 func writeHTTPError(writer http.ResponseWriter, err error) {
+	if audited, isAudited := writer.(*auditedWriter); isAudited {
+		audited.err = err
+	}
 	failure := status.Convert(err)
 	httpStatus, isKnown := httpStatuses[failure.Code()]
 	if !isKnown {

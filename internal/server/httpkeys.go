@@ -110,6 +110,10 @@ func (f *frontend) commitConditionally(ctx context.Context, mutation *pb.Mutatio
 	if conditions, isEquivalent := required.convertToConditions(mutation.Key); isEquivalent {
 		return f.tryCommit(ctx, mutation, conditions...)
 	}
+	// A failed precondition would otherwise hide that the caller may not write the key.
+	if failure := getCaller(ctx).authorizeRequest(&pb.Request{Commit: &pb.CommitRequest{Mutations: []*pb.Mutation{mutation}}}); failure != nil {
+		return 0, convertError(failure)
+	}
 	for range maxConditionalAttempts {
 		response, err := f.callGateway(ctx, &pb.Request{Get: &pb.GetRequest{Keys: [][]byte{mutation.Key}}}, false)
 		if err != nil || required.findFailedHeader(response.Get.Values[0].Version) != "" {

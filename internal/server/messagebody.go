@@ -14,8 +14,8 @@ const progressChunkBytes = 16 << 10
 
 // messageBody reads one message of a stream in chunks. It closes the connection if they arrive too slowly.
 type messageBody struct {
-	stream         *limitedStream
-	remainingBytes int
+	stream                 *limitedStream
+	length, remainingBytes int
 	// unconfirmedBytes have arrived since timer was last reset.
 	unconfirmedBytes int
 	timer            *time.Timer
@@ -24,10 +24,13 @@ type messageBody struct {
 
 // openBody starts to read a message of length bytes. The caller must call close.
 func (s *limitedStream) openBody(length int) messageBody {
-	return messageBody{stream: s, remainingBytes: length, timer: s.startCloseTimer(timing.TransferChunkTimeout), reportTime: time.Now()}
+	return messageBody{stream: s, length: length, remainingBytes: length, timer: s.startCloseTimer(timing.TransferChunkTimeout), reportTime: time.Now()}
 }
 
-func (b *messageBody) close() { b.timer.Stop() }
+func (b *messageBody) close() {
+	b.timer.Stop()
+	b.stream.conn.RecordMessage(b.length - b.remainingBytes)
+}
 
 // readChunk returns at most maxBytes, which the caller must free.
 func (b *messageBody) readChunk(maxBytes int) (mem.BufferSlice, error) {

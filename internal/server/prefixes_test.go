@@ -70,6 +70,9 @@ func TestPrefixesAndLimits(t *testing.T) {
 	ctx, customs, billing := newContext(t), connectRestricted(t, cluster, "customs", customsPrefixes), connectRestricted(t, cluster, "billing", security.Restrictions{})
 	billing.expectHTTP(t, "PUT /v1/keys/billing/1", "invoice", http.StatusNoContent, "")
 
+	t.Run("HTTP precondition", func(t *testing.T) {
+		customs.expectHTTP(t, "DELETE /v1/keys/tracking/1", "", http.StatusForbidden, "", "If-Match", `"1", "2"`)
+	})
 	t.Run("gRPC", func(t *testing.T) {
 		for _, directory := range []string{"customs", "tracking", "billing"} {
 			reads, writes := listRequests(directory)

@@ -39,7 +39,10 @@ func newQuota(resource string, limit, shareFactor int) *quota {
 }
 
 // tryAcquire takes one unit for holder, unless that has reached its share.
-func (q *quota) tryAcquire(holder quotaHolder) bool {
+func (q *quota) tryAcquire(holder quotaHolder) bool { return q.tryAcquireUnits(holder, 1) }
+
+// tryAcquireUnits takes unitCount units for holder, unless that has reached its share.
+func (q *quota) tryAcquireUnits(holder quotaHolder, unitCount int) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	freeCount := q.limit - q.totalCount
@@ -49,16 +52,18 @@ func (q *quota) tryAcquire(holder quotaHolder) bool {
 	if q.counts[holder] >= q.shareFactor*freeCount {
 		return false
 	}
-	q.counts[holder]++
-	q.totalCount++
+	q.counts[holder] += unitCount
+	q.totalCount += unitCount
 	return true
 }
 
-func (q *quota) release(holder quotaHolder) {
+func (q *quota) release(holder quotaHolder) { q.releaseUnits(holder, 1) }
+
+func (q *quota) releaseUnits(holder quotaHolder, unitCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.totalCount--
-	if q.counts[holder]--; q.counts[holder] == 0 {
+	q.totalCount -= unitCount
+	if q.counts[holder] -= unitCount; q.counts[holder] == 0 {
 		delete(q.counts, holder)
 	}
 }

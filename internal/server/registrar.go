@@ -26,6 +26,13 @@ const (
 	maxLargeMetadataCallCount = 256
 )
 
+// A call takes one unit of registrar.largeCalls for each callUnitBytes of its metadata.
+// A Batch stream, with its goroutines and the buffers of a small message, takes batchUnitCount more.
+const (
+	callUnitBytes  = 4 << 10
+	batchUnitCount = 4
+)
+
 // maxReflectionCount bounds the memory of reflection's responses, which contain whole file descriptors.
 const maxReflectionCount = 256
 
@@ -40,7 +47,7 @@ type registrar struct {
 	*grpc.Server
 	server *server
 
-	connections, calls, feeds, reflections, commitScans, largeMetadataCalls *quota
+	connections, calls, largeCalls, feeds, reflections, commitScans, largeMetadataCalls *quota
 }
 
 func newRegistrar(grpcServer *grpc.Server, s *server) registrar {
@@ -48,6 +55,7 @@ func newRegistrar(grpcServer *grpc.Server, s *server) registrar {
 		Server: grpcServer, server: s,
 		connections: newQuota("connections", s.connectionLimits.grpcCount, defaultShareFactor),
 		calls:       newQuota("open calls", s.connectionLimits.callCount, defaultShareFactor),
+		largeCalls:  newQuota("units for Batch streams and large metadata", s.connectionLimits.callCount, defaultShareFactor),
 		feeds:       newQuota("change feeds", s.node.Feeds.GetFeedCountLimit(), feedShareFactor),
 		reflections: newQuota("reflection streams", maxReflectionCount, defaultShareFactor),
 		commitScans: newQuota("scans of refused commits", maxCommitScanCount, defaultShareFactor),
@@ -79,17 +87,17 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation
 	r.Server.RegisterService(&limited, implementation)
 }
 
-// listQuotas returns the quotas of which each call of a method takes one unit.
+// listQuotas returns the quotas of which each call of a method takes a part.
 func (r registrar) listQuotas(name string, role security.Role) []*quota {
 	switch {
 	case role == noRole:
 		return nil
 	case strings.HasPrefix(name, reflectionMethodPrefix):
-		return []*quota{r.calls, r.reflections}
+		return []*quota{r.calls, r.largeCalls, r.reflections}
 	case name == pb.Feed_Watch_FullMethodName && r.server.credentials != nil:
-		return []*quota{r.calls, r.feeds}
+		return []*quota{r.calls, r.largeCalls, r.feeds}
 	}
-	return []*quota{r.calls}
+	return []*quota{r.calls, r.largeCalls}
 }
 
 // getMaxMessageBytes keeps the methods of the lowest roles, whose requests are small, out of the request budget.
@@ -116,6 +124,17 @@ func measureMetadata(ctx context.Context) (byteCount int) {
 	return byteCount
 }
 
+// countUnits returns what a call of the method with name takes from limited.
+func (r registrar) countUnits(ctx context.Context, name string, limited *quota) int {
+	switch {
+	case limited != r.largeCalls:
+		return 1
+	case name == pb.KeyValue_Batch_FullMethodName:
+		return measureMetadata(ctx)/callUnitBytes + batchUnitCount
+	}
+	return measureMetadata(ctx) / callUnitBytes
+}
+
 func (r registrar) findOrigin(stream grpc.ServerStream) callOrigin {
 	remote, _ := peer.FromContext(stream.Context()) // A server's call always has a peer.
 	origin := callOrigin{conn: connlimit.FindConn(remote.LocalAddr), connections: r.connections}
@@ -128,15 +147,17 @@ func (r registrar) findOrigin(stream grpc.ServerStream) callOrigin {
 func (r registrar) limitMethod(name string, method grpc.StreamDesc) grpc.StreamHandler {
 	s, role := r.server, getMethodRole(name)
 	quotas, isAdminService := r.listQuotas(name, role), strings.HasPrefix(name, adminMethodPrefix)
-	return func(service any, inner grpc.ServerStream) error {
+	return func(service any, inner grpc.ServerStream) (err error) {
 		origin, transportStream := r.findOrigin(inner), grpc.ServerTransportStreamFromContext(inner.Context())
-		ctx, err := s.authenticate(inner.Context(), origin, callDescription{
+		ctx, audited := startAuditedCall(inner.Context(), name)
+		defer func() { s.finishAuditedCall(audited, origin, err) }()
+		ctx, err = s.authenticate(ctx, origin, callDescription{
 			method: name, role: role, isStreaming: method.ServerStreams, writeStatus: transportStream.(statusWriter).WriteStatus,
 		})
 		if err != nil {
 			return err
 		}
-		defer s.finishCall(getCaller(ctx))
+		defer s.finishCall(ctx)
 		if err := s.checkDeployment(metadata.ValueFromIncomingContext(ctx, kv.DeploymentHeader)); err != nil {
 			return err
 		}
@@ -150,23 +171,32 @@ func (r registrar) limitMethod(name string, method grpc.StreamDesc) grpc.StreamH
 				return convertError(&pb.Error{Code: pb.Error_THROTTLED, Message: fmt.Sprintf("the limit of %d open calls is reached", maxAnonymousCallsPerConnection)})
 			}
 		}
+		holder := quotaHolder{getCaller(ctx).getIdentity(), isAdminService}
 		stream := &limitedStream{
+			holder: holder, mediumMessages: s.frontend.mediumMessages,
 			ServerStream: inner, ctx: ctx, conn: origin.conn, reader: transportStream.(messageReader), requests: s.frontend.requests,
 			maxMessageBytes: getMaxMessageBytes(role), hasOneRequest: !method.ClientStreams, awaitsAllResponses: role <= security.RoleMonitor,
 			sendQueue: s.frontend.sends.getQueue(origin.conn), hasOneResponse: !method.ServerStreams, isCommit: name == pb.KeyValue_Commit_FullMethodName,
 		}
-		holder := quotaHolder{getCaller(ctx).getIdentity(), isAdminService}
 		for _, limited := range quotas {
-			if !limited.tryAcquire(holder) {
+			unitCount := r.countUnits(ctx, name, limited)
+			if unitCount == 0 {
+				continue
+			}
+			if !limited.tryAcquireUnits(holder, unitCount) {
 				refusal := convertError(&pb.Error{Code: pb.Error_THROTTLED, Message: fmt.Sprintf("the caller has reached its share of the node's limit of %d %s", limited.limit, limited.resource)})
 				if stream.isCommit {
 					return r.refuseCommitCall(stream, holder, transportStream.(statusWriter).WriteStatus, refusal)
 				}
 				return refusal
 			}
-			defer limited.release(holder)
+			defer limited.releaseUnits(holder, unitCount)
 		}
 		defer stream.requests.release(&stream.reservation)
+		if name != pb.KeyValue_Batch_FullMethodName {
+			// The receiver of a Batch stream can outlive its call, and releases its own messages.
+			defer stream.releaseMessage()
+		}
 		return method.Handler(service, stream)
 	}
 }

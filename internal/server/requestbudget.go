@@ -22,6 +22,7 @@ const (
 	decodedElementBytes = 128
 	// sharedHeadroomBytes admits the largest transaction while another identity holds all that it may.
 	sharedHeadroomBytes = kv.MaxTransactionBytes + 1<<20
+	planningSlotCount   = 4
 	budgetPollInterval  = 20 * time.Millisecond
 )
 
@@ -42,14 +43,20 @@ type requestBudget struct {
 // requestSemaphores bounds the large requests of one identity, or of all. A request waits for encoded, but never for decoded.
 type requestSemaphores struct {
 	encoded, decoded *semaphore.Weighted
+	// lookups has a unit for each transaction of the largest size that encoded admits.
+	lookups *semaphore.Weighted
+	// planningSlots is the result of frontend.getPlanningSlots.
+	planningSlots *semaphore.Weighted
 	// releaseCount shows whether an identity's encoded bytes are draining.
 	releaseCount atomic.Uint64
 }
 
 func newRequestSemaphores(limitBytes, headroomBytes int64) *requestSemaphores {
 	return &requestSemaphores{
-		encoded: semaphore.NewWeighted(limitBytes + headroomBytes),
-		decoded: semaphore.NewWeighted(max(limitBytes, grpccodec.MaxElementCount*decodedElementBytes) + headroomBytes),
+		encoded:       semaphore.NewWeighted(limitBytes + headroomBytes),
+		lookups:       semaphore.NewWeighted(max((limitBytes+headroomBytes)/kv.MaxTransactionBytes, 1)),
+		planningSlots: semaphore.NewWeighted(planningSlotCount),
+		decoded:       semaphore.NewWeighted(max(limitBytes, grpccodec.MaxElementCount*decodedElementBytes) + headroomBytes),
 	}
 }
 

@@ -2,8 +2,6 @@ package server_test
 
 import (
 	"context"
-	"errors"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -92,13 +90,12 @@ func TestCommitWithoutCallSlotIsThrottledUnlessItHasAnID(t *testing.T) {
 	for {
 		writer := connect(t, cluster, first.token)
 		for range 2000 {
-			_, err := writer.Batch(t.Context())
+			// A call keeps its slot while the node waits for its request.
+			_, err := writer.NewStream(t.Context(), &grpc.StreamDesc{}, pb.KeyValue_Get_FullMethodName)
 			requireSuccess(t, err)
 		}
-		probe, err := writer.Batch(t.Context())
-		requireSuccess(t, err)
-		requireSuccess(t, probe.CloseSend())
-		if !errors.Is(waitForStreamEnd(probe), io.EOF) {
+		if _, err := writer.Begin(t.Context(), &pb.BeginRequest{}); err != nil {
+			require.ErrorContains(t, err, "open calls")
 			requireUnaryRefusals(t, writer, newPutRequest("invoice", nil))
 			return
 		}

@@ -96,6 +96,8 @@ func newSessionTable(credentials *security.Credentials, requestLimitBytes int64)
 
 // addCaller sets c.session. removeCaller must follow.
 func (t *sessionTable) addCaller(c *caller, origin callOrigin, usage *gateway.CallerTable) {
+	// A session lasts as long as its connection, so each spelling of a token must not get its own.
+	origin.authorization = security.NormalizeAuthorization(origin.authorization)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	key := sessionKey{origin.authorization, c.identity}

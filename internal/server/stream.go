@@ -24,6 +24,9 @@ import (
 // A connection is closed if it moves less than transferChunkBytes of a message in timing.TransferChunkTimeout.
 const transferChunkBytes = 1 << 20
 
+// maxUnchargedMessageBytes is the size of a request that the limit of open calls covers.
+const maxUnchargedMessageBytes = 2 << 10
+
 // messageReader is implemented by gRPC's transport stream. ServerStream.RecvMsg
 // buffers a whole message before the server can learn its length.
 type messageReader interface {
@@ -40,6 +43,11 @@ type limitedStream struct {
 	reader messageReader
 	// sendQueue belongs to conn.
 	sendQueue *sendQueue
+
+	holder quotaHolder
+	// mediumBytes is what the stream has of mediumMessages.
+	mediumMessages *quota
+	mediumBytes    int
 
 	requests        *requestBudget
 	maxMessageBytes int
@@ -107,6 +115,12 @@ func (s *limitedStream) readMessage() (encoded []byte, reservation requestReserv
 			err = s.refuseUnreadCommit(length, err)
 		}
 	}
+	// The lists of a decoded request take about as much again.
+	if s.releaseMessage(); err == nil && length > maxUnchargedMessageBytes && length <= maxSmallMessageBytes && !s.tryChargeMessage(2*length) {
+		if err = convertError(errTooManyLargeRequests); s.isCommit {
+			err = s.refuseUnreadCommit(length, err)
+		}
+	}
 	if err == nil {
 		encoded, err = s.readBody(length, reservation)
 	}
@@ -114,6 +128,22 @@ func (s *limitedStream) readMessage() (encoded []byte, reservation requestReserv
 		s.requests.release(&reservation)
 	}
 	return encoded, reservation, err
+}
+
+// tryChargeMessage takes byteCount from mediumMessages until releaseMessage. It does not wait.
+func (s *limitedStream) tryChargeMessage(byteCount int) bool {
+	if !s.mediumMessages.tryAcquireUnits(s.holder, byteCount) {
+		return false
+	}
+	s.mediumBytes = byteCount
+	return true
+}
+
+func (s *limitedStream) releaseMessage() {
+	if s.mediumBytes > 0 {
+		s.mediumMessages.releaseUnits(s.holder, s.mediumBytes)
+		s.mediumBytes = 0
+	}
 }
 
 // readBody returns a message of length bytes, for which reservation may be empty.
@@ -185,12 +215,7 @@ func (s *limitedStream) sendEncodedAndWait(encoded []byte) error {
 	timer := s.startCloseTimer(timing.TransferChunkTimeout * time.Duration(len(encoded)/transferChunkBytes+1))
 	defer timer.Stop()
 	buffer := newResponseBuffer(encoded)
-	defer func() {
-		if s.conn.IsReleased() {
-			s.conn.Close() // Another goroutine's Close may not have reached the socket yet.
-			buffer.discardData()
-		}
-	}()
+	defer s.discardIfClosed(buffer)
 	if err := s.ServerStream.SendMsg(grpccodec.Encoded{buffer}); err != nil {
 		return err
 	}
@@ -199,5 +224,13 @@ func (s *limitedStream) sendEncodedAndWait(encoded []byte) error {
 		return nil
 	case <-s.ctx.Done():
 		return status.FromContextError(s.ctx.Err()).Err()
+	}
+}
+
+// discardIfClosed frees buffer, which may be nil, if the connection is closed.
+func (s *limitedStream) discardIfClosed(buffer *responseBuffer) {
+	if buffer != nil && s.conn.IsReleased() {
+		s.conn.Close() // Another goroutine's Close may not have reached the socket yet.
+		buffer.discardData()
 	}
 }

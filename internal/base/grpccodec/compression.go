@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	batchCompressedField = 30
+	// BatchCompressedField is the number of BatchRequest.compressed.
+	BatchCompressedField = 30
 	batchChecksumField   = 31
 	// A smaller batch is one packet anyway.
 	minCompressedBatchBytes = 1500
@@ -34,13 +35,13 @@ func (c *BatchCompressor) Compress(encoded []byte) []byte {
 		return encoded
 	}
 	checksum := blockcodec.ComputeChecksum(encoded)
-	encoded = protowire.AppendBytes(protowire.AppendTag(encoded[:0], batchCompressedField, protowire.BytesType), c.buffers.Encoded)
+	encoded = protowire.AppendBytes(protowire.AppendTag(encoded[:0], BatchCompressedField, protowire.BytesType), c.buffers.Encoded)
 	return protowire.AppendVarint(protowire.AppendTag(encoded, batchChecksumField, protowire.VarintType), uint64(checksum))
 }
 
 // DecompressBatch returns encoded, a BatchRequest, unless that has been compressed.
 func DecompressBatch(encoded []byte) ([]byte, error) {
-	if number, _, _ := protowire.ConsumeTag(encoded); number != batchCompressedField {
+	if number, _, _ := protowire.ConsumeTag(encoded); number != BatchCompressedField {
 		return encoded, nil
 	}
 	field, rest, err := CutField(encoded)

@@ -171,6 +171,15 @@ func (c *Credentials) Authenticate(state *tls.ConnectionState, authorization str
 	return identity, nil
 }
 
+// NormalizeAuthorization returns the same value for all spellings of a valid Authorization header. That does not alias authorization.
+func NormalizeAuthorization(authorization string) string {
+	if authorization == "" {
+		return ""
+	}
+	_, token, _ := strings.Cut(authorization, " ")
+	return "Bearer " + strings.TrimSpace(token)
+}
+
 // ListInvalidFiles returns the names of the files for which Authenticate returns ErrInvalidFile.
 // refusesClients is false if that concerns only tokens, and the node knew none.
 func (c *Credentials) ListInvalidFiles() (names []string, refusesClients bool) {

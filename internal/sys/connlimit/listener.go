@@ -11,6 +11,7 @@ type Conn struct {
 	*Slot
 	// AnonymousCallCount lets a server bound the connection's calls that need no credentials.
 	AnonymousCallCount atomic.Int64
+	backlog            backlog
 }
 
 // localAddress leads from a request to its connection. Both gRPC and net/http expose it.
