@@ -1,11 +1,13 @@
-# An initialized primary votes after a suspension that the standby has not seen (open)
+# An initialized primary voted after a suspension that the standby had not seen
 
 **Found by** reading the rule that fixed [a related bug](new-instance-votes-two-primaries.md). Shown in the simulator only.
 
-**Symptom.** Without a witness, the primary lifts its limit while the standby is down, or through the vote that the command carries. The standby is then cut off, an initialized machine takes the primary's node ID and address, and `promote --force` succeeds without the override. The old primary may still serve.
+**Symptom.** Without a witness, the primary lifted its limit while the standby was down, or through the vote that the command carries. An initialized machine then took the primary's node ID and address, and `promote --force` succeeded without the override. So did that machine's own `standby suspend`. The old primary could still serve.
 
-**Cause.** The standby's record keeps the limit, so A8 lets the new instance vote. The standby's notice would show the gap, but the new instance returns and so ends it.
+**Cause.** The standby's record kept the limit, so A8 let the new instance vote. The standby's notice would have shown the gap, but the new instance returned and so ended it.
 
-**Attempt.** None was built. The standby could keep a notice that only the record's primary ends. In the runbook "Repair lost history", the initialized primary's own `standby suspend` starts such a notice, so that runbook would need the override unless `RECORD_SUSPENSION` named the instance.
+**Fix.** The standby remembers the last notice that the record's own primary has returned. A new instance votes, and gets a relayed vote, only while that is the current one. The relay names the instance that asks, so the runbook "Repair lost history" still needs no override.
 
-**Test.** `sim`: `TestInitializedPrimaryHasNoVoteAfterUnseenSuspension`, an expected failure.
+**Cost.** Without a witness, both commands need the override if the standby has restarted, or had no control leader, since it last heard the old primary.
+
+**Tests.** `sim`: `TestInitializedPrimaryHasNoVoteAfterUnseenSuspension`, with two mutants.

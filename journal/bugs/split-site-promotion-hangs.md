@@ -11,6 +11,6 @@ so it answered "wait" for 5 s. That moved the node's own timeout, whose error na
 The node that takes the request could refuse too, but its state may be outdated. Afterwards 176 of 176 runs passed.
 
 **Not changed.** The elections, probably because each majority learns the other's term from the voter that they share. Of 128 runs, 67 had one in the 1.5 s after the refusal.
-The refusals of other procedures still wait for the warm-up.
+The refusals of other procedures waited for the warm-up too, and now no longer do.
 
 **Test.** `TestNewLeaderRefusesPromotionOfSplitSite`, which fails without either half of the fix.

@@ -39,10 +39,12 @@ func runWithAnnouncement(ctx context.Context, config client.Config, site string,
 		}
 		own, _ := selectBestReply(replies, SiteSelector{Name: site}.matches)
 		others, record := selectOtherSite(replies, own.Status), NewSuspensionRecord(own.Status, procedure)
-		recordSuspension(ctx, config, record, others, request.DryRun)
+		// The witness could still promote that site, so its record is no vote. One that has been initialized again may not know of the witness.
+		// A record would only disarm that site's automatic failover, unless the override follows.
+		usesWitness := hasWitness(own) || slices.ContainsFunc(others, hasWitness)
+		recordSuspension(ctx, config, record, others, request.DryRun || usesWitness && !mayOverride)
 		switch recordError := record.Check(); {
-		case recordError == nil && slices.ContainsFunc(others, hasWitness):
-			// The witness could still promote that site. One that has been initialized again may not know of it.
+		case recordError == nil && usesWitness:
 			attempt = maxAnnouncementAttempts
 		case recordError == nil:
 			request.RecordedAnnouncementId = procedure.AnnouncementId

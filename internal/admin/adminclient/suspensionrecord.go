@@ -18,8 +18,9 @@ type SuspensionRecord struct {
 
 	own          *plimsollv1.SiteStatus
 	knownVersion uint64
-	instanceID   uint64
-	isReplicated bool
+	// ownInstanceID asks for the vote of instanceID.
+	ownInstanceID, instanceID uint64
+	isReplicated              bool
 	// localNodes have answered without a control leader. They must cover half of each of voterSets.
 	localNodes []uint32
 	voterSets  [][]uint32
@@ -29,20 +30,24 @@ type SuspensionRecord struct {
 // NewSuspensionRecord takes the status of the announcing site, and its refusal with an AnnouncementId.
 func NewSuspensionRecord(own *plimsollv1.SiteStatus, announcement *plimsollv1.Procedure) *SuspensionRecord {
 	return &SuspensionRecord{
-		own: own, knownVersion: announcement.SummaryVersion, instanceID: announcement.OtherInstanceId, voterSets: [][]uint32{announcement.ControlVoters},
-		failure: errors.New("no node of the other site has replied"),
+		own: own, knownVersion: announcement.SummaryVersion, ownInstanceID: announcement.InstanceId, instanceID: announcement.OtherInstanceId,
+		voterSets: [][]uint32{announcement.ControlVoters}, failure: errors.New("no node of the other site has replied"),
 	}
 }
 
 // NewRequest returns the request for each node of the other site.
 func (r *SuspensionRecord) NewRequest(isDryRun bool) *plimsollv1.ProcedureRequest {
-	return &plimsollv1.ProcedureRequest{Kind: plimsollv1.ProcedureKind_RECORD_SUSPENSION, DryRun: isDryRun, ExpectedInstanceId: r.instanceID}
+	return &plimsollv1.ProcedureRequest{
+		Kind: plimsollv1.ProcedureKind_RECORD_SUSPENSION, DryRun: isDryRun, ExpectedInstanceId: r.instanceID, SuspendingInstanceId: r.ownInstanceID,
+	}
 }
 
 // Add takes the result of RECORD_SUSPENSION on the node whose status is node.
 func (r *SuspensionRecord) Add(node *plimsollv1.SiteStatus, reply *plimsollv1.Procedure, err error) {
 	switch {
 	case r.Refusal != nil:
+	case reply.GetNeedsOverride():
+		r.failure = fmt.Errorf("node %d reports that %s", node.NodeId, reply.Message)
 	case err != nil:
 		r.failure = fmt.Errorf("node %d of the other site: %s", node.NodeId, status.Convert(err).Message())
 	case reply.State == plimsollv1.Procedure_FAILED && r.showsReplacement(node, reply):

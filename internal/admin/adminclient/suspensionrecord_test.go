@@ -54,3 +54,11 @@ func TestLocalRecordNeedsHalfOfEveryVoterSet(t *testing.T) {
 		require.Equal(t, test.isComplete, record.Check() == nil, name)
 	}
 }
+
+func TestRefusalOfNewInstanceNamesOnlyItsCause(t *testing.T) {
+	record := newTestRecord(4)
+	refusal := &pb.Procedure{State: pb.Procedure_FAILED, NeedsOverride: true, SummaryVersion: 11, Message: "the site has new disks"}
+	record.Add(&pb.SiteStatus{NodeId: 4, Role: pb.SiteRole_STANDBY, Timeline: 2, ControlLeader: 4}, refusal, nil)
+	require.EqualError(t, record.Check(), "node 4 reports that the site has new disks")
+	require.Nil(t, record.Refusal)
+}

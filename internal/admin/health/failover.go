@@ -26,13 +26,18 @@ func formatSuspensionAdvice(site *pb.SiteStatus) string {
 	case site.GetStandby().IsLimitLifted() || lacksLeader(site):
 		return ""
 	case site.GetStandby().GetLacksVote():
-		return "; " + wire.FormatOverrideCommand("standby suspend")
+		return "; " + formatAdmissionAdvice()
 	case site.GetLinkSilent() && !IsWitnessVoting(site.GetWitness()):
 		return fmt.Sprintf("; if you are sure that site %s has not been promoted, `plimsoll standby suspend` keeps writes going, with an unbounded loss window; "+
 			"if it is refused, and %s", site.GetOtherSite(), wire.OverrideAdvice)
 	default:
 		return "; `plimsoll standby suspend` keeps writes going, with an unbounded loss window"
 	}
+}
+
+// formatAdmissionAdvice names the commands that give a standby with new disks its vote. One that has not fallen behind leaves the limit lifted.
+func formatAdmissionAdvice() string {
+	return wire.FormatOverrideCommand("standby suspend") + ", and then `plimsoll standby resume`"
 }
 
 func getLagStep(site *pb.SiteStatus) string {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 const twoPrimariesStep = "repair the link, so that the old primary fences itself, and then run `plimsoll rejoin`"
@@ -43,7 +42,7 @@ func checkAvailability(site *pb.SiteStatus) (predicate, nextStep string) {
 func checkReadRefusal(site *pb.SiteStatus) (predicate, nextStep string) {
 	if site.GetStandby().GetLacksVote() {
 		return fmt.Sprintf("refuses writes and new reads: site %s has started with new disks, and the machines that it replaces may be running", site.GetOtherSite()),
-			wire.FormatOverrideCommand("standby suspend")
+			formatAdmissionAdvice()
 	}
 	// Other rules name the cause if the site is unavailable, or is a standby without a cut.
 	if site.GetReadRefusal() == "" || !isPrimary(site) || !IsServing(site) || isRefusingForLag(site) {

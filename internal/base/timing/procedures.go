@@ -31,6 +31,10 @@ const (
 	PreferredSwitchoverLag = 400 * time.Millisecond
 	// SwitchoverTimeout bounds the primary's drain and, separately, the standby's takeover.
 	SwitchoverTimeout = 2 * time.Second
+	// HandoverTimeout follows both of those. Either site then gives a handover back through the arbiters.
+	HandoverTimeout = 3 * SwitchoverTimeout
+	// PromotionSilenceTimeout is how long a primary stays fenced for a standby that has neither claimed the record nor been heard.
+	PromotionSilenceTimeout = 5 * time.Second
 	// SwitchoverStallTimeout is how long the command waits for the old primary to follow the new one.
 	SwitchoverStallTimeout = 15 * time.Second
 )

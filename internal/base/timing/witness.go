@@ -16,6 +16,8 @@ const (
 	MaxClaimDelay = LinkTimeout
 	// WitnessContactGapTimeout is the time without any message of a site after which the witness may have been cut off itself.
 	WitnessContactGapTimeout = 3 * WitnessProbeInterval
+	// WitnessRelayDelay is the time without a reply after which a control leader also asks the witness through its peers.
+	WitnessRelayDelay = 3 * LeaseRequestInterval
 	// MinAutoFailoverDelay is the lowest auto_failover_delay.
 	MinAutoFailoverDelay = 2 * time.Second
 	// WitnessSealTimeout bounds the last write of a stopping witness.

@@ -4,7 +4,7 @@
 // Invariants:
 //   - A data directory is used by one process at a time, and only by the deployment that wrote it.
 //   - The process dials nothing. With TLS, only nodes of the deployment reach the actor.
-//   - Every reply follows its sync, so any exit is safe. An orderly one also seals the state.
+//   - No process trusts the votes on its disk, so any exit is safe. An orderly one also seals the state.
 package witnessserver
 
 import (
@@ -44,7 +44,7 @@ type server struct {
 	witness   *witness.Witness
 }
 
-// Run serves as the witness of deployment until ctx ends, or until a write fails.
+// Run serves as the witness of deployment until ctx ends.
 func Run(ctx context.Context, deployment *config.Config) error {
 	settings, err := deployment.FindWitness()
 	if err != nil {
@@ -150,7 +150,7 @@ func (s *server) serveHealth(writer http.ResponseWriter, request *http.Request) 
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	case stats.WriteStall >= timing.WitnessSilenceTimeout:
-		http.Error(writer, "a write to the data directory has stalled", http.StatusServiceUnavailable)
+		http.Error(writer, "a write to the data directory has stalled or failed", http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintln(writer, "ok")
 	}

@@ -6,6 +6,8 @@
  * expire at any time, and a lease wait ends only the leases that were granted before the wait began.
  * Automatic steps have no delay either, so every false suspicion is covered.
  *
+ * A site proposes at any time, although the code first waits for a voter's answer, and a witness's disk may lack any vote.
+ *
  * With ATTACH, site 0 may replace site 1 with a third site, which grants every lease and accepts every proposal of site 0.
  * That variant has no handover.
  *
@@ -62,7 +64,7 @@ byte lease[2];
 short witness_record = FIRST_RECORD;
 byte witness_session = 1;
 bool is_witness_running = true, has_been_enrolled = (FIRST_SESSION == 1);
-/* The disk had the final state of the previous session. Clearing this once it has no effect saves states. */
+/* The disk had the final state of the previous session, which may never have voted. Clearing this once it has no effect saves states. */
 bool is_sealed;
 
 short sent_record[2] = FIRST_RECORD, sent_proposal[2], sent_witness_record;
@@ -144,7 +146,7 @@ inline adopt(newer) {
 		if
 		:: IS_CLAIMING(self) && (is_alone || newer == proposal[self]) ->
 			take_over(newer)
-		:: else -> role[self] = (IS_CLAIMING(self) || role[self] == HANDOVER_OFFERED && PRIMARY(newer) != self -> STANDBY : role[self])
+		:: else -> role[self] = (IS_CLAIMING(self) -> STANDBY : role[self])
 		fi;
 		proposal[self] = 0;
 		has_returned_claim[self] = has_returned_claim[self] && TERM(newer) == TERM(own);
@@ -300,6 +302,10 @@ end:
 			&& IS_CANCELLED(own)
 #endif
 			-> role[self] = WRITABLE }
+	/* After the claim, site 0 may give up its offer and be promoted. Or site 1 returns a claim that it has not used. */
+	:: d_step { role[self] == HANDOVER_OFFERED && PRIMARY(own) != self -> role[self] = STANDBY }
+	:: d_step { MAY_PROPOSE && role[self] == STANDBY && PRIMARY(own) == self && TERM(own) > claim_term[self] && !IS_LIFTED(own) ->
+		proposal[self] = RECORD(TERM(own) + 1, NEXT_GENERATION(own), other, SESSION(own), 0, 0, 1) }
 #endif
 
 	/* The override, for a suspension or a promotion. It skips the generation of a proposal that another arbiter may have accepted. */
@@ -329,7 +335,7 @@ inline receive_request(sender) {
 	witness_record = (sent_record[sender] > witness_record || !has_been_enrolled && SESSION(sent_record[sender]) == witness_session
 		-> sent_record[sender] : witness_record);
 	has_been_enrolled = has_been_enrolled || IS_ENROLLED;
-	is_sealed = is_sealed && SESSION(witness_record) == witness_session - 1;
+	is_sealed = is_sealed && !has_been_enrolled;
 	if
 #ifdef BROKEN_WITNESS_VOTES_TWICE
 	:: IS_ENROLLED && sent_proposal[sender] > witness_record -> witness_record = sent_proposal[sender]
@@ -358,7 +364,7 @@ end:
 	/* An empty disk, the oldest one, or its own. Delayed requests supply the records in between. */
 	:: d_step { MAY_START_WITNESS -> witness_session++; is_witness_running = true; witness_record = 0 }
 	:: d_step { MAY_START_WITNESS -> witness_session++; is_witness_running = true; witness_record = FIRST_RECORD }
-	:: d_step { MAY_START_WITNESS -> witness_session++; is_witness_running = true; is_sealed = SESSION(witness_record) != 0 }
+	:: d_step { MAY_START_WITNESS -> witness_session++; is_witness_running = true; is_sealed = true }
 	od
 }
 

@@ -102,6 +102,8 @@ type Agent struct {
 	hasLoggedAwaitedNodes bool
 	// recoveryRequestIDs has the latest distinct values of pb.ReformGroupsRequest.RequestId.
 	recoveryRequestIDs []uint64
+	// relayedRequests are in the order of their arrival.
+	relayedRequests []relayedRequest
 }
 
 var _ actor.Actor = (*Agent)(nil)
@@ -169,6 +171,8 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.ConnectionLost:
 		if message.IsDataStall {
 			a.detector.RecordDataStall(kv.NodeID(message.Node))
+		} else if kv.NodeID(message.Node) == kv.WitnessNode {
+			a.witness.recordConnectionLoss(a.env.Now())
 		} else {
 			a.detector.RecordConnectionLoss(kv.NodeID(message.Node))
 		}
@@ -194,10 +198,10 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 		}
 	case *wire.LeaseRequest:
 		a.receiveLeaseRequest(from, message)
+	case *wire.ArbiterRequest:
+		a.relayArbiterRequest(from, message)
 	case *wire.ArbiterReply:
-		if a.leader != nil && from == kv.WitnessNode {
-			a.leader.receiveWitnessReply(message)
-		}
+		a.receiveArbiterReply(from, message)
 	case *wire.LeaseGrant:
 		if a.leader != nil {
 			a.leader.receiveLeaseGrant(from, message)

@@ -64,7 +64,6 @@ type leader struct {
 	// announcementID has been the site's wire.Suspension.AnnouncementId since announcementSeenAt.
 	announcementID     uint64
 	announcementSeenAt time.Duration
-	continuity         continuity
 
 	refillMeter   refillMeter
 	rebuildMeter  rebuildMeter
@@ -81,7 +80,8 @@ type leader struct {
 func newLeader(node *nodeView, g *group) *leader {
 	l := &leader{nodeView: node, group: g, term: g.replica.Term(), startedAt: node.env.Now(), isStale: true, replacements: map[uint32]shardEntry{}}
 	l.sequencer = sequencer.New(node.env, g.replica, g.propose)
-	l.continuity, l.promotableAt = node.takeContinuity(l.term), node.findLastPromotableTime()
+	node.takeContinuity(l.term)
+	l.promotableAt = node.findLastPromotableTime()
 	l.monitor = shardMonitor{nodeView: node, group: g, table: make(shardTable, len(node.state.Shards))}
 	l.merges = mergeSupervisor{nodeView: node, monitor: &l.monitor, term: l.term}
 	l.sequencer.RaiseFloor(kv.Epoch(max(g.machine.EpochCeiling, l.state.EpochFloor, l.state.RestoredEpoch)))
@@ -228,7 +228,7 @@ func (l *leader) observe() failover.Observation {
 		Nodes: l.nodes, IsBehind: l.link.heartbeat.GetStandbyBehind(), StandbyStallTime: l.standbyStall.update(l.progress, now),
 		Lag: l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.getLagLimit(),
 		ProcedureTime: now - l.procedureSeenAt, LeadershipTime: now - l.startedAt,
-		LeadershipID: l.continuity.getID(l.env), AnnouncementTime: now - l.announcementSeenAt,
+		LeadershipID: l.view.continuity.getID(l.env), AnnouncementTime: now - l.announcementSeenAt,
 		Arbiters: l.observeArbiters(), LeaseGrantAge: l.getLeaseGrantAge(), LeaseWaitTime: now - l.leaseTimes.waitStart,
 		NextEpoch: l.sequencer.GetNextEpoch(), EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),
 		WallTime: l.env.WallTime(), Random: l.env.Random, FinishedTombstones: l.merges.getFinishedTombstones(),

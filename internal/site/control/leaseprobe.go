@@ -16,7 +16,7 @@ type leaseProbe struct {
 	// A lease request that was sent after confirmedAt has been granted, if isConfirmed is set.
 	confirmedAt time.Duration
 	isConfirmed bool
-	// arrivals has the latest promotion requests, which their nodes repeat until they are answered.
+	// arrivals has the latest requests, which their nodes repeat until they are answered.
 	arrivals []requestArrival
 }
 

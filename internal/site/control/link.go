@@ -166,7 +166,10 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 	}
 	heartbeat := &wire.CrossSiteHeartbeat{
 		Site: l.state.Site, Summary: failover.Summarize(l.state), KnownSummaryVersion: l.link.heartbeat.GetSummary().GetVersion(),
-		EpochCeiling: l.group.machine.EpochCeiling, LinkSilent: isSilent, Sender: l.describeSender(),
+		EpochCeiling: l.group.machine.EpochCeiling, LinkSilent: isSilent, Sender: l.describeSender(), EchoedStamp: l.link.heartbeat.GetSendStamp(),
+	}
+	if l.isStampingHeartbeats() {
+		heartbeat.SendStamp = &wire.SendStamp{Term: l.term, TimeNs: int64(now)}
 	}
 	if p := l.progress; l.state.Mode.Role.IsStandby() {
 		heartbeat.Progress = &wire.SiteProgress{

@@ -30,13 +30,13 @@ func (a *Agent) maybeProbeStandbyNodes() {
 }
 
 func (a *Agent) receiveLinkProbe(from kv.NodeID, probe *wire.LinkProbe) {
-	if probe.IsReply {
+	// A fenced primary may hear only replies, from a standby that has no control leader.
+	if a.detector.RecordLinkProbe(); probe.IsReply {
 		a.detector.RecordOtherSite()
 		if !a.state.GetMode().GetRole().IsStandby() {
 			a.detector.RecordStandbyNode(from)
 		}
 	} else {
-		a.detector.RecordLinkProbe()
 		a.env.Send(from, &wire.LinkProbe{IsReply: true})
 	}
 }

@@ -142,18 +142,17 @@ func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 	} else if err != nil {
 		next = nil
 	}
-	// Two majorities can depose each other's leaders before any has warmed up, and no report could change this refusal.
-	isSplitPromotion := request.Kind == pb.ProcedureKind_PROMOTE && l.state.IsSplit()
+	// Two majorities can depose each other's leaders before any has warmed up, so a split site's leader refuses without that.
 	switch _, isTransient := errors.AsType[failover.TransientError](err); {
 	case isTransient && call.MayWait:
 		// The reply has no procedure.
-	case err != nil && !isSplitPromotion && l.env.Now()-l.startedAt < timing.ControlWarmUpTime:
+	case err != nil && !l.state.IsSplit() && l.env.Now()-l.startedAt < timing.ControlWarmUpTime:
 		return
 	case err != nil:
 		procedure = &pb.Procedure{Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED, Message: err.Error()}
 		if refusal, isUnconfirmed := errors.AsType[failover.OverrideError](err); isUnconfirmed {
 			remote := l.state.Remote
-			procedure.NeedsOverride, procedure.OtherInstanceId = true, l.state.Attachment.GetInstanceId()
+			procedure.NeedsOverride, procedure.InstanceId, procedure.OtherInstanceId = true, l.state.InstanceId, l.state.Attachment.GetInstanceId()
 			procedure.AnnouncementId, procedure.ControlVoters, procedure.SummaryVersion = refusal.AnnouncementID, remote.GetControl().GetNodes(), remote.GetVersion()
 		} else if request.Kind == pb.ProcedureKind_RECORD_SUSPENSION && failover.CheckSuspensionRecord(l.state) != nil {
 			procedure.SummaryVersion = l.state.SummaryVersion
@@ -198,8 +197,10 @@ func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wi
 	l.updateProgress()
 	observation := l.observe()
 	observation.MayWait, observation.Nodes.LowOnDiskSpace = mayWait, l.listNodesLowOnDiskSpace()
-	if probe, now := &l.leases.probe, l.env.Now(); request.Kind == pb.ProcedureKind_PROMOTE {
-		observation.Arbiters.HasCurrentGrant = probe.isGrantedAfter(probe.recordRequest(request.RequestId, now), now)
+	arrivalTime := l.leases.probe.recordRequest(request.RequestId, l.env.Now())
+	l.observeRoundTrips(&observation.Arbiters, arrivalTime)
+	if request.Kind == pb.ProcedureKind_PROMOTE {
+		observation.Arbiters.HasCurrentGrant = l.leases.probe.isGrantedAfter(arrivalTime, l.env.Now())
 	}
 	return failover.Start(l.state, request, observation)
 }

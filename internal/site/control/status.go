@@ -68,7 +68,7 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	standby := status.Standby
 	standby.Cut, standby.VisibleCut, standby.CommitArchiveDiscarded = a.progress.Cut, a.progress.VisibleCut, state.IsArchiveDiscarded()
 	standby.LagLimitMs, standby.LimitLiftedReason = uint64(a.getLagLimit().Milliseconds()), state.LimitLiftedReason
-	standby.AutoSuspensionEnabled = state.LagLimit.GetAutoSuspensionEnabled()
+	standby.AutoSuspensionEnabled = failover.MaySuspendAutomatically(state)
 	if status.ControlLeader == 0 {
 		standby.PinningShard, standby.PinningNode = 0, 0
 		standby.PinningCause = fmt.Sprintf("node %d knows no leader of the control group of site %q", a.config.Self, state.Site)

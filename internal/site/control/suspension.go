@@ -21,13 +21,20 @@ type continuity struct {
 	usedAt time.Duration
 }
 
-// takeContinuity continues the run of the previous term's leader, if this process has followed it.
-func (n *nodeView) takeContinuity(term uint64) (c continuity) {
-	if n.view.term+1 == term {
-		c = continuity{n.view.leadershipID, n.view.heardAt}
+// maxElectionTermCount exceeds the terms of the failed elections within timing.LeadershipGapTimeout.
+// A recovery of the group, and a node that records a suspension, skip far more.
+const maxElectionTermCount = 64
+
+// takeContinuity continues the run of the previous term's leader, if this process has followed it. With an enrolled witness,
+// whose record shows every lift, a split vote may lie in between, and this process may have been that leader.
+func (n *nodeView) takeContinuity(term uint64) {
+	isContinuous := n.view.term+1 == term && n.view.leader != n.config.Self
+	if n.state.GetArbiterRecord().HasEnrolledWitness() {
+		isContinuous = n.view.term < term && term <= n.view.term+maxElectionTermCount
 	}
-	n.view.leadershipID = 0
-	return c
+	if !isContinuous {
+		n.view.continuity = continuity{}
+	}
 }
 
 // getID starts a new run after a gap, such as a pause of the process. A leader calls it for each of its updates.
@@ -60,8 +67,8 @@ func (a *Agent) maybeRecordSuspensionLocally(request *pb.ProcedureRequest, done 
 		done(procedure, nil)
 		return true
 	}
-	if err := failover.CheckSuspensionInstance(a.state, request); err != nil {
-		procedure.Message = err.Error()
+	if err := failover.CheckSuspensionInstances(a.state, request, false); err != nil {
+		procedure.Message, procedure.NeedsOverride = err.Error(), true
 		done(procedure, nil)
 		return true
 	}

@@ -20,8 +20,8 @@ type leaderView struct {
 	leader  kv.NodeID
 	term    uint64
 	heardAt time.Duration
-	// leadershipID is from the last update of another node, or zero if this one has led since.
-	leadershipID uint64
+	// continuity is that of the last update, which this node may have sent itself.
+	continuity continuity
 	// status is the last update that had a status, or nil, and statusAt its time.
 	status   *wire.SiteUpdate
 	statusAt time.Duration
@@ -65,7 +65,7 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 		return
 	}
 	a.view.leader, a.view.term, a.view.heardAt = from, update.Term, a.env.Now()
-	a.view.leadershipID = update.LeadershipId
+	a.view.continuity = continuity{update.LeadershipId, a.env.Now()}
 	if len(update.Status) > 0 {
 		a.view.status, a.view.statusAt = update, a.env.Now()
 	}
@@ -105,7 +105,7 @@ func (n *nodeView) requestState(node kv.NodeID, version uint64) {
 }
 
 func (l *leader) newUpdate() *wire.SiteUpdate {
-	return &wire.SiteUpdate{Term: l.term, Progress: l.progress, StateVersion: l.state.Version, ModeVersion: l.state.Mode.Version, LeadershipId: l.continuity.getID(l.env)}
+	return &wire.SiteUpdate{Term: l.term, Progress: l.progress, StateVersion: l.state.Version, ModeVersion: l.state.Mode.Version, LeadershipId: l.view.continuity.getID(l.env)}
 }
 
 func (l *leader) broadcast(update *wire.SiteUpdate) {

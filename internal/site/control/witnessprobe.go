@@ -17,6 +17,8 @@ type witnessProber struct {
 	// contactTime is the arrival of report, or the first probe while report is nil.
 	contactTime, roundTrip time.Duration
 	report                 *wire.WitnessReport
+	// connectionLossTime is when the last connection ended. The process that has answered an earlier probe may be gone.
+	connectionLossTime time.Duration
 }
 
 func (a *Agent) maybeProbeWitness() {
@@ -26,13 +28,15 @@ func (a *Agent) maybeProbeWitness() {
 	}
 	if a.witness.address != "" && now >= a.witness.nextProbeTime {
 		a.witness.nextProbeTime = now + timing.WitnessProbeInterval
-		a.env.Send(kv.WitnessNode, &wire.WitnessProbe{Site: a.state.Site, SendTime: int64(now)})
+		a.env.Send(kv.WitnessNode, &wire.WitnessProbe{Site: a.state.Site, SendTime: int64(now), InstanceId: a.state.InstanceId})
 	}
 }
 
 func (p *witnessProber) recordReport(report *wire.WitnessReport, now time.Duration) {
 	p.report, p.contactTime, p.roundTrip = report, now, max(now-time.Duration(report.ProbeTime), 0)
 }
+
+func (p *witnessProber) recordConnectionLoss(now time.Duration) { p.connectionLossTime = now }
 
 // getWitnessStatus returns nil if the deployment has no witness.
 func (a *Agent) getWitnessStatus() *pb.WitnessStatus {
@@ -42,7 +46,7 @@ func (a *Agent) getWitnessStatus() *pb.WitnessStatus {
 	status := &pb.WitnessStatus{PeerAddress: a.state.Witness.GetAddressFrom(a.state.Site)}
 	if p := &a.witness; p.address == status.PeerAddress {
 		silence := a.env.Now() - p.contactTime
-		status.Reachable = p.report != nil && silence < timing.WitnessSilenceTimeout
+		status.Reachable = p.report != nil && silence < timing.WitnessSilenceTimeout && time.Duration(p.report.ProbeTime) >= p.connectionLossTime
 		status.SilentMs, status.RoundTripUs = uint64(silence.Milliseconds()), uint64(p.roundTrip.Microseconds())
 		status.Build, status.CertificateExpiryUnixMs = p.report.GetBuild(), p.report.GetCertificateExpiryUnixMs()
 		if p.report != nil {

@@ -8,6 +8,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
@@ -23,6 +24,8 @@ type witnessExchange struct {
 	nextRequest time.Duration
 	// sentVersion is the version of the state in the last request.
 	sentVersion uint64
+	// directReplyTime is the arrival of the last reply that no peer has relayed, or the first request.
+	directReplyTime time.Duration
 }
 
 // maybeAskWitness sends the proposal in every lease request. A witness that got the request alone
@@ -40,6 +43,7 @@ func (l *leader) maybeAskWitness() {
 	request := &wire.ArbiterRequest{
 		Vote: arbiter.GetVote(state.Arbitration), LeaderTerm: l.term, SendTime: int64(now), Site: state.Site,
 		KnownWitnessTime: exchange.reply.GetWitnessTime(), AwaitsReinstatement: failover.AwaitsReinstatement(state),
+		InstanceId: state.InstanceId, OtherSite: state.GetOtherSiteName(),
 	}
 	if state.Mode.Role == wire.Role_ROLE_PRIMARY {
 		request.LeaseEpoch = new(l.getLeaseEpoch())
@@ -49,18 +53,28 @@ func (l *leader) maybeAskWitness() {
 		request.Vote.Proposal = nil
 	}
 	l.env.Send(kv.WitnessNode, request)
+	if now-exchange.directReplyTime >= timing.WitnessRelayDelay && state.Allows(version.V5) {
+		for node := range l.detector.ListPeers {
+			if !l.detector.IsDead(node) {
+				l.env.Send(node, request)
+			}
+		}
+	}
 }
 
 func (l *leader) followWitnessAddress() {
 	if exchange, address := &l.leases.witness, l.state.Witness; exchange.address == address || proto.Equal(exchange.address, address) {
 		exchange.address = address
 	} else {
-		*exchange = witnessExchange{address: address, minSendTime: l.env.Now()}
+		*exchange = witnessExchange{address: address, minSendTime: l.env.Now(), directReplyTime: l.env.Now()}
 	}
 }
 
-func (l *leader) receiveWitnessReply(reply *wire.ArbiterReply) {
+func (l *leader) receiveWitnessReply(from kv.NodeID, reply *wire.ArbiterReply) {
 	exchange, sendTime := &l.leases.witness, time.Duration(reply.SendTime)
+	if from == kv.WitnessNode && l.env.Now()-sendTime < timing.LinkTimeout {
+		exchange.directReplyTime = l.env.Now()
+	}
 	if reply.LeaderTerm != l.term || sendTime < exchange.minSendTime || sendTime > l.env.Now() {
 		return
 	}
@@ -74,10 +88,23 @@ func (l *leader) observeArbiters() failover.Arbiters {
 	now := l.env.Now()
 	arbiters := failover.Arbiters{HasRecentGrant: now < l.leases.grantRecentUntil, IsRequestPending: now < l.leases.requestPendingUntil}
 	arbiters.HasCurrentGrant, arbiters.GrantWaitTime = l.leases.probe.isGrantedAfter(0, now), l.leases.probe.getWaitTime(now)
+	arbiters.IsLinkOneWay = l.link.heartbeat.GetLinkSilent()
 	// No disk has the progress: a started process gets it only from one that runs.
 	arbiters.HasRunSinceGrant = l.progress.LeaseEpoch != 0
 	if l.followWitnessAddress(); now-l.leases.witness.minSendTime < timing.LinkTimeout {
 		arbiters.Witness = l.leases.witness.reply
 	}
 	return arbiters
+}
+
+// observeRoundTrips completes arbiters for a command that has first arrived at arrivalTime.
+func (l *leader) observeRoundTrips(arbiters *failover.Arbiters, arrivalTime time.Duration) {
+	echo := l.link.heartbeat.GetEchoedStamp()
+	hasEcho := echo.GetTerm() == l.term && time.Duration(echo.GetTimeNs()) >= arrivalTime
+	arbiters.AwaitsRemoteReply = !hasEcho && l.isStampingHeartbeats()
+	arbiters.AwaitsWitnessReply = l.leases.witness.minSendTime < arrivalTime
+}
+
+func (l *leader) isStampingHeartbeats() bool {
+	return l.state.Mode.Role == wire.Role_ROLE_PRIMARY && l.state.Allows(version.V5)
 }

@@ -26,6 +26,10 @@ type Arbiters struct {
 	HasRunSinceGrant bool
 	// IsRequestPending means that an operator's request waits for a decision, and is about to be repeated.
 	IsRequestPending bool
+	// IsLinkOneWay means that the other site has last reported that it does not hear this one.
+	IsLinkOneWay bool
+	// These mean that the arbiter has not answered a message that is newer than the request that is being started.
+	AwaitsRemoteReply, AwaitsWitnessReply bool
 }
 
 // usesArbiterRecord is false on a new site, which cannot tell its deployment's record from one that precedes its initialization.
@@ -69,13 +73,14 @@ func (t *transition) maySitesDecide() bool {
 	if arbiter.AreSitesArbiters(t.state) {
 		return true
 	}
-	record, standbyID, isStandbyEmpty := t.getRecord(), t.state.Attachment.GetInstanceId(), t.IsStandbyEmpty && t.state.IsAwaitingStandby()
+	record, isStandbyEmpty := t.getRecord(), t.IsStandbyEmpty && t.state.IsAwaitingStandby()
+	needsLeases := record.StandbyInstanceId == t.state.Attachment.GetInstanceId() && !record.IsLimitLifted
 	if t.getRole().IsStandby() {
 		isPrimaryNew := t.state.Remote.GetLimitState() == wire.LimitState_LIMIT_AWAITING_STANDBY
-		standbyID, isStandbyEmpty = t.state.InstanceId, isPrimaryNew && t.Shards.PendingCount == 0 && !t.Shards.HasData
+		needsLeases, isStandbyEmpty = t.isLimitConfirmed(), isPrimaryNew && t.Shards.PendingCount == 0 && !t.Shards.HasData
 	}
 	// Without a witness, the record's primary serves only under this standby's leases, or the two sites are a new deployment.
-	return !record.HasEnrolledWitness() && (record.StandbyInstanceId == standbyID && !record.IsLimitLifted || isStandbyEmpty)
+	return !record.HasEnrolledWitness() && (needsLeases || isStandbyEmpty)
 }
 
 // isRemoteVoting reports whether the other site answers, and its vote would count. requireAttachment covers one that sends detachments.
@@ -139,6 +144,10 @@ func (t *transition) newClaim(parentTimeline uint64, liftsLimit bool) arbiter.Ch
 		record.PrimarySite, record.ParentTimeline, record.IsLimitLifted = state.Site, parentTimeline, liftsLimit
 		record.PrimaryInstanceId, record.StandbyInstanceId = state.InstanceId, state.Attachment.GetInstanceId()
 		record.CancelledHandover, record.EndedPromotionId, record.Witness = 0, 0, state.Witness
+		if state.Fence.GetCause() == wire.Fence_HANDOVER {
+			// The other site may still have the offer, and would take over from this claim without a lease wait.
+			record.CancelledHandover = state.Fence.Id
+		}
 	}
 }
 
@@ -153,8 +162,21 @@ func (t *transition) adoptRecord(record *wire.ArbiterRecord) {
 	t.edit().Witness = t.getRecord().Witness
 }
 
-// requestChange starts the decision of change, unless the site has already voted for the next generation.
+// requestChange is proposeChange, unless no arbiter that could accept change answers. A proposal cannot be
+// withdrawn: it would take effect long after its cause, and one that changes the witness would end that one's leases.
 func (t *transition) requestChange(change arbiter.Change) {
+	keepsWitness := arbiter.NewSuccessor(t.state.Arbitration, change).WitnessSession == t.getRecord().GetWitnessSession()
+	mayWitnessAccept := keepsWitness && t.isWitnessVoting() && !t.Arbiters.AwaitsWitnessReply
+	mayRemoteAccept := t.isLinkTwoWay() && t.maySitesDecide() && !t.Arbiters.AwaitsRemoteReply
+	if mayWitnessAccept || mayRemoteAccept || t.isPrimaryAlone() {
+		t.proposeChange(change)
+	}
+}
+
+func (t *transition) isLinkTwoWay() bool { return t.requireLink() == nil && !t.Arbiters.IsLinkOneWay }
+
+// proposeChange starts the decision of change, unless the site has already voted for the next generation.
+func (t *transition) proposeChange(change arbiter.Change) {
 	switch {
 	case t.isPrimaryAlone():
 		t.decideAlone(change)
@@ -245,7 +267,7 @@ func (t *transition) maybeReclaimRecord() {
 		isClaimUnused = t.IsStandbyEmpty
 	}
 	if isClaimUnused {
-		t.requestChange(t.newClaim(0, !t.state.IsLimitEnforced()))
+		t.proposeChange(t.newClaim(0, !t.state.IsLimitEnforced()))
 	}
 }
 

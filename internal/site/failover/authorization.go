@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -102,7 +103,13 @@ func (t *transition) authorizeChange(request *pb.ProcedureRequest, change arbite
 	// The operator would fetch the vote from the attached site.
 	mayRelayVote := t.maySitesDecide()
 	hasRelayedVote := mayRelayVote && t.isVoteRelayed(request)
-	if t.requestChange(change); t.isAuthorized(change) {
+	if mayRelayVote && t.state.Witness == nil {
+		// The operator can carry the proposal to a standby that this site does not reach.
+		t.proposeChange(change)
+	} else {
+		t.requestChange(change)
+	}
+	if t.isAuthorized(change) {
 		return nil
 	}
 	err := t.newLiftError()
@@ -123,7 +130,7 @@ func (t *transition) authorizeChange(request *pb.ProcedureRequest, change arbite
 	case !mayRelayVote:
 		return OverrideError{error: err}
 	default:
-		return OverrideError{err, t.getProposal().GetGeneration()}
+		return OverrideError{err, cmp.Or(t.getProposal().GetGeneration(), t.getRecord().Generation+1)}
 	}
 	return nil
 }
@@ -201,7 +208,7 @@ func (t *transition) authorizeTakeover(liftsLimit bool) bool {
 			record.Term += maxUnusedClaimCount
 		})
 	case isAnswered && !hasClaim && t.getProposal() == nil:
-		t.requestChange(t.newClaim(timeline, liftsLimit))
+		t.proposeChange(t.newClaim(timeline, liftsLimit))
 		return false
 	default:
 		return false
@@ -246,11 +253,14 @@ func (t *transition) maybeEndOutdatedPromotion(previous *wire.ArbiterRecord) {
 	// A decision that arrives sooner may precede the command, which then still waits for the final window.
 	hasRemoteContinued := previous != nil && t.ProcedureTime >= timing.LinkTimeout && !arbiter.IsHolder(t.state) &&
 		(record.ClaimId != previous.ClaimId || record.IsLimitLifted && !previous.IsLimitLifted)
+	// This promotion may rely on the fence that the primary has ended.
+	procedureID := t.state.SiteProcedure.GetId()
+	hasRemoteResumed := previous.GetEndedPromotionId() < procedureID && record.GetEndedPromotionId() >= procedureID && t.getRole().IsStandby()
 	switch {
 	case leadershipID == 0:
 		return
 	case !t.isRunning(pb.ProcedureKind_PROMOTE) || t.state.SiteProcedure.Timeline != 0:
-	case hasRemoteContinued:
+	case hasRemoteContinued || hasRemoteResumed:
 		t.failPromotion(errors.New("the other site has continued without this one since the command: see `plimsoll status` before you repeat it"))
 	case leadershipID != t.LeadershipID:
 		t.failPromotion(fmt.Errorf("site %q was down before it had taken over: see `plimsoll status` before you repeat the command", t.state.Site))

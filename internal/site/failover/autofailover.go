@@ -12,6 +12,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
 
 // An automatic failover is a promotion and a rejoin that the sites start by themselves. The arbiter record and the
@@ -20,12 +21,17 @@ import (
 // advanceAutoFailover acts only on a state that no other step has changed, because Observation describes that one.
 func (t *transition) advanceAutoFailover() {
 	switch t.recordAutoFailoverPolicy(); {
-	case t.isChanged || wire.IsRunning(t.state.SiteProcedure):
-	case t.getRole() == wire.Role_ROLE_STANDBY && t.isPrimaryLost() && t.requireArmed() == nil:
+	case t.isChanged || t.isChangingRole():
+	case (t.getRole() == wire.Role_ROLE_STANDBY || t.hasClaimedHandover()) && t.isPrimaryLost() && t.requireArmed() == nil:
 		t.startAutomatically(&pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowFewerReplicas: t.allowsFewerReplicas()})
 	case t.wasReplacedAutomatically():
 		t.startAutomatically(&pb.ProcedureRequest{Kind: pb.ProcedureKind_REJOIN})
 	}
+}
+
+// isChangingRole is false in the switchover of an old primary, which cannot end once the new one is lost.
+func (t *transition) isChangingRole() bool {
+	return wire.IsRunning(t.state.SiteProcedure) && (!t.isRunning(pb.ProcedureKind_SWITCHOVER) || t.isTakingOver())
 }
 
 // startAutomatically passes request through every check of an operator's command. A refusal changes nothing.
@@ -92,7 +98,7 @@ func (t *transition) requireArmed() error {
 		return errors.New("not every node of the other site is known to run with auto_failover_delay")
 	case requiredCount > 0 && !t.allowsFewerReplicas():
 		return fmt.Errorf("it needs the primary's %d replicas per shard, or allow_fewer_replicas = true on every node", requiredCount)
-	case wire.IsRunning(t.state.SiteProcedure):
+	case t.isChangingRole():
 		return errors.New("the site has not finished its last change of role")
 	case !t.mayWitnessAcceptClaim():
 		return errors.New("no witness votes with this site")
@@ -106,7 +112,7 @@ func (t *transition) requireBoundedLoss() error {
 	relation, _ := t.compareWithRemote()
 	isHistoryInDoubt := len(t.DivergedShards) > 0 || t.state.RecoveryHold != nil || t.state.Remote.GetFence().GetCause() == wire.Fence_LOST_HISTORY
 	switch {
-	case relation != same || !t.state.Remote.Role.IsPrimary() || isHistoryInDoubt:
+	case relation != same || !t.state.Remote.Role.IsPrimary() && !t.hasClaimedHandover() || isHistoryInDoubt:
 		return errors.New("the other site is not a primary with the same history")
 	case len(t.Nodes.RestoredProcessIDs) > 0:
 		return errors.New("the primary has not checked the restored disks of this site")
@@ -142,12 +148,23 @@ func (t *transition) maybeRecordAutoFailover() {
 }
 
 // wasReplacedAutomatically reports whether this site has met the primary that an automatic failover has put in its place.
+// After a switchover, that is a sibling, or the site that has taken the handover and has returned during this one's automatic promotion.
 func (t *transition) wasReplacedAutomatically() bool {
-	if t.state.Fence.GetCause() != wire.Fence_SUPERSEDED || t.Remote.GetRole() != wire.Role_ROLE_PRIMARY {
+	cause, procedure := t.state.Fence.GetCause(), t.state.SiteProcedure
+	if cause != wire.Fence_SUPERSEDED && cause != wire.Fence_SIBLING || t.Remote.GetRole() != wire.Role_ROLE_PRIMARY {
 		return false
 	}
-	relation, _ := t.compareWithRemote()
-	return relation == descendant && t.state.Remote.Timelines[len(t.state.Timelines)].AutoFailover != nil
+	commonCount := countCommonTimelines(t.state.Timelines, t.state.Remote.Timelines)
+	own, remote := t.state.Timelines[commonCount:], t.state.Remote.Timelines[commonCount:]
+	switch {
+	case len(remote) == 0:
+		return false
+	case cause == wire.Fence_SIBLING:
+		return len(own) == 1 && own[0].Lossless && remote[0].AutoFailover != nil && !arbiter.IsHolder(t.state)
+	default:
+		hasFailedPromotion := procedure.GetIsAutomatic() && procedure.Kind == pb.ProcedureKind_PROMOTE && procedure.Timeline == 0
+		return len(own) == 0 && (remote[0].AutoFailover != nil || remote[0].Lossless && hasFailedPromotion)
+	}
 }
 
 // DescribeAutoFailover returns nil unless all nodes of either site have auto_failover_delay.

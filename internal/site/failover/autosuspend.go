@@ -6,16 +6,21 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// advanceAutoSuspension follows auto_suspend_delay, which needs a witness for the second vote.
+// MaySuspendAutomatically reports whether every node has auto_suspend_delay, and a witness can cast the second vote.
+func MaySuspendAutomatically(state *wire.SiteState) bool {
+	return state.LagLimit.GetAutoSuspensionEnabled() && state.GetArbiterRecord().HasEnrolledWitness()
+}
+
+// advanceAutoSuspension replicates whether every node has auto_suspend_delay.
 func (t *transition) advanceAutoSuspension() {
-	current, isPossible := t.state.LagLimit, t.Nodes.AutoSuspendDelay != 0 && t.getRecord().HasEnrolledWitness()
+	current, isConfigured := t.state.LagLimit, t.Nodes.AutoSuspendDelay != 0
 	switch {
 	case current == nil:
-	case !isPossible && current.AutoSuspensionEnabled:
+	case !isConfigured && current.AutoSuspensionEnabled:
 		t.edit().LagLimit.AutoSuspensionEnabled = false
 	case len(t.Nodes.Silent) > 0:
 		// A silent node may have the setting off.
-	case isPossible && !current.AutoSuspensionEnabled:
+	case isConfigured && !current.AutoSuspensionEnabled:
 		t.edit().LagLimit.AutoSuspensionEnabled = true
 	case current.AutoSuspensionAnnounced:
 		t.edit().LagLimit.AutoSuspensionAnnounced = false
@@ -26,9 +31,9 @@ func (t *transition) advanceAutoSuspension() {
 // either, the site may have started from old disks, which only the standby could detect.
 func (t *transition) maybeSuspendAutomatically() {
 	delay := t.Nodes.AutoSuspendDelay
-	isDue := t.state.LagLimit.GetAutoSuspensionEnabled() && delay != 0 && t.StandbyStallTime >= delay && !t.hasStandbyCaughtUp()
+	isDue := MaySuspendAutomatically(t.state) && delay != 0 && t.StandbyStallTime >= delay && !t.hasStandbyCaughtUp()
 	switch {
-	case !isDue || t.getRecord() == nil || t.Cut == 0 && !t.isTakingOver():
+	case !isDue || t.Cut == 0 && !t.isTakingOver():
 	case t.isAuthorized(recordLiftedLimit):
 		t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, fmt.Sprintf("suspended automatically, because the standby made no progress for %v", delay))
 	default:

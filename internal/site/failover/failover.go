@@ -156,7 +156,7 @@ type Observation struct {
 	ProcedureTime time.Duration
 	// LeadershipTime is how long this leader has led.
 	LeadershipTime time.Duration
-	// LeadershipID is random. It stays the same only while one leader directly follows another, without a pause.
+	// LeadershipID is random. It stays the same only while one leader follows another without a pause: in the next term, unless a witness is enrolled.
 	LeadershipID uint64
 	// AnnouncementTime is how long this leader has seen the current wire.Suspension.AnnouncementId.
 	AnnouncementTime time.Duration

@@ -60,8 +60,8 @@ func (t *transition) reactToStandby() {
 		if !t.isRunning(pb.ProcedureKind_REJOIN) && !t.isRunning(pb.ProcedureKind_PROMOTE) {
 			t.maybeResume()
 		}
-	case cause == wire.Fence_SWITCHOVER && !wire.IsRunning(t.state.SiteProcedure) && remote.Role == wire.Role_ROLE_STANDBY:
-		// A promotion has replaced the switchover before its handover, and has failed, so no timeout would end the fence.
+	case (cause == wire.Fence_SWITCHOVER || t.isHandoverEnded()) && !wire.IsRunning(t.state.SiteProcedure) && remote.Role == wire.Role_ROLE_STANDBY:
+		// A promotion has replaced the switchover, and has failed, so no timeout would end the fence.
 		if t.getProposal() == nil {
 			t.maybeResume()
 		}

@@ -32,7 +32,7 @@ func (t *transition) describeStep() string {
 			t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp), describeLoss(t.state.SiteProcedure.LossWindow), t.describeRedundancyWait())
 	case t.isSwitchoverStalled():
 		return fmt.Sprintf("site %[1]q has won the primary role, and refuses writes at the lag limit until site %[2]q follows it: "+
-			"see `plimsoll status`, or run `plimsoll standby suspend --site %[1]s`", t.state.GetOtherSiteName(), t.state.Site)
+			"see `plimsoll status`, or run `plimsoll standby suspend --site %[1]s`; if that site is lost, run `plimsoll promote --force --site %[2]s`", t.state.GetOtherSiteName(), t.state.Site)
 	case t.Shards.PendingCount > 0:
 		return fmt.Sprintf("waiting for %d shards to change their role, shard %d among them", t.Shards.PendingCount, t.Shards.FirstPending)
 	case t.isAwaitingArbiters():

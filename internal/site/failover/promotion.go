@@ -204,6 +204,10 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 		if start := t.findEarliestRemoteTakeover(); start != 0 {
 			window.StartUnixMs = time.Unix(0, start).Add(-wallTimeMargin).UnixMilli()
 		}
+		if t.hasClaimedHandover() {
+			// That site gets no lease for a timeline that it starts after this site's claim.
+			window.Bound, window.EndUnixMs = pb.LossWindow_LAG_LIMIT, t.WallTime.Add(wallTimeMargin+t.getRemoteLagLimit()).UnixMilli()+1
+		}
 		return window
 	}
 	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.Shards.EarliestWallTime).Add(-wallTimeMargin).UnixMilli()}

@@ -2,6 +2,8 @@ package failover
 
 import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
@@ -11,6 +13,7 @@ import (
 //
 // The primary must not take the record back by itself. A repeated command could use the
 // standby's claim at the same moment, and the primary would serve beside that site's lease.
+// While it still holds the record, it ends the promotion of a silent standby there, and the witness orders that against the claim.
 
 // AwaitsReinstatement reports whether the site of state would resume as the primary after a reinstatement.
 func AwaitsReinstatement(state *wire.SiteState) bool {
@@ -32,12 +35,21 @@ func (t *transition) advanceReinstatement() {
 	case record == nil:
 	case (t.getRole() == wire.Role_ROLE_STANDBY || hasFencedSuccessor) && !t.isRunning(pb.ProcedureKind_PROMOTE) && t.getProposal() == nil:
 		if claimID := t.findFencedClaim(); claimID != 0 {
-			t.proposeReinstatement(claimID)
+			t.proposeReinstatement(claimID, t.getRecord().CancelledHandover)
 		}
 	case AwaitsReinstatement(t.state) && arbiter.IsHolder(t.state) && record.EndedPromotionId >= max(t.state.Fence.PromotionId, 1):
 		// A later promotion may rely on the fence for its loss window, and waits for no lease.
 		t.maybeResume()
+	case AwaitsReinstatement(t.state) && arbiter.IsHolder(t.state) && t.isPromotingStandbyLost():
+		t.requestChange(func(record *wire.ArbiterRecord) { record.EndedPromotionId = t.state.Fence.PromotionId })
 	}
+}
+
+// isPromotingStandbyLost reports whether the site is fenced for the promotion of a standby that has been silent since.
+// A standby below deployment version 5 would go on relying on a fence that the record has ended.
+func (t *transition) isPromotingStandbyLost() bool {
+	return t.state.Fence.PromotionId != 0 && min(t.LinkSilence, t.LeadershipTime) >= timing.PromotionSilenceTimeout &&
+		wire.ToDeploymentVersion(t.state.Remote.GetDeploymentVersion()) >= version.V5
 }
 
 // getEndedPromotionID returns a value other than zero that is at least the ID of each promotion that this standby has run.
@@ -72,11 +84,12 @@ func (t *transition) findFencedClaim() uint64 {
 }
 
 // proposeReinstatement raises the term, so that the proposal differs from any of the primary's for the same generation.
-func (t *transition) proposeReinstatement(claimID uint64) {
+func (t *transition) proposeReinstatement(claimID, cancelledHandover uint64) {
 	// The witness may accept the proposal unnoticed, so the site's own claim ends now.
 	t.editArbitration().ClaimId = 0
-	t.requestChange(func(record *wire.ArbiterRecord) {
+	t.proposeChange(func(record *wire.ArbiterRecord) {
 		record.Term, record.ClaimId, record.ParentTimeline = record.Term+1, claimID, 0
+		record.CancelledHandover = cancelledHandover
 		record.PrimarySite, record.EndedPromotionId = t.state.GetOtherSiteName(), t.getEndedPromotionID()
 		record.PrimaryInstanceId, record.StandbyInstanceId = t.state.Attachment.GetInstanceId(), t.state.InstanceId
 	})

@@ -7,6 +7,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
 
 // A standby that may have missed a lift of the limit keeps a notice: its loss window is open, and it decides no promotion
@@ -61,20 +62,51 @@ func CheckSuspensionRecord(state *wire.SiteState) error {
 	return nil
 }
 
-// CheckSuspensionInstance returns an error if request asks for the vote of another instance than that of state (A8).
-func CheckSuspensionInstance(state *wire.SiteState, request *pb.ProcedureRequest) error {
-	if request.ExpectedInstanceId != 0 && request.ExpectedInstanceId != state.InstanceId {
-		return fmt.Errorf("site %q has started with new disks, and has no vote while the one that it replaces may be running", state.Site)
+// CheckSuspensionInstances returns an OverrideError if request is for or from a new instance of a site (A8).
+// isLimitConfirmed means that the record's primary is known to need this site's leases.
+func CheckSuspensionInstances(state *wire.SiteState, request *pb.ProcedureRequest, isLimitConfirmed bool) error {
+	site := state.Site
+	switch {
+	case request.ExpectedInstanceId != 0 && request.ExpectedInstanceId != state.InstanceId:
+	case isFromNewPrimary(state, request) && !isLimitConfirmed:
+		site = state.GetOtherSiteName()
+	default:
+		return nil
 	}
-	return nil
+	return OverrideError{error: fmt.Errorf("site %q has started with new disks, and has no vote while the one that it replaces may be running", site)}
+}
+
+func isFromNewPrimary(state *wire.SiteState, request *pb.ProcedureRequest) bool {
+	record := state.GetArbiterRecord()
+	return request.SuspendingInstanceId != 0 && record.GetPrimaryInstanceId() != 0 && !arbiter.NamesInstance(record, request.SuspendingInstanceId)
 }
 
 func (t *transition) recordSuspension(request *pb.ProcedureRequest) (*pb.Procedure, error) {
-	if err := cmp.Or(CheckSuspensionRecord(t.state), CheckSuspensionInstance(t.state, request)); err != nil {
+	if err := cmp.Or(CheckSuspensionRecord(t.state), CheckSuspensionInstances(t.state, request, t.isLimitConfirmed())); err != nil {
 		return nil, err
 	}
-	t.renewNotice()
+	if t.renewNotice(); isFromNewPrimary(t.state, request) {
+		// The record's primary cannot use this vote.
+		t.editArbitration().ConfirmedNoticeId = t.state.Suspension.NoticeId
+	}
 	return newSuccess("site %q reports an open-ended loss window until it hears from the primary", t.state.Site), nil
+}
+
+// isLimitConfirmed reports whether the primary that this standby's record names keeps its limit, even if another instance is attached now.
+func (t *transition) isLimitConfirmed() bool {
+	record := t.getRecord()
+	return record.GetStandbyInstanceId() == t.state.InstanceId && !record.GetIsLimitLifted() &&
+		t.state.Arbitration.GetConfirmedNoticeId() == t.state.Suspension.GetNoticeId() && !t.lacksLeadershipNotice()
+}
+
+// maybeConfirmNotice notes that the record's primary has returned the notice. A new instance returns it too, but knows nothing of a lift.
+func (t *transition) maybeConfirmNotice() {
+	remote, noticeID := t.state.Remote, t.state.Suspension.GetNoticeId()
+	isReturned := t.getRole().IsStandby() && t.getRecord() != nil && remote.GetInstanceId() == t.getRecord().PrimaryInstanceId &&
+		remote.GetSuspension().GetKnownNoticeId() == noticeID && !arbiter.GetLastVote(remote.GetVote()).GetIsLimitLifted()
+	if isReturned && t.state.Arbitration.ConfirmedNoticeId != noticeID {
+		t.editArbitration().ConfirmedNoticeId = noticeID
+	}
 }
 
 func (t *transition) renewNotice() {
@@ -95,6 +127,7 @@ func (t *transition) advanceSuspension() {
 	if t.getRole().IsStandby() && t.lacksLeadershipNotice() {
 		t.renewNotice()
 	}
+	t.maybeConfirmNotice()
 	isLifted := t.getRole() == wire.Role_ROLE_PRIMARY && t.isLimitKnownLifted()
 	isAbandoned := t.AnnouncementTime >= timing.AnnouncementTimeout && !t.isRunning(pb.ProcedureKind_PROMOTE)
 	if current.GetAnnouncementId() != 0 && (isLifted || isAbandoned || t.getRole().IsStandby()) {

@@ -48,6 +48,10 @@ func (t *transition) startSwitchover(request *pb.ProcedureRequest) (*pb.Procedur
 	procedure := t.beginProcedure(pb.ProcedureKind_SWITCHOVER,
 		fmt.Sprintf("site %q pauses writes, ships its last commits and becomes the standby", t.state.Site))
 	t.fence(wire.Fence_SWITCHOVER)
+	if t.getRecord().HasEnrolledWitness() {
+		// The site misses no lift while this run of leaderships lasts, so it is armed as soon as it is the standby.
+		t.edit().NoticeLeadershipId = t.LeadershipID
+	}
 	return procedure, nil
 }
 
@@ -123,11 +127,17 @@ func (t *transition) advanceHandover() {
 func (t *transition) maybeWithdrawHandover(fenceID uint64) {
 	switch {
 	case t.getRecord().CancelledHandover == fenceID:
-		t.finishProcedure(pb.Procedure_FAILED, "the link failed during the handover; site %q has withdrawn it, and stays the primary", t.state.Site)
+		t.finishProcedure(pb.Procedure_FAILED, "the link or the other site failed during the handover; site %q has withdrawn it, and stays the primary", t.state.Site)
 		t.setRole(wire.Role_ROLE_PRIMARY)
-	case t.requireLink() != nil && t.isWitnessVoting():
+	case !t.isLinkTwoWay() || t.ProcedureTime >= timing.HandoverTimeout:
 		t.requestChange(func(record *wire.ArbiterRecord) { record.CancelledHandover = fenceID })
 	}
+}
+
+// isHandoverEnded reports whether the site is fenced for a handover that the other site can no longer take.
+func (t *transition) isHandoverEnded() bool {
+	fence := t.state.Fence
+	return fence.GetCause() == wire.Fence_HANDOVER && (t.getRecord().GetCancelledHandover() == fence.Id || t.state.Remote.DeclinedHandover >= fence.Id)
 }
 
 // isHandoverAccepted reports whether the other site has started a timeline from this site's handover.
@@ -162,12 +172,30 @@ func (t *transition) advanceTakeover() {
 		t.setRole(wire.Role_ROLE_STANDBY)
 	case isReady && t.authorizeTakeover(false):
 		t.startTimeline(true)
-	case t.isAwaitingArbiters() || t.hasUnusedClaim():
+	case t.isAwaitingArbiters():
+	case t.hasUnusedClaim():
+		// A shard has failed since the claim, which keeps the old primary from withdrawing its offer.
+		if t.ProcedureTime >= timing.HandoverTimeout && t.isRecordConfirmed() && !t.isCutUnchecked() {
+			t.declineHandover(offer.Id, timing.HandoverTimeout)
+			t.proposeReinstatement(t.getReplacedRecord().GetClaimId(), offer.Id)
+		}
 	case t.ProcedureTime >= timing.SwitchoverTimeout:
-		t.finishProcedure(pb.Procedure_FAILED, "declined the handover after %v of %s", timing.SwitchoverTimeout, t.describeStep())
-		t.edit().DeclinedHandover = offer.Id
-		t.setRole(wire.Role_ROLE_STANDBY)
+		t.declineHandover(offer.Id, timing.SwitchoverTimeout)
 	}
+}
+
+func (t *transition) declineHandover(fenceID uint64, timeout time.Duration) {
+	t.finishProcedure(pb.Procedure_FAILED, "declined the handover after %v of %s", timeout, t.describeStep())
+	t.edit().DeclinedHandover = fenceID
+	t.setRole(wire.Role_ROLE_STANDBY)
+}
+
+// hasClaimedHandover reports whether this site is fenced for a handover that the other one has claimed with a witness's help, and
+// keeps the limit of. That site has had no cut since, so it has acknowledged commits for at most one lag limit.
+func (t *transition) hasClaimedHandover() bool {
+	replaced := t.getReplacedRecord()
+	return t.state.Fence.GetCause() == wire.Fence_HANDOVER && t.getRecord().HasEnrolledWitness() && replaced.HasEnrolledWitness() &&
+		replaced.PrimarySite != t.state.Site && replaced.ParentTimeline == t.state.Mode.Timeline && !replaced.IsLimitLifted
 }
 
 // CompletesHandover reports whether next makes the site the primary by a switchover, with a witness that can grant its leases.

@@ -12,6 +12,8 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
 
+var errWitnessNeedsBothSites = TransientError{errors.New("the other site does not answer, and a change of the witness needs both sites")}
+
 // addWitness records the address. maintainRecord then enrolls the process that answers there.
 func (t *transition) addWitness(request *pb.ProcedureRequest) (*pb.Procedure, error) {
 	address := request.Witness.GetPeerAddress()
@@ -49,14 +51,16 @@ func (t *transition) changeWitness(address *pb.WitnessAddress, isDryRun bool) er
 		return nil
 	case t.state.IsAwaitingStandby():
 		return TransientError{errors.New(wire.AwaitingStandbyReason)}
-	case t.getRecord() != nil && !t.isPrimaryAlone() && t.LinkSilence >= timing.PrimarySilenceTimeout:
+	case t.getRecord() != nil && !t.isPrimaryAlone() && (t.LinkSilence >= timing.PrimarySilenceTimeout || t.Arbiters.IsLinkOneWay):
 		// The witness grants no lease while its removal is pending, so an unanswered proposal would stop this site.
-		return TransientError{errors.New("the other site does not answer, and a change of the witness needs both sites")}
+		return errWitnessNeedsBothSites
 	case !t.isPrimaryAlone() && !t.maySitesDecide():
 		return TransientError{errStandbyWithoutVote}
 	case t.getRecord() == nil || isDryRun:
 		t.edit().Witness = address.CloneVT()
 		return nil
+	case t.Arbiters.AwaitsRemoteReply && t.getProposal() == nil && !t.isPrimaryAlone():
+		return errWitnessNeedsBothSites
 	}
 	t.requestChange(func(record *wire.ArbiterRecord) { record.Witness, record.WitnessSession = address.CloneVT(), 0 })
 	return TransientError{errors.New("the other site has not voted for the change of the witness yet, which takes effect when it does")}

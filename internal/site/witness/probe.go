@@ -21,10 +21,10 @@ func newProbeResponder(w *Witness) probeResponder {
 	return probeResponder{witness: w, contactTimes: make([]time.Duration, len(w.config.Sites))}
 }
 
-// answerProbe stays silent while the disk hangs, because the witness cannot vote then, and the status must show that.
+// answerProbe stays silent while the disk hangs or fails, because the witness then vouches for no disk and can write no seal, and the status must show that.
 func (p *probeResponder) answerProbe(from kv.NodeID, probe *wire.WitnessProbe) {
 	w := p.witness
-	w.contacts.recordContact(probe.Site, w.env.Now())
+	w.contacts.recordContact(probe.Site, probe.InstanceId, w.env.Now())
 	if index := slices.Index(w.config.Sites, probe.Site); index >= 0 {
 		p.contactTimes[index] = w.env.Now()
 	}

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -12,6 +11,9 @@ import (
 
 // maxHeldReplyCount bounds the replies that wait for the disk. Further ones are lost, and the nodes ask again.
 const maxHeldReplyCount = 4096
+
+// writeRetryInterval follows a failed write. Each write replaces the whole state, so a later one repairs any error.
+const writeRetryInterval = 500 * time.Millisecond
 
 // Disk stores the encoded wire.WitnessState.
 type Disk interface {
@@ -29,45 +31,60 @@ type store struct {
 	lastChange, syncedChange uint64
 	heldReplies              []heldReply
 
-	isWriting  bool
+	isWriting bool
+	// writeStart is the start of the running write or, while writeError is set, of the first one that has failed.
 	writeStart time.Duration
 	writeCount uint64
+	// writeError is the result of the last write. The next one starts no earlier than retryTime.
+	writeError error
+	retryTime  time.Duration
 }
 
 type heldReply struct {
 	actor.Envelope
 	requiredChange uint64
+	isOptional     bool
 }
 
 func (s *store) maybeStartWrite() {
-	if s.isWriting || s.syncedChange == s.lastChange {
+	if s.isWriting || s.syncedChange == s.lastChange || s.env.Now() < s.retryTime {
 		return
 	}
-	s.isWriting, s.writeStart = true, s.env.Now()
+	if s.isWriting = true; s.writeError == nil {
+		s.writeStart = s.env.Now()
+	}
 	change, data := s.lastChange, wire.Marshal(s.state)
 	var err error
-	s.env.Go(func() { err = s.disk.Write(data) }, func() {
-		if err != nil {
-			s.env.Fail(fmt.Errorf("write the state of the witness: %w", err))
-		}
-		s.isWriting, s.syncedChange = false, change
-		s.writeCount++
-		s.releaseReplies()
-	})
+	s.env.Go(func() { err = s.disk.Write(data) }, func() { s.completeWrite(change, err) })
 }
 
-func (s *store) releaseReplies() {
-	isDurable := func(reply heldReply) bool { return reply.requiredChange <= s.syncedChange }
+func (s *store) completeWrite(change uint64, err error) {
+	switch {
+	case err != nil && s.writeError == nil:
+		s.env.Logger().Error("cannot write the state of the witness; it votes from memory, and repeats the write", "error", err)
+	case err == nil && s.writeError != nil:
+		s.env.Logger().Info("the state of the witness has been written again")
+	}
+	if s.isWriting, s.writeError = false, err; err != nil {
+		s.retryTime = s.env.Now() + writeRetryInterval
+	} else {
+		s.syncedChange = change
+		s.writeCount++
+	}
 	for _, reply := range s.heldReplies {
-		if isDurable(reply) {
+		if s.maySend(reply) {
 			s.env.Send(reply.To, reply.Message)
 		}
 	}
-	s.heldReplies = slices.DeleteFunc(s.heldReplies, isDurable)
+	s.heldReplies = slices.DeleteFunc(s.heldReplies, s.maySend)
+}
+
+func (s *store) maySend(reply heldReply) bool {
+	return reply.requiredChange <= s.syncedChange || reply.isOptional && s.writeError != nil
 }
 
 func (s *store) getWriteStall() time.Duration {
-	if !s.isWriting {
+	if !s.isWriting && s.writeError == nil {
 		return 0
 	}
 	return s.env.Now() - s.writeStart
@@ -77,6 +94,8 @@ func (s *store) getWriteStall() time.Duration {
 type section struct {
 	store      *store
 	lastChange uint64
+	// isOptional means that the section's replies do not wait for a disk whose writes fail.
+	isOptional bool
 }
 
 func (s *store) newSection() *section { return &section{store: s} }
@@ -89,10 +108,10 @@ func (s *section) markChanged() {
 
 // sendWhenSynced sends message once the section's changes so far are durable. message must not alias the state.
 func (s *section) sendWhenSynced(to kv.NodeID, message wire.Message) {
-	switch store := s.store; {
-	case s.lastChange <= store.syncedChange:
+	switch store, reply := s.store, (heldReply{actor.Envelope{To: to, Message: message}, s.lastChange, s.isOptional}); {
+	case store.maySend(reply):
 		store.env.Send(to, message)
 	case len(store.heldReplies) < maxHeldReplyCount:
-		store.heldReplies = append(store.heldReplies, heldReply{actor.Envelope{To: to, Message: message}, s.lastChange})
+		store.heldReplies = append(store.heldReplies, reply)
 	}
 }

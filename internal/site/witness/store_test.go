@@ -1,7 +1,7 @@
 package witness
 
 import (
-	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +17,9 @@ type memoryDisk struct {
 }
 
 func (d *memoryDisk) Write(data []byte) error {
-	d.data = data
+	if d.err == nil {
+		d.data = data
+	}
 	return d.err
 }
 
@@ -88,8 +90,40 @@ func TestStalledDiskBoundsRepliesAndSilencesProbes(t *testing.T) {
 	require.Empty(t, env.Sent)
 }
 
-func TestFailedWriteStopsTheWitness(t *testing.T) {
-	w, env := startWitness(t, 1, &memoryDisk{err: errors.New("input/output error")})
-	require.PanicsWithError(t, "write the state of the witness: input/output error", func() { env.Deliver(w, 1, recordRequest) })
-	require.Empty(t, env.Sent)
+func TestFailedWriteIsRepeatedAndStopsNoVote(t *testing.T) {
+	disk := &memoryDisk{err: syscall.ENOSPC}
+	w, env := startWitness(t, 1, disk)
+	durable := w.store.newSection()
+	durable.markChanged()
+	durable.sendWhenSynced(1, &wire.ObserverReply{})
+	env.Deliver(w, 1, recordRequest)
+	require.Len(t, actortest.Take[*wire.ArbiterReply](env), 1)
+
+	env.Advance(w, timing.WitnessSilenceTimeout+timing.TickInterval)
+	env.Deliver(w, 1, &wire.WitnessProbe{})
+	require.Empty(t, env.Sent, "neither a probe nor an observer's request is answered")
+	require.False(t, w.IsSynced())
+
+	disk.err = nil
+	env.Advance(w, writeRetryInterval+timing.TickInterval)
+	require.Len(t, actortest.Take[*wire.ObserverReply](env), 1)
+	require.Zero(t, w.GetStats().WriteStall)
+	restarted, _ := startWitness(t, 2, disk)
+	require.EqualValues(t, 1, restarted.state.Record.GetTerm())
+}
+
+func TestSealOfNamedSessionOutlastsUnenrolledProcesses(t *testing.T) {
+	disk, request := &memoryDisk{}, &wire.ArbiterRequest{}
+	for seed := range uint64(2 * maxUnenrolledSealCount) {
+		w, env := startWitness(t, seed, disk)
+		env.Deliver(w, 1, request)
+		reply := actortest.Take[*wire.ArbiterReply](env)[0].Message
+		require.Equal(t, request.Vote.GetRecord().GetWitnessSession(), reply.SealedSession)
+		if seed == 0 {
+			request.Vote = &wire.ArbiterVote{Record: &wire.ArbiterRecord{Term: 1, WitnessSession: reply.Session}}
+		}
+		w.Seal()
+		env.Flush(w)
+		require.LessOrEqual(t, len(w.state.UnenrolledSealedSessions), maxUnenrolledSealCount)
+	}
 }

@@ -2,7 +2,7 @@
 //
 // Invariants:
 //   - It only answers: it starts no exchange, and needs no list of members.
-//   - A reply leaves only when the state that it depends on is durable.
+//   - A reply leaves only when the state that it depends on is durable. Only votes go on while writes fail.
 //   - It trusts no disk: each process votes only once the sites have enrolled it.
 package witness
 
@@ -82,7 +82,7 @@ func (w *Witness) IsSynced() bool { return w.store.syncedChange == w.store.lastC
 
 // Stats describes a running witness.
 type Stats struct {
-	// WriteCount is the number of finished writes, and WriteStall the age of the running one.
+	// WriteCount is the number of finished writes, and WriteStall the age of the running one, or of the first that has failed.
 	WriteCount uint64
 	WriteStall time.Duration
 	// SiteSilence has the time since the last probe of each of Config.Sites, or since the start without one.

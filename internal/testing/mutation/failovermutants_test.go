@@ -14,8 +14,8 @@ func init() {
 		},
 		{
 			name: "A5 the witness counts its own outage as silence", test: "TestPrimaryThatIsHeardIsNotReplaced",
-			original:    `return now - max(c[0].firstTime, c[1].lastTime)`,
-			replacement: `return now - c[1].lastTime`,
+			original:    `max(c.recordContact(request.Site, request.InstanceId, now), c.evictedTime)`,
+			replacement: `c.evictedTime`,
 		},
 		{
 			name: "A5 a failover replaces a primary that has continued alone", test: "TestStandbyWithObstacleIsNotPromotedAutomatically",

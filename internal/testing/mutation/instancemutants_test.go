@@ -9,8 +9,8 @@ func init() {
 		},
 		{
 			name: "A8 a new instance votes", test: "TestInitializedPrimaryHasNoVote",
-			original:    `return !record.HasEnrolledWitness() && (record.StandbyInstanceId == standbyID && !record.IsLimitLifted || isStandbyEmpty)`,
-			replacement: `return record.StandbyInstanceId == standbyID || isStandbyEmpty`,
+			original:    `return !record.HasEnrolledWitness() && (needsLeases || isStandbyEmpty)`,
+			replacement: `return needsLeases || isStandbyEmpty || t.getRole().IsStandby()`,
 		},
 	}...)
 }

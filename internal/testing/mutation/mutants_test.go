@@ -149,8 +149,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "A1 a promotion outlasts the other site's decision", test: "TestSlowPromotionFailsAfterSuspension",
-		original:    `case hasRemoteContinued:`,
-		replacement: `case hasRemoteContinued && false:`,
+		original:    `case hasRemoteContinued || hasRemoteResumed:`,
+		replacement: `case hasRemoteContinued && false || hasRemoteResumed:`,
 	},
 	{
 		name: "A1 a promotion outlasts a restart of its site", test: "TestAbandonedPromotionReplacesNoPrimary",

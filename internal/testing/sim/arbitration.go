@@ -53,13 +53,15 @@ func (s *simulation) observeRequest(site string, request *pb.ProcedureRequest) {
 	}
 }
 
-// isOverrideTrue reports whether the other arbiters of site are stopped, and the other site has no record that site lacks.
+// isOverrideTrue reports whether the other arbiters of site are stopped.
 func (s *simulation) isOverrideTrue(site string) bool {
-	otherSite, states := getOtherSite(site), s.monitor.siteStates
-	isRunning := func(m *machine) bool { return m.settings.Site == otherSite && m.instance != nil }
-	isWitnessRunning := s.witness != nil && s.witness.instance != nil
-	return !isWitnessRunning && (!slices.ContainsFunc(s.machines, isRunning) || hasNewRemoteInstance(states[site])) &&
-		arbiter.Compare(states[otherSite].GetArbiterRecord(), states[site].GetArbiterRecord()) <= 0
+	return (s.witness == nil || s.witness.instance == nil) && s.isRemoteStopped(site)
+}
+
+// isRemoteStopped reports whether the other site is stopped as an arbiter, and has no record that site lacks.
+func (s *simulation) isRemoteStopped(site string) bool {
+	states := s.monitor.siteStates
+	return !s.isRemoteArbiterRunning(site) && arbiter.Compare(states[getOtherSite(site)].GetArbiterRecord(), states[site].GetArbiterRecord()) <= 0
 }
 
 // observeOverrideEffect sets hasFalseOverride if state has a new record that no other arbiter has proposed or accepted.

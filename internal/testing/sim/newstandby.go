@@ -6,18 +6,39 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
 
-// hasNewRemoteInstance reports whether the record of state names the site, but not its attached instance.
-func hasNewRemoteInstance(state *wire.SiteState) bool {
-	return state.GetArbiterRecord() != nil && arbiter.NamesInstance(state.GetArbiterRecord(), state.InstanceId) && !arbiter.AreSitesArbiters(state)
+// findRecordedRemoteInstance returns the instance that the record of state names beside the site's own, or zero.
+func findRecordedRemoteInstance(state *wire.SiteState) uint64 {
+	switch record := state.GetArbiterRecord(); state.GetInstanceId() {
+	case record.GetPrimaryInstanceId():
+		return record.GetStandbyInstanceId()
+	case record.GetStandbyInstanceId():
+		return record.GetPrimaryInstanceId()
+	default:
+		return 0
+	}
+}
+
+// isRemoteArbiterRunning reports whether a node of the other site runs, apart from those of an instance that the record of site does not name.
+func (s *simulation) isRemoteArbiterRunning(site string) bool {
+	recordedID := findRecordedRemoteInstance(s.monitor.siteStates[site])
+	return slices.ContainsFunc(s.machines, func(m *machine) bool {
+		instanceID := s.monitor.nodeStates[m.settings.ID].GetInstanceId()
+		return m.settings.Site == getOtherSite(site) && m.instance != nil && (recordedID == 0 || instanceID == 0 || instanceID == recordedID)
+	})
+}
+
+func hasUnrecordedStandby(state *wire.SiteState) bool {
+	recordedID, attachedID := findRecordedRemoteInstance(state), state.Attachment.GetInstanceId()
+	return state.Mode.Role == wire.Role_ROLE_PRIMARY && recordedID != 0 && attachedID != 0 && attachedID != recordedID
 }
 
 // maybeAdmitNewStandby starts an operator who follows the advice of `status` for a standby that has lost all of its disks.
+// The override is always true, so it suspends no check, and a primary that distrusts its real standby fails the run.
 func (s *simulation) maybeAdmitNewStandby(state *wire.SiteState) {
 	monitor, site := &s.monitor.arbitration, state.Site
-	if monitor.isAdmissionBlocked || !hasNewRemoteInstance(state) || state.Mode.Role != wire.Role_ROLE_PRIMARY {
+	if monitor.isAdmissionBlocked || !hasUnrecordedStandby(state) {
 		return
 	}
 	monitor.isAdmissionBlocked = true
@@ -28,17 +49,25 @@ func (s *simulation) maybeAdmitNewStandby(state *wire.SiteState) {
 		hasSuspended := false
 		for p.sleep(time.Second); s.monitor.siteStates[site].Mode.Role == wire.Role_ROLE_PRIMARY; p.sleep(time.Second) {
 			state := s.monitor.siteStates[site]
-			if hasSuspended && state.LimitState == wire.LimitState_LIMIT_SUSPENDED && !hasNewRemoteInstance(state) {
+			if hasSuspended && state.LimitState == wire.LimitState_LIMIT_SUSPENDED && !hasUnrecordedStandby(state) {
 				s.startProcedure(site, &pb.ProcedureRequest{Kind: pb.ProcedureKind_RESUME_STANDBY})
-			} else if !hasNewRemoteInstance(state) {
+			} else if !hasUnrecordedStandby(state) {
 				break
-			} else if slices.ContainsFunc(s.listMachines(site), isAdvised) {
-				s.counts["override for a new standby"]++
-				hasSuspended, s.faults.mayExceedLagLimit = true, true
-				s.faults.hasOverriddenWitness = s.faults.hasOverriddenWitness || state.GetArbiterRecord().HasEnrolledWitness()
-				s.startProcedure(site, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true})
+			} else if slices.ContainsFunc(s.listMachines(site), isAdvised) && s.isRemoteStopped(site) {
+				hasSuspended = true
+				s.suspendWithTrueOverride(site)
 			}
 		}
 		monitor.isAdmissionBlocked = false
 	})
+}
+
+// suspendWithTrueOverride stops any witness first. Its next process has no vote, so it may start at once.
+func (s *simulation) suspendWithTrueOverride(site string) {
+	if s.witness != nil && s.witness.instance != nil {
+		s.witness.crash(true)
+		defer s.witness.start()
+	}
+	s.counts["override for a new standby"]++
+	s.startProcedure(site, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
@@ -59,6 +60,10 @@ func TestWitnessAdmitsNewStandbyInstance(t *testing.T) {
 // reinitializePrimary returns once west has attached a new instance of east, which is stopped.
 func (s *simulation) reinitializePrimary(p *process) {
 	s.reinitializeSite(p, s.listMembers(east), nil)
+	s.waitForNewPrimaryInstance(p)
+}
+
+func (s *simulation) waitForNewPrimaryInstance(p *process) {
 	s.waitForCondition(p, "the new instance", func() bool {
 		return s.monitor.siteStates[west].Remote.LimitState == wire.LimitState_LIMIT_AWAITING_STANDBY
 	})
@@ -82,4 +87,55 @@ func TestInitializedPrimaryHasNoVote(t *testing.T) {
 			})
 		})
 	}
+}
+
+// West's record keeps the limit, because east has lifted it out of west's reach. That instance of east may only be cut off.
+func TestInitializedPrimaryHasNoVoteAfterUnseenSuspension(t *testing.T) {
+	for name, suspend := range map[string]func(*simulation, *process){
+		"override": func(s *simulation, p *process) {
+			restartWest := s.stopWholeSite(west)
+			s.requireDecision(p, east, addOverride(newSuspension()))
+			s.stopPrimary(p, false)
+			restartWest()
+		},
+		"relayed vote": func(s *simulation, p *process) {
+			defer s.cutLocations(east, west)()
+			if !s.suspendWithRelayedVote(p) {
+				s.fail("setup", "west has not recorded the suspension")
+			}
+			s.stopPrimary(p, false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runArbiterScript(t, false, func(s *simulation, p *process) {
+				suspend(s, p)
+				heal := s.cutLocations(east, west)
+				s.reinitializeSite(p, s.listMembers(east), nil)
+				if s.suspendWithRelayedVote(p) {
+					s.fail("arbiter's consent", "west has recorded the suspension of a new instance of east")
+				}
+				heal()
+				s.waitForNewPrimaryInstance(p)
+				s.requireOverrideRefusal(p, west, newPromotion())
+				s.requireDecision(p, west, addOverride(newPromotion()))
+			})
+		})
+	}
+}
+
+// suspendWithRelayedVote reports whether west has recorded east's suspension, which then must succeed.
+func (s *simulation) suspendWithRelayedVote(p *process) bool {
+	request := newSuspension()
+	refusal := s.runExactRequest(p, s.listMachines(east)[0], request)
+	if refusal.GetAnnouncementId() == 0 {
+		s.fail("setup", "the suspension has ended as {%v}, expected an announcement", refusal)
+	}
+	record := adminclient.NewSuspensionRecord(s.listMachines(east)[0].getStatus(), refusal)
+	standby := s.listMachines(west)[0]
+	if record.Add(standby.getStatus(), s.runExactRequest(p, standby, record.NewRequest(false)), nil); record.Check() != nil {
+		return false
+	}
+	request.RecordedAnnouncementId = refusal.AnnouncementId
+	s.requireDecision(p, east, request)
+	return true
 }

@@ -20,6 +20,7 @@ var witnessFaultKinds = []faultKind{
 	{"unreliable witness link", (*simulation).degradeWitnessLinks},
 	{"partition of locations", (*simulation).partitionLocations},
 	{"partition of locations", (*simulation).partitionLocations},
+	{"node cut off from witness", (*simulation).cutNodeFromWitness},
 }
 
 // witnessProcedureKinds are an operator's commands.
@@ -72,6 +73,19 @@ func (s *simulation) degradeWitnessLinks() bool {
 	rule := s.drawUnreliableRule(0, 0.1, 0.3, 0.7)
 	rule.matches = func(from, to *machine, _ wire.Message) bool { return from.isWitness() || to.isWitness() }
 	return s.addNetworkFault(rule)
+}
+
+func (s *simulation) cutNodeFromWitness() bool {
+	node := drawElement(s, s.machines...)
+	s.scheduleUndo(s.cutWitnessLinks(func(m *machine) bool { return m == node }))
+	return true
+}
+
+// cutWitnessLinks loses all messages between the witness and the nodes that isCut selects, until heal is called.
+func (s *simulation) cutWitnessLinks(isCut func(*machine) bool) (heal func()) {
+	return s.dropMessages(func(from, to *machine, _ wire.Message) bool {
+		return from.isWitness() && isCut(to) || to.isWitness() && isCut(from)
+	})
 }
 
 // changeWitness adds the witness, also if the deployment has it already, or removes it. A removed one keeps running.

@@ -1,0 +1,31 @@
+package mutation
+
+func init() {
+	mutants = append(mutants, []mutant{
+		{
+			name: "A9 a proposal needs no voter", test: "TestRefusedCommandLeavesNoProposal",
+			original:    `if mayWitnessAccept || mayRemoteAccept || t.isPrimaryAlone() {`,
+			replacement: `if mayWitnessAccept || mayRemoteAccept || t.getRecord() != nil {`,
+		},
+		{
+			name: "A9 a promotion relies on an ended fence", test: "TestEndedPromotionReliesOnNoFence",
+			original:    `hasRemoteResumed := previous.GetEndedPromotionId() < procedureID &&`,
+			replacement: `hasRemoteResumed := false &&`,
+		},
+		{
+			name: "A9 a claim leaves its site's handover offer", test: "TestClaimOfOldPrimaryEndsItsHandoverOffer",
+			original:    `record.CancelledHandover = state.Fence.Id`,
+			replacement: `record.CancelledHandover = 0`,
+		},
+		{
+			name: "A8 a new instance confirms a notice", test: "TestInitializedPrimaryHasNoVoteAfterUnseenSuspension",
+			original:    `remote.GetInstanceId() == t.getRecord().PrimaryInstanceId &&`,
+			replacement: `remote != nil &&`,
+		},
+		{
+			name: "A8 a standby records any new instance's suspension", test: "TestInitializedPrimaryHasNoVoteAfterUnseenSuspension",
+			original:    `case isFromNewPrimary(state, request) && !isLimitConfirmed:`,
+			replacement: `case isFromNewPrimary(state, request) && false:`,
+		},
+	}...)
+}
