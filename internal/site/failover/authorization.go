@@ -168,8 +168,12 @@ func (t *transition) requireArbiters(request *pb.ProcedureRequest) error {
 	switch {
 	case t.getRole().IsPrimary() && !t.usesArbiterRecord():
 		return t.announcePromotion(request)
-	case request.AllowUnreportedLoss, t.isOnlyArbiter(), t.isRemoteVoting(), t.mayWitnessAcceptClaim():
+	case request.AllowUnreportedLoss, t.isOnlyArbiter(), t.isRemoteVoting() && t.isLinkTwoWay(), t.mayWitnessAcceptClaim():
 		return nil
+	case t.isRemoteVoting():
+		// The claim would stay pending, and would replace the primary whenever the link returned.
+		return TransientError{fmt.Errorf("site %q cannot take over, because no witness votes, and the other site runs and does not hear it: "+
+			"repair the link, or stop that site's nodes", t.state.Site)}
 	default:
 		return t.newTakeoverError()
 	}

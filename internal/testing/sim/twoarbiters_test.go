@@ -255,6 +255,18 @@ func TestRefusedCommandLeavesNoProposal(t *testing.T) {
 	}
 }
 
+func TestPromotionThatNobodyHearsIsRefused(t *testing.T) {
+	runArbiterScript(t, true, func(s *simulation, p *process) {
+		record := s.monitor.siteStates[west].GetArbiterRecord()
+		s.network.addRule(newRouteCut([][2]string{{west, east}, {west, witnessLocation}}))
+		p.sleep(2 * timing.LinkTimeout)
+		if procedure := s.runExactRequest(p, s.listMachines(west)[0], newPromotion()); procedure.GetState() != pb.Procedure_FAILED {
+			s.fail("procedure", "the promotion is {%v}, expected a refusal", procedure)
+		}
+		s.requireUnchangedRecord(west, record)
+	})
+}
+
 func TestAutoSuspensionOutlastsChangeOfWitnessBesideDeadNode(t *testing.T) {
 	runArbiterScript(t, true, func(s *simulation, p *process) {
 		setAutoSuspendDelay(p, autoSuspendDelay, s.listBothSites()...)
