@@ -305,6 +305,7 @@ end:
 	/* After the claim, site 0 may give up its offer and be promoted. Or site 1 returns a claim that it has not used. */
 	:: d_step { role[self] == HANDOVER_OFFERED && PRIMARY(own) != self -> role[self] = STANDBY }
 	:: d_step { MAY_PROPOSE && role[self] == STANDBY && PRIMARY(own) == self && TERM(own) > claim_term[self] && !IS_LIFTED(own) ->
+		has_returned_claim[self] = true;
 		proposal[self] = RECORD(TERM(own) + 1, NEXT_GENERATION(own), other, SESSION(own), 0, 0, 1) }
 #endif
 
