@@ -3,6 +3,7 @@ package multiraft
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -20,6 +21,8 @@ type Appender struct {
 	log          wal.Log
 	sendMessages func([]actor.Envelope)
 	deliverRelay func(*wire.Relay)
+	// pendingBytes is the memory of the messages that wait for the log.
+	pendingBytes atomic.Int64
 
 	// mutex is held until a batch is queued, so the writes of a replica that has removed its tail follow that batch.
 	mutex sync.Mutex
@@ -33,7 +36,7 @@ func NewAppender(log wal.Log, sendMessages func([]actor.Envelope), deliverRelay 
 
 // HandleMessages handles those of the messages from one node that need only a tail, and sets them to nil.
 func (a *Appender) HandleMessages(from kv.NodeID, messages []wire.Message) {
-	if !slices.ContainsFunc(messages, isForTail) {
+	if !slices.ContainsFunc(messages, isForTail) || a.pendingBytes.Load() > minBacklogBytes {
 		return
 	}
 	a.mutex.Lock()
@@ -50,7 +53,10 @@ func (a *Appender) HandleMessages(from kv.NodeID, messages []wire.Message) {
 		}
 	}
 	if relays := a.takeRelays(messages); len(write.afterSync)+len(relays) > 0 {
+		byteCount := write.measureBytes(relays)
+		a.pendingBytes.Add(byteCount)
 		a.log.Append(write.batch, func() {
+			a.pendingBytes.Add(-byteCount)
 			write.complete(a.sendMessages)
 			for _, relay := range relays {
 				a.deliverRelay(relay)
@@ -85,6 +91,19 @@ func (w *tailWrite) addEntries(tail *logTail, request *wire.Raft) {
 	w.afterSync = append(w.afterSync, actor.Envelope{To: kv.NodeOfReplica(request.From), Message: &wire.Raft{
 		Shard: request.Shard, Type: uint32(raftpb.MsgAppResp), From: request.To, To: request.From, Term: request.Term, Index: tail.lastIndex,
 	}})
+}
+
+func (w *tailWrite) measureBytes(relays []*wire.Relay) int64 {
+	byteCount := (len(w.afterSync) + len(relays)) * pendingMessageBytes
+	for _, update := range w.batch.Updates {
+		for _, entry := range update.Entries {
+			byteCount += len(entry.Data)
+		}
+	}
+	for _, relay := range relays {
+		byteCount += relay.SizeVT()
+	}
+	return int64(byteCount)
 }
 
 func (w *tailWrite) complete(sendMessages func([]actor.Envelope)) {

@@ -21,12 +21,17 @@ func encodeRaftMessage(group kv.ShardID, message *raftpb.Message) *wire.Raft {
 	return encoded
 }
 
-// decodeRaftMessage returns a message whose pointer fields point into encoded.
+// decodeRaftMessage copies the scalar fields. A response points to them, and must not retain the entries while it waits for the log.
 func decodeRaftMessage(encoded *wire.Raft) *raftpb.Message {
+	header := &struct {
+		from, to, term, logTerm, index, commit, rejectHint uint64
+		kind                                               raftpb.MessageType
+		isRejected                                         bool
+	}{encoded.From, encoded.To, encoded.Term, encoded.LogTerm, encoded.Index, encoded.Commit, encoded.RejectHint, raftpb.MessageType(encoded.Type), encoded.Reject}
 	message := &raftpb.Message{
-		Type: raftpb.MessageType(encoded.Type).Enum(), From: &encoded.From, To: &encoded.To,
-		Term: &encoded.Term, LogTerm: &encoded.LogTerm, Index: &encoded.Index, Commit: &encoded.Commit,
-		Reject: &encoded.Reject, RejectHint: &encoded.RejectHint, Context: encoded.Context,
+		Type: &header.kind, From: &header.from, To: &header.to,
+		Term: &header.term, LogTerm: &header.logTerm, Index: &header.index, Commit: &header.commit,
+		Reject: &header.isRejected, RejectHint: &header.rejectHint, Context: encoded.Context,
 		Entries: make([]*raftpb.Entry, len(encoded.Entries)),
 	}
 	for i, entry := range encoded.Entries {

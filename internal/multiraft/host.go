@@ -8,6 +8,7 @@
 //   - No response that depends on a log write is sent before that write is durable.
 //   - Only locally durable entries are applied.
 //   - The loop never waits for the disk once OpenReplica has returned.
+//   - What waits for the log is bounded, and a follower never fills its leader's disk.
 //   - A starting replica neither votes nor answers until it has compared its log
 //     with the other voters', because its disk may have been rolled back (package recovery).
 //   - A replica whose log is gone comes back under a new ID, as a learner.
@@ -58,6 +59,9 @@ type resources struct {
 	loads    loadQueue
 	// hasLargeTail is set by the Appender.
 	hasLargeTail *atomic.Bool
+	// isBacklogFull means that the log's pending writes exceeded backlogLimitBytes at the last tick.
+	isBacklogFull     bool
+	backlogLimitBytes uint64
 
 	intervalScale            int
 	cacheBytes, replicaCount int
@@ -143,6 +147,7 @@ func (h *Host) findAddressee(group uint32, replicaID uint64) *Replica {
 
 // Tick drives heartbeats, elections and leader rebalancing.
 func (h *Host) Tick() {
+	h.sampleBacklog()
 	h.tickPostponed()
 	h.loads.tick()
 	h.expireLeaderWaits()

@@ -166,6 +166,9 @@ func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {
 
 // receiveRaft passes a peer's message to the library.
 func (r *Replica) receiveRaft(message *wire.Raft) {
+	if r.mustDropForBacklog(message) {
+		return
+	}
 	r.absorbBeforeMessage(message)
 	isAdmitted, effects := r.recovery.FilterIncoming(new(r.getView()), message)
 	if r.applyEffects(effects); !isAdmitted {

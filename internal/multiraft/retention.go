@@ -12,6 +12,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
 // Snapshots travel outside this package. The leader keeps the log for a follower that is
@@ -56,10 +57,16 @@ func (holds *logHolds) limitRelease(index uint64, now time.Duration) uint64 {
 // ReleaseLog allows the log to delete the entries up to index, which a durable
 // snapshot covers, except those that a follower is catching up on.
 func (s *Supervisor) ReleaseLog(index uint64) {
-	if !s.disk.GetStats().LowSpace {
+	if mayHoldLog(s.disk.GetStats(), s.group) {
 		index = s.holds.limitRelease(index, s.env.Now())
 	}
 	s.disk.Release(s.group, index)
+}
+
+// mayHoldLog bounds the holds of group. Beyond the log's budget, they may take half of the space that is above the
+// minimum without the log. The follower then needs a snapshot, and the node keeps room for its own writes.
+func mayHoldLog(stats wal.Stats, group kv.ShardID) bool {
+	return !stats.LowSpace && (stats.DiskBytes <= stats.SpareBytes || !slices.Contains(stats.PinningGroups, group))
 }
 
 // HoldLog keeps the entries above index for the follower on node, for a limited

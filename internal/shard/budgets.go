@@ -11,6 +11,9 @@ import (
 // logCacheDivisor relates the cache of applied log entries to a worker's budget, which does not include it.
 const logCacheDivisor = 32
 
+// logBacklogDivisor relates the node's pending log writes to the budget of all workers, which does not include them.
+const logBacklogDivisor = 8
+
 // Shares of the workers' budget, in percent.
 const (
 	// deltaPercent is reserved: neither caches, snapshots nor the rest of the process can take it.
@@ -164,7 +167,8 @@ func (w *Worker) admitAppend(r *replica, message *wire.Raft) bool {
 	if w.measureUsage(); !w.budgets.isDeltaFull() {
 		return true
 	}
-	if w.env.Now() < r.nextThrottledAppend {
+	// A running checkpoint needs no further entry, and a stalled disk may never complete it.
+	if w.env.Now() < r.nextThrottledAppend || isDiskBound && w.budgets.usedDeltaBytes > w.budgets.deltaBytes/2*3 {
 		return false
 	}
 	r.nextThrottledAppend = w.env.Now() + timing.ThrottledAppendInterval

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
@@ -16,6 +17,8 @@ const (
 	storedPinsFormatVersion = 1
 	// maxWorkerCount is the limit of budgets.worker_count.
 	maxWorkerCount = 256
+	// maxPendingSaveCount bounds the copies of the pins that wait for a stalled log.
+	maxPendingSaveCount = 64
 )
 
 // pinStore is a pinTable that survives restarts.
@@ -35,6 +38,8 @@ type pinStore struct {
 	isWithdrawn bool
 	// checkedAt is the time of the last expirePins.
 	checkedAt time.Duration
+	// pendingSaveCount is decremented on the log's goroutine.
+	pendingSaveCount atomic.Int32
 }
 
 func formatPinsKey(worker actor.ID) string { return fmt.Sprintf("pins/%d", worker-actor.FirstWorker) }
@@ -88,17 +93,18 @@ func (s *pinStore) restoreInvalidPins() (records []*wire.PinRecord, err error) {
 // save writes the pins to the log's metadata if they have changed. A renewal
 // writes nothing, because a restart gives every pin its whole TTL again.
 func (s *pinStore) save() {
-	if !s.isChanged {
+	if !s.isChanged || s.pendingSaveCount.Load() >= maxPendingSaveCount {
 		return
 	}
 	s.isChanged = false
+	s.pendingSaveCount.Add(1)
 	stored := &wire.StoredPins{FormatVersion: storedPinsFormatVersion, Pins: s.listRecords(), RetiredShards: s.listRetiredShards()}
 	metadata := []wal.Metadata{{Key: formatPinsKey(s.worker), Value: wire.Marshal(stored)}}
 	for _, key := range s.obsoleteKeys {
 		metadata = append(metadata, wal.Metadata{Key: key})
 	}
 	s.obsoleteKeys = nil
-	s.log.Append(wal.Batch{Metadata: metadata}, nil)
+	s.log.Append(wal.Batch{Metadata: metadata}, func() { s.pendingSaveCount.Add(-1) })
 }
 
 // restore reads the pins of all workers, because their number may have changed.

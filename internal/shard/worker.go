@@ -123,6 +123,7 @@ func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config)
 	groups := slices.DeleteFunc(log.GetGroups(), func(group wal.GroupState) bool { return !w.replicas.isResponsibleFor(group.Group) })
 	w.updateInitialHold()
 	w.host.SetCacheBytes(w.budgets.totalBytes / logCacheDivisor)
+	w.host.SetBacklogBytes(w.budgets.nodeBytes / logBacklogDivisor)
 	for _, group := range groups {
 		if err := w.replicas.restoreReplica(group.Group); err != nil {
 			return nil, errors.Join(fmt.Errorf("open shard %d: %w", group.Group, err), w.Close())

@@ -11,8 +11,9 @@ import (
 
 const (
 	// compactionChance is the probability that a sync also deletes the released entries.
-	compactionChance = 0.05
-	writeBlockBytes  = 512
+	compactionChance  = 0.05
+	writeBlockBytes   = 512
+	stallPollInterval = 50 * time.Millisecond
 	// defaultSpareBytes is far more than a run writes.
 	defaultSpareBytes = 1 << 40
 )
@@ -91,11 +92,22 @@ func (d *disk) startSync() {
 func (d *disk) writeBytes(byteCount int, done func()) {
 	s, timePerByte := d.machine.sim, d.machine.diskTimePerByte
 	if timePerByte == 0 || byteCount == 0 {
-		s.schedule(d.drawLatency(), done)
+		d.machine.scheduleDiskOperation(d.drawLatency(), done)
 		return
 	}
 	blockBytes := min(byteCount, writeBlockBytes)
 	s.schedule(time.Duration(blockBytes)*timePerByte, func() { d.writeBytes(byteCount-blockBytes, done) })
+}
+
+// scheduleDiskOperation calls done after latency, or once the disk is no longer stalled.
+func (m *machine) scheduleDiskOperation(latency time.Duration, done func()) {
+	m.sim.schedule(latency, func() {
+		if m.isDiskStalled {
+			m.scheduleDiskOperation(stallPollInterval, done)
+		} else {
+			done()
+		}
+	})
 }
 
 // appendDurably is for a disk whose node is down.

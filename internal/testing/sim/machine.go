@@ -35,6 +35,8 @@ type machine struct {
 	hasLogGap map[uint32]bool
 	// Faults add to these. batchDelay is the wait of each batch of a worker for a core.
 	wallClockOffset, extraDiskLatency, diskTimePerByte, batchDelay time.Duration
+	// isDiskStalled means that no log write and no background job completes.
+	isDiskStalled bool
 	// instance is nil while the node is down.
 	instance   *instance
 	startCount int
@@ -284,7 +286,7 @@ func (l *loop) Send(to kv.NodeID, message wire.Message) {
 
 func (l *loop) Go(job, done func()) {
 	m := l.instance.machine
-	m.sim.schedule(m.disk.drawLatency(), func() {
+	m.scheduleDiskOperation(m.disk.drawLatency(), func() {
 		if l.instance.isRunning() {
 			job()
 			m.sim.schedule(m.disk.drawLatency(), func() { l.Post(done) })
