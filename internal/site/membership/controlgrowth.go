@@ -19,7 +19,7 @@ func (v View) PlanControlGroupGrowth() *wire.SiteState {
 		return nil
 	}
 	nodes := slices.DeleteFunc(state.ListLocalNodes(), func(node kv.NodeID) bool {
-		return !v.Detector.HasAnswered(node) && !slices.Contains(state.Control.Nodes, uint32(node))
+		return !v.mayReceiveCopy(node) && !slices.Contains(state.Control.Nodes, uint32(node))
 	})
 	if len(nodes) < count {
 		return nil

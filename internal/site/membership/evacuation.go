@@ -28,7 +28,7 @@ func (r *rereplicator) planEvacuation(v View, delay, now time.Duration) *wire.Si
 	nodes := slices.DeleteFunc(r.listUsableNodes(shardCounts, delay, now), func(node kv.NodeID) bool { return slices.Contains(target.Leaving, uint32(node)) })
 	lostNodes := placement.Subtract(r.listLoggedDeadNodes(state, delay, now), target.Lost)
 	isSettled := state.MembershipTarget == nil && len(state.OutageLogs) == 0 && v.LeaderlessCount == 0 && !wire.IsRunning(state.SiteProcedure)
-	hasEmptyNode := slices.ContainsFunc(nodes, func(node kv.NodeID) bool { return shardCounts[node] == 0 })
+	hasEmptyNode := r.hasFillableNode(state, nodes, shardCounts)
 	if len(nodes) == 0 || len(lostNodes) == 0 && (!isSettled || !hasEmptyNode) {
 		return nil
 	}
@@ -51,7 +51,7 @@ func (r *rereplicator) planEvacuation(v View, delay, now time.Duration) *wire.Si
 	if len(lostNodes) == 0 && placement.CountCopies(state.Shards, target.Shards) == 0 {
 		return nil
 	}
-	if r.obstacle = findDiskShortage(state.Shards, target.Shards, r.getDiskUsage); r.obstacle != "" {
+	if r.obstacle = fitNewTarget(next, nil, r.getCondition); r.obstacle != "" {
 		return nil
 	}
 	return next

@@ -90,6 +90,9 @@ func (v View) AdvanceChange() *wire.SiteState {
 		}
 		return nil
 	}
+	if next := v.keepLiveVoters(moves); next != nil {
+		return next
+	}
 	copyCounts := map[uint32]int{}
 	for _, move := range moves {
 		for _, node := range move.listJoiningNodes() {
@@ -145,7 +148,8 @@ func (v View) planStep(move groupMove, copyCounts map[uint32]int) *wire.Placemen
 	}
 	step := placement.StepToward(move.current, move.target, isAbandoned)
 	for _, node := range placement.Subtract(step.Nodes, move.current.Nodes) {
-		if !v.Detector.HasAnswered(kv.NodeID(node)) || copyCounts[node] >= maxCopiesPerNode || v.mayFormRestoredMajority(move, step, kv.NodeID(node)) {
+		needsCopy := !slices.Contains(move.voters, node)
+		if !v.Detector.HasAnswered(kv.NodeID(node)) || needsCopy && !v.mayReceiveCopy(kv.NodeID(node)) || copyCounts[node] >= maxCopiesPerNode || v.mayFormRestoredMajority(move, step, kv.NodeID(node)) {
 			return nil
 		}
 		copyCounts[node]++
@@ -206,6 +210,8 @@ func (v View) describeMembershipStep() string {
 		for _, node := range placement.Subtract(move.target.Nodes, move.voters) {
 			if !v.Detector.HasAnswered(kv.NodeID(node)) {
 				waiting = fmt.Sprintf("; waiting for node %d, which does not answer", node)
+			} else if !v.mayReceiveCopy(kv.NodeID(node)) {
+				waiting = fmt.Sprintf("; waiting for node %d, whose free space is below min_free_disk", node)
 			}
 		}
 	}

@@ -1,9 +1,7 @@
 package membership
 
 import (
-	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -40,12 +38,9 @@ func (p *Planner) PlanGrowthAfterPromotion(v View) *wire.SiteState {
 		return nil
 	}
 	plan.nextCheck = v.Detector.GetClock() + timing.RereplicationInterval
-	conditions := v.listNodeConditions()
-	plan.obstacle = findDiskShortage(state.Shards, plan.next.MembershipTarget.Shards, func(node kv.NodeID) *wire.DiskUsage {
-		return cmp.Or(conditions[node].disk, &wire.DiskUsage{SpareBytes: math.MaxUint64})
-	})
-	if plan.obstacle == "" && state.Mode.Role == wire.Role_ROLE_PRIMARY {
-		return plan.next.CloneVT()
+	next := plan.next.CloneVT()
+	if plan.obstacle = fitNewTarget(next, nil, v.getNodeCondition); plan.obstacle == "" && state.Mode.Role == wire.Role_ROLE_PRIMARY {
+		return next
 	}
 	return nil
 }
@@ -80,7 +75,7 @@ func (v View) skipUnavailableNodes(move groupMove) *wire.Placement {
 		case slices.Contains(move.current.Nodes, node):
 			return v.Detector.IsDead(id) && v.Detector.HasFailed(id) || v.Detector.IsInRestartLoop(id)
 		default:
-			return !v.Detector.HasAnswered(id) || v.Detector.IsInRestartLoop(id)
+			return !v.mayReceiveCopy(id) || v.Detector.IsInRestartLoop(id)
 		}
 	})
 	if len(placement.Subtract(nodes, move.current.Nodes)) == 0 {

@@ -15,8 +15,17 @@ import (
 // StartChange returns the state that starts request, after the checks that protect the disks of a removal's silent nodes.
 func (v View) StartChange(request *pb.ProcedureRequest, mayWait bool) (*wire.SiteState, *pb.Procedure, error) {
 	next, procedure, err := startMembershipChange(v.State, request, v.Detector.GetLiveness().Dead)
-	if err != nil || request.Kind != pb.ProcedureKind_REMOVE_NODES {
-		return next, procedure, err
+	if err != nil {
+		return nil, nil, err
+	}
+	// A lower count needs no new replica, so it does not wait for a dead node to take one.
+	var excluded []uint32
+	if next.ReplicaCount < v.State.ReplicaCount {
+		excluded = v.Detector.GetLiveness().Dead
+	}
+	// A shortage is an estimate, so it refuses no operator. The change waits once a node is full.
+	if fitNewTarget(next, excluded, v.getNodeCondition); request.Kind != pb.ProcedureKind_REMOVE_NODES {
+		return next, procedure, nil
 	}
 	target := next.MembershipTarget
 	named := placement.Subtract(target.Lost, v.State.MembershipTarget.GetLost())

@@ -13,19 +13,8 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
-const (
-	// With fewer replicas, a group that has lost one has no majority that could add another.
-	minRereplicatedCount = 3
-	// copyMarginPercent is the disk space that a copy needs, relative to its source. The rest is for compactions.
-	copyMarginPercent = 125
-)
-
-// nodeCondition is what the control leader knows about one node of its site.
-type nodeCondition struct {
-	isDead bool
-	// disk is nil if the node has not reported it.
-	disk *wire.DiskUsage
-}
+// With fewer replicas, a group that has lost one has no majority that could add another.
+const minRereplicatedCount = 3
 
 // rereplicator decides when a site moves replicas by itself: off a node that has been dead for
 // the delay, back onto it once it has returned, and apart when failure domains have changed.
@@ -41,8 +30,8 @@ type rereplicator struct {
 
 type observedNode struct {
 	nodeCondition
-	// changedAt is when isDead took its value.
-	changedAt time.Duration
+	// changedAt is when isDead took its value, and spaceChangedAt when isFull did.
+	changedAt, spaceChangedAt time.Duration
 }
 
 func (r *rereplicator) recordConditions(conditions map[kv.NodeID]nodeCondition, now time.Duration) {
@@ -52,7 +41,10 @@ func (r *rereplicator) recordConditions(conditions map[kv.NodeID]nodeCondition, 
 		if !isKnown || node.isDead != condition.isDead {
 			node.changedAt = now
 		}
-		nodes[id] = observedNode{condition, node.changedAt}
+		if !isKnown || node.isFull() != condition.isFull() {
+			node.spaceChangedAt = now
+		}
+		nodes[id] = observedNode{condition, node.changedAt, node.spaceChangedAt}
 	}
 	r.nodes = nodes
 }
@@ -81,20 +73,30 @@ func (r *rereplicator) planChange(state *wire.SiteState, delay, now time.Duratio
 		r.obstacle = describeNodeShortage(state, nodes)
 		return nil
 	}
-	hasEmptyNode := !isMovingApartOnly && slices.ContainsFunc(nodes, func(node kv.NodeID) bool { return replicaCounts[node] == 0 })
+	hasEmptyNode := !isMovingApartOnly && r.hasFillableNode(state, nodes, replicaCounts)
 	if !hasEmptyNode && placement.IsSpread(shards, nodes, domains) && placement.IsSpread(control, nodes, domains) {
 		return nil
 	}
 	next := state.CloneSuccessor()
 	target := &wire.MembershipTarget{}
 	setMembershipTarget(state, next, target, nodes, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REREPLICATE})
-	if placement.CountCopies(slices.Concat(shards, control), slices.Concat(target.Shards, []*wire.Placement{target.Control})) == 0 {
+	hasCopies := func() bool {
+		return placement.CountCopies(slices.Concat(shards, control), slices.Concat(target.Shards, []*wire.Placement{target.Control})) > 0
+	}
+	if !hasCopies() {
 		return nil
 	}
-	if r.obstacle = findDiskShortage(state.Shards, target.Shards, r.getDiskUsage); r.obstacle != "" {
+	if r.obstacle = fitNewTarget(next, nil, r.getCondition); r.obstacle != "" || !hasCopies() {
 		return nil
 	}
 	return next
+}
+
+// hasFillableNode reports whether one of nodes has no replica, and space for one.
+func (r *rereplicator) hasFillableNode(state *wire.SiteState, nodes []kv.NodeID, replicaCounts map[kv.NodeID]int) bool {
+	return slices.ContainsFunc(nodes, func(node kv.NodeID) bool {
+		return replicaCounts[node] == 0 && r.getCondition(node).getCopyLimit(measureCopyBytes(state.Shards, r.getCondition)) > 0
+	})
 }
 
 // redirectProcedure returns the state in which an operator's membership change no longer waits for a node that has been dead for the
@@ -118,7 +120,7 @@ func (r *rereplicator) redirectProcedure(state *wire.SiteState, replicaCounts ma
 		r.obstacle = describeNodeShortage(state, usable)
 		return nil
 	}
-	if r.obstacle = findDiskShortage(state.Shards, next.MembershipTarget.Shards, r.getDiskUsage); r.obstacle != "" {
+	if r.obstacle = fitNewTarget(next, nil, r.getCondition); r.obstacle != "" {
 		return nil
 	}
 	return next
@@ -143,23 +145,7 @@ func (r *rereplicator) listUsableNodes(replicaCounts map[kv.NodeID]int, delay, n
 	})
 }
 
-func (r *rereplicator) getDiskUsage(node kv.NodeID) *wire.DiskUsage { return r.nodes[node].disk }
-
-// findDiskShortage describes a node that lacks the space for its replicas in target, or returns "".
-func findDiskShortage(current, target []*wire.Placement, getDiskUsage func(kv.NodeID) *wire.DiskUsage) string {
-	currentCounts, targetCounts := countReplicas(current), countReplicas(target)
-	var replicaBytes uint64
-	for id, count := range currentCounts {
-		replicaBytes = max(replicaBytes, getDiskUsage(id).GetDataBytes()/uint64(count))
-	}
-	for _, id := range slices.Sorted(maps.Keys(targetCounts)) {
-		neededBytes := uint64(max(targetCounts[id]-currentCounts[id], 0)) * replicaBytes * copyMarginPercent / 100
-		if spareBytes := getDiskUsage(id).GetSpareBytes(); neededBytes > spareBytes {
-			return fmt.Sprintf("node %d would need %d bytes of disk space, and has %d above min_free_disk", id, neededBytes, spareBytes)
-		}
-	}
-	return ""
-}
+func (r *rereplicator) getCondition(node kv.NodeID) nodeCondition { return r.nodes[node].nodeCondition }
 
 func countReplicas(groups []*wire.Placement) map[kv.NodeID]int {
 	counts := map[kv.NodeID]int{}
@@ -174,10 +160,7 @@ func countReplicas(groups []*wire.Placement) map[kv.NodeID]int {
 func (v View) listNodeConditions() map[kv.NodeID]nodeCondition {
 	conditions := map[kv.NodeID]nodeCondition{}
 	for _, node := range v.LocalNodes {
-		conditions[node] = nodeCondition{disk: v.OwnDiskUsage}
-		if v.Detector.IsPeer(node) {
-			conditions[node] = nodeCondition{v.Detector.IsDead(node), v.Detector.GetHeartbeat(node).GetDiskUsage()}
-		}
+		conditions[node] = v.getNodeCondition(node)
 	}
 	return conditions
 }
@@ -201,8 +184,8 @@ func (p *Planner) PlanRereplication(v View) *wire.SiteState {
 	next := r.planChange(v.State, delay, now)
 	if r.obstructedProcedureID = 0; v.State.MembershipTarget != nil {
 		r.obstructedProcedureID = v.State.MembershipProcedure.Id
-		if delay == 0 || v.State.ReplicaCount < minRereplicatedCount {
-			next = r.redirectCopies(v.State, v.listMoves(), now)
+		if next == nil {
+			next = r.redirectCopies(v.State, v.listMoves(), delay > 0 && v.State.ReplicaCount >= minRereplicatedCount, now)
 		}
 	}
 	return next

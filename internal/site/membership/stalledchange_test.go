@@ -36,8 +36,8 @@ func TestStalledChangeCopiesNothingToDeadNode(t *testing.T) {
 		test := newRereplicationTest(t, 5)
 		moves := test.startChange(newRemovalRequest(1))
 		test.expectPlan(false, timing.StalledChangeTimeout-time.Second, dead)
-		require.Nil(t, test.redirectCopies(test.state, moves, test.now))
-		next := test.redirectCopies(test.state, moves, test.now+time.Second)
+		require.Nil(t, test.redirectCopies(test.state, moves, false, test.now))
+		next := test.redirectCopies(test.state, moves, false, test.now+time.Second)
 		require.NotNil(t, next, test.obstacle)
 		require.Equal(t, test.state.MembershipProcedure.Id, next.MembershipProcedure.Id)
 		for index, group := range append(next.MembershipTarget.Shards, next.MembershipTarget.Control) {
@@ -57,7 +57,7 @@ func TestStalledChangeWithoutOtherNodeReportsObstacle(t *testing.T) {
 		test := newRereplicationTest(t, 4)
 		moves := test.startChange(request)
 		test.expectPlan(false, timing.StalledChangeTimeout, dead)
-		require.Nil(t, test.redirectCopies(test.state, moves, test.now))
+		require.Nil(t, test.redirectCopies(test.state, moves, false, test.now))
 		require.Contains(t, test.obstacle, fmt.Sprintf("nodes [%d] are dead", dead))
 	}
 }

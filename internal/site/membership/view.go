@@ -3,6 +3,7 @@
 //
 // Invariants:
 //   - A group's placement changes by one replica at a time.
+//   - A copy starts only on a node that is alive and has space, and no group drops a live voter in favor of a dead one.
 //   - A shard on unchecked restored disks does not move.
 //   - A node with the last copy of a snapshot, of unexported commits or of an outage log leaves only if an operator gives up its disk.
 package membership
