@@ -23,6 +23,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
@@ -201,6 +202,7 @@ func (h *Host) HoldInitialReplicas(isHeld bool) { h.site.HoldsInitialReplicas = 
 // SetSiteState tells the host the nodes of both sites. Any local one may lead a group that a replica has to find.
 func (h *Host) SetSiteState(state *wire.SiteState) {
 	h.site.Nodes, h.site.RemoteNodes, h.site.StateVersion = state.ListLocalNodes(), state.ListRemoteNodes(), state.Version
+	h.site.recordsDiscards = state.Allows(version.V5)
 	h.site.IsStandby, h.site.RemovedNodes = state.Mode.GetRole().IsStandby(), state.RemovedNodes
 }
 

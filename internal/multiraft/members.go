@@ -16,6 +16,8 @@ import (
 type siteView struct {
 	recovery.Site
 	load NodeLoad
+	// recordsDiscards means that every binary that may open the log obeys the record of DiscardLog.
+	recordsDiscards bool
 }
 
 // canLead reports whether node is alive and not draining.

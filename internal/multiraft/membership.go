@@ -52,7 +52,7 @@ func (h *Host) appendInOrder(batch wal.Batch, done func()) {
 func newDeletion(group kv.ShardID) wal.Batch {
 	return wal.Batch{
 		Updates:  []wal.Update{{Group: group, Delete: true}},
-		Metadata: []wal.Metadata{{Key: formatInitialPositionKey(group)}, {Key: formatSuspectKey(group)}},
+		Metadata: []wal.Metadata{{Key: formatInitialPositionKey(group)}, {Key: formatSuspectKey(group)}, {Key: formatDiscardKey(group)}},
 	}
 }
 

@@ -74,7 +74,7 @@ func (s *replicaState) getView() recovery.View {
 	}
 	return recovery.View{
 		Site: &s.site.Site, Now: s.env.Now(), Group: s.group, ID: s.id, Term: s.Term(),
-		Last: s.last, Log: s.log, LastDurableIndex: s.log.last, HasPendingWrites: len(s.writes) > 0,
+		Last: s.last, DiscardedEnd: s.discardedEnd, Log: s.log, LastDurableIndex: s.log.last, HasPendingWrites: len(s.writes) > 0,
 		CommitIndex: s.loggedState.Commit, Applied: s.applied, HasAdvanced: s.applied.Index > s.initialLastIndex,
 		Placement: s.members.placement, Formation: s.formation, PossibleHosts: s.possibleHosts,
 		IsRaftLeader: s.isRaftLeader(), IsLeading: s.IsLeading(), LiveLeader: liveLeader,

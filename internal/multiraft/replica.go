@@ -87,11 +87,21 @@ func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine 
 		}
 	}
 	isSoleVoter := slices.Equal(applied.Voters, []uint64{state.ReplicaID})
-	if state.FirstIndex > applied.Index+1 {
+	discardedEnd, err := loadDiscardedEnd(h.log, state)
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case state.FirstIndex <= applied.Index+1:
+		state = h.alignLog(state, applied)
+	case !isSoleVoter && h.mayRestartAtSnapshot(state, discardedEnd):
+		// A leader never lowers its record of a follower, so its term has to end.
+		state.HardState = wal.HardState{Term: state.HardState.Term + 1}
+		state = h.resetLog(state, applied)
+	default:
 		gap := fmt.Errorf("the log of group %d starts at index %d, after the snapshot at index %d", group, state.FirstIndex, applied.Index)
 		return nil, UnusableLogError{gap, isSoleVoter}
 	}
-	state = h.alignLog(state, applied)
 	cache, err := loadLogCache(h.log, state, applied)
 	if err != nil {
 		err = fmt.Errorf("read the log of group %d: %w", group, err)
@@ -102,8 +112,8 @@ func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine 
 	}
 	r := newReplica(&h.resources, machine, replicaState{
 		env: h.env, disk: h.log, site: &h.site, group: group, id: state.ReplicaID, log: cache,
-		applied:     applied.CloneVT(),
-		last:        recovery.EntryID{Term: findTerm(state.Terms, state.LastIndex), Index: state.LastIndex},
+		applied: applied.CloneVT(),
+		last:    getLastEntry(state), discardedEnd: discardedEnd,
 		loggedState: state.HardState, initialLastIndex: state.LastIndex,
 	})
 	r.raft, err = raft.NewRawNode(&raft.Config{
@@ -145,6 +155,11 @@ func (h *Host) alignLog(state wal.GroupState, applied *wire.LogPosition) wal.Gro
 		state.HardState.Commit = max(state.HardState.Commit, applied.Index)
 		return state
 	}
+	return h.resetLog(state, applied)
+}
+
+// resetLog drops all entries, and returns the state of a log that starts after applied.
+func (h *Host) resetLog(state wal.GroupState, applied *wire.LogPosition) wal.GroupState {
 	state.FirstIndex, state.LastIndex = applied.Index+1, applied.Index
 	state.Terms = []wal.TermStart{{Index: applied.Index, Term: applied.Term}}
 	state.HardState.Commit = applied.Index

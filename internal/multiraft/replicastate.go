@@ -40,6 +40,8 @@ type replicaState struct {
 	applied *wire.LogPosition
 	// last is the last entry, which may not be durable yet.
 	last recovery.EntryID
+	// discardedEnd is as in recovery.View.
+	discardedEnd recovery.EntryID
 	// initialLastIndex is the end of the log when the replica was opened.
 	initialLastIndex uint64
 	// loggedMembershipIndex is the last membership change that was logged since then.

@@ -105,7 +105,10 @@ func (r *Replica) receiveLogTruncated(notice *wire.LogTruncated) {
 		if leader := kv.NodeOfReplica(notice.From); r.mayDiscard(leader, notice.Applied) {
 			r.Snapshot.truncation = truncationNotice{
 				node: leader, expiry: r.env.Now() + timing.TruncationNoticeExpiry,
-				mayReplaceHistory: notice.IsForLearner || notice.Applied == nil, hasOtherMajority: notice.Applied.GetTerm() == notice.Term,
+				mayReplaceHistory: notice.IsForLearner || notice.Applied == nil,
+			}
+			if notice.Applied.GetTerm() == notice.Term {
+				r.Snapshot.truncation.committedByOthers = recovery.EntryID{Term: notice.Term, Index: notice.Applied.Index}
 			}
 		}
 		return

@@ -25,8 +25,8 @@ type truncationNotice struct {
 	expiry time.Duration
 	// mayReplaceHistory means that the leader does not count this replica as a voter.
 	mayReplaceHistory bool
-	// hasOtherMajority means that the leader has committed an entry of its term, beyond the end of this replica's log.
-	hasOtherMajority bool
+	// committedByOthers is an entry of its own term that the leader has committed beyond the end of this replica's log, or zero.
+	committedByOthers recovery.EntryID
 }
 
 // GetSource returns the node to fetch a snapshot from, or false if the
@@ -44,10 +44,10 @@ func (n *SnapshotNeed) IsNeededAsVoter() bool {
 }
 
 // MayDiscardLog reports whether the replica needs a snapshot, and its group has had a majority without it in the leader's term.
-// A replica that restarts with a discarded log loses its vote, and only a majority can replace it.
+// Until then, the group may need its entries.
 func (n *SnapshotNeed) MayDiscardLog() bool {
 	_, isNeeded := n.GetSource()
-	return isNeeded && (n.truncation.mayReplaceHistory || n.truncation.hasOtherMajority)
+	return isNeeded && (n.truncation.mayReplaceHistory || n.truncation.committedByOthers.Term != 0)
 }
 
 // MayInstall is false if the snapshot of source at position would replace entries that this voter has committed.

@@ -109,14 +109,14 @@ func (c *checkpointer) findPinnedCheckpoint(limit kv.Timestamp) (kv.Timestamp, b
 	return 0, false
 }
 
-// getReleasableIndex returns how much of the log the replica can do without. One
-// that waits for a row diff cannot checkpoint, and pins the log of all shards. It
-// discards its entries before the disk fills, unless its group needs its vote; a restart then makes it a learner.
-func (c *checkpointer) getReleasableIndex() uint64 {
+// releaseLog releases the log that the base covers. A replica that waits for a row diff cannot checkpoint,
+// and pins the log of all shards. It discards its entries before the disk fills, unless its group needs them.
+func (c *checkpointer) releaseLog() {
 	if c.raft.Snapshot.MayDiscardLog() && c.budgets.isDiskSpaceLow && !c.state.IsStale() {
-		return c.raft.AppliedPosition().Index
+		c.raft.DiscardLog()
+	} else {
+		c.raft.Supervisor.ReleaseLog(c.replayIndex)
 	}
-	return c.replayIndex
 }
 
 func (c *checkpointer) getInterval() time.Duration {

@@ -7,14 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // checkMajorityAfterDiskLoss empties the disk of node 2 while node 3 waits for a row diff. The shard must regain three current voters.
 func checkMajorityAfterDiskLoss(t *testing.T, isSpaceLow, restarts bool) error {
 	const rowCount, timeout = 20, 30 * time.Second
 	c := newCluster(t, 1)
+	c.updateSite(c.primary, func(state *wire.SiteState) { state.DeploymentVersion = uint32(version.V5) })
 	lagging, wiped := c.getNode(3), c.getNode(2)
 	c.writeRows(0, rowCount/2)
 	c.crash(lagging)
@@ -48,5 +49,5 @@ func checkMajorityAfterDiskLoss(t *testing.T, isSpaceLow, restarts bool) error {
 func TestVoterWithDiscardedLogKeepsMajorityAfterRestart(t *testing.T) {
 	require.NoError(t, checkMajorityAfterDiskLoss(t, false, true))
 	require.NoError(t, checkMajorityAfterDiskLoss(t, true, false))
-	knownissue.RequireFailure(t, "^the shard has not regained its voters", checkMajorityAfterDiskLoss(t, true, true))
+	require.NoError(t, checkMajorityAfterDiskLoss(t, true, true))
 }

@@ -217,7 +217,7 @@ func (r *replica) findDueCheckpoint() (kv.Timestamp, bool) {
 		r.maintainChangeHistory()
 		r.state.AddMark(r.raft.AppliedPosition())
 		r.history.record(now, r.state.Applied())
-		r.raft.Supervisor.ReleaseLog(r.checkpoints.getReleasableIndex())
+		r.checkpoints.releaseLog()
 	}
 	timestamp, found := r.state.AdvanceCheckpointLimit(r.getCheckpointLimit(), now)
 	return timestamp, found && r.imports.catchUp == nil && r.checkpoints.isDue()

@@ -89,6 +89,9 @@ func (m *Machine) IsSuspect() bool { return m.check != nil && m.check.isSuspect 
 func (m *Machine) MayCampaign(v *View, term uint64) bool { return m.mayVoteFor(v, term, v.Last) }
 
 func (m *Machine) mayVoteFor(v *View, term uint64, last EntryID) bool {
+	if last.IsBefore(v.DiscardedEnd) {
+		return false
+	}
 	if m.check != nil && m.check.isInReinitializedMajority(v) {
 		return false
 	}

@@ -66,7 +66,9 @@ type View struct {
 	// ID is the replica's Raft ID, and Term the highest term that it has seen.
 	ID, Term uint64
 	// Last is the last entry, which may not be durable yet.
-	Last             EntryID
+	Last EntryID
+	// DiscardedEnd is the last entry of a log that the replica has discarded, or zero. Every valid leader's log ends later.
+	DiscardedEnd     EntryID
 	Log              Log
 	LastDurableIndex uint64
 	HasPendingWrites bool
