@@ -51,8 +51,8 @@ a test flips a bit in every byte of it. The same trailer makes recycling safe, a
 the sectors that it needs. A one-sector manifest adds the range of segments, which exposes a missing first
 or last file, and the synced size once a second, which exposes truncation.
 
-What remains undetectable is the loss of whole sectors at the very end of the log, written in the last
-second before a crash. That is a short rollback, which only the peers can notice.
+That left the loss of whole sectors in the log's last second undetectable, except by the peers. The manifest now records the size before each acknowledgment,
+so [such a loss is reported as damage](bugs/lost-sector-drops-acknowledged-entries.md), also with one replica. Only a device that loses both synced writes hides it, which the failure model excludes.
 
 ## The index
 

@@ -64,6 +64,24 @@ func TestFollowerCatchesUpFromLogWithinItsMemory(t *testing.T) {
 	c.requireEqualReplicas(rowCount, 1, 2, 3)
 }
 
+func TestFollowerWithStalledCheckpointStopsAcceptingEntries(t *testing.T) {
+	const memoryBytes, rowCount = 512 << 10, 6000
+	c := newCluster(t, 1)
+	stalled := c.getNode(3)
+	c.restartWithMemory(stalled, memoryBytes)
+	c.advance(time.Second)
+	stalled.env.HoldsJobs = true
+	c.writeRowsOverTime(rowCount / 2)
+	deltaBytes := stalled.stats.DeltaBytes.Load()
+	c.writeRowsOverTime(rowCount)
+	if laterBytes := stalled.stats.DeltaBytes.Load(); laterBytes > deltaBytes {
+		t.Fatalf("the delta grew from %d to %d bytes with a memory budget of %d", deltaBytes, laterBytes, memoryBytes)
+	}
+	stalled.env.HoldsJobs = false
+	c.waitUntil("node 3 is synchronized", 2*time.Minute, func() bool { return slices.Contains(c.waitForLeader(c.primary).report.Synchronized, 3) })
+	c.requireEqualReplicas(rowCount, 1, 2, 3)
+}
+
 func TestLeaderWithStalledLogKeepsBoundedRequests(t *testing.T) {
 	const requestCount = 150_000
 	c := newCluster(t, 1)

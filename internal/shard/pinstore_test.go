@@ -54,3 +54,17 @@ func TestInvalidPinDoesNotReturnFromAnotherWorker(t *testing.T) {
 		t.Fatalf("restored the pins %v, expected only pin 2", records)
 	}
 }
+
+func TestPinStoreBoundsPendingSaves(t *testing.T) {
+	local, env := newTestShard(t)
+	log := memlog.New()
+	store := &pinStore{env: env, log: log, site: local.site, worker: actor.FirstWorker, listRetiredShards: func() []uint32 { return nil }}
+	for range 2 * maxPendingSaveCount {
+		store.isChanged = true
+		store.save()
+	}
+	requireEqual(t, "the pending saves", log.PendingCount(), maxPendingSaveCount)
+	log.Sync()
+	store.save()
+	requireEqual(t, "the saves of the remaining changes", log.PendingCount(), 1)
+}

@@ -9,16 +9,30 @@ before the diff was installed. It restarted under a new replica ID. The other su
 `LogTruncated` already has both terms. Until then the log stays pinned, as that of a stale replica does.
 
 **Options not taken.** Exempting only suspect replicas misses a voter that merely lags beside one reverted disk.
-Keeping the vote across a restart with a discarded log would remove the cause entirely, but a replica cannot yet open with a gap between its base and its log.
 
-**What remains.** Once the log is discarded, a restart still counts as the loss of that replica's disk. If a second voter's disk is lost or reverted before the repair, the shard has lost its majority.
-`TestVoterWithDiscardedLogKeepsMajorityAfterRestart` shows that as an expected failure. These fixes were examined in the code, but not built:
+**Test.** `TestVoterKeepsItsLogAtLowSpaceUntilLeaderCommitsWithoutIt` fails without the fix. The seed passes, but its schedule changes after the discard.
+
+## A restart after the discard still cost the vote
+
+**Symptom.** The replica came back as a learner. If a second voter then lost its disk before the repair, the shard had no majority.
+
+**Fix.** At the discard, a majority without this voter has committed a later entry, so no commit depends on its copies. From version 5, it records its last entry in the log's metadata.
+If a restart finds the gap and no later entry, the replica keeps its ID and starts from its base, like any lagging voter. Two rules make that safe:
+
+- It neither votes for nor campaigns with a log that ends before the recorded entry. The dropped entries may have changed the membership, and an earlier one may have a majority that lacks them.
+- It raises its term. The leader then forgets what it had acknowledged, and does not take its disk for a reverted one.
+
+**Cost.** One election per such shard, at the restart.
+
+**Limits.** The replica still returns as a learner before the finalization, on a suspect disk, or if it crashes before the record is durable. So does one that another leader has meanwhile brought further from its log, until its next checkpoint.
+
+These fixes were not taken:
 
 | Option | Why not |
 |---|---|
 | A voter never discards its log | It pins the log of all shards, so one lagging replica would fill the disk and stop its node. |
 | It copies its entries to the end of the shared log | That needs space for about four times the entries of all lagging shards, when under 1 GiB is free. The discard would remain for heavy loads. |
-| It restarts at its base under its old ID | It forgets entries that its leader counts as acknowledged. It is then suspect, and waits for the lost voter. |
-| It keeps its ID and log, and fetches a row diff before it opens its Raft replica | The most promising, because Raft sees only a longer outage. The importer needs an open replica for its source and its divergence check, and quorum recovery would wait for its answer. |
+| It restarts at its base under its old ID, without a record | It forgets entries that its leader counts as acknowledged. It is then suspect, and waits for the lost voter. |
+| It keeps its ID and log, and fetches a row diff before it opens its Raft replica | The importer needs an open replica for its source and its divergence check, and quorum recovery would wait for its answer. |
 
-**Test.** `TestVoterKeepsItsLogAtLowSpaceUntilLeaderCommitsWithoutIt` fails without the fix. The seed passes, but its schedule changes after the discard.
+**Tests.** `TestVoterWithDiscardedLogKeepsMajorityAfterRestart`, the simulator's `TestDiskLossBesideDiscardedLog`, and `multiraft/discardedlog_test.go`.

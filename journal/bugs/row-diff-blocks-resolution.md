@@ -6,11 +6,17 @@
 
 **Cause.** A decision needs a majority's logs, and a replica acknowledges no entry until its tables continue its log.
 
-**Why it is open.** A diff takes time in proportion to the rows, so no faster transfer meets a fixed bound. The replica would have to take the leader's log position first, and acknowledge entries without rows. That was examined in the code, but not built:
+**Attempt.** A diff takes time in proportion to the rows, so no faster transfer meets a fixed bound. The replica has to take the leader's log position first, and acknowledge entries without rows.
+A prototype did that whenever another voter was dead. It recorded the position, reset its log to it, applied nothing, handed over any leadership, and fetched the diff meanwhile. On the shard tests' cluster, with diffs blocked:
 
-- A stale replica already votes without rows, but derives that state by replaying its log from its checkpoint. With a gap in the log, a restart finds an unusable log and rejoins as a learner, which would forget acknowledged entries. The gap needs a durable record.
-- Such a voter has the longest log, so it can win an election. If the leader's disk is then lost, it must not truncate the log of the third replica, which has the only rows, and it has no entries to bring that replica up to date. That needs a new election rule and a new case of quorum recovery.
+| Run | Today | Prototype |
+|---|---|---|
+| A commit before the diff has arrived | No answer | Commits, and the replica is repaired later. |
+| That, then the replica restarts, the leader loses its disk, and the third replica returns | No answer | The commit survives. |
+| Both other disks are lost, and the shard is recovered from this replica | It has the ten commits that were only in its log. | The shard never serves. The reset has deleted those commits. |
 
-Both change the rules that keep acknowledged commits, for a stall that needs two faults and ends by itself. A larger `log_retention` avoids the diff.
+**Why it is open.** The prototype ends a stall by losing commits that survive today. A checkpoint before the reset cannot save them in time, because it waits for the snapshot lifetime of 5 s and for the standby.
+So the replica would need two logs for one group: its old entries for a recovery, and the new ones for the majority. Quorum recovery, the check of restored disks and `site detach` would each have to choose between them.
+That is not impossible, but it was not built. The stall needs two faults and ends by itself, and a larger `log_retention` avoids the diff.
 
 **Test.** The scenario `row-diff-blocks-resolution`, an expected failure.

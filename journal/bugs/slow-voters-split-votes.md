@@ -68,5 +68,4 @@ The starved runs are noisy: six other starved pairs of `kill-node` had medians o
 In most runs that missed P3, the median commit of the whole drill took over 2 s, which is the known issue.
 
 **What remains.** In the three longest runs of `kill-node` that were traced, the first election was over within 0.9 s. Then one write of over 500 ms gave a survivor the verdict of a slow disk, and it handed all its leaderships to the other,
-which in two runs handed them back. With one node of three dead, that gains nothing, because commits and votes need both disks. A prototype that does not drain for a slow disk with one live peer had too few runs for a conclusion.
-It must keep `Detector.HasFailed` true for such a node.
+which in two runs handed them back. With one node of three dead, that gains nothing, because commits and votes need both disks. A leader now [keeps such a group](stall-moves-all-leaderships.md).

@@ -104,10 +104,12 @@ func (s *siteSearch) accepts(siteStatus *plimsollv1.SiteStatus) bool {
 }
 
 // isDecided ignores a node of the other site that knows no control leader, because it may have missed a promotion.
+// A node with a slow disk decides nothing, because a command waits for its audit record there.
 func (s *siteSearch) isDecided() bool {
 	best, _ := selectBestReply(s.replies, s.accepts)
 	mayBeReplaced := s.selector.Name == "" && s.selector.Role != plimsollv1.SiteRole_STANDBY
-	return best.Status.GetAvailable() && (!mayBeReplaced || best.Status.OtherSite == "" || slices.ContainsFunc(s.replies, func(reply Reply) bool {
+	hasSlowDisk := slices.ContainsFunc(best.Status.GetNodes(), func(node *plimsollv1.NodeStatus) bool { return node.Id == best.Status.NodeId && node.SlowDisk })
+	return best.Status.GetAvailable() && !hasSlowDisk && (!mayBeReplaced || best.Status.OtherSite == "" || slices.ContainsFunc(s.replies, func(reply Reply) bool {
 		return reply.Status.GetSite() == best.Status.OtherSite && reply.Status.ControlLeader != 0
 	}))
 }

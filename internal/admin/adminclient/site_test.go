@@ -47,3 +47,13 @@ func TestLookupThatNeverEndsDoesNotDelayTheOtherSitesReply(t *testing.T) {
 	require.NoError(t, replies[1].Err)
 	require.NoError(t, ctx.Err())
 }
+
+func TestNodeWithSlowDiskDoesNotDecideTheSearch(t *testing.T) {
+	search, nodes := &siteSearch{selector: SiteSelector{Name: "east"}}, []*plimsollv1.NodeStatus{{Id: 1, SlowDisk: true}, {Id: 2}}
+	for _, node := range nodes {
+		search.replies = append(search.replies, Reply{Status: &plimsollv1.SiteStatus{Site: "east", NodeId: node.Id, Available: true, ControlLeader: 2, Nodes: nodes}})
+		if isDecided := search.isDecided(); isDecided == node.SlowDisk {
+			t.Errorf("after the reply of node %d, isDecided is %t", node.Id, isDecided)
+		}
+	}
+}
