@@ -209,6 +209,7 @@ func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) erro
 		if err != nil {
 			return err
 		}
+		conn.messageCount.Add(1)
 		if message.Epoch != conn.epoch.Load().value {
 			conn.recordEpoch(message.Epoch)
 		}

@@ -64,13 +64,19 @@ type health struct {
 	// uploadStartTick and uploadEndTick bound the node's last run of reports of progress. The connection's mutex guards them.
 	uploadStartTick, uploadEndTick uint64
 
+	// messageCount counts the received messages.
+	messageCount atomic.Uint64
+
 	// consecutiveFailureCount belongs to the receiving goroutine.
 	consecutiveFailureCount int
 
 	// These fields belong to the goroutine that calls tick.
 	lastSocketReadCount uint64
-	silentTicks         uint64
-	probeWaitTicks      uint64
+	lastMessageCount    uint64
+	// partialTicks counts the ticks with received bytes since the last whole message. downloadTick is the last of two or more.
+	partialTicks, downloadTick uint64
+	silentTicks                uint64
+	probeWaitTicks             uint64
 }
 
 func (h *health) isAvoided() bool { return h.remainingAvoidTicks.Load() > 0 }
@@ -110,6 +116,18 @@ func (h *health) recordUpload(byteCount int) {
 	}
 }
 
+// recordDownloadProgress notes a message that arrives slowly, behind which later responses wait. The small
+// response to a probe does not count, even if a tick divides it, so a call that the node has lost still expires.
+func (h *health) recordDownloadProgress(tickCount uint64, hasReceivedBytes bool) {
+	if count := h.messageCount.Load(); count != h.lastMessageCount {
+		h.lastMessageCount, h.partialTicks = count, 0
+	} else if hasReceivedBytes {
+		if h.partialTicks++; h.partialTicks > 1 {
+			h.downloadTick = tickCount
+		}
+	}
+}
+
 func (conn *connection) recordUploadProgress() {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
@@ -137,6 +155,7 @@ func (conn *connection) tick(refresh bool) {
 	tickCount, pendingCount := conn.expireCalls()
 
 	readCount := conn.socketReadCount.Load()
+	conn.recordDownloadProgress(tickCount, readCount != conn.lastSocketReadCount)
 	if readCount != conn.lastSocketReadCount {
 		conn.lastSocketReadCount, conn.silentTicks, conn.probeWaitTicks = readCount, 0, 0
 	} else {
@@ -164,7 +183,7 @@ func (conn *connection) checkProbeTimeout() {
 }
 
 // expireCalls counts one tick, and fails the calls whose context has ended or
-// that are older than callTimeoutTicks, counted from the end of the last slow upload.
+// that are older than callTimeoutTicks, counted from the end of the last slow upload or download.
 func (conn *connection) expireCalls() (tickCount uint64, pendingCount int) {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
@@ -179,7 +198,7 @@ func (conn *connection) expireCalls() (tickCount uint64, pendingCount int) {
 		switch {
 		case waiter.exchange.ctx.Err() != nil:
 			conn.failCall(waiter.id, newContextError(waiter.exchange.ctx))
-		case conn.tickCount-max(waiter.startTick, conn.uploadEndTick) >= callTimeoutTicks:
+		case conn.tickCount-max(waiter.startTick, conn.uploadEndTick, conn.downloadTick) >= callTimeoutTicks:
 			conn.failCall(waiter.id, newError(ErrUnavailable, "node %s: no response for %s", conn.address, time.Duration(callTimeoutTicks)*timing.ClientTickInterval))
 		}
 		if scannedCount++; scannedCount%scannedCallsPerLock == 0 {

@@ -18,6 +18,9 @@ import (
 // watchMemoryBytes leaves room for garbage. The live heap is so small that it would otherwise be collected after every batch.
 const watchMemoryBytes = 512 << 20
 
+// standbySnapshotTimeout is how long the standby gets to pin a snapshot before the primary is asked.
+const standbySnapshotTimeout = 10 * time.Second
+
 type watchFlags struct {
 	options          client.WatchOptions
 	prefix, token    string
@@ -122,8 +125,23 @@ func (w watchFlags) printBatches(batches <-chan *client.ChangeBatch, output *jso
 	return nil
 }
 
+// openSnapshot falls back to the primary, as the feed does.
+func (w watchFlags) openSnapshot(ctx context.Context, db *client.Client) (*client.Snapshot, error) {
+	options := client.SnapshotOptions{Unconfirmed: true, Label: "watch"}
+	if w.options.Standby {
+		standbyContext, cancel := context.WithTimeout(ctx, standbySnapshotTimeout)
+		defer cancel()
+		options.Standby = true
+		if snapshot, err := db.OpenSnapshot(standbyContext, options); !errors.Is(err, client.ErrUnavailable) {
+			return snapshot, err
+		}
+		options.Standby = false
+	}
+	return db.OpenSnapshot(ctx, options)
+}
+
 func (w watchFlags) printSnapshot(ctx context.Context, db *client.Client, output *jsonl.FeedWriter) (client.ReadPoint, error) {
-	snapshot, err := db.OpenSnapshot(ctx, client.SnapshotOptions{Standby: w.options.Standby, Unconfirmed: true, Label: "watch"})
+	snapshot, err := w.openSnapshot(ctx, db)
 	if err != nil {
 		return client.ReadPoint{}, err
 	}

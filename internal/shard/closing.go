@@ -38,7 +38,7 @@ type closingState struct {
 	unusedCount int
 	// frontier is the cut or watermark that the site has derived from close records.
 	frontier kv.Timestamp
-	// requested is the highest timestamp that a snapshot or a refill has had to wait for.
+	// requested is the highest timestamp that a snapshot, a refill or a feed has had to wait for.
 	requested kv.Timestamp
 }
 
@@ -55,7 +55,12 @@ func (c *closingState) isPaused() bool { return c.unusedCount >= maxUnusedCloseC
 // isCloseNeeded is false while the standby or another shard has long held the frontier back.
 // This shard's closed timestamp is then above the frontier, so their return moves it without a further record.
 func (l *primaryLeader) isCloseNeeded() bool {
-	frontier := l.site.GetLimitPolicy().GetFrontier(l.getProgress())
+	progress := l.getProgress()
+	frontier := l.site.GetLimitPolicy().GetFrontier(progress)
+	if uint64(frontier) < progress.GetWatermark() {
+		// Only the standby is behind, so an unconfirmed feed can deliver the other shards' commits. The lag limit ends those.
+		l.closing.requested = max(l.closing.requested, kv.Timestamp(progress.LastCommit))
+	}
 	if frontier != l.closing.frontier || len(l.awaitingEpoch) > 0 {
 		l.closing.frontier, l.closing.unusedCount = frontier, 0
 	}

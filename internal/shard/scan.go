@@ -168,11 +168,11 @@ func (rd *read) recordRowSize(rowBytes int) {
 }
 
 // admitRow is the read's storage.SizeLimit.
-func (rd *read) admitRow(rowBytes int) bool {
+func (rd *read) admitRow(keyBytes, rowBytes int) bool {
 	rd.recordRowSize(rowBytes)
 	resultBytes, scannedBytes := rowBytes, 0
 	if rd.request.KeysOnly {
-		resultBytes, scannedBytes = min(rowBytes, kv.MaxKeyBytes), rowBytes
+		resultBytes, scannedBytes = keyBytes, rowBytes
 	}
 	if rd.isFull() || rd.result.ScannedBytes >= maxKeyPageScannedBytes || rd.excludeIfTooLarge(resultBytes) {
 		return false

@@ -110,13 +110,13 @@ func (reader *rowReader) read(key []byte) (row kv.Row, exists bool, err error) {
 	return row, true, nil
 }
 
-// SizeLimit is called with the size of each row's key and value. A scan stops before the first row for which it returns false.
-type SizeLimit func(rowBytes int) bool
+// SizeLimit is called with the size of each row's key, and of its key and value. A scan stops before the first row for which it returns false.
+type SizeLimit func(keyBytes, rowBytes int) bool
 
 // LimitBytes returns the SizeLimit of one scan, which ends with the row that reaches byteLimit. Zero is no limit.
 func LimitBytes(byteLimit int) SizeLimit {
 	byteCount := 0
-	return func(rowBytes int) bool {
+	return func(_, rowBytes int) bool {
 		byteCount += rowBytes
 		return byteLimit <= 0 || byteCount-rowBytes < byteLimit
 	}
@@ -134,7 +134,7 @@ func (snapshot *Snapshot) scanRows(r kv.Range, direction kv.Direction, rowLimit 
 	}
 	var copier rowCopier
 	err = snapshot.visitRowsInDirection(r, direction, func(row kv.Row) bool {
-		if rowLimit > 0 && len(rows) >= rowLimit || sizeLimit != nil && !sizeLimit(len(row.Key)+len(row.Value)) {
+		if rowLimit > 0 && len(rows) >= rowLimit || sizeLimit != nil && !sizeLimit(len(row.Key), len(row.Key)+len(row.Value)) {
 			nextKey, *nextRowBytes = bytes.Clone(row.Key), len(row.Key)+len(row.Value)
 			return false
 		}

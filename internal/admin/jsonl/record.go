@@ -47,11 +47,11 @@ func SplitField(data []byte) (text *string, binary []byte) {
 
 // inputRecord accepts any JSON value as a field, and ignores the version that `get` prints.
 type inputRecord struct {
-	Key         rawField        `json:"key"`
-	KeyBase64   rawField        `json:"key_base64"`
-	Value       rawField        `json:"value"`
-	ValueBase64 rawField        `json:"value_base64"`
-	Version     json.RawMessage `json:"version"`
+	Key         rawField `json:"key"`
+	KeyBase64   rawField `json:"key_base64"`
+	Value       rawField `json:"value"`
+	ValueBase64 rawField `json:"value_base64"`
+	Version     rawField `json:"version"`
 }
 
 // rawField is a json.RawMessage that refuses a second occurrence, which would silently replace the first.
@@ -97,6 +97,9 @@ func parseLine(line []byte) (key, value []byte, err error) {
 	if rest := line[decoder.InputOffset():]; len(rest) > 0 {
 		return nil, nil, fmt.Errorf("unexpected %.40q after the object", rest)
 	}
+	if string(record.Version) == "null" {
+		return nil, nil, errors.New("version is null")
+	}
 	if key, err = decodeField("key", record.Key, record.KeyBase64); err != nil {
 		return nil, nil, err
 	}
@@ -115,7 +118,7 @@ func decodeField(name string, text, encoded rawField) ([]byte, error) {
 		}
 	}
 	switch {
-	case text != nil && binary != nil:
+	case text != nil && encoded != nil:
 		return nil, fmt.Errorf("both %s and %s_base64 are present", name, name)
 	case binary != nil:
 		return binary, nil

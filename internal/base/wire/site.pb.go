@@ -2577,7 +2577,9 @@ type SiteProgress struct {
 	// On a primary: the ShardReport.challenge_request values since which every shard has accepted its standby's history.
 	AnsweredRequests []uint64 `protobuf:"fixed64,104,rep,packed,name=answered_requests,json=answeredRequests,proto3" json:"answered_requests,omitempty"`
 	// On a primary with unchecked restored shards: the lowest RestoreReport.complete_up_to, once all shards have reported one.
-	RestoredUpTo  *uint64 `protobuf:"varint,110,opt,name=restored_up_to,json=restoredUpTo,proto3,oneof" json:"restored_up_to,omitempty"`
+	RestoredUpTo *uint64 `protobuf:"varint,110,opt,name=restored_up_to,json=restoredUpTo,proto3,oneof" json:"restored_up_to,omitempty"`
+	// On a primary: the highest commit timestamp of any shard. Leaders close it even while the cut stands still.
+	LastCommit    uint64 `protobuf:"varint,570,opt,name=last_commit,json=lastCommit,proto3" json:"last_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2734,6 +2736,13 @@ func (x *SiteProgress) GetAnsweredRequests() []uint64 {
 func (x *SiteProgress) GetRestoredUpTo() uint64 {
 	if x != nil && x.RestoredUpTo != nil {
 		return *x.RestoredUpTo
+	}
+	return 0
+}
+
+func (x *SiteProgress) GetLastCommit() uint64 {
+	if x != nil {
+		return x.LastCommit
 	}
 	return 0
 }
@@ -4168,7 +4177,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\aleaving\x18\x03 \x03(\rR\aleaving\x126\n" +
 	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\x12\x13\n" +
 	"\x04lost\x18\x82\x01 \x03(\rR\x04lost\x127\n" +
-	"\x17requires_staged_refills\x18\x83\x01 \x01(\bR\x15requiresStagedRefills\"\x85\x06\n" +
+	"\x17requires_staged_refills\x18\x83\x01 \x01(\bR\x15requiresStagedRefills\"\xa7\x06\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +
@@ -4189,7 +4198,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"leaseEpoch\x12+\n" +
 	"\x11full_archive_node\x18\xdc\x01 \x01(\rR\x0ffullArchiveNode\x12+\n" +
 	"\x11answered_requests\x18h \x03(\x06R\x10answeredRequests\x12)\n" +
-	"\x0erestored_up_to\x18n \x01(\x04H\x00R\frestoredUpTo\x88\x01\x01B\x11\n" +
+	"\x0erestored_up_to\x18n \x01(\x04H\x00R\frestoredUpTo\x88\x01\x01\x12 \n" +
+	"\vlast_commit\x18\xba\x04 \x01(\x04R\n" +
+	"lastCommitB\x11\n" +
 	"\x0f_restored_up_to\"\x82\x01\n" +
 	"\fRefillPacing\x12(\n" +
 	"\x10bytes_per_second\x18\x01 \x01(\x04R\x0ebytesPerSecond\x12\x1f\n" +

@@ -706,6 +706,7 @@ func (m *SiteProgress) CloneVT() *SiteProgress {
 	r.LagCause = m.LagCause
 	r.LeaseEpoch = m.LeaseEpoch
 	r.FullArchiveNode = m.FullArchiveNode
+	r.LastCommit = m.LastCommit
 	if rhs := m.Backlogs; rhs != nil {
 		tmpContainer := make([]*ShardBacklog, len(rhs))
 		for k, v := range rhs {
@@ -3414,6 +3415,13 @@ func (m *SiteProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastCommit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCommit))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.FullArchiveNode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FullArchiveNode))
 		i--
@@ -5618,6 +5626,9 @@ func (m *SiteProgress) SizeVT() (n int) {
 	}
 	if m.FullArchiveNode != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FullArchiveNode))
+	}
+	if m.LastCommit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastCommit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12421,6 +12432,25 @@ func (m *SiteProgress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FullArchiveNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 570:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCommit", wireType)
+			}
+			m.LastCommit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCommit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21405,6 +21435,25 @@ func (m *SiteProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FullArchiveNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 570:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCommit", wireType)
+			}
+			m.LastCommit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCommit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -181,7 +181,8 @@ func (f *Feed) resolveStart() (failure *pb.Error) {
 	if f.start.Timeline == 0 && !f.start.hasProof {
 		f.start.Timestamp = f.limit
 	} else if descendants, isKnown := wire.ListDescendants(f.view.site.Timelines, f.start.Timeline); isKnown {
-		if f.start.isUpperBound && f.limit != 0 {
+		// A primary's limit is at most the lag limit behind. A standby's may have stood still for any time.
+		if f.start.isUpperBound && f.limit != 0 && f.view.site.Mode.Role.IsPrimary() {
 			f.start.Timestamp = min(f.start.Timestamp, f.limit)
 		}
 		if f.start, failure = f.start.followForks(descendants); failure != nil {

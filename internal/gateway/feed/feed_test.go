@@ -322,3 +322,13 @@ func TestReadPointAboveRestoreIsRefused(t *testing.T) {
 	f.requireNext(f.open(&pb.WatchRequest{Timeline: testTimeline, AfterTimestamp: 5}), 10, 0)
 	f.requireNext(f.open(&pb.WatchRequest{Timeline: continuation, AfterTimestamp: 20}), 100, 0)
 }
+
+func TestUpperBoundIsNotLoweredToStandbyCut(t *testing.T) {
+	f := newFixture(t)
+	f.site.Mode.Role = wire.Role_ROLE_STANDBY
+	f.env.Deliver(f.hub, 1, &wire.SiteProgress{Timeline: testTimeline, VisibleCut: 100})
+	opened := f.open(&pb.WatchRequest{Timeline: testTimeline, AfterTimestamp: 500, AllowsEarlierStart: true})
+	if f.requireNext(opened, 0, 0); !opened.IsStalled() {
+		t.Error("the feed does not report a stall")
+	}
+}

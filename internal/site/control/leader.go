@@ -194,6 +194,7 @@ func (l *leader) updateProgress() {
 	} else {
 		progress.Watermark, progress.LagCause = uint64(l.monitor.shards.GetCompleteTimestamp()), l.lagCause
 		progress.LeaseEpoch = l.leases.grantedEpoch
+		progress.LastCommit = uint64(l.monitor.shards.LastCommit)
 		progress.RestoredUpTo = l.monitor.shards.Restore.CompleteUpTo
 		progress.FullArchiveNode = uint32(l.fullArchiveNode)
 		l.monitor.adoptStandbyProgress(progress)

@@ -95,7 +95,7 @@ func (n *nodeView) adoptProgress(update *wire.SiteProgress, isChecked bool) bool
 	}
 	if update.GetTimeline() != current.Timeline || update.Watermark <= current.Watermark && update.Cut <= current.Cut &&
 		update.VisibleCut <= current.VisibleCut && update.RefillsStaged == current.RefillsStaged && update.RefillTimestamp == current.RefillTimestamp &&
-		update.AwaitsHistoryCheck == current.AwaitsHistoryCheck && update.HistoryChallenge == current.HistoryChallenge &&
+		update.LastCommit <= current.LastCommit && update.AwaitsHistoryCheck == current.AwaitsHistoryCheck && update.HistoryChallenge == current.HistoryChallenge &&
 		slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) && update.FullArchiveNode == current.FullArchiveNode &&
 		proto.Equal(update.RefillPacing, current.RefillPacing) && update.LagCause == current.LagCause && isSameTimestamp(update.RestoredUpTo, current.RestoredUpTo) &&
 		slices.Equal(update.AnsweredRequests, current.AnsweredRequests) && leaseEpoch == current.LeaseEpoch && current.IsProcessUnchecked == isUnchecked {
@@ -106,7 +106,7 @@ func (n *nodeView) adoptProgress(update *wire.SiteProgress, isChecked bool) bool
 		VisibleCut: current.VisibleCut, VisibleWallTime: current.VisibleWallTime, Backlogs: update.Backlogs, FullArchiveNode: update.FullArchiveNode,
 		RefillsStaged: update.RefillsStaged, RefillTimestamp: update.RefillTimestamp, AwaitsHistoryCheck: update.AwaitsHistoryCheck,
 		RefillPacing: update.RefillPacing, LagCause: update.LagCause, IsProcessUnchecked: isUnchecked, HistoryChallenge: update.HistoryChallenge,
-		LeaseEpoch: leaseEpoch, AnsweredRequests: update.AnsweredRequests, RestoredUpTo: update.RestoredUpTo,
+		LeaseEpoch: leaseEpoch, AnsweredRequests: update.AnsweredRequests, RestoredUpTo: update.RestoredUpTo, LastCommit: max(current.LastCommit, update.LastCommit),
 	}
 	if update.VisibleCut > current.VisibleCut {
 		n.progress.VisibleCut, n.progress.VisibleWallTime = update.VisibleCut, cmp.Or(update.VisibleWallTime, current.VisibleWallTime)

@@ -25,9 +25,15 @@ type row struct {
 	existed        bool
 	isChangedLater bool
 	action         Action
+	// maxValueBytes is the largest value that the log has from the window on. A read of the row can return that much.
+	maxValueBytes int
 }
 
 func (r *row) getByteCount() int { return rowOverheadBytes + len(r.key) + len(r.oldValue) }
+
+func (r *row) recordValueSize(record recordfile.Record) {
+	r.maxValueBytes = max(r.maxValueBytes, len(record.Payload))
+}
 
 func (r *row) chooseAction(current client.Value) Action {
 	switch {
@@ -71,7 +77,12 @@ func (p *page) applyOldRecord(record recordfile.Record) {
 	}
 }
 
-func (p *page) markChanged(record recordfile.Record) { p.markKeyChanged(record.Key) }
+func (p *page) markChanged(record recordfile.Record) {
+	if index, found := p.keys.Find(record.Key); found {
+		p.rows[index].recordValueSize(record)
+	}
+	p.markKeyChanged(record.Key)
+}
 
 // markKeyChanged notes a mutation from after the window. For a row that the window has left present, the version decides.
 func (p *page) markKeyChanged(key []byte) {
@@ -110,6 +121,7 @@ func (c *keyCollector) addRecord(record recordfile.Record) {
 		c.rows[string(record.Key)] = changed
 		c.byteCount += changed.getByteCount()
 	}
+	changed.recordValueSize(record)
 	if changed.version = client.Timestamp(record.Timestamp); record.Kind == kv.Delete {
 		changed.version = 0
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// batchBytes keeps a transaction from delaying the applications' on its shard.
+	// batchBytes keeps a transaction from delaying the applications' on its shard, and bounds the current values that are in memory.
 	batchBytes           = 1000 * rowOverheadBytes
 	concurrentShardCount = 16
 )
@@ -45,7 +45,7 @@ func (w *writer) revertRows(ctx context.Context, rows []*row) error {
 			for len(rows) > 0 && err == nil {
 				count := 0
 				for byteCount := 0; count < len(rows) && byteCount < batchBytes; count++ {
-					byteCount += rows[count].getByteCount()
+					byteCount += rows[count].getByteCount() + rows[count].maxValueBytes
 				}
 				err, rows = w.revertBatch(ctx, shard, rows[:count]), rows[count:]
 			}

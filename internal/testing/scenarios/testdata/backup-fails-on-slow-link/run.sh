@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # `backup` runs on a machine with 8 cores and 12 GiB or more, and copies 140 MB in 24 shards over a link of 20 Mbit/s, which takes a minute.
 # With CONTROL=1, it has 2 cores, so it copies 8 shards at once. It needs tc.
-# expected-failure: the backup of a healthy site has failed
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 core_count=8

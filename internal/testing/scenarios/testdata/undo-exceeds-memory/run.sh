@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A mistaken import creates 750 rows of 1 MiB. `undo --memory 32MiB` must revert it with at most 768 MiB of resident memory.
 # CONTROL=1 deletes the rows again within the window, so that the command reads the same log and no current value.
-# expected-failure: undo --memory 32MiB needs
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 cli_timeout_seconds=100
 row_count=750 memory_limit_kib=$((768 * 1024))
@@ -32,4 +31,6 @@ last_timestamp=$(commit_marker)
 run_step measure_peak_memory "$binary" --dir "$cluster" undo "$directory/backup" --prefix document/ --from "timestamp:$first_timestamp" --to "timestamp:$last_timestamp" --memory 32MiB
 peak_kib=$(get_last_line)
 ((peak_kib <= memory_limit_kib)) || report_failure "undo --memory 32MiB needs $((peak_kib / 1024)) MiB for $row_count rows of 1 MiB"
+row_count_after=$(run_cli export --prefix document/ 2>/dev/null | wc -l)
+[ "$row_count_after" = 0 ] || report_failure "undo has left $row_count_after rows"
 report_success "undo needs $((peak_kib / 1024)) MiB"
