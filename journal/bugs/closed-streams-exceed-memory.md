@@ -20,4 +20,4 @@ The scenario still peaked at 508 to 551 MiB, and its live heap grew with each ro
 
 **Fix.** A large response is in a `responseBuffer`, whose data the call discards once the connection is closed. Eight runs peaked at 433 to 463 MiB. The node's own timers no longer refer to the stream either, which alone did not help.
 
-**Limit.** Small responses and those of feeds still stay until the runtime removes such a timer.
+**Limit.** Small responses still stay until the runtime removes such a timer.

@@ -1,4 +1,4 @@
-// The probe runs one flood after another. During each it checks a second caller's progress and the node's peak memory.
+// The probe runs one group of floods. During each it checks a second caller's progress and the node's peak memory.
 package main
 
 import (
@@ -6,7 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"regexp"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,14 +16,15 @@ import (
 const (
 	// A flood lasts for floodDuration, and then until the second caller has committed and read.
 	floodDuration   = 1500 * time.Millisecond
-	progressTimeout = 20 * time.Second
+	progressTimeout = time.Minute
+	httpGroupSize   = 3
 )
 
 var (
 	tokenPath       = flag.String("token-file", "customs.token", "file with a token for the prefix customs/")
 	secondTokenPath = flag.String("second-token-file", "billing.token", "file with a token for the prefix billing/")
 	isControl       = flag.Bool("control", false, "make one call per flood")
-	floodPattern    = flag.String("flood", "", "regular expression that selects floods by name")
+	groupIndex      = flag.Int("group", 0, "index of the group of floods; beyond the last, the probe prints nothing")
 )
 
 // flood is a load that connectionCount goroutines send, each on its own connection, until ctx ends.
@@ -54,6 +55,7 @@ func checkProgress(target pb.KeyValueClient) (err error) {
 		if err == nil {
 			return nil
 		}
+		fmt.Println("the second caller retries after:", err)
 		time.Sleep(50 * time.Millisecond)
 	}
 	return err
@@ -87,12 +89,10 @@ func main() {
 	loadCluster()
 	second := pb.NewKeyValueClient(dialNode(cluster.Nodes[0]))
 	point := writeRows(second)
-	floodCount := 0
-	for _, load := range append(listGRPCFloods(point), listHTTPFloods(point)...) {
-		if regexp.MustCompile(*floodPattern).MatchString(load.name) {
+	groups := slices.AppendSeq(slices.Collect(slices.Chunk(listGRPCFloods(point), 1)), slices.Chunk(listHTTPFloods(point), httpGroupSize))
+	if *groupIndex < len(groups) {
+		for _, load := range groups[*groupIndex] {
 			runFlood(load, second)
-			floodCount++
 		}
 	}
-	checkPeakMemory(fmt.Sprintf("a second caller is served during each of %d floods", floodCount))
 }

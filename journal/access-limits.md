@@ -1,0 +1,1 @@
+# What the limits on callers leave open
