@@ -60,7 +60,7 @@ A restored or re-formed site has lost or copied its vote, so it is no arbiter li
 
 The simulator found one more: feeds took a lease as proof that no other primary exists, which a self-granted one is not.
 
-With two successive decisions, one restart of the witness and any number of restarts of the sites, the complete search takes 47 million states, and took 4 minutes on a busy machine.
+With two successive decisions, one restart of the witness and any number of restarts of the sites, the complete search takes 52 million states, and took 6 minutes on a busy machine.
 It finds a violation in each of its broken variants.
 
 The model has no clocks, treats a site as one process, and reverts no site's disks. The simulator and the checks of started nodes cover those.

@@ -31,7 +31,7 @@ func (s *simulation) isRemoteArbiterRunning(site string) bool {
 
 func hasUnrecordedStandby(state *wire.SiteState) bool {
 	recordedID, attachedID := findRecordedRemoteInstance(state), state.Attachment.GetInstanceId()
-	return state.Mode.Role == wire.Role_ROLE_PRIMARY && recordedID != 0 && attachedID != 0 && attachedID != recordedID
+	return recordedID != 0 && attachedID != 0 && attachedID != recordedID && state.Mode.Role == wire.Role_ROLE_PRIMARY
 }
 
 // maybeAdmitNewStandby starts an operator who follows the advice of `status` for a standby that has lost all of its disks.
