@@ -27,8 +27,8 @@ type leader struct {
 	proposalTime time.Duration
 	// mode is the newest Mode in the log or in entry.
 	mode *wire.Mode
-	// hasReadOutageLogs means that a standby's replica has the cut, or cannot get it from its outage logs.
-	hasReadOutageLogs bool
+	// readOutageLogsVersion is the version of the site's state in which a standby's replica needs nothing more from its outage logs, or zero.
+	readOutageLogsVersion uint64
 
 	// gcThreshold is the highest that this leader has appended, and nextGCThreshold when it considers a higher one.
 	gcThreshold     kv.Timestamp
@@ -83,7 +83,7 @@ func (l *leader) maybeProposeMode() {
 	}
 	// A fenced or forked replica takes no batch of its outage logs, so it would stay below the cut.
 	isFork := mode.Timeline != l.mode.Timeline
-	if l.mode.Role == wire.Role_ROLE_STANDBY && (isFork || mode.Role != l.mode.Role) && l.hasOutageLogs() && !l.hasReadOutageLogs {
+	if l.mode.Role == wire.Role_ROLE_STANDBY && (isFork || mode.Role != l.mode.Role) && l.hasOutageLogs() && l.readOutageLogsVersion != l.site.Version {
 		return
 	}
 	hasStalePrepares := isFork && !mode.ExportsPrepares && l.state.InDoubtCount() > 0 && !l.state.IsRecovered()

@@ -40,8 +40,14 @@ func (s *localShard) isOnTimeline(timeline uint64) bool {
 // to the timeline that this replica has applied: compared with the timestamps of
 // another timeline they would mean nothing.
 func (s *localShard) getProgress() *wire.SiteProgress {
-	if progress := s.site.progress; progress.Timeline == s.state.Mode().Timeline {
+	timeline := s.state.Mode().Timeline
+	if timeline != s.site.GetMode().GetTimeline() {
+		if former := s.getFormerProgress(); former != nil {
+			return former
+		}
+	}
+	if progress := s.site.progress; progress.Timeline == timeline {
 		return progress
 	}
-	return s.getFormerProgress()
+	return nil
 }

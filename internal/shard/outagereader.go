@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/shard/outagelog"
@@ -133,7 +134,11 @@ func (l *standbyLeader) tickOutageReader(c *catchUp) {
 			l.env.Send(kv.NodeID(log.Holder), request)
 		}
 	}
-	l.hasReadOutageLogs = l.hasLostCut() || cut != 0 && position >= cut
+	// The node's cut can be older than its Mode. From deployment version 5, the control leader therefore drops the logs of a fenced site.
+	isCutFinal := l.state.Mode().Timeline != l.site.Mode.Timeline || !l.site.Allows(version.V5)
+	if l.readOutageLogsVersion = 0; l.hasLostCut() || isCutFinal && cut != 0 && position >= cut {
+		l.readOutageLogsVersion = l.site.Version
+	}
 	l.maybeProposeMode()
 }
 

@@ -81,7 +81,7 @@ func (l *standbyLeader) tick(c *catchUp) {
 		return
 	}
 	if l.receiver.SetSubscription(l.site.Version, l.hasOutageLogs()); !l.hasOutageLogs() {
-		l.outage, l.hasReadOutageLogs = outageReader{}, false
+		l.outage = outageReader{}
 	} else if l.tickOutageReader(c); !l.outage.hasGap {
 		return
 	}

@@ -10,6 +10,9 @@
 **Fix.** From deployment version 5, the standby follows without the replicas that are dead or logged, if the fork keeps its cut (O6). Their logs are marked with the old timeline, and new ones start at the cut.
 A returning replica reads the former, forks, and reads the latter, so it needs no primary. A fork applies batches that no log has been compared with, so the cut passes the fork in one step.
 
+**Failed attempt.** At first a replica decided by itself that it had the old cut. A resumed one got the new Mode before that cut, and skipped its logs (`TestReplicaWithOutdatedCutReadsOutageLogsBeforeItsMode`).
+Now the control leader drops the logs of a fenced site, and the old timeline's last cut comes with the state.
+
 **Rejected.** A refusal would leave both sites down. Lifting the lag limit would allow an unbounded loss without consent. Dropping the old logs would destroy the standby's only copy of confirmed commits.
 
 **Limit.** A replica can miss [only one timeline](../standby-limits.md) this way.

@@ -101,7 +101,7 @@ func (m *shardMonitor) awaitsReturnedReplica() (isAwaited bool) {
 	now := m.env.Now()
 	for _, log := range m.state.OutageLogs {
 		entry, outage := &m.table[log.Shard], &m.outages[log.Shard]
-		if entry.getLeader(m.detector, now) == 0 || !entry.IsReadingOutageLog {
+		if leader := entry.getLeader(m.detector, now); leader == 0 || !entry.IsReadingOutageLog || m.hasLostOtherSite(leader) {
 			outage.gapTime = 0
 			continue
 		}

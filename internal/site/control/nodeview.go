@@ -67,6 +67,14 @@ func (n *nodeView) GetState() *wire.SiteState { return n.state }
 // GetProgress returns the newest progress that the node knows. Callers must not modify it.
 func (n *nodeView) GetProgress() *wire.SiteProgress { return n.progress }
 
+// hasLostOtherSite reports whether node is alive, and reaches less of the other site than one of its neighbors.
+func (n *nodeView) hasLostOtherSite(node kv.NodeID) bool {
+	if node == n.config.Self {
+		return n.detector.HasLostOtherSite()
+	}
+	return n.detector.GetHeartbeat(node).GetHasLostOtherSite() && !n.detector.IsDead(node)
+}
+
 func (n *nodeView) getStateVersion() uint64 {
 	if !n.hasState {
 		return 0

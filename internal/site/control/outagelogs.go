@@ -108,7 +108,7 @@ func (m *shardMonitor) updateBlockedReplicas(cut uint64) (blockedCount int) {
 	for shard := range m.table {
 		entry, outage := &m.table[shard], &m.outages[shard]
 		needsRefill := entry.GetBaseStale() || entry.GetRefill() != wire.Refill_REFILL_NONE && entry.ResolvedTimestamp < cut
-		if needsRefill || entry.getLeader(m.detector, now) == 0 {
+		if leader := entry.getLeader(m.detector, now); needsRefill || leader == 0 || m.hasLostOtherSite(leader) {
 			outage.blockedSince, blockedCount = cmp.Or(outage.blockedSince, now), blockedCount+1
 		} else {
 			outage.blockedSince = 0
@@ -117,11 +117,12 @@ func (m *shardMonitor) updateBlockedReplicas(cut uint64) (blockedCount int) {
 	return blockedCount
 }
 
-// hasCaughtUp reports whether the replica of shard has cut, and has compared it with the logs (O2).
+// hasCaughtUp reports whether the replica of shard has cut, has compared it with the logs (O2), and can take the stream again.
 func (m *shardMonitor) hasCaughtUp(shard kv.ShardID, cut uint64) bool {
 	entry := &m.table[shard]
 	leader := entry.getLeader(m.detector, m.env.Now())
-	return entry.HasApplied(m.state.Mode) && entry.CheckedTimestamp >= cut && slices.Contains(m.state.Shards[shard].ListPossibleHosts(), uint32(leader))
+	isHost := slices.Contains(m.state.Shards[shard].ListPossibleHosts(), uint32(leader))
+	return entry.GetTimeline() == m.state.Mode.Timeline && entry.CheckedTimestamp >= cut && isHost && !m.hasLostOtherSite(leader)
 }
 
 func (m *shardMonitor) needsNewOutageLog(shard kv.ShardID) bool {
@@ -130,7 +131,8 @@ func (m *shardMonitor) needsNewOutageLog(shard kv.ShardID) bool {
 		return m.state.FindMember(node) == nil || m.detector.IsDead(kv.NodeID(node)) && m.detector.GetDowntime(kv.NodeID(node)) >= delay
 	}
 	if open := m.state.FindOpenOutageLog(shard); open != nil {
-		return isDown(open.Holder) || m.outages[shard].report.GetIsBroken() && now-m.outages[shard].startTime >= delay
+		isUnusable := m.outages[shard].report.GetIsBroken() || m.hasLostOtherSite(kv.NodeID(open.Holder))
+		return isDown(open.Holder) || isUnusable && now-m.outages[shard].startTime >= delay
 	}
 	if m.table[shard].getLeader(m.detector, now) == 0 && slices.ContainsFunc(m.state.Shards[shard].ListPossibleHosts(), isDown) {
 		return true
@@ -148,7 +150,7 @@ type outageLogHolder struct {
 
 func (l *leader) listOutageLogHolders() (holders []outageLogHolder) {
 	for _, settings := range l.listLocalSettings() {
-		if settings.GetOutageLogBytes() == 0 || slices.Contains(l.state.MembershipTarget.GetLeaving(), settings.Node) {
+		if settings.GetOutageLogBytes() == 0 || slices.Contains(l.state.MembershipTarget.GetLeaving(), settings.Node) || l.hasLostOtherSite(kv.NodeID(settings.Node)) {
 			continue
 		}
 		holder := outageLogHolder{node: settings.Node}

@@ -134,7 +134,7 @@ func (n *nodeView) listNodeStatuses(own Counters) []*pb.NodeStatus {
 		counters, hasSlowDisk := own, n.detector.HasSlowDisk()
 		hasSlowNetwork := n.detector.HasSlowNetwork()
 		settings, build, uptime := n.settings, n.config.Build, uint64(n.env.Now().Milliseconds())
-		certificates, hasLostOtherSite := n.expiringCertificates, n.detector.HasLostOtherSite()
+		certificates := n.expiringCertificates
 		invalidFiles, forwardedPeers := n.invalidCredentialsFiles, n.detector.ListForwardedPeers()
 		if n.detector.IsPeer(node) {
 			last := n.detector.GetHeartbeat(node)
@@ -146,12 +146,11 @@ func (n *nodeView) listNodeStatuses(own Counters) []*pb.NodeStatus {
 				invalidFiles, forwardedPeers = last.GetInvalidCredentialsFiles(), last.GetForwardedPeers()
 			}
 			hasSlowNetwork = last.GetSlowNetwork() && !n.detector.IsDead(node)
-			hasLostOtherSite = last.GetHasLostOtherSite() && !n.detector.IsDead(node)
 			hasSlowDisk = last.GetSlowDisk() && !n.detector.IsDead(node)
 		}
 		nodes = append(nodes, &pb.NodeStatus{
 			Id: uint32(node), Alive: !n.detector.IsDead(node), SlowDisk: hasSlowDisk, SlowNetwork: hasSlowNetwork,
-			LostOtherSite: hasLostOtherSite, Leaving: slices.Contains(n.state.MembershipTarget.GetLeaving(), uint32(node)),
+			LostOtherSite: n.hasLostOtherSite(node), Leaving: slices.Contains(n.state.MembershipTarget.GetLeaving(), uint32(node)),
 			Admission: counters.Admission, UptimeMs: uptime, ExpiringCertificates: certificates, InvalidCredentialsFiles: invalidFiles,
 			CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes, HistoryStartUnixMs: counters.HistoryStartUnixMs,
 			BinaryVersion: settings.GetBinaryVersion(), Build: build, LagLimitMs: settings.GetLagLimitMs(), ForwardedPeers: forwardedPeers,

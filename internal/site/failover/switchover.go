@@ -86,8 +86,8 @@ func (t *transition) advanceSwitchover() {
 	case wire.Role_ROLE_FENCED_STANDBY:
 		t.advanceTakeover()
 	default:
-		// A cut above the fork shows that the streams have reversed.
-		if t.Shards.PendingCount == 0 && t.Cut > kv.Timestamp(t.state.Mode.ForkTimestamp) {
+		// A cut above the fork shows that the streams have reversed. Outage logs stand for the standby's pending shards.
+		if (t.Shards.PendingCount == 0 || len(t.state.OutageLogs) > 0) && t.Cut > kv.Timestamp(t.state.Mode.ForkTimestamp) {
 			t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q is now %s; no commit was lost", t.state.Site, describeRole(t.getRole()))
 		}
 	}
@@ -109,7 +109,7 @@ func (t *transition) advanceHandover() {
 			timing.SwitchoverTimeout, t.describeStep(), t.state.Site)
 		t.setRole(wire.Role_ROLE_PRIMARY)
 	case t.isHandoverAccepted():
-		if t.isDrained() {
+		if t.isDrained() || t.mayFollowWithoutReplicas() {
 			t.followRemote()
 		}
 	case fence.Cause == wire.Fence_HANDOVER && t.state.Remote.DeclinedHandover >= fence.Id:

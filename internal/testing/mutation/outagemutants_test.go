@@ -55,6 +55,21 @@ var outageMutants = []mutant{
 		replacement: `mode.Role != l.mode.Role`,
 	},
 	{
+		name: "O6 a replica is fenced at an outdated cut", test: "TestReplicaWithOutdatedCutReadsOutageLogsBeforeItsMode",
+		original:    `isCutFinal && cut != 0`,
+		replacement: `(isCutFinal || true) && cut != 0`,
+	},
+	{
+		name: "O6 an old primary waits for its dead node", test: "TestWritesOutlastStandbyFaultAtSwitchover",
+		original:    `if t.isDrained() || t.mayFollowWithoutReplicas() {`,
+		replacement: `if t.isDrained() {`,
+	},
+	{
+		name: "P6 a node without a link keeps its streams", test: "TestWritesOutlastStandbyFault",
+		original:    `leader == 0 || m.hasLostOtherSite(leader) {`,
+		replacement: `leader == 0 {`,
+	},
+	{
 		name: "P6 a running replica without rows gets no outage log", test: "TestWritesOutlastStandbyFault",
 		original:    `return blockedSince != 0 &&`,
 		replacement: `return false &&`,

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -34,6 +35,11 @@ var toleratedFaults = []toleratedFault{
 		diskLoss{machine: o.failed, kind: diskWiped}.replaceDisk()
 		o.failed.start()
 		return o.holdRefills()
+	}},
+	{"no link to the primary", false, func(o standbyOutage) func() {
+		return o.dropMessages(func(from, to *machine, message wire.Message) bool {
+			return (from == o.failed || to == o.failed) && isBetweenSites(from, to, message)
+		})
 	}},
 }
 
@@ -74,7 +80,7 @@ func runToleratedFaults(t *testing.T, faults []toleratedFault, surround func(o s
 		if !fault.destroysDisk && o.getState().Mode.Role.IsStandby() && s.drawChance(0.5) {
 			s.requirePromotionWithoutPrimary(p)
 		}
-	}, min(8, max(len(faults), runtime.GOMAXPROCS(0))), loggedCutCountName)
+	}, min(2*len(faults), max(len(faults), runtime.GOMAXPROCS(0))), loggedCutCountName)
 }
 
 func TestWritesOutlastStandbyFault(t *testing.T) {
@@ -99,6 +105,18 @@ func TestWritesOutlastStandbyFaultAtRestartOfBothSites(t *testing.T) {
 	})
 }
 
+// The fault strikes the old primary, which has one replica, once the other site has taken over.
+func TestWritesOutlastStandbyFaultAtSwitchover(t *testing.T) {
+	runToleratedFaults(t, toleratedFaults[:3], func(o standbyOutage, inject func()) {
+		o.requireProcedure(o.process, o.machines[0], pb.ProcedureKind_SWITCHOVER)
+		o.process.sleep(2 * time.Second)
+		o.startProcedure(west, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SWITCHOVER})
+		o.waitForCondition(o.process, "the takeover", func() bool { return o.monitor.siteStates[east].Mode.Role == wire.Role_ROLE_PRIMARY })
+		o.process.sleep(o.drawDuration(0, 3*o.scenario.linkLatency))
+		inject()
+	})
+}
+
 // recoverPrimary wipes two replicas of shard 0 while the link is down, so that the survivor needs no commit from the standby.
 func (o standbyOutage) recoverPrimary() {
 	o.faults.clientsPausedUntil = math.MaxInt64
@@ -113,8 +131,9 @@ func (o standbyOutage) recoverPrimary() {
 	o.faults.clientsPausedUntil = 0
 }
 
+// `node recover` refuses if the standby's control leader is the node without a link, because nobody reports the cut.
 func TestWritesOutlastStandbyFaultBeforeRecovery(t *testing.T) {
-	runToleratedFaults(t, toleratedFaults, func(o standbyOutage, inject func()) {
+	runToleratedFaults(t, toleratedFaults[:4], func(o standbyOutage, inject func()) {
 		inject()
 		o.process.sleep(drawElement(o.simulation, 0, 4*time.Second, 4*time.Second))
 		o.recoverPrimary()
@@ -172,5 +191,27 @@ func TestWritesOutlastRestoredStandbyDisk(t *testing.T) {
 		if o.requireCommitsForLagLimits(); len(o.getState().OutageLogs) == 0 {
 			o.fail("setup", "the restored node has caught up without a refill")
 		}
+	})
+}
+
+// The isolated node gets the fenced state, and the site's later ones, without the last cut of its timeline.
+func TestReplicaWithOutdatedCutReadsOutageLogsBeforeItsMode(t *testing.T) {
+	runOutageScript(t, Options{}, func(o standbyOutage) {
+		var states []*wire.SiteState
+		o.faults.undos = append(o.faults.undos, o.isolateFromSite(o.failed), o.dropMessages(func(_, _ *machine, _ wire.Message) bool {
+			state := o.getState()
+			if len(states) < 2 && state.Mode.Version > 1 && (len(states) == 0 || state.Mode.Timeline != states[0].Mode.Timeline) {
+				states = append(states, state)
+			}
+			return false
+		}))
+		o.process.sleep(4 * time.Second)
+		o.recoverPrimary()
+		o.waitForCondition(o.process, "the standby's fork", func() bool { return len(states) == 2 })
+		for _, state := range states {
+			o.failed.instance.deliver(o.getHolder().settings.ID, &wire.SiteUpdate{State: state})
+			o.process.sleep(time.Second)
+		}
+		o.requirePromotionWithoutPrimary(o.process)
 	})
 }
