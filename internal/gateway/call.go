@@ -135,7 +135,7 @@ func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *
 		call.fanOut.byteCount = 0
 	}
 	if request.GetCommit().GetRepeatable() {
-		call.sink = &repeatableCommit{site: &g.siteView, followUps: &g.followUps, sink: sink, commit: call}
+		call.sink = &repeatableCommit{site: &g.siteView, admission: g.admission, followUps: &g.followUps, sink: sink, commit: call}
 	}
 	return call
 }

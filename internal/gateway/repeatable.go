@@ -2,13 +2,15 @@ package gateway
 
 import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // repeatableCommit is the sink of a commit that its caller may have sent before. The
 // error of a call says only that this call wrote nothing. So unless the shards have
 // given the verdict, the transaction is resolved before the caller gets an answer.
 type repeatableCommit struct {
-	site *siteView
+	site      *siteView
+	admission *admissionControl
 	// followUps has the calls that the gateway submits at its next flush.
 	followUps *list[Call]
 	sink      Sink
@@ -54,9 +56,13 @@ func (r *repeatableCommit) acknowledgeUnderLease(success *pb.Response) {
 	call := &Call{operation: beginOperation{}, priority: recoveryWork}
 	call.readPoint = &pb.ReadPoint{Timeline: r.site.clientTimeline, MinTimestamp: success.Commit.CommitTimestamp}
 	call.sink = SinkFunc(func(begin *pb.Response) {
-		if begin.Error != nil {
+		switch {
+		case begin.Error != nil:
 			r.sendResponse(&pb.Response{Error: convertToResend(begin.Error)})
-		} else {
+		case !r.admission.mayAcknowledge(kv.Timestamp(success.Commit.CommitTimestamp)):
+			// The lag has passed the limit since the resolution (P6).
+			r.sendResponse(&pb.Response{Error: convertToResend(r.admission.newLagError())})
+		default:
 			r.sendResponse(success)
 		}
 	})

@@ -121,6 +121,20 @@ func TestRepeatIsAcknowledgedOnlyUnderLease(t *testing.T) {
 	requireEqual(t, "Resolve reports the commit", result.GetResolve().GetCommitted(), true)
 }
 
+// The lag passes the limit between the resolution and the Begin that follows it.
+func TestRepeatIsAcknowledgedOnlyWithinLagLimit(t *testing.T) {
+	h := newHarness(t, withStandbySite)
+	key, request := h.newRepeatableCommit()
+	h.confirmNewestEpoch()
+	h.advance(timing.DefaultLagLimit - 200*time.Millisecond)
+	result := h.submit(request)
+	h.deliverVote(key, 0, committed, uint64(h.epoch.Timestamp()))
+	h.requirePending(result)
+	h.env.Advance(h.gateway, 300*time.Millisecond)
+	h.answerEpochFetch()
+	h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "the standby's lag is")
+}
+
 // The other site does not wait for the lease of a drained fence, of which this gateway has not learned yet.
 func TestRepeatIsNotAcknowledgedAfterFence(t *testing.T) {
 	for _, idAge := range []time.Duration{0, 2 * timing.TransactionIDLifetime} {

@@ -26,7 +26,12 @@ func (l *primaryLeader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 	}
 	id, fingerprint := request.TxnID(), kv.Fingerprint(request.Fingerprint)
 	if status := l.state.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
-		l.repeatVote(from, id, fingerprint, status)
+		if l.isInRole(wire.Role_ROLE_PRIMARY) {
+			l.repeatVote(from, id, fingerprint, status)
+		} else {
+			// A gateway that has missed the fence would acknowledge the commit. After a query, it first fetches an epoch (P4).
+			l.responder.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
+		}
 		return
 	}
 	if t, _ := l.transactions.byID.Get(id); t != nil {

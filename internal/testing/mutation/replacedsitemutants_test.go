@@ -15,6 +15,16 @@ var replacedSiteMutants = []mutant{
 		replacement: `false`,
 	},
 	{
+		name: "P4 a fenced shard answers a repeated prepare", test: "TestFencedShardRefusesRepeatedPrepare",
+		original:    `if l.isInRole(wire.Role_ROLE_PRIMARY) { l.repeatVote(`,
+		replacement: `if true { l.repeatVote(`,
+	},
+	{
+		name: "P6 a repeat is acknowledged beyond the lag limit", test: "TestRepeatIsAcknowledgedOnlyWithinLagLimit",
+		original:    `case !r.admission.mayAcknowledge(kv.Timestamp(success.Commit.CommitTimestamp)):`,
+		replacement: `case kv.Timestamp(success.Commit.CommitTimestamp) == 0:`,
+	},
+	{
 		name: "A6 an earlier lease permits a final error", test: "TestReplacedPrimaryUnderLeaseGivesNoFinalError",
 		original:    `l.grants.isMeasured && l.grants.samples[0].time > instant`,
 		replacement: `instant < l.getExpiry()`,
