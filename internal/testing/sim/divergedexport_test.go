@@ -35,7 +35,15 @@ func (c intactReplicaCase) writeAndCrash(s *simulation, p *process, intact *mach
 	} else {
 		s.requirePut(p, intact, key)
 		committed := s.monitor.timelineOrder[0].completed
-		for count := 0; count < 4 || c.hasCheckpoint && count < 20 && s.readBaseTimestamp(intact, 0) < committed; count++ {
+		written, _ := intact.disk.GetGroup(0)
+		isCheckpointed := func() bool {
+			if !c.retainsLog {
+				intact.disk.Compact()
+			}
+			log, _ := intact.disk.GetGroup(0)
+			return s.readBaseTimestamp(intact, 0) >= committed && (c.retainsLog || log.FirstIndex > written.LastIndex)
+		}
+		for count := 0; count < 4 || c.hasCheckpoint && count < 20 && !isCheckpointed(); count++ {
 			if p.sleep(time.Second); c.hasCheckpoint {
 				s.skipped += 6 * time.Minute
 			}
