@@ -58,6 +58,7 @@ H2, H3, H8, H9 and H11 stay as detectors, which miss a loss that the standby nev
 
 **Without (b)'s condition, the default is to wait.** Let B restart before x in run 1. If the other site is silent or absent, only A knows of that start, and B must choose between (c) and the 5 s of P3. It waits, and `status` names A
 (`TestUnvouchedNodesWaitForOverride`, `reverted-disk-loses-commit`). The same holds for any cold start without the external vote in which a node is silent.
+A [clean stop](bugs/dead-node-blocks-restart.md) has since become evidence, and a complete site [elects leaders while it waits](bugs/site-restarts-behind-cut-link.md).
 
 ## Wrong guesses
 

@@ -28,6 +28,7 @@ type admissionControl struct {
 	site                              *wire.SiteState
 	progress                          *wire.SiteProgress
 	lag                               lagMeter
+	queries                           lagQueries
 	backlog                           backlogLimiter
 	// lease is nil unless a witness votes.
 	lease *readLease
@@ -44,6 +45,7 @@ func newAdmissionControl(env actor.Env, config Config, stats *Stats) *admissionC
 // reset forgets the measurements of a timeline.
 func (a *admissionControl) reset() {
 	a.lag = lagMeter{limit: a.lag.limit, isEnforced: a.lag.isEnforced}
+	a.queries = lagQueries{}
 	a.backlog = newBacklogLimiter(a.config.ShardCount, a.lag.limit)
 }
 
@@ -204,6 +206,7 @@ func measureMutations(prepares []wire.Prepare) (byteCount int) {
 }
 
 func (a *admissionControl) tick() {
+	a.maybeQueryLag()
 	now := a.env.Now()
 	isPrimary := a.site.GetMode().GetRole().IsPrimary()
 	var lag time.Duration

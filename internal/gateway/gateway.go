@@ -112,6 +112,11 @@ func (g *Gateway) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.EpochResponse:
 		g.epochs.compareClock(from, message)
 		g.handleEpochResponse(message)
+	case *wire.LagQuery:
+		g.admission.answerLagQuery(from, message)
+	case *wire.LagReport:
+		g.admission.receiveLagReport(message)
+		g.resumeLagWaiters()
 	case *wire.FreshEpochRequest:
 		g.epochs.addWorkerRequest(message)
 	case *wire.Leaders:

@@ -49,7 +49,7 @@ func (m *lagMeter) advanceCut(visibleCut kv.Timestamp) {
 	}
 }
 
-// measureFrom takes a time before the start of the timeline, at which the standby had every commit.
+// measureFrom takes a time before the first sample, up to which the standby has every commit.
 // The new primary of a switchover then accepts writes even if the link fails before the first cut.
 func (m *lagMeter) measureFrom(startTime time.Duration) {
 	m.samples, m.isMeasured = append([]epochSample{{time: startTime}}, m.samples[max(len(m.samples)-maxLagSampleCount+1, 0):]...), true

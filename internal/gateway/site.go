@@ -72,7 +72,7 @@ func (g *Gateway) handleLiveness(liveness *wire.Liveness) {
 	previouslyDead := g.deadNodes
 	g.deadNodes = liveness.Dead
 	g.router.intermediates = g.listIntermediates()
-	g.hasUncheckedRestore = liveness.HasUncheckedRestore
+	g.hasUncheckedRestore, g.isUnvouched = liveness.HasUncheckedRestore, liveness.IsUnvouched
 	if g.isWithdrawn = liveness.Withdrawn; g.isWithdrawn {
 		err := g.newWithdrawnError()
 		g.calls.ordinary.drain(func(call *Call) { g.calls.abandonCall(call, err) })

@@ -21,6 +21,7 @@ type siteView struct {
 	deadNodes                []uint32
 	isMember                 bool
 	hasUncheckedRestore      bool
+	isUnvouched              bool
 	isCutOff, isWithdrawn    bool
 }
 
@@ -62,6 +63,9 @@ func (v *siteView) isServingPrimary() bool {
 func (v *siteView) checkSite(call *Call) *pb.Error {
 	if v.site == nil {
 		return newError(pb.Error_UNAVAILABLE, "node %d is starting", v.node)
+	}
+	if v.isUnvouched {
+		return newError(pb.Error_UNAVAILABLE, "node %d is starting, and %s", v.node, wire.UnvouchedDiskReason)
 	}
 	if !v.isMember {
 		return v.newNonMemberError()

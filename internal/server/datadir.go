@@ -48,6 +48,8 @@ type identity struct {
 	ShardCount    int                `json:"shard_count"`
 	// Initial is nil unless the directory was created by Initialize, in a later release than the first.
 	Initial *initialSettings `json:"initial,omitempty"`
+	// IsInitializing means that Initialize has not finished.
+	IsInitializing bool `json:"is_initializing,omitempty"`
 }
 
 // dataDirectory is a locked data directory whose identity has been checked.
@@ -63,7 +65,7 @@ type dataDirectory struct {
 }
 
 // Initialize creates the data directory of an initial member, with its replicas
-// of the site's groups. It cannot know that the node has not had an earlier disk,
+// of the site's groups, or finishes an interrupted call. It cannot know that the node has not had an earlier disk,
 // so those replicas vote only once all other voters have reported their logs.
 func Initialize(deployment *config.Config, id kv.NodeID) error {
 	self, err := deployment.FindNode(id)
@@ -73,13 +75,17 @@ func Initialize(deployment *config.Config, id kv.NodeID) error {
 	if self.JoinsLater {
 		return fmt.Errorf("node %d has joins_later set, so it starts with an empty data directory", id)
 	}
-	directory, err := lockDataDirectory(deployment, self, newInitialSettings(deployment, self))
+	initial := newInitialSettings(deployment, self)
+	directory, err := lockDataDirectory(deployment, self, initial)
 	if err != nil {
 		return err
 	}
 	defer directory.close()
-	if !directory.isNew {
+	if !directory.isInitializing() {
 		return fmt.Errorf("data directory %s is %w", directory.path, ErrAlreadyInitialized)
+	}
+	if err := os.RemoveAll(directory.joinPath(logDirectoryName)); err != nil {
+		return err
 	}
 	log, err := wal.Open(vfs.Default, directory.joinPath(logDirectoryName), wal.Options{})
 	if err != nil {
@@ -89,11 +95,26 @@ func Initialize(deployment *config.Config, id kv.NodeID) error {
 	for _, update := range batch.Updates {
 		batch.Metadata = append(batch.Metadata, multiraft.MarkSuspect(update.Group))
 	}
-	return errors.Join(appendDurably(log, batch), log.Close())
+	if err := errors.Join(appendDurably(log, batch), log.Close()); err != nil {
+		return err
+	}
+	directory.identity.Initial, directory.identity.IsInitializing = initial, false
+	return directory.writeIdentity(directory.identity)
+}
+
+// isInitializing is false once a node has run on the directory, as 4ec7aff2 would without reading the mark.
+func (d *dataDirectory) isInitializing() bool {
+	_, err := os.Stat(d.joinPath(baseDirectoryName))
+	return d.identity.IsInitializing && errors.Is(err, fs.ErrNotExist)
 }
 
 func openDataDirectory(deployment *config.Config, self config.Node) (*dataDirectory, error) {
-	return lockDataDirectory(deployment, self, nil)
+	directory, err := lockDataDirectory(deployment, self, nil)
+	if err == nil && directory.isInitializing() {
+		directory.close()
+		return nil, fmt.Errorf("the initialization of data directory %s was interrupted: run `plimsoll init --node %d` again", directory.path, self.ID)
+	}
+	return directory, err
 }
 
 // lockDataDirectory stores initial, which may be nil, if the directory is new.
@@ -103,7 +124,7 @@ func lockDataDirectory(deployment *config.Config, self config.Node, initial *ini
 		return nil, err
 	}
 	d := &dataDirectory{path: self.DataDirectory, lock: lock}
-	expected := identity{version.Oldest, deployment.DeploymentID, self.ID, self.Site, deployment.ShardCount, initial}
+	expected := identity{version.Oldest, deployment.DeploymentID, self.ID, self.Site, deployment.ShardCount, initial, initial != nil}
 	if err := d.establishIdentity(expected); err != nil {
 		d.close()
 		return nil, fmt.Errorf("data directory %s: %w", d.path, err)

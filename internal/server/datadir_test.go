@@ -31,6 +31,27 @@ func TestInitializeRunsOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestInterruptedInitializationIsFinishedByTheNext(t *testing.T) {
+	deployment := newInitializedDeployment(t)
+	self := &deployment.Nodes[0]
+	self.DataDirectory += "-interrupted"
+	directory, err := lockDataDirectory(deployment, *self, newInitialSettings(deployment, *self))
+	if err != nil {
+		t.Fatal(err)
+	}
+	directory.close()
+	if _, err := openDataDirectory(deployment, *self); err == nil || !strings.Contains(err.Error(), "plimsoll init --node 1") {
+		t.Fatalf("the error of a start is %v, expected one that names init", err)
+	}
+	if err := Initialize(deployment, 1); err != nil {
+		t.Fatal(err)
+	}
+	if directory, err = openDataDirectory(deployment, *self); err != nil {
+		t.Fatal(err)
+	}
+	directory.close()
+}
+
 func TestDataDirectoryRefusalNamesTheCause(t *testing.T) {
 	getIdentityPath := func(deployment *config.Config) string {
 		return filepath.Join(deployment.Nodes[0].DataDirectory, identityFileName)

@@ -89,6 +89,8 @@ type server struct {
 	commitHolder  *faults.CommitHolder
 	faultyWorkers []*faults.Worker
 
+	// isDrained means that the node has been asked to stop, and has not failed.
+	isDrained bool
 	// cleanups run in reverse order when Run returns.
 	cleanups []func() error
 }
@@ -337,7 +339,7 @@ func (s *server) startActors() (err error) {
 			actors[id], s.faultyWorkers = worker, append(s.faultyWorkers, worker)
 		}
 	}
-	s.runtime.SetInterceptor(s.node.Appender.HandleMessages)
+	s.runtime.SetInterceptor(s.node.InterceptMessages)
 	s.runtime.Start(actors)
 	return nil
 }
@@ -357,6 +359,12 @@ func (s *server) stopActors() error {
 	s.runtime.Stop()
 	if s.node == nil {
 		return nil
+	}
+	if s.isDrained {
+		// A full or stalled disk must not delay the stop. The next start then needs all of its observers.
+		if marks := s.node.StartGate.RecordCleanStop(); marks != nil {
+			s.log.Append(wal.Batch{Metadata: marks}, nil)
+		}
 	}
 	return s.node.Close()
 }

@@ -27,6 +27,7 @@ func (s *server) drain() {
 		s.logger.Warn("stopping with unfinished requests", "error", err)
 	}
 	time.Sleep(timing.ShutdownDecisionDelay)
+	s.isDrained = s.runtime.Context().Err() == nil
 	s.logger.Info("drained", "duration", time.Since(startTime).Round(time.Millisecond))
 }
 

@@ -28,6 +28,6 @@ The second wait lasts until one of the two disks is checked. The step would have
 | Move to no node that has the replacement mark | A wiped node with shards keeps the mark while a peer is dead, so two of them could each wait for the other's move. |
 | Ignore an empty disk that is only in the target set | The placement does not show whether it already votes. If it does, it can form a majority with the restored disk. |
 
-A node that is wiped during its own move, beside a restored one, still counts. Two disks of that set of voters are then lost.
+A node that is wiped during its own move, beside a restored one, still counted, [until later](wiped-learner-stops-site.md).
 
 **Tests.** `TestAddedNodeDoesNotFormRestoredMajority` in the simulator, which failed in about a third of 200 seeds before, and `TestMoveWaitsOnlyIfItMayFormRestoredMajority`.

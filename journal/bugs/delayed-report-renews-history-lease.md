@@ -16,6 +16,6 @@ With 300 ms on every node, or 1,200 ms on one of three, writes, reads and feeds 
 - A leader accepts late reports, because a group on overloaded nodes could otherwise never serve again.
 - Late heartbeats extend a lease that has not expired. One run that raised the delay to 5 s in steps of 100 ms passed.
 
-Closing them needs a confirmation for each request, or a limit on a serving group's round trips.
+[A limit on the nodes' round trips](late-heartbeats-renew-history-lease.md) has since closed both.
 
 **Test.** The scenario `delayed-report-renews-history-lease`. It also passed with node 1 or 2 as the delayed node.

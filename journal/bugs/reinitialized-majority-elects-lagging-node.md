@@ -9,6 +9,6 @@
 **Fix.** `isInReinitializedMajority` withholds the votes of such replicas in a primary's shard that has run before. The shard has no leader until `node recover`, as with two empty disks, and the standby can be promoted.
 Marking the node as restored when it adopts the site's state was rejected, because its replicas can vote before that.
 
-**Cost.** At a site's first start, a replica can hear one voter before the first election and the other after it. If the leader stops before that replica has any entry, the shard waits for that node.
+**Cost.** At a site's first start, a replica can hear one voter before the first election and the other after it. If the leader stops before that replica has any entry, the shard waited for that node, [which has been fixed](first-start-waits-for-leader.md).
 
 **Test.** `sim`: `TestReinitializedMajorityElectsNoLaggingReplica`.

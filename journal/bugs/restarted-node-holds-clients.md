@@ -10,7 +10,6 @@ They answered `THROTTLED`, which clients retry at the shard's leader. The third 
 
 **Wrong guess.** A stall after a restart with a working link. The first put after each of 12 restarts took 33 to 155 ms, including the start of the command.
 
-**What remains.** If all nodes have restarted since the cut last advanced, none admits writes until the link returns. `status --check` passes during a node's first second without a measurement,
-so `job-blocked-by-rollback` still runs `verify` before it cuts the link.
+**Since then.** A restarted node [takes a peer's measurement](restarted-primary-refuses-writes.md).
 
 **Tests.** The scenario `restarted-node-holds-clients`, and `TestUnmeasuredLagThrottlesOnceNoNodeCanAdmitWrites`.

@@ -48,7 +48,7 @@ func CheckSite(site *pb.SiteStatus) []Finding {
 	} else if isPartialView(site) {
 		qualifier = fmt.Sprintf("as seen by node %d, ", site.GetNodeId())
 	}
-	isWaiting := slices.ContainsFunc(site.GetWaitingNodes(), func(node *pb.WaitingNode) bool { return node.Id == site.NodeId })
+	isWaiting := isWaitingNode(site, site.GetNodeId())
 	for _, rule := range rules {
 		// A node that waits for its observers knows no leaders and no replicas.
 		if isWaiting && slices.Contains(electionKinds, rule.kind.Name) {

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -18,8 +19,13 @@ func listDeadNodes(site *pb.SiteStatus) []uint32 {
 	return findNodes(site, func(node *pb.NodeStatus) bool { return !node.GetAlive() })
 }
 
+// isWaitingNode reports whether node id runs, but has not finished its start.
+func isWaitingNode(site *pb.SiteStatus, id uint32) bool {
+	return slices.ContainsFunc(site.GetWaitingNodes(), func(node *pb.WaitingNode) bool { return node.Id == id })
+}
+
 func checkDeadNodes(site *pb.SiteStatus) (predicate, nextStep string) {
-	nodes := listDeadNodes(site)
+	nodes := slices.DeleteFunc(listDeadNodes(site), func(id uint32) bool { return isWaitingNode(site, id) })
 	if len(nodes) == 0 {
 		return "", ""
 	}

@@ -18,6 +18,7 @@ var membershipRule = siteRule{Kind{"non_member_node", Problem}, checkMembership}
 // siteRules lists causes before their effects.
 var siteRules = []siteRule{
 	membershipRule,
+	{Kind{"start_awaits_disk", Problem}, wire.DescribeStartWrites},
 	{Kind{"waiting_nodes", Problem}, wire.DescribeStartWait},
 	{Kind{"diverged_history", Problem}, checkHistory},
 	{Kind{"fenced", Problem}, checkFence},

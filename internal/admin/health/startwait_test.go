@@ -19,3 +19,12 @@ func TestWaitingNodeNamesItsObserversAndTheOverride(t *testing.T) {
 		require.Contains(t, findings[0].NextStep, "`plimsoll "+command+" --allow-unreported-loss`")
 	}
 }
+
+func TestStartThatAwaitsDiskAdvisesNoOverride(t *testing.T) {
+	findings := CheckSite(&pb.SiteStatus{Site: "east", NodeId: 1, Role: pb.SiteRole_PRIMARY, Nodes: []*pb.NodeStatus{{Id: 1}}, WaitingNodes: []*pb.WaitingNode{
+		{Id: 1, AwaitedDisks: []uint32{3}},
+	}})
+	require.Len(t, findings, 1)
+	require.Contains(t, findings[0].Message, "does not use node 1 until the disk of node 3 has synced")
+	require.NotContains(t, findings[0].NextStep, "--allow-unreported-loss")
+}

@@ -144,7 +144,9 @@ type ObserverRequest struct {
 	// The nodes whose disks have not completed a write that the start needs. They may include the sender.
 	AwaitedDisks []uint32 `protobuf:"varint,8,rep,packed,name=awaited_disks,json=awaitedDisks,proto3" json:"awaited_disks,omitempty"`
 	// In any step: the node that has forwarded the request, and through which the reply must return. Zero if there is none.
-	Intermediate  uint32 `protobuf:"varint,9,opt,name=intermediate,proto3" json:"intermediate,omitempty"`
+	Intermediate uint32 `protobuf:"varint,9,opt,name=intermediate,proto3" json:"intermediate,omitempty"`
+	// In a REFRESH from a node that runs without the external vote. An observer without a stamp ignores it, or it would vouch for that disk.
+	IsUnvouched   bool `protobuf:"varint,10,opt,name=is_unvouched,json=isUnvouched,proto3" json:"is_unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +242,13 @@ func (x *ObserverRequest) GetIntermediate() uint32 {
 		return x.Intermediate
 	}
 	return 0
+}
+
+func (x *ObserverRequest) GetIsUnvouched() bool {
+	if x != nil {
+		return x.IsUnvouched
+	}
+	return false
 }
 
 // ObserverReply answers an ObserverRequest.
@@ -545,7 +554,7 @@ const file_internal_base_wire_observer_proto_rawDesc = "" +
 	"\tDiskStamp\x12\x1f\n" +
 	"\vstart_count\x18\x01 \x01(\x04R\n" +
 	"startCount\x12!\n" +
-	"\flog_position\x18\x02 \x01(\x04R\vlogPosition\"\x8a\x03\n" +
+	"\flog_position\x18\x02 \x01(\x04R\vlogPosition\"\xad\x03\n" +
 	"\x0fObserverRequest\x127\n" +
 	"\x04step\x18\x01 \x01(\x0e2#.plimsoll.wire.ObserverRequest.StepR\x04step\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12.\n" +
@@ -555,7 +564,9 @@ const file_internal_base_wire_observer_proto_rawDesc = "" +
 	"\tuptime_ms\x18\x06 \x01(\x04R\buptimeMs\x12+\n" +
 	"\x11awaited_observers\x18\a \x03(\rR\x10awaitedObservers\x12#\n" +
 	"\rawaited_disks\x18\b \x03(\rR\fawaitedDisks\x12\"\n" +
-	"\fintermediate\x18\t \x01(\rR\fintermediate\",\n" +
+	"\fintermediate\x18\t \x01(\rR\fintermediate\x12!\n" +
+	"\fis_unvouched\x18\n" +
+	" \x01(\bR\visUnvouched\",\n" +
 	"\x04Step\x12\v\n" +
 	"\aREFRESH\x10\x00\x12\t\n" +
 	"\x05QUERY\x10\x01\x12\f\n" +

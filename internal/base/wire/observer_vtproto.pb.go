@@ -51,6 +51,7 @@ func (m *ObserverRequest) CloneVT() *ObserverRequest {
 	r.StateVersion = m.StateVersion
 	r.UptimeMs = m.UptimeMs
 	r.Intermediate = m.Intermediate
+	r.IsUnvouched = m.IsUnvouched
 	if rhs := m.AwaitedObservers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -235,6 +236,16 @@ func (m *ObserverRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnvouched {
+		i--
+		if m.IsUnvouched {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Intermediate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Intermediate))
@@ -657,6 +668,9 @@ func (m *ObserverRequest) SizeVT() (n int) {
 	}
 	if m.Intermediate != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Intermediate))
+	}
+	if m.IsUnvouched {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1188,6 +1202,26 @@ func (m *ObserverRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnvouched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnvouched = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2296,6 +2330,26 @@ func (m *ObserverRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnvouched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnvouched = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

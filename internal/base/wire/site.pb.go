@@ -2202,10 +2202,8 @@ type SiteSummary struct {
 	OutageLogShardCount uint32 `protobuf:"varint,470,opt,name=outage_log_shard_count,json=outageLogShardCount,proto3" json:"outage_log_shard_count,omitempty"`
 	// The dead members whose shards a standby refills on other nodes. It needs deployment version 4.
 	EvacuatedNodes []uint32 `protobuf:"varint,471,rep,packed,name=evacuated_nodes,json=evacuatedNodes,proto3" json:"evacuated_nodes,omitempty"`
-	// Attachment.removed_nodes. From deployment version 5.
-	KnownRemovedNodes []uint32 `protobuf:"varint,700,rep,packed,name=known_removed_nodes,json=knownRemovedNodes,proto3" json:"known_removed_nodes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SiteSummary) Reset() {
@@ -2437,13 +2435,6 @@ func (x *SiteSummary) GetOutageLogShardCount() uint32 {
 func (x *SiteSummary) GetEvacuatedNodes() []uint32 {
 	if x != nil {
 		return x.EvacuatedNodes
-	}
-	return nil
-}
-
-func (x *SiteSummary) GetKnownRemovedNodes() []uint32 {
-	if x != nil {
-		return x.KnownRemovedNodes
 	}
 	return nil
 }
@@ -2895,8 +2886,10 @@ type Liveness struct {
 	IsUnvouched bool `protobuf:"varint,700,opt,name=is_unvouched,json=isUnvouched,proto3" json:"is_unvouched,omitempty"`
 	// SiteState.founding_process_ids has this process, so its newly initialized logs replace none.
 	HasOriginalDisk bool `protobuf:"varint,701,opt,name=has_original_disk,json=hasOriginalDisk,proto3" json:"has_original_disk,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The live peers whose heartbeats' round trip is at least timing.HistoryLeaseDuration.
+	LatePeers     []uint32 `protobuf:"varint,702,rep,packed,name=late_peers,json=latePeers,proto3" json:"late_peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Liveness) Reset() {
@@ -2997,6 +2990,13 @@ func (x *Liveness) GetHasOriginalDisk() bool {
 		return x.HasOriginalDisk
 	}
 	return false
+}
+
+func (x *Liveness) GetLatePeers() []uint32 {
+	if x != nil {
+		return x.LatePeers
+	}
+	return nil
 }
 
 // Load tells a worker how busy its node is. The event loop sends it periodically.
@@ -4132,7 +4132,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
 	"\aSIBLING\x10\x05\x12\x10\n" +
-	"\fLOST_HISTORY\x10\x06J\x04\bi\x10jJ\x04\bj\x10k\"\xa4\v\n" +
+	"\fLOST_HISTORY\x10\x06J\x04\bi\x10jJ\x04\bj\x10k\"\xf3\n" +
+	"\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
@@ -4169,8 +4170,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\rauto_failover\x18\xc0\x02 \x01(\v2!.plimsoll.wire.AutoFailoverPolicyR\fautoFailover\x12&\n" +
 	"\x0eexport_holders\x18\xae\x03 \x03(\rR\rexportHolders\x124\n" +
 	"\x16outage_log_shard_count\x18\xd6\x03 \x01(\rR\x13outageLogShardCount\x12(\n" +
-	"\x0fevacuated_nodes\x18\xd7\x03 \x03(\rR\x0eevacuatedNodes\x12/\n" +
-	"\x13known_removed_nodes\x18\xbc\x05 \x03(\rR\x11knownRemovedNodes\"\x98\x02\n" +
+	"\x0fevacuated_nodes\x18\xd7\x03 \x03(\rR\x0eevacuatedNodes\"\x98\x02\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
@@ -4210,7 +4210,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fShardBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\rR\x04node\"\x85\x03\n" +
+	"\x04node\x18\x03 \x01(\rR\x04node\"\xa5\x03\n" +
 	"\bLiveness\x12\x12\n" +
 	"\x04dead\x18\x01 \x03(\rR\x04dead\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12%\n" +
@@ -4221,7 +4221,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\rstalled_peers\x18\xb6\x02 \x03(\rR\fstalledPeers\x120\n" +
 	"\x14drains_only_for_disk\x18\xb7\x02 \x01(\bR\x11drainsOnlyForDisk\x12\"\n" +
 	"\fis_unvouched\x18\xbc\x05 \x01(\bR\visUnvouched\x12+\n" +
-	"\x11has_original_disk\x18\xbd\x05 \x01(\bR\x0fhasOriginalDisk\"\xae\x01\n" +
+	"\x11has_original_disk\x18\xbd\x05 \x01(\bR\x0fhasOriginalDisk\x12\x1e\n" +
+	"\n" +
+	"late_peers\x18\xbe\x05 \x03(\rR\tlatePeers\"\xae\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\rR\apercent\x12*\n" +
 	"\x11is_busiest_worker\x18\x02 \x01(\bR\x0fisBusiestWorker\x12\x19\n" +

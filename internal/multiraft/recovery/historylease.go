@@ -14,6 +14,7 @@ import (
 // A committed entry is final only while no majority is rolled back. That can have happened whenever the replica was
 // down, paused or without a leader for timing.HistoryLeaseDuration. Neither a leader nor a term proves the opposite,
 // so an expired lease is renewed only when most voters report that they have the replica's last committed entry.
+// No lease is renewed while most voters are dead or late, because what arrives from them may precede their rollback.
 type historyLease struct {
 	// renewedAt is zero before the first renewal.
 	renewedAt, expiry   time.Duration
@@ -35,6 +36,16 @@ func (l *historyLease) isPollExpired(v *View) bool {
 	return v.Now-l.lastTick >= timing.HistoryLeaseDuration || !v.IsRaftLeader && v.Now-l.pollStart >= timing.HistoryLeaseDuration
 }
 
+func (v *View) hasTimelyMajority() bool {
+	absentCount := 0
+	for _, voter := range v.Applied.Voters {
+		if v.IsOnDeadNode(voter) || slices.Contains(v.Liveness.LatePeers, uint32(kv.NodeOfReplica(voter))) {
+			absentCount++
+		}
+	}
+	return absentCount == 0 || 2*absentCount < len(v.Applied.Voters)
+}
+
 // GetHistoryLease reports whether the group is known to have the replica's committed entries at now, and when that was last shown.
 func (m *Machine) GetHistoryLease(now time.Duration) (isValid bool, renewedAt time.Duration) {
 	return now < m.lease.expiry && !m.hasDiverged, m.lease.renewedAt
@@ -48,6 +59,8 @@ func (m *Machine) TickHistoryLease(v *View, hasLiveLeader bool) (effects Effects
 	}
 	l.lastTick = v.Now
 	switch {
+	case !v.hasTimelyMajority():
+		l.nonce = 0
 	case v.isSoleVoter(v.Applied) || hasLiveLeader && v.Now < l.expiry:
 		l.renew(v.Now)
 	case v.Now >= max(l.nextQuery, l.expiry-timing.HistoryLeaseDuration/2):

@@ -25,7 +25,7 @@ const maxSkippedTermCount = 1 << 30
 // votes only in higher terms and for candidates at least as current as every
 // report, until its own log is that current too.
 //
-// A disk that is known to be suspect needs reports from all voters. Otherwise a
+// A disk that is suspect, or that its observers have not vouched for, needs reports from all voters. Otherwise a
 // majority suffices, since one dead node must not block a restart. A rollback
 // that only unreachable nodes could notice therefore goes unnoticed.
 //
@@ -56,6 +56,8 @@ type startupCheck struct {
 	ownLeaderTerm uint64
 	// trustedReplicas have reported that their disks are not suspect.
 	trustedReplicas []uint64
+	// settledReplicas are those of them that had applied every change of the membership that they knew to be committed.
+	settledReplicas []uint64
 	// earlierTermVoters have advanced in a term before that of the last applied entry.
 	earlierTermVoters []uint64
 }
@@ -76,13 +78,16 @@ func (m *Machine) Tick(v *View) (effects Effects) {
 	if check == nil {
 		return effects
 	}
+	if check.isSuspect && v.Liveness.HasOriginalDisk && v.Last.Term == InitialTerm && check.mustEndTerm == 0 {
+		effects.ClearsSuspicion, check.isSuspect = true, false
+	}
 	m.maybeAcceptReports(v, &effects)
 	switch hasCaughtUp := check.hasReports && check.hasCaughtUp(v.Last); {
 	case !check.hasReports && v.Now-check.startedAt > timing.StartupCheckTimeout:
 		m.check = newStartupCheck(v, check.nonce, check.isSuspect)
 		m.check.mustEndTerm = check.mustEndTerm
 	case hasCaughtUp && !v.HasPendingWrites:
-		effects.ClearsSuspicion, check.isSuspect = check.isSuspect, false
+		effects.ClearsSuspicion, check.isSuspect = effects.ClearsSuspicion || check.isSuspect, false
 		if max(v.Term, effects.Term) > check.term {
 			m.check = nil
 		}
@@ -155,6 +160,9 @@ func (m *Machine) recordStartupReport(v *View, from kv.NodeID, report *wire.LogR
 	if !report.IsSuspect && !slices.Contains(check.trustedReplicas, report.From) {
 		check.trustedReplicas = append(check.trustedReplicas, report.From)
 	}
+	if !report.IsSuspect && report.HasAppliedCommits && !slices.Contains(check.settledReplicas, report.From) {
+		check.settledReplicas = append(check.settledReplicas, report.From)
+	}
 	if hasNewerMembership {
 		check.membership = report.Applied
 	}
@@ -188,7 +196,7 @@ func (m *Machine) maybeAcceptReports(v *View, effects *Effects) {
 	if check.hasReports = check.hasEnoughReports(v); !check.hasReports {
 		return
 	}
-	effects.ResumesVoter = check.isSuspect && (slices.Contains(check.membership.Voters, v.ID) || check.ownLeaderTerm != 0)
+	effects.ResumesVoter = check.isSuspect && (slices.Contains(check.membership.Voters, v.ID) || check.ownLeaderTerm != 0) && !check.hasTrustedMajority(v)
 	// If a majority was rolled back, no report has the terms that it went on to. A second leader in one of
 	// them would write other entries than the first, and Raft could not tell a disk that has those from its own.
 	if !check.hasSeenLeader && slices.Contains(check.membership.Voters, v.ID) && v.Last.Term != InitialTerm {
@@ -201,6 +209,16 @@ func (m *Machine) maybeAcceptReports(v *View, effects *Effects) {
 	if term > v.Term {
 		effects.Term = term
 	}
+}
+
+// hasTrustedMajority reports whether a primary's group has a majority without any suspect disk. It has then lost nothing,
+// and could have filled an empty disk instead of this one. Only a current leader or a settled majority proves the membership.
+func (c *startupCheck) hasTrustedMajority(v *View) bool {
+	replicas := c.settledReplicas
+	if c.ownLeaderTerm == max(c.term, v.Term) {
+		replicas = c.trustedReplicas
+	}
+	return !v.IsStandby && isMajorityOf(c.membership.Voters, replicas)
 }
 
 func (c *startupCheck) hasEnoughReports(v *View) bool {
@@ -226,8 +244,10 @@ func (c *startupCheck) hasEnoughReports(v *View) bool {
 			expectsMoreReports = v.Now-c.firstReportAt < timing.LogReportTimeout
 		}
 	}
-	return reportedCount == len(voters) || !c.isSuspect && !expectsMoreReports && reportedCount > len(voters)/2
+	return reportedCount == len(voters) || !c.mayBeRestored(v) && !expectsMoreReports && reportedCount > len(voters)/2
 }
+
+func (c *startupCheck) mayBeRestored(v *View) bool { return c.isSuspect || v.Liveness.IsUnvouched }
 
 // recordAnswer notes that node has the replica replicaID, or none if that is zero.
 func (c *startupCheck) recordAnswer(node kv.NodeID, replicaID uint64) {
@@ -254,7 +274,7 @@ func (c *startupCheck) isCurrent(v *View, last EntryID) bool {
 	return !slices.ContainsFunc(c.reports, func(report logReport) bool {
 		// A learner can be ahead of every voter, and never campaigns.
 		mayCampaign := slices.Contains(c.membership.Voters, report.from) && !v.IsOnDeadNode(report.from)
-		return last.IsBefore(report.last) && (c.isSuspect || mayCampaign)
+		return last.IsBefore(report.last) && (c.mayBeRestored(v) || mayCampaign)
 	})
 }
 

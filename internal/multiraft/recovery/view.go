@@ -126,14 +126,16 @@ func (v *View) isOnRemovedNode(replicaID uint64) bool {
 }
 
 // isMajority reports whether replicas include most of the applied voters.
-func (v *View) isMajority(replicas []uint64) bool {
+func (v *View) isMajority(replicas []uint64) bool { return isMajorityOf(v.Applied.Voters, replicas) }
+
+func isMajorityOf(voters, replicas []uint64) bool {
 	count := 0
-	for _, voter := range v.Applied.Voters {
+	for _, voter := range voters {
 		if slices.Contains(replicas, voter) {
 			count++
 		}
 	}
-	return count > len(v.Applied.Voters)/2
+	return count > len(voters)/2
 }
 
 // hasEntry reports whether the durable log has entry. A snapshot replaces what precedes the log.

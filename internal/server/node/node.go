@@ -93,9 +93,8 @@ type Node struct {
 	ShardStats *shard.Stats
 	// Terms is shared in the same way.
 	Terms shard.TermTable
-	// Appender should get the messages from other nodes before the actors do.
-	Appender *multiraft.Appender
 
+	appender *multiraft.Appender
 	// collector shares the loop of Gateway.
 	collector *reconcile.Collector
 	admission admissionReporter
@@ -112,10 +111,10 @@ func Bootstrap(self kv.NodeID, state *wire.SiteState) wal.Batch {
 // New restores a node's actors from its log and bases.
 func New(config Config, host Host) (*Node, error) {
 	n := &Node{Workers: make([]*shard.Worker, config.WorkerCount), ShardStats: cmp.Or(config.ShardStats, &shard.Stats{})}
-	if err := n.createStartGate(config.Self, host); err != nil {
+	if err := n.createStartGate(config, host); err != nil {
 		return nil, err
 	}
-	n.Appender = multiraft.NewAppender(host.Log, host.GetEnv(actor.FirstWorker).PostMessages, host.DeliverRelay)
+	n.appender = multiraft.NewAppender(host.Log, host.GetEnv(actor.FirstWorker).PostMessages, host.DeliverRelay)
 	n.Gateway = gateway.New(host.GetEnv(actor.Gateway), gateway.Config{
 		NodeID: config.Self, DeploymentID: config.DeploymentID,
 		ShardCount: len(config.InitialState.Shards), LagLimit: config.LagLimit, MaxInFlightBytes: config.RequestBytes,
@@ -140,7 +139,7 @@ func New(config Config, host Host) (*Node, error) {
 }
 
 func (n *Node) createAgent(config Config, host Host) (err error) {
-	n.Agent, err = control.NewAgent(host.GetEnv(actor.Agent), host.Log, control.Config{
+	n.Agent, err = control.NewAgent(gatedEnv{host.GetEnv(actor.Agent), n.StartGate, config.Self}, host.Log, control.Config{
 		Self: config.Self, InitialState: config.InitialState, LagLimit: config.LagLimit, GetCounters: n.getCounters,
 		Member: config.Member, Build: config.Build, BinaryVersion: config.BinaryVersion, RereplicationDelay: config.RereplicationDelay,
 		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelay: config.AutoSuspendDelay, ConfiguredNodes: config.ConfiguredNodes,
@@ -155,10 +154,10 @@ func (n *Node) createAgent(config Config, host Host) (err error) {
 
 func (n *Node) createWorker(config Config, host Host, index int) (err error) {
 	id := actor.FirstWorker + actor.ID(index)
-	n.Workers[index], err = shard.NewWorker(host.GetEnv(id), host.Log, host.Engine, shard.Config{
+	n.Workers[index], err = shard.NewWorker(gatedEnv{host.GetEnv(id), n.StartGate, config.Self}, host.Log, host.Engine, shard.Config{
 		Node: config.Self, Actor: id, Assignment: config.Assignment, Terms: &n.Terms, Encoder: host.Encoder, DeliverRelay: host.DeliverRelay,
 		MemoryBytes: config.WorkerMemoryBytes / int64(config.WorkerCount), Stats: n.ShardStats, GetMemoryLimit: config.GetWorkerMemoryLimit,
-		RowCacheBytes: config.RowCacheBytes, DeliverReadResult: n.Gateway.Bypass.FinishRead, Appender: n.Appender, OutageLogBytes: int64(config.OutageLogBytes),
+		RowCacheBytes: config.RowCacheBytes, DeliverReadResult: n.Gateway.Bypass.FinishRead, Appender: n.appender, OutageLogBytes: int64(config.OutageLogBytes),
 		MinIntervalScale: config.MinIntervalScale,
 	})
 	if err != nil {

@@ -11,9 +11,10 @@ import (
 )
 
 // createStartGate must precede the other constructors, which may write to the log.
-func (n *Node) createStartGate(self kv.NodeID, host Host) (err error) {
+func (n *Node) createStartGate(config Config, host Host) (err error) {
 	n.StartGate, err = observer.NewGate(host.GetEnv(actor.Agent), host.Log, observer.Config{
-		Self:               self,
+		Self:               config.Self,
+		ConfiguredNodes:    config.ConfiguredNodes,
 		GetStoredState:     func() *wire.SiteState { return n.Agent.GetState() },
 		MarkMissedRecovery: func(newer *wire.SiteState) []wal.Metadata { return n.Agent.MarkMissedRecovery(newer) },
 	})
@@ -23,7 +24,27 @@ func (n *Node) createStartGate(self kv.NodeID, host Host) (err error) {
 	return nil
 }
 
-// gatedReceiver drops the messages of an actor until gate opens. The agent then sends the site's state again.
+// InterceptMessages should get the messages from another node before the actors do. It sets those to nil that it handles.
+func (n *Node) InterceptMessages(from kv.NodeID, messages []wire.Message) {
+	if n.StartGate.MayContact(from) {
+		n.appender.HandleMessages(from, messages)
+	}
+}
+
+// gatedEnv drops what an actor sends to nodes that gate excludes. The other site must not act on the state of an unvouched disk.
+type gatedEnv struct {
+	actor.Env
+	gate *observer.Gate
+	self kv.NodeID
+}
+
+func (e gatedEnv) Send(to kv.NodeID, message wire.Message) {
+	if e.gate.MayContact(to) || to == e.self {
+		e.Env.Send(to, message)
+	}
+}
+
+// gatedReceiver drops the messages of an actor that gate excludes. The agent sends the site's state again when it first runs.
 // A gateway without that state refuses every request.
 type gatedReceiver struct {
 	actor.Actor
@@ -31,7 +52,7 @@ type gatedReceiver struct {
 }
 
 func (a *gatedReceiver) Receive(from kv.NodeID, message wire.Message) {
-	if a.gate.IsOpen() {
+	if a.gate.MayContact(from) {
 		a.Actor.Receive(from, message)
 	}
 }
@@ -46,7 +67,7 @@ type heldActor struct {
 }
 
 func (a *heldActor) Tick() {
-	if a.gate.IsOpen() {
+	if a.gate.MayRun() {
 		a.Actor.Tick()
 	} else {
 		a.tickWhileHeld()
@@ -54,7 +75,7 @@ func (a *heldActor) Tick() {
 }
 
 func (a *heldActor) Flush() {
-	if a.gate.IsOpen() {
+	if a.gate.MayRun() {
 		a.Actor.Flush()
 	}
 }

@@ -61,7 +61,7 @@ type Config struct {
 	GetCounters func() Counters
 	// ListHeldSnapshots, which may be nil, returns the pinned snapshots of the node's replicas.
 	ListHeldSnapshots func() []*wire.HeldSnapshot
-	// StartGate, which may be nil, keeps all events from the agent until it opens.
+	// StartGate, which may be nil, keeps all events from the agent until the node may run.
 	StartGate *observer.Gate
 	Forwarder Forwarder
 }
@@ -139,7 +139,10 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 
 func (a *Agent) ensureStarted() {
 	if !a.isStarted {
-		a.isStarted = true
+		if a.isStarted = true; a.isHeld() {
+			// The gateway must refuse clients before it has a state.
+			a.publishLiveness()
+		}
 		if a.hasState {
 			a.env.Send(a.config.Self, a.state)
 		}

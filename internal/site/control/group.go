@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
@@ -103,7 +104,7 @@ func (g *group) Apply(index uint64, data []byte) {
 }
 
 func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
-	if version := record.State.GetVersion(); version == machine.State.Version+1 || record.RecoversQuorum && version > machine.State.Version {
+	if next := record.State.GetVersion(); next == machine.State.Version+1 || record.RecoversQuorum && next > machine.State.Version {
 		applyState(machine, record.State)
 	}
 	if record.ModeVersion == machine.State.Mode.Version {
@@ -114,12 +115,15 @@ func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
 		}
 	}
 	// A state that is still ahead was derived from one that this group has not committed. Its own must not outrank that.
-	if version := record.MinStateVersion; version > machine.State.Version && record.State.GetVersion() <= machine.State.Version {
+	if minVersion := record.MinStateVersion; minVersion > machine.State.Version && record.State.GetVersion() <= machine.State.Version {
 		// A shard ignores a Mode below its own, which may come from a state that this one replaces.
 		state := machine.State.CloneVT()
-		state.Version, state.SummaryVersion, state.Mode.Version = version, version, version
+		state.Version, state.SummaryVersion, state.Mode.Version = minVersion, minVersion, minVersion
 		state.HasRecoveredControlGroup = state.HasRecoveredControlGroup || record.MarksRecovery
 		state.AddGivenUpNodes(record.GivenUpNodes)
+		if record.RecoversQuorum && state.HasStoredVersion(version.V5) {
+			state.LastRecoveryVersion = minVersion
+		}
 		machine.State = state
 	}
 	machine.EpochCeiling = max(machine.EpochCeiling, record.EpochCeiling)

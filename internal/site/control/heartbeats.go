@@ -6,6 +6,9 @@ import (
 )
 
 func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
+	if heartbeat.IsUnvouched && !a.isHeld() {
+		return
+	}
 	a.maybeReportOutdatedState(heartbeat.StateVersion)
 	// The control leader sends the state, unless it is the one that has returned with an old disk.
 	leader := a.getControlLeader()
@@ -48,6 +51,7 @@ func (a *Agent) sendHeartbeats(isUrgent bool) {
 func (a *Agent) sendHeartbeat(node kv.NodeID, counters Counters) {
 	heartbeat := a.detector.NewHeartbeat(node)
 	a.restore.AddMarks(heartbeat, a.state)
+	heartbeat.IsUnvouched = a.isHeld()
 	heartbeat.StateVersion, heartbeat.UptimeMs = a.getStateVersion(), uint64(a.env.Now().Milliseconds())
 	heartbeat.Settings, heartbeat.Build, heartbeat.ChangedMember = a.settings, a.config.Build, a.changedMember
 	heartbeat.CheckedProcessId, heartbeat.IsProcessUnchecked = a.getCheckedProcessID(node), !a.isProcessChecked
@@ -73,7 +77,7 @@ func (a *Agent) publishRoutes() {
 func (a *Agent) publishLiveness() {
 	a.publishRoutes()
 	previous := a.detector.GetLiveness()
-	if !a.detector.UpdateLiveness(a.restore.GetStatus()) {
+	if !a.detector.UpdateLiveness(a.getRestoreStatus()) {
 		return
 	}
 	liveness := a.detector.GetLiveness()

@@ -46,6 +46,9 @@ type leader struct {
 	promotableAt   time.Duration
 	unpromotableMs uint64
 
+	// isUnvouched means that the leadership began while the node was held. It changes no state, and
+	// ends with the hold, because its timeouts have run while the other site and the witness were ignored.
+	isUnvouched bool
 	// isStale means that something has happened since lastEvaluation.
 	isStale                               bool
 	lastEvaluation, lastCut, lastBacklogs time.Duration
@@ -79,6 +82,7 @@ type leader struct {
 
 func newLeader(node *nodeView, g *group) *leader {
 	l := &leader{nodeView: node, group: g, term: g.replica.Term(), startedAt: node.env.Now(), isStale: true, replacements: map[uint32]shardEntry{}}
+	l.isUnvouched = node.isHeld()
 	l.sequencer = sequencer.New(node.env, g.replica, g.propose)
 	node.takeContinuity(l.term)
 	l.promotableAt = node.findLastPromotableTime()
@@ -124,6 +128,10 @@ func (l *leader) tick() {
 }
 
 func (l *leader) flush() {
+	if l.isUnvouched && !l.isHeld() {
+		l.group.replica.RaiseTerm(l.term + 1)
+		return
+	}
 	l.sendConfirmedGrants()
 	if l.state.Mode.Role.IsPrimary() {
 		l.sequencer.GrantTerms()
@@ -238,12 +246,14 @@ func (l *leader) observe() failover.Observation {
 
 // proposeState replicates next, which may be nil.
 func (l *leader) proposeState(next *wire.SiteState) {
-	if next == nil {
+	if next == nil || l.isUnvouched {
 		return
 	}
 	if next.InstanceId == 0 {
 		next.InstanceId = l.env.Random() | 1
 	}
+	next.FoundingProcessIds = l.listFoundingProcesses()
+	maybeRecordRecovery(l.state, next)
 	next.RemovedNodes = l.listRemovedNodes(next.ListMembers(true), l.state.RemovedNodes, placement.ListMemberIDs(l.state.ListMembers(true)))
 	if next.Mode.Timeline == l.state.Mode.Timeline && !slices.Equal(next.WaivedProcessIds, l.state.WaivedProcessIds) {
 		l.skipRestoredEpochs()

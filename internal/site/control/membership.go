@@ -9,6 +9,9 @@ import (
 
 // superviseMembership proposes at most one state. The earlier sources take precedence.
 func (l *leader) superviseMembership() {
+	if l.isUnvouched {
+		return
+	}
 	l.proposeState(l.getMembershipView().PlanExportHolders())
 	l.proposeState(l.getMembershipView().AdvanceChange())
 	l.maybeUpdateMembers()

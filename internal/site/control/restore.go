@@ -3,6 +3,7 @@ package control
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/detector"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
 	"github.com/jinhai-freight/plimsoll/internal/site/sequencer"
@@ -11,9 +12,17 @@ import (
 // maybeMarkReplacement precedes the adoption of next. It marks an empty disk, or a reinitialized one in a site that has run without it.
 func (a *Agent) maybeMarkReplacement(next *wire.SiteState) {
 	isReinitialized := a.state.Version == a.config.InitialState.Version && next.HasStartedShards && next.Version > a.state.Version+1
-	if !a.hasState || isReinitialized {
+	if !a.hasState || isReinitialized && !a.hasOriginalDisk(next) {
 		a.restore.MarkReplacement()
 	}
+}
+
+// getRestoreStatus includes an unvouched disk, which may turn out to be a restored one.
+func (a *Agent) getRestoreStatus() detector.RestoreStatus {
+	status := a.restore.GetStatus()
+	status.IsUnvouched, status.HasOriginalDisk = a.isHeld(), a.hasOriginalDisk(a.state)
+	status.IsUnchecked = status.IsUnchecked || status.IsUnvouched
+	return status
 }
 
 func (a *Agent) updateRestoreCheck() {

@@ -13,11 +13,12 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
-// Until Config.StartGate opens, the agent gets no events. This file has what it does for operators meanwhile.
+// Until Config.StartGate opens, the agent gets no events or, if the whole site waits, proposes no state.
+// This file has what it does for operators meanwhile.
 
-func (a *Agent) isHeld() bool { return a.config.StartGate != nil && !a.config.StartGate.IsOpen() }
+func (n *nodeView) isHeld() bool { return n.config.StartGate != nil && !n.config.StartGate.IsOpen() }
 
-// ExpireCalls takes the position of Tick while Config.StartGate is closed.
+// ExpireCalls takes the position of Tick until the node may run.
 func (a *Agent) ExpireCalls() {
 	a.maybeRefuseForStartWait()
 	a.calls.retryCalls(0)
@@ -28,7 +29,7 @@ func (a *Agent) ExpireCalls() {
 func (a *Agent) maybeRefuseForStartWait() {
 	for _, call := range slices.Clone(a.calls.pending) {
 		request, hasWaited := call.request, a.env.Now() >= call.deadline || a.isHeld() && a.env.Now() >= timing.ProcedureCallTimeout
-		if !hasWaited || usesOverride(request) || request.ProcedureId != 0 || a.getControlLeader() != 0 {
+		if !hasWaited || usesOverride(request) || request.ProcedureId != 0 || !a.isHeld() && a.getControlLeader() != 0 {
 			continue
 		}
 		if predicate, nextStep := wire.DescribeStartWait(a.GetStatus()); predicate != "" {
@@ -55,14 +56,31 @@ func (a *Agent) MarkMissedRecovery(newer *wire.SiteState) []wal.Metadata {
 
 func hasMissedRecovery(self kv.NodeID, stored, newer *wire.SiteState) bool {
 	missed := newer.Timelines[min(len(stored.Timelines), len(newer.Timelines)):]
-	hasRecovered := newer.Version-stored.Version >= minRecoveryVersionGap ||
-		newer.Fence.GetIsRecovery() && !stored.Fence.GetIsRecovery() ||
-		slices.ContainsFunc(missed, func(timeline *wire.Timeline) bool { return !timeline.Lossless })
+	hasRecovered := newer.LastRecoveryVersion > stored.Version || newer.InstanceId != stored.InstanceId
+	if !stored.HasStoredVersion(version.V5) {
+		// Earlier versions record no recovery, and these are signs of a failover or a switchover too.
+		hasRecovered = newer.Version-stored.Version >= minRecoveryVersionGap ||
+			newer.Fence.GetIsRecovery() && !stored.Fence.GetIsRecovery() ||
+			slices.ContainsFunc(missed, func(timeline *wire.Timeline) bool { return !timeline.Lossless })
+	}
 	// A survivor that restarts during the command is like one that was cut off. If it distrusted
 	// its disk, each shard that it shares with one lost node would lose its majority too.
 	hasMissedOnlyRecoveries := !slices.ContainsFunc(missed, func(timeline *wire.Timeline) bool { return !timeline.IsRollback })
 	isSurvivor := stored.HasStoredVersion(version.V4) && hasMissedOnlyRecoveries && newer.IsRecoverySurvivor(self)
 	return hasRecovered && !isSurvivor && !isStandby(stored) && !isStandby(newer)
+}
+
+// maybeRecordRecovery sets LastRecoveryVersion in next, the successor of current, if that shows a shard's
+// recovery or a lost history, or ends one. The recovery of the control group sets it in applyRecord.
+func maybeRecordRecovery(current, next *wire.SiteState) {
+	isRecovering := func(state *wire.SiteState) bool {
+		return state.Fence.FollowsRecovery() || state.Fence.GetCause() == wire.Fence_LOST_HISTORY || len(state.LostNodes)+len(state.DestroyedShards) > 0
+	}
+	isSameFormation := func(left, right *wire.Formation) bool { return left.Shard == right.Shard && left.Term == right.Term }
+	isRollback := next.Mode.Timeline != current.Mode.Timeline && next.Timelines[len(next.Timelines)-1].IsRollback
+	if next.HasStoredVersion(version.V5) && (isRecovering(current) != isRecovering(next) || isRollback || !slices.EqualFunc(current.Formations, next.Formations, isSameFormation)) {
+		next.LastRecoveryVersion = next.Version
+	}
 }
 
 func usesOverride(request *pb.ProcedureRequest) bool {
@@ -91,7 +109,18 @@ func (a *Agent) addStartWaits(status *pb.SiteStatus) {
 	if status.WaitingNodes = a.config.StartGate.ListWaitingNodes(); !a.isHeld() {
 		return
 	}
-	status.Available, status.FenceReason = false, fmt.Sprintf("node %d waits for its observers to vouch for its disk", a.config.Self)
+	status.Available, status.FenceReason = false, fmt.Sprintf("node %d %s", a.config.Self, wire.UnvouchedDiskReason)
+	if slices.ContainsFunc(status.WaitingNodes, func(waiting *pb.WaitingNode) bool {
+		return waiting.Id == status.NodeId && len(waiting.AwaitedObservers) == 0
+	}) {
+		status.FenceReason = fmt.Sprintf("node %d waits for a disk to sync its start", a.config.Self)
+	}
+	if wire.IsRunning(status.SiteProcedure) {
+		status.SiteProcedure = withMessage(status.SiteProcedure, status.FenceReason)
+	}
+	if a.config.StartGate.MayRun() {
+		return
+	}
 	// The failure detector does not run yet.
 	for _, node := range status.Nodes {
 		node.BinaryVersion = max(node.BinaryVersion, status.DeploymentVersion)

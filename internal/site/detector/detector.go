@@ -254,11 +254,13 @@ type RestoreStatus struct {
 	IsUnchecked bool
 	// IsCatchingUp means that the node's peers can check its disk, and it leaves the leaderships to them until they have.
 	IsCatchingUp bool
+	// These are as in wire.Liveness.
+	IsUnvouched, HasOriginalDisk bool
 }
 
 // UpdateLiveness reports whether the verdict has changed.
 func (d *Detector) UpdateLiveness(restore RestoreStatus) bool {
-	var dead, draining, controlDraining, withdrawn, stalled []uint32
+	var dead, draining, controlDraining, withdrawn, stalled, late []uint32
 	ownRole := wire.PartitionRole_PARTITION_ROLE_NONE
 	for _, p := range d.peers {
 		if !d.isAlive(p) {
@@ -271,6 +273,9 @@ func (d *Detector) UpdateLiveness(restore RestoreStatus) bool {
 			if d.isLinkStalled(p) {
 				stalled = append(stalled, uint32(p.node))
 			}
+		}
+		if p.timer.roundTrip >= timing.HistoryLeaseDuration {
+			late = append(late, uint32(p.node))
 		}
 		if p.last.GetWithdrawn() {
 			withdrawn = append(withdrawn, uint32(p.node))
@@ -286,17 +291,18 @@ func (d *Detector) UpdateLiveness(restore RestoreStatus) bool {
 	hasPartitionRole := ownRole != wire.PartitionRole_PARTITION_ROLE_NONE
 	isControlDraining, controlDrainsOnlyForDisk := isDraining || hasPartitionRole, drainsOnlyForDisk && !hasPartitionRole
 	if d.liveness.Withdrawn == isWithdrawn && slices.Equal(d.liveness.WithdrawnPeers, withdrawn) && d.liveness.HasUncheckedRestore == restore.IsUnchecked &&
+		d.liveness.IsUnvouched == restore.IsUnvouched && d.liveness.HasOriginalDisk == restore.HasOriginalDisk && slices.Equal(d.liveness.LatePeers, late) &&
 		d.liveness.DrainsOnlyForDisk == drainsOnlyForDisk && d.controlLiveness.DrainsOnlyForDisk == controlDrainsOnlyForDisk &&
 		slices.Equal(d.liveness.StalledPeers, stalled) && hasVerdict(d.liveness, dead, isDraining, draining) && hasVerdict(d.controlLiveness, dead, isControlDraining, controlDraining) {
 		return false
 	}
 	d.liveness = &wire.Liveness{
 		Dead: dead, Draining: isDraining, DrainingPeers: draining, Withdrawn: isWithdrawn, WithdrawnPeers: withdrawn, HasUncheckedRestore: restore.IsUnchecked,
-		StalledPeers: stalled, DrainsOnlyForDisk: drainsOnlyForDisk,
+		StalledPeers: stalled, DrainsOnlyForDisk: drainsOnlyForDisk, IsUnvouched: restore.IsUnvouched, HasOriginalDisk: restore.HasOriginalDisk, LatePeers: late,
 	}
 	d.controlLiveness = &wire.Liveness{
 		Dead: dead, Draining: isControlDraining, DrainingPeers: controlDraining, Withdrawn: isWithdrawn, WithdrawnPeers: withdrawn,
-		StalledPeers: stalled, DrainsOnlyForDisk: controlDrainsOnlyForDisk,
+		StalledPeers: stalled, DrainsOnlyForDisk: controlDrainsOnlyForDisk, IsUnvouched: restore.IsUnvouched, HasOriginalDisk: restore.HasOriginalDisk, LatePeers: late,
 	}
 	return true
 }

@@ -8,6 +8,8 @@
 //   - A reported stamp is durable, so a crash never looks like a revert.
 //   - Writes before the verdict do not count, so a second restart hides no revert.
 //   - A node runs only once a majority has synced its start count, unless an operator overrides the wait.
+//     After a clean stop, one observer that the disk names can be that majority (stop.go).
+//   - A complete site that lacks only the external vote runs in isolation, and serves nobody (unvouched.go).
 //   - An empty, initialized or restored disk does not wait. Its replicas distrust it (package recovery).
 package observer
 
@@ -35,6 +37,8 @@ var ErrRestartNeeded = errors.New("the site has been recovered without this node
 // Config holds a Gate's settings. Its functions run on the Gate's loop.
 type Config struct {
 	Self kv.NodeID
+	// ConfiguredNodes are the site's nodes in the configuration file.
+	ConfiguredNodes []kv.NodeID
 	// GetStoredState returns the site's state as the disk has it.
 	GetStoredState func() *wire.SiteState
 	// MarkMissedRecovery takes a newer state from an observer. If it returns any metadata, the Gate syncs that and stops the node.
@@ -42,13 +46,15 @@ type Config struct {
 }
 
 // Gate is a node's part in the protocol, both as the observed and as an observer. It
-// shares the loop of the control agent. The node's other actors must not run until IsOpen.
+// shares the loop of the control agent. The node's other actors must not run until MayRun.
 type Gate struct {
 	env    actor.Env
 	log    wal.Log
 	config Config
 	nonce  uint64
 	isOpen atomic.Bool
+	// unvouchedPeers is nil unless the node has run unvouched. The slice is replaced, never modified.
+	unvouchedPeers atomic.Pointer[[]kv.NodeID]
 
 	// state is nil until the first event and, on an empty disk, until a peer has sent it.
 	state     *wire.SiteState
@@ -61,6 +67,12 @@ type Gate struct {
 	contacts []kv.NodeID
 	// foundStamp is the one that the observers are asked to vouch for, or nil.
 	foundStamp *wire.DiskStamp
+	// localFoundStamp takes its position for the nodes of the site. It is later if the disk has run unvouched.
+	localFoundStamp *wire.DiskStamp
+	// tieBreaker is the observer that the disk's last clean stop has named, or zero.
+	tieBreaker kv.NodeID
+	// peerHealth has an element for each local observer whose connection works.
+	peerHealth map[kv.NodeID]peerHealth
 	// vouchedStartCount is the start count that has followed foundStamp.
 	vouchedStartCount uint64
 	// stamp is the latest that the node reports. It is nil until the start count of this process is durable.
@@ -89,12 +101,13 @@ func NewGate(env actor.Env, log wal.Log, config Config) (*Gate, error) {
 	g := &Gate{
 		env: env, log: log, config: config, nonce: env.Random(), record: record, registrations: newTally(),
 		table: loggedTable{Table: NewTable(stamps), env: env, log: log}, peerWaits: map[kv.NodeID]peerWait{},
+		tieBreaker: kv.NodeID(record.TieBreaker), peerHealth: map[kv.NodeID]peerHealth{},
 	}
 	if record.IsRestored {
 		g.isOpen.Store(true)
 		return g, nil
 	}
-	g.wait = &startWait{answers: newTally()}
+	g.wait = &startWait{answers: newTally(), waitingPeers: map[kv.NodeID]time.Duration{}, replyTimes: map[kv.NodeID]time.Duration{}}
 	if !g.isUnstamped() {
 		g.recordFoundStamp()
 	}
@@ -103,14 +116,19 @@ func NewGate(env actor.Env, log wal.Log, config Config) (*Gate, error) {
 
 func (g *Gate) recordFoundStamp() {
 	// A reverted node writes while it waits, and restarts. Its log position may then have passed the remembered one.
-	if g.record.UnvouchedPosition == 0 {
-		g.record.UnvouchedPosition = max(g.log.GetStats().Position, 1)
+	switch record, position := g.record, max(g.log.GetStats().Position, 1); {
+	case record.UnvouchedPosition == 0:
+		record.UnvouchedPosition = position
+		g.saveRecord(func() {})
+	case record.HasRunUnvouched:
+		record.HasRunUnvouched, record.LocalUnvouchedPosition = false, position
 		g.saveRecord(func() {})
 	}
 	g.foundStamp = &wire.DiskStamp{StartCount: g.record.StartCount, LogPosition: g.record.UnvouchedPosition}
+	g.localFoundStamp = &wire.DiskStamp{StartCount: g.record.StartCount, LogPosition: max(g.record.UnvouchedPosition, g.record.LocalUnvouchedPosition)}
 }
 
-// IsOpen reports whether the node may vote and answer. Any goroutine may call it.
+// IsOpen reports whether the wait has ended. Any goroutine may call it.
 func (g *Gate) IsOpen() bool { return g.isOpen.Load() }
 
 // Receive implements actor.Actor.
@@ -127,10 +145,22 @@ func (g *Gate) Receive(from kv.NodeID, message wire.Message) {
 			g.receiveReply(from, message)
 		}
 	case *wire.Heartbeat:
-		delete(g.peerWaits, from)
+		g.receiveHeartbeat(from, message)
 		g.recordContact(from)
+	case *wire.ConnectionLost:
+		delete(g.peerHealth, kv.NodeID(message.Node))
 	case *wire.SiteUpdate, *wire.CrossSiteHeartbeat:
 		g.recordContact(from)
+	}
+}
+
+func (g *Gate) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
+	if slices.Contains(g.observers.local, from) {
+		g.peerHealth[from] = peerHealth{g.env.Now(), heartbeat.Draining}
+	}
+	if !heartbeat.IsUnvouched {
+		delete(g.peerWaits, from)
+		g.removeWaitingPeer(from)
 	}
 }
 
@@ -159,6 +189,9 @@ func (g *Gate) setState(state *wire.SiteState) {
 	g.state = state
 	previous := g.record.Observers
 	g.observers = selectObservers(g.config.Self, state, previous)
+	if slices.Contains(g.observers.local, g.tieBreaker) {
+		g.observers.tieBreaker = g.tieBreaker
+	}
 	g.record.Observers = encodeNodes(g.observers.listNodes())
 	if g.isUnstamped() {
 		g.raiseStartCount(0)
@@ -171,39 +204,55 @@ func (g *Gate) saveRecord(done func()) { saveMetadata(g.env, g.log, recordKey, g
 
 func (g *Gate) answerRequest(from kv.NodeID, request *wire.ObserverRequest) {
 	reply, mustSync := g.table.HandleRequest(from, request)
-	switch {
-	case reply == nil:
-	case mustSync:
-		g.table.sendWhenSynced(from, reply)
-	case request.Step == wire.ObserverRequest_QUERY && g.state != nil:
+	if reply == nil {
+		return
+	}
+	if request.Step == wire.ObserverRequest_QUERY && g.state != nil {
 		reply.Site, reply.IsRunning = g.state.Site, g.IsOpen()
 		if request.Site == g.state.Site {
-			g.peerWaits[from] = peerWait{request.AwaitedObservers, g.env.Now() + timing.NodeSilenceTimeout}
+			g.peerWaits[from] = peerWait{request.AwaitedObservers, request.AwaitedDisks, g.env.Now() + timing.NodeSilenceTimeout}
 			reply.IsOverridden = g.isOverrideAddressedTo(request)
 			if g.state.Version > request.StateVersion {
 				reply.State = g.state
 			}
 		}
-		fallthrough
-	default:
-		g.env.Send(from, reply)
+	}
+	envelope := g.routeMessage(from, kv.NodeID(request.Intermediate), reply)
+	if mustSync {
+		// The registration lets the sender open its Gate.
+		g.removeWaitingPeer(from)
+		g.table.sendWhenSynced(from, envelope)
+	} else {
+		g.env.Send(envelope.To, envelope.Message)
 	}
 }
 
 func (g *Gate) receiveReply(from kv.NodeID, reply *wire.ObserverReply) {
 	if reply.Step != wire.ObserverRequest_QUERY {
 		g.receiveStampReply(from, reply)
-	} else if g.provesRevert(reply.Stamp) {
-		g.failAsReverted(from, reply.Stamp, g.foundStamp)
+	} else if own := g.selectComparedStamp(reply); g.provesRevert(reply.Stamp, own) {
+		g.failAsReverted(from, reply.Stamp, own)
 	} else if g.wait != nil {
 		g.receiveQueryReply(from, reply)
 	}
 }
 
+// selectComparedStamp returns the latest stamp that the sender of reply can have got from this disk before its registration, or nil.
+func (g *Gate) selectComparedStamp(reply *wire.ObserverReply) *wire.DiskStamp {
+	switch {
+	case reply.Site == "" || reply.Site != g.state.GetSite():
+		return g.foundStamp
+	case g.unvouchedPeers.Load() != nil:
+		return &wire.DiskStamp{StartCount: g.foundStamp.StartCount, LogPosition: g.log.GetStats().Position}
+	default:
+		return g.localFoundStamp
+	}
+}
+
 // provesRevert takes the answer to a query, which may arrive after the quorum. Only an override gives that answer up.
-func (g *Gate) provesRevert(remembered *wire.DiskStamp) bool {
+func (g *Gate) provesRevert(remembered, own *wire.DiskStamp) bool {
 	isOfThisProcess := g.isVouchedFor() && remembered.GetStartCount() >= g.vouchedStartCount
-	return g.foundStamp != nil && remembered.IsAfter(g.foundStamp) && !isOfThisProcess && (g.wait != nil || !g.wasOverridden)
+	return own != nil && remembered.IsAfter(own) && !isOfThisProcess && (g.wait != nil || !g.wasOverridden)
 }
 
 func (g *Gate) failAsReverted(observer kv.NodeID, remembered, own *wire.DiskStamp) {

@@ -38,11 +38,13 @@ type testCluster struct {
 	nodes        map[kv.NodeID]*testNode
 	processCount uint64
 	stateVersion uint64
+	// cutLinks has both directions of a link that loses all messages.
+	cutLinks map[[2]kv.NodeID]bool
 }
 
 func newState(self kv.NodeID, stateVersion uint64, ids []kv.NodeID) *wire.SiteState {
 	getSite := func(id kv.NodeID) string { return map[bool]string{false: "east", true: "west"}[id >= firstWestNode] }
-	state := &wire.SiteState{Version: stateVersion, Site: getSite(self), DeploymentVersion: uint32(version.V4)}
+	state := &wire.SiteState{Version: stateVersion, Site: getSite(self), DeploymentVersion: uint32(version.Latest)}
 	for _, id := range ids {
 		state.Members = append(state.Members, &wire.Member{Id: uint32(id), Site: getSite(id), FailureDomain: fmt.Sprint(id % 3)})
 	}
@@ -123,11 +125,27 @@ func (c *testCluster) advance(duration time.Duration) {
 				n.env.Advance(n.gate, timing.TickInterval)
 			})
 			for _, sent := range actortest.Take[wire.Message](n.env) {
-				receiver := c.nodes[sent.To]
-				receiver.run(func() { receiver.env.Deliver(receiver.gate, id, sent.Message) })
+				c.deliver(id, sent.To, sent.Message)
 			}
 		}
 	}
+}
+
+func (c *testCluster) deliver(from, to kv.NodeID, message wire.Message) {
+	if c.cutLinks[[2]kv.NodeID{from, to}] || c.nodes[to].gate == nil {
+		return
+	}
+	if forwarded, isForwarded := message.(*wire.Forwarded); isForwarded {
+		if c.cutLinks[[2]kv.NodeID{to, kv.NodeID(forwarded.Destination)}] {
+			return
+		}
+		var err error
+		to = kv.NodeID(forwarded.Destination)
+		message, _, err = wire.CutMessage(forwarded.Frame)
+		require.NoError(c.t, err)
+	}
+	receiver := c.nodes[to]
+	receiver.run(func() { receiver.env.Deliver(receiver.gate, from, message) })
 }
 
 func (n *testNode) wipeDisk() {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
@@ -14,16 +13,21 @@ type loggedTable struct {
 	*Table
 	env actor.Env
 	log wal.Log
-	// heldReplies wait for the next write. A node has at most one.
-	heldReplies []actor.Envelope
+	// heldReplies wait for the next write. A node has at most one for each route.
+	heldReplies []heldReply
 	isWriting   bool
 	// writeCount is the number of log positions that this process has used for the table.
 	writeCount uint64
 }
 
-func (t *loggedTable) sendWhenSynced(to kv.NodeID, reply *wire.ObserverReply) {
-	t.heldReplies = slices.DeleteFunc(t.heldReplies, func(held actor.Envelope) bool { return held.To == to })
-	t.heldReplies = append(t.heldReplies, actor.Envelope{To: to, Message: reply})
+type heldReply struct {
+	requester kv.NodeID
+	actor.Envelope
+}
+
+func (t *loggedTable) sendWhenSynced(requester kv.NodeID, reply actor.Envelope) {
+	t.heldReplies = slices.DeleteFunc(t.heldReplies, func(held heldReply) bool { return held.requester == requester && held.To == reply.To })
+	t.heldReplies = append(t.heldReplies, heldReply{requester, reply})
 }
 
 func (t *loggedTable) maybeStartWrite() {
@@ -44,7 +48,7 @@ func (t *loggedTable) maybeStartWrite() {
 	})
 }
 
-func (t *loggedTable) sendReplies(replies []actor.Envelope) {
+func (t *loggedTable) sendReplies(replies []heldReply) {
 	for _, reply := range replies {
 		t.env.Send(reply.To, reply.Message)
 	}

@@ -24,9 +24,14 @@ type observerSet struct {
 	local []kv.NodeID
 	// external are nodes of the other site, and the witness. They share one vote.
 	external []kv.NodeID
+	// tieBreaker is zero, or the one of local without which no answers suffice.
+	tieBreaker kv.NodeID
 }
 
 func (s observerSet) listNodes() []kv.NodeID { return slices.Concat(s.local, s.external) }
+
+// canTie reports whether one dead node leaves neither a majority nor an external vote.
+func (s observerSet) canTie() bool { return len(s.local) == 2 && len(s.external) == 0 }
 
 func encodeNodes(nodes []kv.NodeID) (ids []uint32) {
 	for _, node := range nodes {

@@ -16,11 +16,15 @@ func (g *Gate) raiseStartCount(known uint64) {
 	g.record = &wire.StartRecord{StartCount: count, Observers: g.record.Observers}
 	g.saveRecord(func() {
 		g.stamp, g.nextRequest = &wire.DiskStamp{StartCount: count, LogPosition: g.log.GetStats().Position}, 0
+		if g.wait != nil {
+			g.wait.stepStartedAt = g.env.Now()
+		}
 	})
 }
 
 func (g *Gate) sendStamp() {
 	if g.stamp == nil {
+		g.maybeSendUnvouchedStamp()
 		return
 	}
 	// If the writes of the table counted, two idle nodes would store each other's stamps forever.
@@ -37,7 +41,7 @@ func (g *Gate) sendStamp() {
 		if g.registrations.votes[node] != approval {
 			step = wire.ObserverRequest_REGISTER
 		}
-		g.env.Send(node, &wire.ObserverRequest{Step: step, Nonce: g.nonce, Stamp: g.stamp})
+		g.sendRequest(node, &wire.ObserverRequest{Step: step, Nonce: g.nonce, Stamp: g.stamp})
 	}
 }
 

@@ -6,42 +6,68 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // peerWait is the content of the last query of another node of the site.
 type peerWait struct {
-	awaitedObservers []uint32
-	expiry           time.Duration
+	awaitedObservers, awaitedDisks []uint32
+	expiry                         time.Duration
 }
 
-// listAwaitedObservers returns the silent observers of a closed Gate, once they have had time to answer.
-func (g *Gate) listAwaitedObservers() []uint32 {
-	switch {
-	case g.wait == nil || g.state == nil || g.wait.isOverridden || !g.hasTimedOut():
-		return nil
-	case g.isVouchedFor():
-		return encodeNodes(g.registrations.listSilentObservers(g.listRegistrars(), true))
-	default:
-		return encodeNodes(g.wait.answers.listSilentObservers(g.observers, true))
+func isBlocked(node *pb.WaitingNode) bool {
+	return len(node.AwaitedObservers)+len(node.AwaitedDisks) > 0
+}
+
+// describeWait returns the silent observers and the pending disks of a closed Gate, once they have had time to answer.
+func (g *Gate) describeWait() *pb.WaitingNode {
+	waiting := &pb.WaitingNode{Id: uint32(g.config.Self)}
+	if g.wait == nil || g.state == nil || !g.hasTimedOut() {
+		return waiting
 	}
+	isStepOverdue := g.env.Now()-g.wait.stepStartedAt >= timing.ObserverReplyTimeout
+	switch {
+	case g.isVouchedFor() && g.stamp == nil:
+		if isStepOverdue {
+			waiting.AwaitedDisks = []uint32{waiting.Id}
+		}
+	case g.wait.isOverridden:
+	case g.isVouchedFor():
+		for _, node := range g.registrations.listSilentObservers(g.listRegistrars(), true) {
+			if !g.isAnswering(node) {
+				waiting.AwaitedObservers = append(waiting.AwaitedObservers, uint32(node))
+			} else if isStepOverdue {
+				waiting.AwaitedDisks = append(waiting.AwaitedDisks, uint32(node))
+			}
+		}
+	default:
+		waiting.AwaitedObservers = encodeNodes(g.wait.answers.listSilentObservers(g.observers, true))
+	}
+	return waiting
 }
 
-// ListWaitingNodes returns the nodes of the site that are known to wait for observers. This node comes first.
+// ListWaitingNodes returns the nodes of the site whose start is known to be blocked. This node comes first.
 func (g *Gate) ListWaitingNodes() (nodes []*pb.WaitingNode) {
-	if awaited := g.listAwaitedObservers(); len(awaited) > 0 {
-		nodes = append(nodes, &pb.WaitingNode{Id: uint32(g.config.Self), AwaitedObservers: awaited})
+	if waiting := g.describeWait(); isBlocked(waiting) {
+		nodes = append(nodes, waiting)
 	}
 	for _, node := range slices.Sorted(maps.Keys(g.peerWaits)) {
-		if wait := g.peerWaits[node]; len(wait.awaitedObservers) > 0 && g.env.Now() < wait.expiry {
-			nodes = append(nodes, &pb.WaitingNode{Id: uint32(node), AwaitedObservers: wait.awaitedObservers})
+		wait := g.peerWaits[node]
+		if waiting := (&pb.WaitingNode{Id: uint32(node), AwaitedObservers: wait.awaitedObservers, AwaitedDisks: wait.awaitedDisks}); isBlocked(waiting) && g.env.Now() < wait.expiry {
+			nodes = append(nodes, waiting)
 		}
 	}
 	return nodes
 }
 
 func (g *Gate) maybeLogWait() {
-	if awaited := g.listAwaitedObservers(); len(awaited) > 0 && !g.wait.hasWarned {
-		g.wait.hasWarned = true
-		g.env.Logger().Warn("the node neither votes nor answers until more observers vouch for its disk; see `plimsoll status`", "silent_observers", awaited)
+	waiting := g.describeWait()
+	if !isBlocked(waiting) || g.wait.hasWarned {
+		return
+	}
+	if g.wait.hasWarned = true; len(waiting.AwaitedDisks) > 0 {
+		g.env.Logger().Warn("the node's start is not durable yet, because a disk is full or slow; see `plimsoll status`", "awaited_disks", waiting.AwaitedDisks)
+	} else {
+		g.env.Logger().Warn("the node serves nothing until more observers vouch for its disk; see `plimsoll status`", "silent_observers", waiting.AwaitedObservers)
 	}
 }

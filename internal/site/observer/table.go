@@ -31,7 +31,7 @@ func (t *Table) HandleRequest(node kv.NodeID, request *wire.ObserverRequest) (re
 	if isKnown {
 		reply.Stamp = t.stamps.Entries[index].Stamp
 	}
-	if request.Stamp.IsAfter(reply.Stamp) {
+	if request.Stamp.IsAfter(reply.Stamp) && (isKnown || !request.IsUnvouched) {
 		if !isKnown {
 			t.stamps.Entries = slices.Insert(t.stamps.Entries, index, &wire.ObservedStamps_Entry{Node: uint32(node)})
 		}

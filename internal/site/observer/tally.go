@@ -45,6 +45,9 @@ func (t *tally) getExternalVote(observers observerSet, hasTimedOut bool) vote {
 
 // hasQuorum reports whether the answers suffice. hasTimedOut means that the reachable observers have had time to answer.
 func (t *tally) hasQuorum(observers observerSet, hasTimedOut bool) bool {
+	if observers.tieBreaker != 0 && t.isSilent(observers.tieBreaker) {
+		return false
+	}
 	var counts [approval + 1]int
 	for _, node := range observers.local {
 		counts[t.votes[node]]++
@@ -65,7 +68,7 @@ func (t *tally) hasQuorum(observers observerSet, hasTimedOut bool) bool {
 		// Nodes that were reverted to one snapshot would vouch for each other.
 		return false
 	default:
-		return margin > 0 || margin == 0 && external == approval
+		return margin > 0 || margin == 0 && (external == approval || hasTimedOut && observers.canTie() && t.votes[observers.tieBreaker] == approval)
 	}
 }
 

@@ -19,6 +19,14 @@ type startWait struct {
 	startedAt                             time.Duration
 	answers                               tally
 	isOverridden, hasWarned, isRestarting bool
+	// stepStartedAt is when the node began to sync its start count or, once that is durable, to register it.
+	stepStartedAt time.Duration
+	// replyTimes has the last answer of each node to a query.
+	replyTimes map[kv.NodeID]time.Duration
+	// waitingPeers has those of the site's nodes whose last answer has a stamp and says that they wait too.
+	waitingPeers map[kv.NodeID]time.Duration
+	// routeIndex selects the next intermediate.
+	routeIndex int
 }
 
 func (g *Gate) ensureStarted() {
@@ -39,10 +47,12 @@ func (g *Gate) ensureStarted() {
 	}
 }
 
-// publishState gives the host the addresses in state. The node's other actors do not run yet.
+// publishState gives the host the addresses in state, until the agent does.
 func (g *Gate) publishState(state *wire.SiteState) {
 	g.setState(state)
-	g.env.Send(g.config.Self, state)
+	if !g.MayRun() {
+		g.env.Send(g.config.Self, state)
+	}
 }
 
 func (g *Gate) hasTimedOut() bool { return g.env.Now()-g.wait.startedAt >= timing.ObserverReplyTimeout }
@@ -56,15 +66,21 @@ func (g *Gate) sendQueries() {
 		return
 	}
 	g.maybeLogWait()
-	for _, node := range g.observers.listNodes() {
+	g.wait.routeIndex++
+	nodes := g.observers.listNodes()
+	if g.lacksOnlyExternalVote() {
+		nodes = slices.Concat(g.listPossiblePeers(), g.observers.external)
+	}
+	for _, node := range nodes {
 		g.sendQuery(node)
 	}
 }
 
 func (g *Gate) sendQuery(node kv.NodeID) {
-	g.env.Send(node, &wire.ObserverRequest{
+	waiting := g.describeWait()
+	g.sendRequest(node, &wire.ObserverRequest{
 		Step: wire.ObserverRequest_QUERY, Nonce: g.nonce, Site: g.state.Site, StateVersion: g.state.Version,
-		UptimeMs: uint64(g.env.Now().Milliseconds()), AwaitedObservers: g.listAwaitedObservers(),
+		UptimeMs: uint64(g.env.Now().Milliseconds()), AwaitedObservers: waiting.AwaitedObservers, AwaitedDisks: waiting.AwaitedDisks,
 	})
 }
 
@@ -85,6 +101,12 @@ func (g *Gate) receiveQueryReply(from kv.NodeID, reply *wire.ObserverReply) {
 	w.isOverridden = w.isOverridden || reply.IsOverridden
 	if isExternal && from != kv.WitnessNode && g.state.FindMember(uint32(from)) == nil {
 		w.answers.hasUnknownRemoteAnswer = true
+	}
+	w.replyTimes[from] = g.env.Now()
+	if reply.Stamp != nil && !reply.IsRunning && !isExternal {
+		w.waitingPeers[from] = g.env.Now()
+	} else {
+		g.removeWaitingPeer(from)
 	}
 	switch {
 	case reply.Stamp == nil && g.foundStamp.StartCount != firstStartCount:
@@ -111,11 +133,15 @@ func (g *Gate) advanceWait() {
 	case !g.isVouchedFor():
 		if isOverridden || g.wait.answers.hasQuorum(g.observers, g.hasTimedOut()) {
 			g.raiseStartCount(0)
-			g.vouchedStartCount = g.record.StartCount
+			g.vouchedStartCount, g.wait.stepStartedAt = g.record.StartCount, g.env.Now()
+		} else {
+			g.maybeRunUnvouched()
 		}
 	case g.stamp != nil && (isOverridden || g.registrations.hasQuorum(g.listRegistrars(), true)):
 		g.open()
+		return
 	}
+	g.updateUnvouchedPeers()
 }
 
 func (g *Gate) open() {
@@ -128,7 +154,7 @@ func (g *Gate) open() {
 // external vote that has abstained is left out, because its known observers may be gone.
 func (g *Gate) listRegistrars() observerSet {
 	if g.wait.answers.getExternalVote(g.observers, true) == abstention {
-		return observerSet{local: g.observers.local}
+		return observerSet{local: g.observers.local, tieBreaker: g.observers.tieBreaker}
 	}
 	return g.observers
 }

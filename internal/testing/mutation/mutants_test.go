@@ -29,7 +29,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 a node runs before its observers have answered", test: "TestUnvouchedNodesWaitForOverride",
-		original:    `a.gate.IsOpen() { a.Actor.Tick()`,
+		original:    `a.gate.MayRun() { a.Actor.Tick()`,
 		replacement: `true { a.Actor.Tick()`,
 	},
 	{
@@ -44,8 +44,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 writes before the verdict count", test: "TestSecondRestartHidesNoRevert",
-		original:    `if g.record.UnvouchedPosition == 0 {`,
-		replacement: `if true {`,
+		original:    `case record.UnvouchedPosition == 0:`,
+		replacement: `case true:`,
 	},
 	{
 		name: "P10 a start is registered without a sync", test: "TestNodeRunsOnlyOnceItsStartIsDurableOnObservers",

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -41,4 +43,37 @@ func (s *simulation) addNodeBesideRestoredDisk(p *process) {
 
 func TestAddedNodeDoesNotFormRestoredMajority(t *testing.T) {
 	runSeeds(t, Options{standbyShapes: []siteShape{{}}, shardCount: 4}, (*simulation).addNodeBesideRestoredDisk, 12)
+}
+
+// The added node loses its disk while it is a learner. Two of the three voters of every shard have trusted disks throughout.
+func TestLearnerWipedBesideRestoredDiskKeepsSiteServing(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkSeeds(func(seed uint64) error {
+		return checkScriptAlone(Options{Seed: seed, standbyShapes: []siteShape{{}}, shardCount: 4}, func(s *simulation, p *process) {
+			added := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.settings.Site == east && m.settings.JoinsLater })]
+			id := uint32(added.settings.ID)
+			allowEntries := s.dropMessages(func(_, to *machine, message wire.Message) bool {
+				_, isRaft := message.(*wire.Raft)
+				return isRaft && to == added
+			})
+			s.faults.hasChangedMembers[east] = true
+			added.start()
+			var moving *wire.Placement
+			s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_ADD_NODES, Nodes: added.describe()}, func(state *wire.SiteState) bool {
+				index := slices.IndexFunc(state.Shards, func(shard *wire.Placement) bool { return slices.Contains(shard.Nodes, id) })
+				if index >= 0 {
+					moving = state.Shards[index]
+				}
+				return index >= 0
+			})
+			restored := s.machines[moving.Nodes[slices.IndexFunc(moving.Nodes, func(node uint32) bool { return node != id })]-1]
+			diskLoss{added, diskWiped, nil}.replaceDisk()
+			startFromBackups([]*machine{restored}, diskRestored, []*disk{restored.disk.clone()})
+			added.start()
+			allowEntries()
+			if p.sleep(5 * time.Second); !s.tryPut(p, restored, formatKey(paddingPrefix, 0)) {
+				s.fail("P3 restart", "%s", restored.getStatus().FenceReason)
+			}
+		})
+	}))
 }

@@ -9,8 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/multiraft"
-	"github.com/jinhai-freight/plimsoll/internal/server/node"
 )
 
 // checkRepeatAfterStart commits a request that names no timeline and reaches no standby. It then crashes
@@ -101,12 +99,7 @@ func TestReinitializedMajorityElectsNoLaggingReplica(t *testing.T) {
 		s.dropMessages(isBetweenSites)
 		s.stopPrimary(p, false)
 		for _, m := range majority {
-			batch := node.Bootstrap(m.settings.ID, m.initialState)
-			for _, update := range batch.Updates {
-				batch.Metadata = append(batch.Metadata, multiraft.MarkSuspect(update.Group))
-			}
-			m.disk = newDisk(m)
-			m.disk.appendDurably(batch)
+			m.initializeDisk()
 		}
 		for _, m := range machines {
 			m.start()

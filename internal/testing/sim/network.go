@@ -148,7 +148,7 @@ func (s *simulation) deliverFrame(from, to *machine, frame []byte) {
 	}
 	messages := []wire.Message{message}
 	if to.instance.pauseCount == 0 && !to.isWitness() {
-		to.instance.node.Appender.HandleMessages(from.settings.ID, messages)
+		to.instance.node.InterceptMessages(from.settings.ID, messages)
 	}
 	if messages[0] != nil {
 		to.instance.deliver(from.settings.ID, message)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/observer"
 	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
@@ -19,12 +20,17 @@ type startObservation struct {
 	// localAnswers are the nodes of its site that have answered one.
 	localAnswers                []*machine
 	hasExternalAnswer, isActive bool
+	followsCleanStop            bool
 }
 
 // observeStart checks that a node which asks its observers neither votes nor answers before most of them have replied.
 func (s *simulation) observeStart(from, to *machine, message wire.Message) {
 	if from == to || from.instance == nil {
 		return
+	}
+	if forwarded, isForwarded := message.(*wire.Forwarded); isForwarded {
+		message, _, _ = wire.CutMessage(forwarded.Frame)
+		to = s.findMachineByID(kv.NodeID(forwarded.Destination))
 	}
 	switch start := &from.instance.start; message := message.(type) {
 	case *wire.ObserverRequest:
@@ -40,7 +46,7 @@ func (s *simulation) observeStart(from, to *machine, message wire.Message) {
 	case *wire.Heartbeat:
 		// A waiting node announces that it stops.
 	default:
-		if start.isActive {
+		if start.isActive || s.isUnvouchedTraffic(from, to, message) {
 			return
 		}
 		start.isActive = true
@@ -51,6 +57,18 @@ func (s *simulation) observeStart(from, to *machine, message wire.Message) {
 	}
 }
 
+// isUnvouchedTraffic reports whether the sender still waits, and its whole site has answered. message must not leave the site then.
+func (s *simulation) isUnvouchedTraffic(from, to *machine, message wire.Message) bool {
+	start := &from.instance.start
+	if start.queriedState == nil || from.instance.node.StartGate.IsOpen() {
+		return false
+	}
+	if to.settings.Site != from.settings.Site {
+		s.fail("unvouched node", "node %d has sent a %T to node %d while it waits", from.settings.ID, message, to.settings.ID)
+	}
+	return len(start.localAnswers) >= len(start.queriedState.ListLocalNodes())-1
+}
+
 func (start *startObservation) recordAnswer(from *machine, isExternal bool) {
 	if isExternal {
 		start.hasExternalAnswer = true
@@ -59,11 +77,11 @@ func (start *startObservation) recordAnswer(from *machine, isExternal bool) {
 	}
 }
 
-// hasMajority reports whether most of the observers in state have answered. With an external vote, half suffice.
+// hasMajority reports whether most of the observers in state have answered. With an external vote, or after a clean stop in a single site of three, half suffice.
 func (start *startObservation) hasMajority(state *wire.SiteState) bool {
 	const maxLocalCount = 6
 	answerCount, observerCount := len(start.localAnswers), min(len(state.ListLocalNodes())-1, maxLocalCount)
-	if start.hasExternalAnswer {
+	if start.hasExternalAnswer || start.followsCleanStop && observerCount == 2 && len(state.ListRemoteNodes()) == 0 {
 		answerCount++
 	}
 	return 2*answerCount > observerCount || observerCount == 0 && len(state.ListRemoteNodes()) == 0

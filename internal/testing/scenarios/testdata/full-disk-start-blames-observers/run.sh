@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # Node 1 restarts while its disk is full, and all of its observers run. `status` must not name them as the cause, and
 # advise the override. With CONTROL=1, the disk has space again at the restart.
-# expected-failure: status blames observers
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 disk=$directory/disk
 clean_up_extra() { umount --lazy "$disk" 2>/dev/null; }
 fill_disk() { while :; do cat /dev/zero >>"$disk/other-data"; sleep 0.02; done; }
+# The last segment can still have had room for the start.
+names_disk() { run_cli status | grep --extended-regexp 'until the disk of node 1 has synced|(disk space|slow disk).* node 1'; }
 has_stalled_log() { run_cli status | grep 'slow disk on node 1'; }
 
 run_step run_cli local up --shards 4 --memory 400MiB --standby-nodes 1
@@ -51,4 +52,7 @@ sleep 8
 run_step run_cli status
 sed -n '/^Problems/,$p' "$directory/step.log"
 finding=$(grep --max-count 1 'until more observers vouch.*waits for node' "$directory/step.log") && report_failure "status blames observers that run:$finding"
+if ! is_control_run && ! run_cli status --check >/dev/null 2>&1; then
+	check_step "status does not name the disk" poll_until 20 names_disk
+fi
 report_success "status blames no observer"

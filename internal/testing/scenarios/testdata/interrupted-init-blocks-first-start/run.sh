@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # `init --node 1` is killed between its identity file and its log. Repeating it must complete the directory, or name the remedy.
 # CONTROL=1 does not kill it. It needs strace.
-# expected-failure: the repeated init printed
 source "$(dirname "$0")/../lib/common.sh"
 node_pids=()
 clean_up_extra() { ((${#node_pids[@]} == 0)) || { kill -KILL "${node_pids[@]}"; wait "${node_pids[@]}"; } 2>/dev/null; }

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Node 5 is added, removed and stopped. The stopped primary's data directories are then replaced by copies, and it starts.
 # It must not wait for the removed node. With CONTROL=1, node 5 never exists.
-# expected-failure: has served no read
+# expected-failure: has served no read.* waits for nodes \[5\]
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 run_step run_cli local up --shards 4 --memory 400MiB --standby-nodes 1
