@@ -16,7 +16,11 @@ import (
 // but has crashed before it stored that its last entry is committed. See journal/observers.md.
 func TestUnnoticedRevertKeepsAcknowledgedCommit(t *testing.T) {
 	t.Parallel()
-	knownissue.RequireFailure(t, "^P8 export at .*neither live nor exported", checkScriptAlone(Options{standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
+	knownissue.RequireFailure(t, "^P8 export at .*neither live nor exported", checkSeeds(checkUnnoticedRevert))
+}
+
+func checkUnnoticedRevert(seed uint64) error {
+	return checkScriptAlone(Options{Seed: seed, standbyShapes: []siteShape{{1, 1}}}, func(s *simulation, p *process) {
 		replicas, key := s.listReplicasOfFirstShard(), s.findKeyOfFirstShard(paddingPrefix)
 		heal := s.dropMessages(func(from, to *machine, message wire.Message) bool {
 			_, isStamp := message.(*wire.ObserverRequest)
@@ -34,7 +38,7 @@ func TestUnnoticedRevertKeepsAcknowledgedCommit(t *testing.T) {
 		if final := s.readConvergedState(p); !final.hasRow(key) && len(s.listEntriesOfKeys(final, key)) == 0 {
 			s.fail("P8 export", "the acknowledged row %q is neither live nor exported", key)
 		}
-	}))
+	})
 }
 
 // The standby has been promoted and has committed since the snapshot, whose memory still has a lease. See journal/missing-proofs.md.
