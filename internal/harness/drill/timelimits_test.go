@@ -13,12 +13,13 @@ import (
 )
 
 // TestTimeLimits runs drills with the probe's default timeout, and allows no repeated switchover
-// and no refusal after the loss of the witness or the standby. Each needs four idle cores.
+// and no refusal after the loss of the witness, the standby or one of its nodes. Each needs four idle cores.
 func TestTimeLimits(t *testing.T) {
 	scenarios := []drill.Scenario{drill.OrphansAtDefaultLagLimitScenario}
 	for _, name := range []string{
 		"rolling-restart", "rereplication", "slow-refill", "pinned-snapshots", "large-reads", "large-writes", "invalid-requests",
 		"low-disk-restart", "restart-standby-node", "remove-standby-node", "auto-suspend", "switchover", "lose-witness", "lose-standby-site",
+		"lose-standby-node", "lose-standby-node-refill",
 	} {
 		scenario, err := drill.FindScenario(name)
 		require.NoError(t, err)
@@ -30,7 +31,8 @@ func TestTimeLimits(t *testing.T) {
 			report, description := drilltest.RunTrial(t, scenario, 0)
 			require.True(t, report.Verified, description)
 			for _, target := range report.Targets {
-				isRequired := target.Name == "switchover_refusal_count" || strings.HasPrefix(target.Name, "refusals_without_")
+				isRequired := target.Name == "switchover_refusal_count" || strings.HasPrefix(target.Name, "refusals_without_") ||
+					target.Name == "refusals_for_standby" && strings.HasPrefix(scenario.Name, "lose-standby-node")
 				require.False(t, isRequired && !target.IsMet, description)
 			}
 		})
