@@ -19,6 +19,6 @@ a false `HISTORY_DIVERGED`, or a wrong read. In 1 of 250, an acknowledged transa
 **Cost.** After a start or a pause of 1 s, a replica refuses requests for a tick and a round trip. A primary's shard without a majority serves no feed and opens no snapshot.
 
 **What remains.** The lease assumes that a majority's rollback, from its stop to its first election, takes over 1 s. With five replicas, a spared leader and a spared follower
-could keep the follower's lease for longer. Neither was tested.
+kept the follower's lease, [which has been fixed](late-heartbeats-renew-history-lease.md).
 
 **Tests.** `TestDivergedReplicaAnswersNothingFromLostHistory` and `TestRebuiltReplicaServesNoSnapshotOfLostHistory`. The sweeps no longer except that node's answers.

@@ -1,6 +1,6 @@
 # Late heartbeats and reports renewed the history lease without a bound
 
-**Found by** a model, by reading. It has not been reproduced on processes.
+**Found by** a model, by reading. An independent tester (a model) reproduced the case of five replicas on processes: feeds delivered a lost commit 40 s later.
 
 **Cause.** A live leader extended a follower's lease, and a leader accepted reports of any age. Messages from before the rollback of a majority could therefore renew it afterwards.
 With five replicas, a spared leader could renew a spared follower's lease too.
@@ -11,4 +11,4 @@ With five replicas, a spared leader could renew a spared follower's lease too.
 
 **Cost.** A shard whose majority has such round trips serves nothing. Earlier runs with 1,200 ms showed that it did not before either.
 
-**Test.** `recovery`: `TestHistoryLeaseNeedsTimelyMajority`.
+**Tests.** The scenario `spared-pair-feeds-lost-commit`. `recovery`: `TestHistoryLeaseNeedsTimelyMajority`.

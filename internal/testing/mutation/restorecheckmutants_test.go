@@ -6,7 +6,7 @@ func init() {
 		original:    `if effects.ResumesVoter &&`,
 		replacement: `if false &&`,
 	}, mutant{
-		name: "H10 a move forms a restored majority", test: "TestAddedNodeDoesNotFormRestoredMajority",
+		name: "H10 a move forms a restored majority", test: "TestMoveWaitsOnlyIfItMayFormRestoredMajority",
 		original:    `return v.isUncheckedNewNode(node) ||`,
 		replacement: `return`,
 	})

@@ -20,7 +20,7 @@ var startMutants = []mutant{
 		replacement: `true`,
 	},
 	{
-		name: "P10 start: an unvouched node serves clients", test: "TestRevertedSiteBehindCutLinkAnswersNothing",
+		name: "P10 start: an unvouched node serves clients", test: "TestSiteBehindCutLinkResolvesAndServesNobody",
 		original:    `status.IsUnvouched, status.HasOriginalDisk = a.isHeld(),`,
 		replacement: `status.IsUnvouched, status.HasOriginalDisk = false,`,
 	},

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,8 +73,10 @@ func TestSiteBehindCutLinkResolvesAndServesNobody(t *testing.T) {
 		p.sleep(maxInDoubtTime)
 		for _, site := range []string{east, west} {
 			s.requireResolvedSite(site)
-			if m := s.listMembers(site)[0]; !isWaiting(m) || m.getStatus().Available {
-				s.fail("unvouched node", "node %d does not wait for the other site", m.settings.ID)
+			m, read := s.listMembers(site)[0], &pb.GetRequest{Keys: [][]byte{formatKey(paddingPrefix, 0)}, ReadPoint: &pb.ReadPoint{Standby: site == west}}
+			response := s.callUnrecorded(p, m, &pb.Request{Get: read})
+			if !strings.Contains(response.GetError().GetMessage(), wire.UnvouchedDiskReason) || m.getStatus().Available {
+				s.fail("unvouched node", "node %d has answered a read with {%v}, expected it to wait for the other site", m.settings.ID, response)
 			}
 		}
 		heal()
@@ -81,7 +84,7 @@ func TestSiteBehindCutLinkResolvesAndServesNobody(t *testing.T) {
 	}, 8, "transaction in doubt")
 }
 
-// The suspended primary needs no lease. A node with an empty disk waits for no observer, and must not serve the reverted rows.
+// The site elects leaders on reverted disks, and one node then returns empty, which waits for no observer. The revert is still noticed.
 func TestRevertedSiteBehindCutLinkAnswersNothing(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkSeeds(func(seed uint64) error {
