@@ -117,6 +117,9 @@ func (r *Replica) applyEffects(effects recovery.Effects) {
 // MayAnswer reports whether the replica may vouch for its term.
 func (s *replicaState) MayAnswer() bool { return s.recovery.MayAnswer() }
 
+// IsSuspect reports whether the replica started on an initialized or restored disk, and has not caught up with all voters since.
+func (s *replicaState) IsSuspect() bool { return s.recovery.IsSuspect() }
+
 // ListAwaitedNodes is recovery.Machine.ListAwaitedNodes.
 func (s *replicaState) ListAwaitedNodes() []kv.NodeID {
 	return s.recovery.ListAwaitedNodes(new(s.getView()))

@@ -2048,9 +2048,11 @@ type Fence struct {
 	// With LOST_HISTORY: the standby has shown a loss that `node recover` does not explain.
 	DiffersFromStandby bool `protobuf:"varint,103,opt,name=differs_from_standby,json=differsFromStandby,proto3" json:"differs_from_standby,omitempty"`
 	// With LOST_HISTORY: `node recover` is the only reason for the fence.
-	IsRecovery    bool `protobuf:"varint,104,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRecovery bool `protobuf:"varint,104,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	// The control group has been re-formed. The machines that answer for its lost voters may be replacements of ones that still run.
+	HasRecoveredControlGroup bool `protobuf:"varint,107,opt,name=has_recovered_control_group,json=hasRecoveredControlGroup,proto3" json:"has_recovered_control_group,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Fence) Reset() {
@@ -2156,6 +2158,13 @@ func (x *Fence) GetDiffersFromStandby() bool {
 func (x *Fence) GetIsRecovery() bool {
 	if x != nil {
 		return x.IsRecovery
+	}
+	return false
+}
+
+func (x *Fence) GetHasRecoveredControlGroup() bool {
+	if x != nil {
+		return x.HasRecoveredControlGroup
 	}
 	return false
 }
@@ -4109,7 +4118,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fannouncement\x18\x03 \x01(\x04R\fannouncement\x12:\n" +
 	"\x19auto_suspension_announced\x18\x04 \x01(\bR\x17autoSuspensionAnnounced\x126\n" +
 	"\x17auto_suspension_enabled\x18\x05 \x01(\bR\x15autoSuspensionEnabled\x12-\n" +
-	"\x12allows_stale_reads\x18\xc8\x01 \x01(\bR\x10allowsStaleReads\"\xb9\x04\n" +
+	"\x12allows_stale_reads\x18\xc8\x01 \x01(\bR\x10allowsStaleReads\"\xf8\x04\n" +
 	"\x05Fence\x120\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1a.plimsoll.wire.Fence.CauseR\x05cause\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
@@ -4122,7 +4131,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x14has_recovered_shards\x18f \x01(\bR\x12hasRecoveredShards\x120\n" +
 	"\x14differs_from_standby\x18g \x01(\bR\x12differsFromStandby\x12\x1f\n" +
 	"\vis_recovery\x18h \x01(\bR\n" +
-	"isRecovery\"z\n" +
+	"isRecovery\x12=\n" +
+	"\x1bhas_recovered_control_group\x18k \x01(\bR\x18hasRecoveredControlGroup\"z\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -282,7 +282,8 @@ func (c *startupCheck) isCurrent(v *View, last EntryID) bool {
 // Two voters commit without the third, lose their disks, and run `init` again. They would then elect the third, which lacks the commit.
 func (c *startupCheck) isInReinitializedMajority(v *View) bool {
 	// At the group's first start, isSuspect ends once all voters have reported a bootstrapped log.
-	if !c.isSuspect || !v.HoldsInitialReplicas || v.Last.Term != InitialTerm {
+	// A control group would be a second copy of its site's vote, if the two are only cut off (A8).
+	if !c.isSuspect || !v.HoldsInitialReplicas && v.Group != kv.ControlGroup || v.Last.Term != InitialTerm {
 		return false
 	}
 	initialReplicas := []uint64{v.ID}

@@ -64,7 +64,7 @@ func (a *Agent) checkRecovery(request *pb.ReformGroupsRequest, plan *pb.ReformGr
 // checkPrimaryRecovery refuses an order that would re-form groups of a primary which could not serve afterwards.
 func (a *Agent) checkPrimaryRecovery(request *pb.ReformGroupsRequest, plan *pb.ReformGroupsResponse) error {
 	order := failover.RecoveryOrder{
-		HasSilentMajority: a.detector.HasSilentMajority(), AllowsUnreportedLoss: request.AllowUnreportedLoss,
+		HasSilentMajority: a.detector.HasSilentMajority() || plan.ControlGroup, AllowsUnreportedLoss: request.AllowUnreportedLoss,
 	}
 	var remote *wire.SiteSummary
 	if a.link.getSilence(a.env.Now()) < timing.LinkTimeout {

@@ -73,7 +73,8 @@ func (a *Agent) maybeRecordSuspensionLocally(request *pb.ProcedureRequest, done 
 		return true
 	}
 	voters := g.replica.AppliedPosition().Voters
-	if !slices.Contains(voters, g.replica.ID()) {
+	// An initialized or restored disk has the ID of a voter that may still run elsewhere.
+	if !slices.Contains(voters, g.replica.ID()) || g.replica.IsSuspect() {
 		return false
 	}
 	for _, voter := range voters {

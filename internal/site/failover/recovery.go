@@ -17,7 +17,7 @@ import (
 
 // RecoveryOrder describes a `node recover` as one node sees it.
 type RecoveryOrder struct {
-	// HasSilentMajority means that most nodes of some group are silent.
+	// HasSilentMajority means that most nodes of some group are silent or, in the check of an order, that the control group would be re-formed.
 	HasSilentMajority    bool
 	AllowsUnreportedLoss bool
 	// GivenUpNodes includes every node that the command has declared lost.
@@ -55,7 +55,7 @@ func canRevokeLeases(state *wire.SiteState, hasLink bool) bool {
 }
 
 func newRecoveryOverrideError(state *wire.SiteState) error {
-	return OverrideError{error: fmt.Errorf("site %q cannot rule out that its silent nodes still serve, which takes a lease that every arbiter can revoke; %s",
+	return OverrideError{error: fmt.Errorf("site %q cannot rule out that its silent or replaced nodes still serve, which takes a lease that every arbiter can revoke; %s",
 		state.Site, wire.OverrideAdvice)}
 }
 
@@ -74,6 +74,7 @@ func (t *transition) fenceForRecovery() {
 	state := t.edit()
 	state.AddGivenUpNodes(t.RecoveryOrder.GivenUpNodes)
 	state.Fence.HasRecoveredShards = state.Fence.HasRecoveredShards || hasNewShards
+	state.Fence.HasRecoveredControlGroup = state.Fence.HasRecoveredControlGroup || state.HasRecoveredControlGroup
 	if state.Fence.IsRecovery, state.HasRecoveredControlGroup = isOnlyCause, false; isOnlyCause {
 		procedure := state.SiteProcedure
 		if !t.isRunning(pb.ProcedureKind_PROMOTE) || procedure.Timeline != 0 {
@@ -104,9 +105,10 @@ func isRecoveryFence(state *wire.SiteState) bool {
 	return state.Fence.GetIsRecovery() && state.Fence.Cause == wire.Fence_LOST_HISTORY && state.Remote.GetPromotionId() == 0
 }
 
-// mayHaveSecondMajority reports whether nodes that a recovery has given up may be serving.
+// mayHaveSecondMajority reports whether nodes that a recovery has given up may be serving. An answer does not
+// rule that out for the control group's lost voters, because an empty, initialized or restored machine answers under its predecessor's ID.
 func (t *transition) mayHaveSecondMajority() bool {
-	return t.RecoveryOrder.HasSilentMajority && t.state.Fence.FollowsRecovery()
+	return (t.RecoveryOrder.HasSilentMajority || t.state.Fence.GetHasRecoveredControlGroup()) && t.state.Fence.FollowsRecovery()
 }
 
 // mayRemoteHaveSecondMajority is mayHaveSecondMajority as a standby sees it. The vote of such a site does not bind its other nodes.
