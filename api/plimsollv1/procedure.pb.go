@@ -361,6 +361,7 @@ type ProcedureRequest struct {
 	// The Procedure.announcement_id of a refusal, after which RECORD_SUSPENSION has succeeded on the other site.
 	RecordedAnnouncementId uint64 `protobuf:"fixed64,71,opt,name=recorded_announcement_id,json=recordedAnnouncementId,proto3" json:"recorded_announcement_id,omitempty"`
 	// For RECORD_SUSPENSION: the Procedure.other_instance_id of that refusal. Unless it is zero, any other instance of the site refuses.
+	// With recorded_announcement_id: the Procedure.instance_id of that success, which deployment version 5 requires.
 	ExpectedInstanceId uint64 `protobuf:"fixed64,75,opt,name=expected_instance_id,json=expectedInstanceId,proto3" json:"expected_instance_id,omitempty"`
 	// For RECORD_SUSPENSION: the Procedure.instance_id of that refusal.
 	SuspendingInstanceId uint64 `protobuf:"fixed64,76,opt,name=suspending_instance_id,json=suspendingInstanceId,proto3" json:"suspending_instance_id,omitempty"`
@@ -554,7 +555,7 @@ type Procedure struct {
 	SummaryVersion uint64 `protobuf:"varint,72,opt,name=summary_version,json=summaryVersion,proto3" json:"summary_version,omitempty"`
 	// With announcement_id: the instance of the other site whose record counts, or zero if this site knows none.
 	OtherInstanceId uint64 `protobuf:"fixed64,75,opt,name=other_instance_id,json=otherInstanceId,proto3" json:"other_instance_id,omitempty"`
-	// With announcement_id: the instance of this site.
+	// With announcement_id, and for RECORD_SUSPENSION: the instance of this site.
 	InstanceId uint64 `protobuf:"fixed64,76,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	// With FAILED: no second arbiter answers, so the request succeeds only with allow_unreported_loss.
 	NeedsOverride bool `protobuf:"varint,73,opt,name=needs_override,json=needsOverride,proto3" json:"needs_override,omitempty"`

@@ -72,8 +72,12 @@ func (t *timestampSource) resumeAtReadPoint(call *Call) {
 
 func (t *timestampSource) acquireStandbyTimestamp(call *Call) {
 	requested, visibleCut := call.readPoint.Timestamp, t.view.progress.GetVisibleCut()
+	confirmedCut := t.view.progress.GetCut()
+	if t.view.site.IsUnadmittedStandby() {
+		confirmedCut = visibleCut
+	}
 	switch {
-	case requested != 0 && requested <= t.view.progress.GetCut():
+	case requested != 0 && requested <= confirmedCut:
 		call.timestamp = kv.Timestamp(requested)
 	case requested == 0 && visibleCut != 0 && visibleCut >= call.readPoint.MinTimestamp:
 		call.timestamp = kv.Timestamp(visibleCut)

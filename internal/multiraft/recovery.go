@@ -171,6 +171,9 @@ func (r *Replica) ShouldRecoverQuorum(hasRemoteCopy bool) bool {
 	return shouldRecover
 }
 
+// AreLostVotersMajority follows a true ShouldRecoverQuorum. See recovery.Machine.AreLostVotersMajority.
+func (r *Replica) AreLostVotersMajority() bool { return r.recovery.AreLostVotersMajority() }
+
 // IsRecoveryOrdered reports whether an operator's order to recover quorums is in force.
 func (h *Host) IsRecoveryOrdered() bool { return h.env.Now() < h.site.OrderExpiry }
 

@@ -47,7 +47,7 @@ func runWithAnnouncement(ctx context.Context, config client.Config, site string,
 		case recordError == nil && usesWitness:
 			attempt = maxAnnouncementAttempts
 		case recordError == nil:
-			request.RecordedAnnouncementId = procedure.AnnouncementId
+			record.AddProof(request)
 			procedure, err = run(request)
 		case record.Refusal != nil && isSuspension:
 			return record.Refusal, fmt.Errorf("%w, so it replaces site %q: %w", recordError, site, errReplaced)

@@ -16,11 +16,13 @@ type SuspensionRecord struct {
 	// Refusal is a reply that shows that the other site is or becomes the primary, or nil.
 	Refusal *plimsollv1.Procedure
 
-	own          *plimsollv1.SiteStatus
-	knownVersion uint64
+	own                          *plimsollv1.SiteStatus
+	announcementID, knownVersion uint64
 	// ownInstanceID asks for the vote of instanceID.
 	ownInstanceID, instanceID uint64
 	isReplicated              bool
+	// recordingIDs has the instance of each node that has recorded the suspension.
+	recordingIDs []uint64
 	// localNodes have answered without a control leader. They must cover half of each of voterSets.
 	localNodes []uint32
 	voterSets  [][]uint32
@@ -31,7 +33,8 @@ type SuspensionRecord struct {
 func NewSuspensionRecord(own *plimsollv1.SiteStatus, announcement *plimsollv1.Procedure) *SuspensionRecord {
 	return &SuspensionRecord{
 		own: own, knownVersion: announcement.SummaryVersion, ownInstanceID: announcement.InstanceId, instanceID: announcement.OtherInstanceId,
-		voterSets: [][]uint32{announcement.ControlVoters}, failure: errors.New("no node of the other site has replied"),
+		voterSets: [][]uint32{announcement.ControlVoters}, announcementID: announcement.AnnouncementId,
+		failure: errors.New("no node of the other site has replied"),
 	}
 }
 
@@ -55,8 +58,9 @@ func (r *SuspensionRecord) Add(node *plimsollv1.SiteStatus, reply *plimsollv1.Pr
 	case reply.State == plimsollv1.Procedure_FAILED:
 		r.failure = fmt.Errorf("node %d of the other site has an outdated state or binary (%s)", node.NodeId, reply.Message)
 	case len(reply.ControlVoters) == 0:
-		r.isReplicated = true
+		r.isReplicated, r.recordingIDs = true, append(r.recordingIDs, reply.InstanceId)
 	default:
+		r.recordingIDs = append(r.recordingIDs, reply.InstanceId)
 		r.localNodes, r.voterSets = append(r.localNodes, node.NodeId), append(r.voterSets, reply.ControlVoters)
 	}
 }
@@ -66,6 +70,14 @@ func (r *SuspensionRecord) showsReplacement(node *plimsollv1.SiteStatus, refusal
 	isCurrent := refusal.SummaryVersion != 0 && (refusal.SummaryVersion >= r.knownVersion || node.ControlLeader != 0)
 	isFormerPrimary := node.Role == plimsollv1.SiteRole_PRIMARY && IsSuperseded(node, []Reply{{Status: r.own}})
 	return isCurrent && !isFormerPrimary
+}
+
+// AddProof completes request, which follows a successful Check.
+func (r *SuspensionRecord) AddProof(request *plimsollv1.ProcedureRequest) {
+	request.RecordedAnnouncementId, request.ExpectedInstanceId = r.announcementID, 0
+	if instanceIDs := slices.Compact(slices.Clone(r.recordingIDs)); len(instanceIDs) == 1 {
+		request.ExpectedInstanceId = instanceIDs[0]
+	}
 }
 
 // IsFinal reports whether a control leader has replicated the record, or the site has refused it. Further replies are then unnecessary.

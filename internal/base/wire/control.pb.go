@@ -96,6 +96,8 @@ type ControlRecord struct {
 	MarksRecovery bool `protobuf:"varint,260,opt,name=marks_recovery,json=marksRecovery,proto3" json:"marks_recovery,omitempty"`
 	// With marks_recovery: the additions to SiteState.given_up_nodes.
 	GivenUpNodes []uint32 `protobuf:"varint,263,rep,packed,name=given_up_nodes,json=givenUpNodes,proto3" json:"given_up_nodes,omitempty"`
+	// With recovers_quorum, from deployment version 5: the new SiteState.instance_id of a standby whose lost voters may still be running.
+	NewInstanceId uint64 `protobuf:"fixed64,264,opt,name=new_instance_id,json=newInstanceId,proto3" json:"new_instance_id,omitempty"`
 	// With cut: updates ControlSnapshot.cut_proof, and omits the shards that have not changed.
 	CutProof      *CutProof `protobuf:"bytes,480,opt,name=cut_proof,json=cutProof,proto3" json:"cut_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -200,6 +202,13 @@ func (x *ControlRecord) GetGivenUpNodes() []uint32 {
 		return x.GivenUpNodes
 	}
 	return nil
+}
+
+func (x *ControlRecord) GetNewInstanceId() uint64 {
+	if x != nil {
+		return x.NewInstanceId
+	}
+	return 0
 }
 
 func (x *ControlRecord) GetCutProof() *CutProof {
@@ -1444,8 +1453,10 @@ type CrossSiteDetails struct {
 	ReceiverRecord *SiteRecord `protobuf:"bytes,110,opt,name=receiver_record,json=receiverRecord,proto3" json:"receiver_record,omitempty"`
 	// From a standby: as in plimsoll.v1.StandbyStatus. 4ec7aff2 does not send it.
 	UnpromotableMs uint64 `protobuf:"varint,111,opt,name=unpromotable_ms,json=unpromotableMs,proto3" json:"unpromotable_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version of the receiver's summary in the sender's state. 4ec7aff2 does not send it.
+	RecordedSummaryVersion uint64 `protobuf:"varint,112,opt,name=recorded_summary_version,json=recordedSummaryVersion,proto3" json:"recorded_summary_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CrossSiteDetails) Reset() {
@@ -1530,6 +1541,13 @@ func (x *CrossSiteDetails) GetReceiverRecord() *SiteRecord {
 func (x *CrossSiteDetails) GetUnpromotableMs() uint64 {
 	if x != nil {
 		return x.UnpromotableMs
+	}
+	return 0
+}
+
+func (x *CrossSiteDetails) GetRecordedSummaryVersion() uint64 {
+	if x != nil {
+		return x.RecordedSummaryVersion
 	}
 	return 0
 }
@@ -2328,7 +2346,7 @@ var File_internal_base_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/control.proto\x12\rplimsoll.wire\x1a\x1aapi/plimsollv1/admin.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\x1a\x1dinternal/base/wire/site.proto\"\xc6\x03\n" +
+	" internal/base/wire/control.proto\x12\rplimsoll.wire\x1a\x1aapi/plimsollv1/admin.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\x1a\x1dinternal/base/wire/site.proto\"\xef\x03\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x05state\x18\x02 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
@@ -2339,7 +2357,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x11min_state_version\x18\a \x01(\x04R\x0fminStateVersion\x12)\n" +
 	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\x12&\n" +
 	"\x0emarks_recovery\x18\x84\x02 \x01(\bR\rmarksRecovery\x12%\n" +
-	"\x0egiven_up_nodes\x18\x87\x02 \x03(\rR\fgivenUpNodes\x125\n" +
+	"\x0egiven_up_nodes\x18\x87\x02 \x03(\rR\fgivenUpNodes\x12'\n" +
+	"\x0fnew_instance_id\x18\x88\x02 \x01(\x06R\rnewInstanceId\x125\n" +
 	"\tcut_proof\x18\xe0\x03 \x01(\v2\x17.plimsoll.wire.CutProofR\bcutProof\"g\n" +
 	"\bCutProof\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x16\n" +
@@ -2458,7 +2477,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\fechoed_stamp\x18\x16 \x01(\v2\x18.plimsoll.wire.SendStampR\vechoedStampJ\x04\b\x14\x10\x15\"8\n" +
 	"\tSendStamp\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
-	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\xa8\x03\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\xe2\x03\n" +
 	"\x10CrossSiteDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
 	"\x03pin\x18\x02 \x01(\v2\x15.plimsoll.wire.CutPinR\x03pin\x12<\n" +
@@ -2467,7 +2486,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\btimeline\x18< \x01(\x06R\btimeline\x124\n" +
 	"\x16unreported_shard_count\x18= \x01(\rR\x14unreportedShardCount\x12B\n" +
 	"\x0freceiver_record\x18n \x01(\v2\x19.plimsoll.wire.SiteRecordR\x0ereceiverRecord\x12'\n" +
-	"\x0funpromotable_ms\x18o \x01(\x04R\x0eunpromotableMsJ\x04\b\x04\x10\x05\"\x87\x01\n" +
+	"\x0funpromotable_ms\x18o \x01(\x04R\x0eunpromotableMs\x128\n" +
+	"\x18recorded_summary_version\x18p \x01(\x04R\x16recordedSummaryVersionJ\x04\b\x04\x10\x05\"\x87\x01\n" +
 	"\n" +
 	"SiteRecord\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12#\n" +

@@ -36,6 +36,7 @@ func (m *ControlRecord) CloneVT() *ControlRecord {
 	r.MinStateVersion = m.MinStateVersion
 	r.ProvenTimestamp = m.ProvenTimestamp
 	r.MarksRecovery = m.MarksRecovery
+	r.NewInstanceId = m.NewInstanceId
 	r.CutProof = m.CutProof.CloneVT()
 	if rhs := m.GivenUpNodes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -413,6 +414,7 @@ func (m *CrossSiteDetails) CloneVT() *CrossSiteDetails {
 	r.UnreportedShardCount = m.UnreportedShardCount
 	r.ReceiverRecord = m.ReceiverRecord.CloneVT()
 	r.UnpromotableMs = m.UnpromotableMs
+	r.RecordedSummaryVersion = m.RecordedSummaryVersion
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -752,6 +754,14 @@ func (m *ControlRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1e
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.NewInstanceId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NewInstanceId))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xc1
 	}
 	if len(m.GivenUpNodes) > 0 {
 		var pksize2 int
@@ -2146,6 +2156,13 @@ func (m *CrossSiteDetails) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordedSummaryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordedSummaryVersion))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.UnpromotableMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpromotableMs))
 		i--
@@ -2996,6 +3013,9 @@ func (m *ControlRecord) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.NewInstanceId != 0 {
+		n += 10
+	}
 	if m.CutProof != nil {
 		l = m.CutProof.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3510,6 +3530,9 @@ func (m *CrossSiteDetails) SizeVT() (n int) {
 	}
 	if m.UnpromotableMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnpromotableMs))
+	}
+	if m.RecordedSummaryVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecordedSummaryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4094,6 +4117,16 @@ func (m *ControlRecord) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field GivenUpNodes", wireType)
 			}
+		case 264:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewInstanceId", wireType)
+			}
+			m.NewInstanceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NewInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 480:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CutProof", wireType)
@@ -7556,6 +7589,25 @@ func (m *CrossSiteDetails) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordedSummaryVersion", wireType)
+			}
+			m.RecordedSummaryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordedSummaryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9559,6 +9611,16 @@ func (m *ControlRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field GivenUpNodes", wireType)
 			}
+		case 264:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewInstanceId", wireType)
+			}
+			m.NewInstanceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NewInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 480:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CutProof", wireType)
@@ -13026,6 +13088,25 @@ func (m *CrossSiteDetails) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnpromotableMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordedSummaryVersion", wireType)
+			}
+			m.RecordedSummaryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordedSummaryVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -11,6 +11,13 @@ func (state *SiteState) IsReplacedStandby() bool {
 	return state.GetMode().GetRole().IsStandby() && state.Remote.GetDetachment() != nil
 }
 
+// IsUnadmittedStandby reports whether the record of the site's primary names another instance as its standby.
+// That one may have been promoted, so the site's cut confirms nothing, and only the override can use it.
+func (state *SiteState) IsUnadmittedStandby() bool {
+	record := state.Remote.GetVote().GetRecord()
+	return record.GetStandbyInstanceId() != 0 && record.StandbyInstanceId != state.InstanceId && record.PrimaryInstanceId != state.InstanceId
+}
+
 // GetStandbyAttachmentCount returns the count by which clients tell a standby from a replaced one. It does not fall within a timeline.
 // It is zero on a primary, and below version 5, where an attached standby whose binary sends no count would lose to a replaced one.
 func (state *SiteState) GetStandbyAttachmentCount() uint64 {

@@ -29,6 +29,8 @@ type survey struct {
 	agreedCount int
 	// grant lasts for as long as consecutive surveys agree.
 	grant TermGrant
+	// areLostVotersMajority is set when PollQuorum returns true.
+	areLostVotersMajority bool
 }
 
 // majorityState is what a survey shows about the voters of the newest membership.
@@ -72,6 +74,11 @@ func (m *Machine) PollQuorum(v *View, hasRemoteCopy bool) (shouldRecover bool, e
 		next.agreedCount, next.grant = m.survey.agreedCount+1, m.survey.grant
 		isConfirmed := majority == majorityLost && next.agreedCount >= lostSurveyCount || next.agreedCount >= doubtfulSurveyCount
 		if isConfirmed && (next.grant.Term != 0 || isOrdered) {
+			voters := findNewestVoters(reports)
+			lostVoters := slices.DeleteFunc(slices.Clone(voters), func(voter uint64) bool {
+				return slices.ContainsFunc(reports, func(report *wire.LogReport) bool { return report.From == voter })
+			})
+			m.survey.areLostVotersMajority = len(voters) == 0 || len(lostVoters) > len(voters)/2
 			return true, effects
 		}
 		if hasRemoteCopy && next.grant.Term == 0 {
@@ -82,6 +89,9 @@ func (m *Machine) PollQuorum(v *View, hasRemoteCopy bool) (shouldRecover bool, e
 	effects.addMessage(v.newLogQuery(next.nonce), v.ListPeerNodes(nil, true)...)
 	return false, effects
 }
+
+// AreLostVotersMajority reports whether the voters that the survey has not found could elect a leader. PollQuorum must have returned true.
+func (m *Machine) AreLostVotersMajority() bool { return m.survey.areLostVotersMajority }
 
 // ResetSurvey discards all evidence of a lost majority, and any granted term.
 func (m *Machine) ResetSurvey() { m.survey = survey{} }

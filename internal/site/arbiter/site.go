@@ -47,11 +47,11 @@ func AreSitesArbiters(state *wire.SiteState) bool {
 	return matches(localID, remoteID) || matches(remoteID, localID)
 }
 
-// IsUnadmittedStandby reports whether the record of the primary of state names another instance as its standby.
-// That one may have been promoted, so the site's cut confirms nothing, and only the override can use it.
-func IsUnadmittedStandby(state *wire.SiteState) bool {
-	record := state.Remote.GetVote().GetRecord()
-	return record.GetStandbyInstanceId() != 0 && !NamesInstance(record, state.InstanceId)
+// ReplaceInstance makes state that of a new instance. The claim and the proposal stay with the old one, which may still be running.
+func ReplaceInstance(state *wire.SiteState, instanceID uint64) {
+	if state.InstanceId = instanceID; state.Arbitration != nil {
+		state.Arbitration.ClaimId, state.Arbitration.Proposal = 0, nil
+	}
 }
 
 // FindDecision returns the record that site must adopt after the other site's vote, or nil. Either may be nil.

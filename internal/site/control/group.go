@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
@@ -123,6 +124,9 @@ func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
 		state.AddGivenUpNodes(record.GivenUpNodes)
 		if record.RecoversQuorum && state.HasStoredVersion(version.V5) {
 			state.LastRecoveryVersion = minVersion
+		}
+		if record.NewInstanceId != 0 {
+			arbiter.ReplaceInstance(state, record.NewInstanceId)
 		}
 		machine.State = state
 	}

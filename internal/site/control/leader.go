@@ -8,7 +8,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
-	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 	"github.com/jinhai-freight/plimsoll/internal/site/membership"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
@@ -195,7 +194,7 @@ func (l *leader) updateProgress() {
 		cut := kv.Timestamp(progress.Cut)
 		applied := min(l.monitor.logged.Applied, cut)
 		isComplete := applied >= l.monitor.logged.Floor && l.monitor.logged.HasCut(cut) && !l.mayHoldOtherHistory(applied)
-		if progress.Watermark = uint64(applied); isComplete && !arbiter.IsUnadmittedStandby(l.state) {
+		if progress.Watermark = uint64(applied); isComplete && !l.state.IsUnadmittedStandby() {
 			progress.VisibleCut, progress.VisibleWallTime = uint64(applied), l.monitor.logged.AppliedWallTime
 		}
 		l.planRefills(progress)

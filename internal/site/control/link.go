@@ -9,7 +9,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
@@ -175,7 +174,7 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 		heartbeat.Progress = &wire.SiteProgress{
 			Timeline: p.Timeline, Cut: p.Cut, VisibleCut: p.VisibleCut, VisibleWallTime: p.VisibleWallTime, Backlogs: l.monitor.backlogs,
 		}
-		if arbiter.IsUnadmittedStandby(l.state) {
+		if l.state.IsUnadmittedStandby() {
 			heartbeat.Progress.Cut = 0
 		}
 		heartbeat.UnreadyGroupCount = uint32(max(l.monitor.shards.PendingCount+l.monitor.redundancy.DeficientGroupCount, len(l.monitor.shards.Leaderless)))
@@ -211,6 +210,7 @@ func (l *leader) takeCrossSiteDetails() *wire.CrossSiteDetails {
 	now, schedule := l.env.Now(), &l.crossSiteHeartbeats
 	schedule.nextDetails, schedule.lostBatchCount = now+timing.CrossSiteDetailsInterval, l.monitor.shards.LostBatchCount
 	details := &wire.CrossSiteDetails{Pin: l.monitor.findShardPin(), LostSources: l.monitor.listLocalLostSources(), UnpromotableMs: l.unpromotableMs}
+	details.RecordedSummaryVersion = l.state.Remote.GetVersion()
 	details.Timeline, details.UnreportedShardCount = l.state.Mode.Timeline, l.monitor.countUnreportedShards()
 	if now >= schedule.nextMembers || l.state.Version != schedule.membersVersion {
 		details.Members, schedule.nextMembers, schedule.membersVersion = l.state.ListMembers(true), now+timing.CrossSiteMembersInterval, l.state.Version

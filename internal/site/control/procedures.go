@@ -150,7 +150,10 @@ func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 		return
 	case err != nil:
 		procedure = &pb.Procedure{Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED, Message: err.Error()}
-		if refusal, isUnconfirmed := errors.AsType[failover.OverrideError](err); isUnconfirmed {
+		if refusal, isUnconfirmed := errors.AsType[failover.OverrideError](err); isUnconfirmed && request.Kind == pb.ProcedureKind_RECORD_SUSPENSION {
+			// With a summary version, the command of 4ec7aff2 would take the refusal for a promotion.
+			procedure.NeedsOverride = true
+		} else if isUnconfirmed {
 			remote := l.state.Remote
 			procedure.NeedsOverride, procedure.InstanceId, procedure.OtherInstanceId = true, l.state.InstanceId, l.state.Attachment.GetInstanceId()
 			procedure.AnnouncementId, procedure.ControlVoters, procedure.SummaryVersion = refusal.AnnouncementID, remote.GetControl().GetNodes(), remote.GetVersion()

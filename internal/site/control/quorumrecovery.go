@@ -7,6 +7,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
@@ -103,9 +104,25 @@ func (a *Agent) maybeRecoverQuorum() {
 		record.EpochCeiling = uint64(a.findHighestEpoch() + quorumRecoveryEpochGap)
 	} else {
 		record.Cut = a.progress.Cut
+		if a.mayLostVotersBePromoted() && a.state.Allows(version.V5) {
+			record.NewInstanceId = a.env.Random() | 1
+		}
 	}
 	a.lifecycle.closeGroup()
 	a.host.WaitForWrites(func() { a.host.RecoverQuorum(replica, wire.Marshal(record), a.lifecycle.reopenGroup) })
+}
+
+// mayLostVotersBePromoted reports whether the voters that this standby is about to give up could take over without this node.
+// Empty machines may have answered in their place while they are only cut off, so the re-formed group must not keep their vote (A8).
+func (a *Agent) mayLostVotersBePromoted() bool {
+	now, replica := a.env.Now(), a.lifecycle.group.replica
+	if now < a.recoveryOverrideExpiry || !replica.AreLostVotersMajority() {
+		return false
+	}
+	// They could have moved this node's shards, but only with the primary, which would then know a later summary.
+	isStateCurrent := a.link.getSilence(now) < timing.LinkTimeout && a.link.details != nil && a.link.details.RecordedSummaryVersion <= a.state.SummaryVersion
+	hasOwnDisk := slices.Contains(replica.AppliedPosition().Voters, replica.ID())
+	return !isStateCurrent || !hasOwnDisk || !a.isNeededForPromotion()
 }
 
 // isStandby includes a fenced standby, which has issued no epochs either.

@@ -61,7 +61,7 @@ func (a *Agent) maybeRecordSuspensionLocally(request *pb.ProcedureRequest, done 
 	if request.Kind != pb.ProcedureKind_RECORD_SUSPENSION || a.getControlLeader() != 0 || g == nil {
 		return false
 	}
-	procedure := &pb.Procedure{Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED}
+	procedure := &pb.Procedure{Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED, InstanceId: a.state.InstanceId}
 	if err := failover.CheckSuspensionRecord(a.state); err != nil {
 		procedure.Message, procedure.SummaryVersion = err.Error(), a.state.SummaryVersion
 		done(procedure, nil)

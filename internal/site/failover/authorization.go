@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
@@ -113,6 +114,9 @@ func (t *transition) authorizeChange(request *pb.ProcedureRequest, change arbite
 		return nil
 	}
 	err := t.newLiftError()
+	if request.RecordedAnnouncementId != 0 && !t.isRecordedByAttachedSite(request) {
+		err = fmt.Errorf("the command has not shown which instance of the other site has voted, which needs the current binary; %w", err)
+	}
 	isAnswered := t.isRemoteVoting() || t.isWitnessVoting()
 	switch {
 	case request.DryRun && (isAnswered || mayRelayVote && request.RecordedAnnouncementId != 0):
@@ -143,7 +147,13 @@ func (t *transition) newLiftError() error {
 // decides a promotion alone. With a witness it would not have to, so only the witness's own vote counts.
 func (t *transition) isVoteRelayed(request *pb.ProcedureRequest) bool {
 	proposal := t.getProposal()
-	return t.state.Witness == nil && proposal.IsLeaseWaived() && request.RecordedAnnouncementId == proposal.Generation
+	return t.state.Witness == nil && proposal.IsLeaseWaived() && request.RecordedAnnouncementId == proposal.Generation && t.isRecordedByAttachedSite(request)
+}
+
+// isRecordedByAttachedSite does not leave that check to the command, because the one of 4ec7aff2 has none.
+func (t *transition) isRecordedByAttachedSite(request *pb.ProcedureRequest) bool {
+	instanceID := t.state.Attachment.GetInstanceId()
+	return instanceID == 0 || request.ExpectedInstanceId == instanceID || !t.state.Allows(version.V5)
 }
 
 // isStandbyAlone reports whether a standby can prove that the primary serves only under its leases. One that

@@ -2,10 +2,12 @@ package failover
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
@@ -28,7 +30,7 @@ func (t *transition) announceSuspension(request *pb.ProcedureRequest) error {
 	// A dry run replicates no announcement.
 	isPlausible := request.DryRun && (hasLink || request.RecordedAnnouncementId != 0)
 	// A site that has been initialized again has no record, and its standby could still be promoted through the witness.
-	isRelayed := request.RecordedAnnouncementId == id && t.state.Witness == nil
+	isRelayed := request.RecordedAnnouncementId == id && t.state.Witness == nil && t.isRecordedByAttachedSite(request)
 	if t.isSuspensionKnown() || isRelayed || request.AllowUnreportedLoss || isPlausible {
 		return nil
 	}
@@ -68,8 +70,12 @@ func CheckSuspensionInstances(state *wire.SiteState, request *pb.ProcedureReques
 	site := state.Site
 	switch {
 	case request.ExpectedInstanceId != 0 && request.ExpectedInstanceId != state.InstanceId:
-	case isFromNewPrimary(state, request) && !isLimitConfirmed:
+	case isLimitConfirmed:
+		return nil
+	case isFromNewPrimary(state, request):
 		site = state.GetOtherSiteName()
+	case request.SuspendingInstanceId == 0 && state.Allows(version.V5) && state.GetArbiterRecord() != nil:
+		return OverrideError{error: errors.New("the command has not named the instance that asks for the vote, which needs the current binary")}
 	default:
 		return nil
 	}
@@ -89,7 +95,9 @@ func (t *transition) recordSuspension(request *pb.ProcedureRequest) (*pb.Procedu
 		// The record's primary cannot use this vote.
 		t.editArbitration().ConfirmedNoticeId = t.state.Suspension.NoticeId
 	}
-	return newSuccess("site %q reports an open-ended loss window until it hears from the primary", t.state.Site), nil
+	procedure := newSuccess("site %q reports an open-ended loss window until it hears from the primary", t.state.Site)
+	procedure.InstanceId = t.state.InstanceId
+	return procedure, nil
 }
 
 // isLimitConfirmed reports whether the primary that this standby's record names keeps its limit, even if another instance is attached now.

@@ -18,13 +18,23 @@ func init() {
 			replacement: `record.CancelledHandover = 0`,
 		},
 		{
+			name: "A8 a re-formed standby keeps its vote", test: "TestReformedStandbyKeepsOnlyVoteThatLostNodesCannotUse",
+			original:    `if a.mayLostVotersBePromoted() &&`,
+			replacement: `if false && a.mayLostVotersBePromoted() &&`,
+		},
+		{
+			name: "A8 any instance's relayed vote counts", test: "TestSuspensionWithoutLinkNeedsRecordInStandby",
+			original:    `return instanceID == 0 || request.ExpectedInstanceId == instanceID ||`,
+			replacement: `return instanceID == 0 || request.ExpectedInstanceId == instanceID || request.ExpectedInstanceId == 0 ||`,
+		},
+		{
 			name: "A8 a new instance confirms a notice", test: "TestInitializedPrimaryHasNoVoteAfterUnseenSuspension",
 			original:    `remote.GetInstanceId() == t.getRecord().PrimaryInstanceId &&`,
 			replacement: `remote != nil &&`,
 		},
 		{
 			name: "A8 a standby records any new instance's suspension", test: "TestInitializedPrimaryHasNoVoteAfterUnseenSuspension",
-			original:    `case isFromNewPrimary(state, request) && !isLimitConfirmed:`,
+			original:    `case isFromNewPrimary(state, request):`,
 			replacement: `case isFromNewPrimary(state, request) && false:`,
 		},
 	}...)

@@ -68,14 +68,26 @@ func (s *simulation) requireInWindow(window *pb.LossWindow, sendUnixMs int64) {
 	}
 }
 
+// newSuspensionRecord returns the request by which the command asks west for its vote.
+func (s *simulation) newSuspensionRecord() *pb.ProcedureRequest {
+	return &pb.ProcedureRequest{Kind: pb.ProcedureKind_RECORD_SUSPENSION, SuspendingInstanceId: s.monitor.siteStates[east].InstanceId}
+}
+
+// newRelayedSuspension returns the request that follows that vote.
+func (s *simulation) newRelayedSuspension(announcementID uint64) *pb.ProcedureRequest {
+	return &pb.ProcedureRequest{Kind: suspendKind, RecordedAnnouncementId: announcementID, ExpectedInstanceId: s.monitor.siteStates[west].InstanceId}
+}
+
 func TestSuspensionWithoutLinkNeedsRecordInStandby(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkWindowScript(siteShape{3, 3}, func(s *simulation, p *process) {
 		s.cutLinkPastLagLimit(p)
 		id := s.requireAnnouncementRefusal(p, &pb.ProcedureRequest{Kind: suspendKind})
-		s.requireAnnouncementRefusal(p, &pb.ProcedureRequest{Kind: suspendKind, RecordedAnnouncementId: id + 1})
+		s.requireAnnouncementRefusal(p, s.newRelayedSuspension(id + 1))
 		s.requireProcedure(p, s.listMachines(west)[1], pb.ProcedureKind_RECORD_SUSPENSION)
-		s.requireSuccess(p, s.machines[0], &pb.ProcedureRequest{Kind: suspendKind, RecordedAnnouncementId: id})
+		// The command of 4ec7aff2 does not say which instance has voted.
+		s.requireAnnouncementRefusal(p, &pb.ProcedureRequest{Kind: suspendKind, RecordedAnnouncementId: id})
+		s.requireSuccess(p, s.machines[0], s.newRelayedSuspension(id))
 		sendUnixMs := s.commitInEast(p)
 		s.requireInWindow(s.promoteWestWithOverride(p), sendUnixMs)
 		if record := s.runProcedure(p, s.listMachines(west)[0], pb.ProcedureKind_RECORD_SUSPENSION); record.GetState() != pb.Procedure_FAILED {
@@ -109,7 +121,7 @@ func TestWindowIsBoundedAgainAfterAbandonedSuspension(t *testing.T) {
 		healLink()
 		p.sleep(timing.AnnouncementTimeout + 2*time.Second)
 		s.cutLinkPastLagLimit(p)
-		s.requireAnnouncementRefusal(p, &pb.ProcedureRequest{Kind: suspendKind, RecordedAnnouncementId: id})
+		s.requireAnnouncementRefusal(p, s.newRelayedSuspension(id))
 		s.requireBound(s.promoteWest(p), pb.LossWindow_LAG_LIMIT)
 	}))
 }
@@ -208,11 +220,11 @@ func TestRecordWithoutControlLeaderEndsItsLeadership(t *testing.T) {
 			return isUpdate && to == follower
 		})
 		p.sleep(2 * timing.ControlLeaderTimeout)
-		if record := s.requireSuccess(p, follower, &pb.ProcedureRequest{Kind: pb.ProcedureKind_RECORD_SUSPENSION}); len(record.ControlVoters) != 2 {
+		if record := s.requireSuccess(p, follower, s.newSuspensionRecord()); len(record.ControlVoters) != 2 {
 			s.fail("procedure", "the record is {%v}, expected one by a node without a leader", record)
 		}
 		heal()
-		s.requireSuccess(p, s.machines[0], &pb.ProcedureRequest{Kind: suspendKind, RecordedAnnouncementId: id})
+		s.requireSuccess(p, s.machines[0], s.newRelayedSuspension(id))
 		sendUnixMs := s.commitInEast(p)
 		p.sleep(3 * time.Second)
 		s.requireInWindow(s.promoteWestWithOverride(p), sendUnixMs)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
@@ -55,6 +57,31 @@ func TestWitnessAdmitsNewStandbyInstance(t *testing.T) {
 		p.sleep(s.getLeaseExpiryTime())
 		s.requireService(p, east)
 	})
+}
+
+// East cannot tell whether the two nodes that empty ones have replaced are destroyed, or are cut off and promoted.
+// With one replica, no promotion can do without the third node.
+func TestReformedStandbyKeepsOnlyVoteThatLostNodesCannotUse(t *testing.T) {
+	for _, shape := range []siteShape{{3, 3}, {3, 1}} {
+		for _, hasWitness := range []bool{false, true} {
+			t.Run(fmt.Sprint(shape, " witness=", hasWitness), func(t *testing.T) {
+				t.Parallel()
+				require.NoError(t, checkScriptAlone(Options{hasWitness: hasWitness, standbyShapes: []siteShape{shape}}, func(s *simulation, p *process) {
+					s.monitor.arbitration.isAdmissionBlocked, s.faults.hasLostStandbyData = true, true
+					healWitness := s.cutLocations(east, witnessLocation)
+					s.wipeDisks(s.listMembers(west)[1:]...)
+					if p.sleep(s.getLeaseExpiryTime() + 5*time.Second); shape == (siteShape{3, 3}) {
+						s.requireNoService(p, east)
+						if healWitness(); !hasWitness {
+							s.requireOverrideRefusal(p, east, newSuspension())
+							s.requireDecision(p, east, addOverride(newSuspension()))
+						}
+					}
+					s.requireService(p, east)
+				}))
+			})
+		}
+	}
 }
 
 // reinitializePrimary returns once west has attached a new instance of east, which is stopped.
@@ -135,7 +162,7 @@ func (s *simulation) suspendWithRelayedVote(p *process) bool {
 	if record.Add(standby.getStatus(), s.runExactRequest(p, standby, record.NewRequest(false)), nil); record.Check() != nil {
 		return false
 	}
-	request.RecordedAnnouncementId = refusal.AnnouncementId
+	record.AddProof(request)
 	s.requireDecision(p, east, request)
 	return true
 }

@@ -59,8 +59,8 @@ func TestRestoredDisksWithLiftedLimitServeOnlyAfterNewSuspension(t *testing.T) {
 				if refusal.GetState() == pb.Procedure_SUCCEEDED {
 					s.fail("P7 loss window", "the suspension has succeeded, although the standby takes the limit to be in force")
 				}
-				s.requireSuccess(p, s.listMachines(west)[0], &pb.ProcedureRequest{Kind: pb.ProcedureKind_RECORD_SUSPENSION})
-				request.RecordedAnnouncementId = refusal.GetAnnouncementId()
+				s.requireSuccess(p, s.listMachines(west)[0], s.newSuspensionRecord())
+				request.RecordedAnnouncementId, request.ExpectedInstanceId = refusal.GetAnnouncementId(), refusal.GetOtherInstanceId()
 				if s.runRequest(p, m, request); !s.isReadServed(p, m, key) {
 					s.fail("progress of reads", "a suspension after the restore has not waived its check")
 				}

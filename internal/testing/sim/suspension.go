@@ -30,7 +30,7 @@ func (s *simulation) recordSuspension(p *process, own *pb.SiteStatus, request *p
 	switch {
 	case record.Check() == nil:
 		s.counts["suspension recorded by the operator"]++
-		request.RecordedAnnouncementId = announcement.AnnouncementId
+		record.AddProof(request)
 	case record.Refusal != nil && request.Kind == pb.ProcedureKind_SUSPEND_STANDBY, !s.drawChance(0.3):
 		return
 	default:
