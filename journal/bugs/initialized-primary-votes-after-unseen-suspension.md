@@ -8,6 +8,8 @@
 
 **Fix.** The standby remembers the last notice that the record's own primary has returned. A new instance votes, and gets a relayed vote, only while that is the current one. The relay names the instance that asks, so the runbook "Repair lost history" still needs no override.
 
+**Failed attempt.** That alone passed three seeds, and failed a fourth. The new instance had created a first record whose random claim ID outranked the standby's, which adopted it. A standby with data now ignores such a record.
+
 **Cost.** Without a witness, both commands need the override if the standby has restarted, or had no control leader, since it last heard the old primary.
 
-**Tests.** `sim`: `TestInitializedPrimaryHasNoVoteAfterUnseenSuspension`, with two mutants.
+**Tests.** `sim`: `TestInitializedPrimaryHasNoVoteAfterUnseenSuspension`, with three mutants.

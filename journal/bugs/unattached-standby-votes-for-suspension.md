@@ -8,6 +8,6 @@
 
 **Fix.** The primary's refusal names its attached instance, and any other instance refuses to record the suspension (A8). `node remove` relays its vote through the same code.
 
-**Cost.** Two fields in the procedure's messages. A command or a standby with the binary of 4ec7aff2 does not check them.
+**Cost.** Two fields in the procedure's messages. A command or a standby with the binary of 4ec7aff2 does not check them, which [was another bug](previous-command-relays-vote.md).
 
 **Test.** The scenario `unattached-standby-votes-for-suspension`.

@@ -61,11 +61,19 @@ func (t *transition) advanceArbitration() {
 	if vote.GetProposal() != nil && !t.maySitesDecide() {
 		vote = &wire.ArbiterVote{Record: vote.Record}
 	}
-	if record := arbiter.FindDecision(t.state.Arbitration, vote); record != nil && !t.state.IsOtherSiteDetached {
+	if record := arbiter.FindDecision(t.state.Arbitration, vote); record != nil && !t.state.IsOtherSiteDetached && !t.isRecordOfNewPrimary(record) {
 		t.adoptRecord(record)
 	}
 	t.advanceContinuity()
 	t.maybeEndOutdatedPromotion(previous)
+}
+
+// isRecordOfNewPrimary reports whether a primary without a vote has created record after `init`. It can outrank this
+// standby's in the same term, and would take the place of the instance that has sent the standby's data.
+func (t *transition) isRecordOfNewPrimary(record *wire.ArbiterRecord) bool {
+	own, mayHaveData := t.getRecord(), t.Shards.HasData || t.Shards.PendingCount > 0
+	isUnrelated := own != nil && record.Term == own.Term && record.ClaimId != own.ClaimId && !arbiter.NamesInstance(own, record.PrimaryInstanceId)
+	return isUnrelated && t.getRole().IsStandby() && mayHaveData && !t.maySitesDecide()
 }
 
 // maySitesDecide reports whether the votes of this site and the attached one make a decision.

@@ -28,6 +28,11 @@ func init() {
 			replacement: `return instanceID == 0 || request.ExpectedInstanceId == instanceID || request.ExpectedInstanceId == 0 ||`,
 		},
 		{
+			name: "A8 a standby adopts a new instance's first record", test: "TestInitializedPrimaryHasNoVoteAfterUnseenSuspension",
+			original:    `return isUnrelated && t.getRole().IsStandby() &&`,
+			replacement: `return isUnrelated && false &&`,
+		},
+		{
 			name: "A8 a new instance confirms a notice", test: "TestInitializedPrimaryHasNoVoteAfterUnseenSuspension",
 			original:    `remote.GetInstanceId() == t.getRecord().PrimaryInstanceId &&`,
 			replacement: `remote != nil &&`,

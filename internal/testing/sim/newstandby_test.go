@@ -134,7 +134,7 @@ func TestInitializedPrimaryHasNoVoteAfterUnseenSuspension(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runArbiterScript(t, false, func(s *simulation, p *process) {
+			script := func(s *simulation, p *process) {
 				suspend(s, p)
 				heal := s.cutLocations(east, west)
 				s.reinitializeSite(p, s.listMembers(east), nil)
@@ -145,7 +145,11 @@ func TestInitializedPrimaryHasNoVoteAfterUnseenSuspension(t *testing.T) {
 				s.waitForNewPrimaryInstance(p)
 				s.requireOverrideRefusal(p, west, newPromotion())
 				s.requireDecision(p, west, addOverride(newPromotion()))
-			})
+			}
+			// A random claim ID decides whether the new instance's first record outranks that of west.
+			for seed := range uint64(12) {
+				require.NoError(t, checkScriptAlone(Options{Seed: seed, standbyShapes: leaseShapes}, script), "seed %d", seed)
+			}
 		})
 	}
 }
