@@ -69,11 +69,11 @@ func (t *transition) advanceArbitration() {
 }
 
 // isRecordOfNewPrimary reports whether a primary without a vote has created record after `init`. It can outrank this
-// standby's in the same term, and would take the place of the instance that has sent the standby's data.
+// standby's in the same term, and would take the place of the instance that has sent the standby's data. A lift has had a vote or the override.
 func (t *transition) isRecordOfNewPrimary(record *wire.ArbiterRecord) bool {
 	own, mayHaveData := t.getRecord(), t.Shards.HasData || t.Shards.PendingCount > 0
 	isUnrelated := own != nil && record.Term == own.Term && record.ClaimId != own.ClaimId && !arbiter.NamesInstance(own, record.PrimaryInstanceId)
-	return isUnrelated && t.getRole().IsStandby() && mayHaveData && !t.maySitesDecide()
+	return isUnrelated && t.getRole().IsStandby() && !record.IsLimitLifted && mayHaveData && !t.maySitesDecide()
 }
 
 // maySitesDecide reports whether the votes of this site and the attached one make a decision.

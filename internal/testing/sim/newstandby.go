@@ -20,12 +20,13 @@ func findRecordedRemoteInstance(state *wire.SiteState) uint64 {
 	}
 }
 
-// isRemoteArbiterRunning reports whether a node of the other site runs, apart from those of an instance that the record of site does not name.
+// isRemoteArbiterRunning reports whether a node of the other site runs, apart from those of a standby that the record of site does not name.
 func (s *simulation) isRemoteArbiterRunning(site string) bool {
 	recordedID := findRecordedRemoteInstance(s.monitor.siteStates[site])
 	return slices.ContainsFunc(s.machines, func(m *machine) bool {
-		instanceID := s.monitor.nodeStates[m.settings.ID].GetInstanceId()
-		return m.settings.Site == getOtherSite(site) && m.instance != nil && (recordedID == 0 || instanceID == 0 || instanceID == recordedID)
+		state := s.monitor.nodeStates[m.settings.ID]
+		isNewStandby := recordedID != 0 && state.GetInstanceId() != 0 && state.InstanceId != recordedID && state.Mode.Role.IsStandby()
+		return m.settings.Site == getOtherSite(site) && m.instance != nil && !isNewStandby
 	})
 }
 

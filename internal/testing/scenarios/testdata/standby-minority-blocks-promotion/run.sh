@@ -15,7 +15,8 @@ run_step run_cli local wipe "${lost_nodes[@]}"
 run_step run_cli local restart "${lost_nodes[@]}"
 
 if ! is_control_run; then
-	cli_timeout_seconds=15 run_cli node recover --force
+	# The flag states that the replaced machines are stopped, so the site keeps its vote.
+	cli_timeout_seconds=15 run_cli node recover --force --allow-unreported-loss
 	! run_cli promote --force --site west --allow-unreported-loss >"$directory/step.log" 2>&1 || report_failure "the unchecked survivor was promoted"
 	grep --quiet 'site detach' "$directory/step.log" || report_failure "the refusal names no way to the data: $(get_last_line)"
 	run_step run_cli local restart east
