@@ -14,7 +14,7 @@ func (state *SiteState) IsReplacedStandby() bool {
 // IsUnadmittedStandby reports whether the record of the site's primary names another instance as its standby.
 // That one may have been promoted, so the site's cut confirms nothing, and only the override can use it.
 func (state *SiteState) IsUnadmittedStandby() bool {
-	record := state.Remote.GetVote().GetRecord()
+	record := state.GetRemote().GetVote().GetRecord()
 	return record.GetStandbyInstanceId() != 0 && record.StandbyInstanceId != state.InstanceId && record.PrimaryInstanceId != state.InstanceId
 }
 

@@ -83,7 +83,7 @@ func TestSuspensionWithoutLinkNeedsRecordInStandby(t *testing.T) {
 	require.NoError(t, checkWindowScript(siteShape{3, 3}, func(s *simulation, p *process) {
 		s.cutLinkPastLagLimit(p)
 		id := s.requireAnnouncementRefusal(p, &pb.ProcedureRequest{Kind: suspendKind})
-		s.requireAnnouncementRefusal(p, s.newRelayedSuspension(id + 1))
+		s.requireAnnouncementRefusal(p, s.newRelayedSuspension(id+1))
 		s.requireProcedure(p, s.listMachines(west)[1], pb.ProcedureKind_RECORD_SUSPENSION)
 		// The command of 4ec7aff2 does not say which instance has voted.
 		s.requireAnnouncementRefusal(p, &pb.ProcedureRequest{Kind: suspendKind, RecordedAnnouncementId: id})
