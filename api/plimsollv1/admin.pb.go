@@ -549,7 +549,7 @@ func (x *SiteStatus) GetProcedureCount() uint64 {
 	return 0
 }
 
-// WaitingNode has started, and neither votes nor answers until more of its observers vouch for its disk.
+// WaitingNode has started, and serves nothing until more of its observers vouch for its disk, and have synced its start.
 type WaitingNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`

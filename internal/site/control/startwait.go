@@ -56,13 +56,12 @@ func (a *Agent) MarkMissedRecovery(newer *wire.SiteState) []wal.Metadata {
 
 func hasMissedRecovery(self kv.NodeID, stored, newer *wire.SiteState) bool {
 	missed := newer.Timelines[min(len(stored.Timelines), len(newer.Timelines)):]
-	hasRecovered := newer.LastRecoveryVersion > stored.Version || newer.InstanceId != stored.InstanceId
-	if !stored.HasStoredVersion(version.V5) {
-		// Earlier versions record no recovery, and these are signs of a failover or a switchover too.
-		hasRecovered = newer.Version-stored.Version >= minRecoveryVersionGap ||
-			newer.Fence.GetIsRecovery() && !stored.Fence.GetIsRecovery() ||
-			slices.ContainsFunc(missed, func(timeline *wire.Timeline) bool { return !timeline.Lossless })
-	}
+	mayHaveContinued := newer.Version-stored.Version >= minRecoveryVersionGap ||
+		newer.Fence.GetIsRecovery() && !stored.Fence.GetIsRecovery() ||
+		slices.ContainsFunc(missed, func(timeline *wire.Timeline) bool { return !timeline.Lossless })
+	// A failover or a switchover has those signs too. Deployment version 5 records the difference.
+	hasRecovered := mayHaveContinued &&
+		(!stored.HasStoredVersion(version.V5) || newer.LastRecoveryVersion > stored.Version || newer.InstanceId != stored.InstanceId)
 	// A survivor that restarts during the command is like one that was cut off. If it distrusted
 	// its disk, each shard that it shares with one lost node would lose its majority too.
 	hasMissedOnlyRecoveries := !slices.ContainsFunc(missed, func(timeline *wire.Timeline) bool { return !timeline.IsRollback })
