@@ -8,4 +8,4 @@
 
 **Fix.** After a failed standby read, both ask the primary, if necessary at the start of the next read.
 
-**Tests.** Scenario `java-standby-reads-wait-after-rollback`. Conformance: `TestRevertedDisks`.
+**Tests.** Scenario `java-standby-reads-wait-after-rollback`. Conformance: `TestStandbyReadAfterRevert`.

@@ -42,8 +42,8 @@ func TestAutomaticFailover(t *testing.T) {
 	})
 }
 
-// TestRevertedDisks reverts both sites to below a standby read. Its reads end before a standby's wait for that timestamp does.
-func TestRevertedDisks(t *testing.T) {
+// TestStandbyReadAfterRevert reverts both sites to below a standby read. Its reads end before a standby's wait for that timestamp does.
+func TestStandbyReadAfterRevert(t *testing.T) {
 	runForEachClient(t, localcluster.Options{PrimaryNodeCount: 1, StandbyNodeCount: 1}, func(t *testing.T, f fixture) {
 		t.Helper()
 		ctx, ids := t.Context(), f.cluster.NodeIDs()
