@@ -493,6 +493,8 @@ type Heartbeat struct {
 	ForwardedPeers []uint32 `protobuf:"varint,522,rep,packed,name=forwarded_peers,json=forwardedPeers,proto3" json:"forwarded_peers,omitempty"`
 	// The time since the sender's last LinkProbe from the other site. Absent before the first one, and from 4ec7aff2.
 	LinkProbeAgeMs *uint64 `protobuf:"varint,523,opt,name=link_probe_age_ms,json=linkProbeAgeMs,proto3,oneof" json:"link_probe_age_ms,omitempty"`
+	// How far most peers' data connections to the sender are behind their heartbeats. It is present if a DataProbe accompanies the heartbeat.
+	DataLagMs *uint32 `protobuf:"varint,524,opt,name=data_lag_ms,json=dataLagMs,proto3,oneof" json:"data_lag_ms,omitempty"`
 	// As in Liveness. Only a node in the same condition accepts the heartbeat.
 	IsUnvouched   bool `protobuf:"varint,700,opt,name=is_unvouched,json=isUnvouched,proto3" json:"is_unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -819,6 +821,13 @@ func (x *Heartbeat) GetForwardedPeers() []uint32 {
 func (x *Heartbeat) GetLinkProbeAgeMs() uint64 {
 	if x != nil && x.LinkProbeAgeMs != nil {
 		return *x.LinkProbeAgeMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetDataLagMs() uint32 {
+	if x != nil && x.DataLagMs != nil {
+		return *x.DataLagMs
 	}
 	return 0
 }
@@ -2372,7 +2381,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\x12)\n" +
 	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\x125\n" +
 	"\tcut_proof\x18\xe0\x03 \x01(\v2\x17.plimsoll.wire.CutProofR\bcutProof\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xc2\x0f\n" +
+	"\x16ControlSnapshotRequest\"\xf8\x0f\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -2419,9 +2428,11 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x0fsuspected_links\x18\x88\x04 \x03(\rR\x0esuspectedLinks\x12\"\n" +
 	"\fis_forwarded\x18\x89\x04 \x01(\bR\visForwarded\x12(\n" +
 	"\x0fforwarded_peers\x18\x8a\x04 \x03(\rR\x0eforwardedPeers\x12/\n" +
-	"\x11link_probe_age_ms\x18\x8b\x04 \x01(\x04H\x00R\x0elinkProbeAgeMs\x88\x01\x01\x12\"\n" +
+	"\x11link_probe_age_ms\x18\x8b\x04 \x01(\x04H\x00R\x0elinkProbeAgeMs\x88\x01\x01\x12$\n" +
+	"\vdata_lag_ms\x18\x8c\x04 \x01(\rH\x01R\tdataLagMs\x88\x01\x01\x12\"\n" +
 	"\fis_unvouched\x18\xbc\x05 \x01(\bR\visUnvouchedB\x14\n" +
-	"\x12_link_probe_age_msJ\x04\b\x14\x10\x15\"\xc8\x03\n" +
+	"\x12_link_probe_age_msB\x0e\n" +
+	"\f_data_lag_msJ\x04\b\x14\x10\x15\"\xc8\x03\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +

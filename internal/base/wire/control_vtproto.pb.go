@@ -223,6 +223,10 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 		tmpVal := *rhs
 		r.LinkProbeAgeMs = &tmpVal
 	}
+	if rhs := m.DataLagMs; rhs != nil {
+		tmpVal := *rhs
+		r.DataLagMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1081,6 +1085,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.DataLagMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DataLagMs))
+		i--
+		dAtA[i] = 0x20
 		i--
 		dAtA[i] = 0xe0
 	}
@@ -3271,6 +3282,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.LinkProbeAgeMs != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.LinkProbeAgeMs))
+	}
+	if m.DataLagMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.DataLagMs))
 	}
 	if m.IsUnvouched {
 		n += 3
@@ -5909,6 +5923,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LinkProbeAgeMs = &v
+		case 524:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataLagMs", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DataLagMs = &v
 		case 700:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsUnvouched", wireType)
@@ -11411,6 +11445,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LinkProbeAgeMs = &v
+		case 524:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataLagMs", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DataLagMs = &v
 		case 700:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsUnvouched", wireType)

@@ -24,8 +24,11 @@ const (
 // LinkProbe goes from any node to the other site's control leader, and from a primary's node to all of the standby's. The receiver returns it.
 // It needs deployment version 3 on both sites.
 type LinkProbe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsReply       bool                   `protobuf:"varint,1,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	IsReply bool                   `protobuf:"varint,1,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	// If not zero, the probe has passed this node of the sender's site, and the receiver routes
+	// its messages for the sender through it instead of replying. It needs deployment version 5.
+	Intermediate  uint32 `protobuf:"varint,2,opt,name=intermediate,proto3" json:"intermediate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,13 +70,80 @@ func (x *LinkProbe) GetIsReply() bool {
 	return false
 }
 
+func (x *LinkProbe) GetIntermediate() uint32 {
+	if x != nil {
+		return x.Intermediate
+	}
+	return 0
+}
+
+// DataProbe accompanies a Heartbeat on the data lane. It needs deployment version 5.
+type DataProbe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as in that heartbeat.
+	ProcessId     uint64 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	SendTimeNs    int64  `protobuf:"varint,2,opt,name=send_time_ns,json=sendTimeNs,proto3" json:"send_time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DataProbe) Reset() {
+	*x = DataProbe{}
+	mi := &file_internal_base_wire_linkprobe_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DataProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DataProbe) ProtoMessage() {}
+
+func (x *DataProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_linkprobe_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DataProbe.ProtoReflect.Descriptor instead.
+func (*DataProbe) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_linkprobe_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DataProbe) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *DataProbe) GetSendTimeNs() int64 {
+	if x != nil {
+		return x.SendTimeNs
+	}
+	return 0
+}
+
 var File_internal_base_wire_linkprobe_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_linkprobe_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/base/wire/linkprobe.proto\x12\rplimsoll.wire\"&\n" +
+	"\"internal/base/wire/linkprobe.proto\x12\rplimsoll.wire\"J\n" +
 	"\tLinkProbe\x12\x19\n" +
-	"\bis_reply\x18\x01 \x01(\bR\aisReplyB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
+	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12\"\n" +
+	"\fintermediate\x18\x02 \x01(\rR\fintermediate\"L\n" +
+	"\tDataProbe\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x06R\tprocessId\x12 \n" +
+	"\fsend_time_ns\x18\x02 \x01(\x03R\n" +
+	"sendTimeNsB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_linkprobe_proto_rawDescOnce sync.Once
@@ -87,9 +157,10 @@ func file_internal_base_wire_linkprobe_proto_rawDescGZIP() []byte {
 	return file_internal_base_wire_linkprobe_proto_rawDescData
 }
 
-var file_internal_base_wire_linkprobe_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_base_wire_linkprobe_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_base_wire_linkprobe_proto_goTypes = []any{
 	(*LinkProbe)(nil), // 0: plimsoll.wire.LinkProbe
+	(*DataProbe)(nil), // 1: plimsoll.wire.DataProbe
 }
 var file_internal_base_wire_linkprobe_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -110,7 +181,7 @@ func file_internal_base_wire_linkprobe_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_linkprobe_proto_rawDesc), len(file_internal_base_wire_linkprobe_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

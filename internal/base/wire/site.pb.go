@@ -2576,6 +2576,8 @@ type SiteProgress struct {
 	FullArchiveNode uint32 `protobuf:"varint,220,opt,name=full_archive_node,json=fullArchiveNode,proto3" json:"full_archive_node,omitempty"`
 	// On a primary: the ShardReport.challenge_request values since which every shard has accepted its standby's history.
 	AnsweredRequests []uint64 `protobuf:"fixed64,104,rep,packed,name=answered_requests,json=answeredRequests,proto3" json:"answered_requests,omitempty"`
+	// On a primary: history_challenge only answers such requests, and that for the last started process has ended.
+	IsChallengeRequested bool `protobuf:"varint,105,opt,name=is_challenge_requested,json=isChallengeRequested,proto3" json:"is_challenge_requested,omitempty"`
 	// On a primary with unchecked restored shards: the lowest RestoreReport.complete_up_to, once all shards have reported one.
 	RestoredUpTo *uint64 `protobuf:"varint,110,opt,name=restored_up_to,json=restoredUpTo,proto3,oneof" json:"restored_up_to,omitempty"`
 	// On a primary: the highest commit timestamp of any shard. Leaders close it even while the cut stands still.
@@ -2731,6 +2733,13 @@ func (x *SiteProgress) GetAnsweredRequests() []uint64 {
 		return x.AnsweredRequests
 	}
 	return nil
+}
+
+func (x *SiteProgress) GetIsChallengeRequested() bool {
+	if x != nil {
+		return x.IsChallengeRequested
+	}
+	return false
 }
 
 func (x *SiteProgress) GetRestoredUpTo() uint64 {
@@ -4187,7 +4196,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\aleaving\x18\x03 \x03(\rR\aleaving\x126\n" +
 	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\x12\x13\n" +
 	"\x04lost\x18\x82\x01 \x03(\rR\x04lost\x127\n" +
-	"\x17requires_staged_refills\x18\x83\x01 \x01(\bR\x15requiresStagedRefills\"\xa7\x06\n" +
+	"\x17requires_staged_refills\x18\x83\x01 \x01(\bR\x15requiresStagedRefills\"\xdd\x06\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +
@@ -4207,7 +4216,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\vlease_epoch\x18\xc8\x01 \x01(\x04R\n" +
 	"leaseEpoch\x12+\n" +
 	"\x11full_archive_node\x18\xdc\x01 \x01(\rR\x0ffullArchiveNode\x12+\n" +
-	"\x11answered_requests\x18h \x03(\x06R\x10answeredRequests\x12)\n" +
+	"\x11answered_requests\x18h \x03(\x06R\x10answeredRequests\x124\n" +
+	"\x16is_challenge_requested\x18i \x01(\bR\x14isChallengeRequested\x12)\n" +
 	"\x0erestored_up_to\x18n \x01(\x04H\x00R\frestoredUpTo\x88\x01\x01\x12 \n" +
 	"\vlast_commit\x18\xba\x04 \x01(\x04R\n" +
 	"lastCommitB\x11\n" +

@@ -702,6 +702,7 @@ func (m *SiteProgress) CloneVT() *SiteProgress {
 	r.LagCause = m.LagCause
 	r.LeaseEpoch = m.LeaseEpoch
 	r.FullArchiveNode = m.FullArchiveNode
+	r.IsChallengeRequested = m.IsChallengeRequested
 	r.LastCommit = m.LastCommit
 	if rhs := m.Backlogs; rhs != nil {
 		tmpContainer := make([]*ShardBacklog, len(rhs))
@@ -3434,6 +3435,18 @@ func (m *SiteProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.IsChallengeRequested {
+		i--
+		if m.IsChallengeRequested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.AnsweredRequests) > 0 {
 		for iNdEx := len(m.AnsweredRequests) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -5626,6 +5639,9 @@ func (m *SiteProgress) SizeVT() (n int) {
 	}
 	if len(m.AnsweredRequests) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.AnsweredRequests)*8)) + len(m.AnsweredRequests)*8
+	}
+	if m.IsChallengeRequested {
+		n += 3
 	}
 	if m.RestoredUpTo != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RestoredUpTo))
@@ -12338,6 +12354,26 @@ func (m *SiteProgress) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredRequests", wireType)
 			}
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsChallengeRequested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsChallengeRequested = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoredUpTo", wireType)
@@ -21361,6 +21397,26 @@ func (m *SiteProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredRequests", wireType)
 			}
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsChallengeRequested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsChallengeRequested = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoredUpTo", wireType)
