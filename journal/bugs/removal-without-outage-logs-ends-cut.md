@@ -15,7 +15,11 @@ That bound alone left the script with two nodes failing. The survivor of two vot
 its process has followed the group, its disk is not suspect, and the primary reports a cut that is neither zero nor higher.
 
 **Cost.** If the primary has discarded the rows at the cut, the removal waits until the node returns or the command is repeated with `--force`. The lag limit stays lifted meanwhile.
-If the survivor of two nodes or the primary has restarted since the other node died, nothing proves the confirmed cut, and the site must still reach the primary's watermark.
-That is open: `TestRemovalFromTwoNodesAfterPrimaryRestartKeepsStalledCut` is an expected failure.
+
+**After a restart of the primary,** which forgets the cut, its replicated record of the standby takes that role from deployment version 5. It confirms no cut of a re-formed control group before it has recorded that group.
+So the other voter has not continued alone if that record is the survivor's own state (`TestRemovalFromTwoNodesAfterPrimaryRestartKeepsStalledCut`, `TestSurvivorOfTwoNodesRequiresCutOfTheOther`).
+
+**After a restart of the survivor,** the site must still reach the primary's watermark. Its disk may have been reverted, and only the dead node could tell. The primary's cut does not replace that,
+because standby feeds may have delivered a later one. That is open: `TestRemovalFromTwoNodesAfterSurvivorRestartKeepsStalledCut` is an expected failure.
 
 **Test.** `TestRemovalFromTwoNodesKeepsStalledCut`, `TestRemovalWithoutOutageLogsKeepsStalledCut`, `TestRemovalWithoutOutageLogsRefillsAtCut` and `TestForcedRemovalWithoutOutageLogsGivesUpStalledCut`.

@@ -3,6 +3,7 @@ package control
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -47,9 +48,10 @@ func limitToHold(state *wire.SiteState, cut kv.Timestamp) kv.Timestamp {
 }
 
 // knowsConfirmedCut reports whether a standby's control group loses no cut by re-forming from this node's replica, as in a site of two nodes.
-// The primary's cut rules out that the other voter has continued alone. It is zero if the primary has forgotten it.
+// The primary's cut rules out that the other voter has continued alone. If the primary has forgotten it, its record of this site does.
 func (a *Agent) knowsConfirmedCut() bool {
 	group, primaryCut := a.lifecycle.group, a.getPrimaryProgress().GetCut()
-	isPrimaryCutKnown := primaryCut != 0 && a.link.getSilence(a.env.Now()) < timing.LinkTimeout
+	isStateRecorded := a.state.Allows(version.V5) && a.getPrimaryWatermark() != 0 && a.link.hasRecordedNoLaterSummary(a.state, a.env.Now())
+	isPrimaryCutKnown := (primaryCut != 0 || isStateRecorded) && a.link.getSilence(a.env.Now()) < timing.LinkTimeout
 	return isPrimaryCutKnown && primaryCut <= max(a.progress.Cut, group.machine.Cut) && a.state.MembershipTarget == nil && group.replica.HasEveryCommittedEntry()
 }

@@ -36,6 +36,10 @@ func (m *shardMonitor) adoptStandbyProgress(progress *wire.SiteProgress) {
 		// The shards' verdicts may be about the standby that was attached before.
 		return
 	}
+	if m.link.heartbeat.GetSummary().GetVersion() >= m.state.Remote.GetVersion()+minRecoveryVersionGap {
+		// The standby has re-formed its control group. Its other voters must be able to learn that, even after a restart of this site.
+		return
+	}
 	if remote := m.link.getStandbyProgress(progress.Timeline); remote != nil && !progress.AwaitsHistoryCheck && checks.LostCount == 0 {
 		progress.Cut, progress.VisibleCut, progress.VisibleWallTime = remote.Cut, remote.VisibleCut, remote.VisibleWallTime
 		progress.Backlogs = remote.Backlogs

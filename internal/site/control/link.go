@@ -20,9 +20,9 @@ type link struct {
 	heartbeat *wire.CrossSiteHeartbeat
 	details   *wire.CrossSiteDetails
 	// settings has the live nodes in the last details that listed the members.
-	settings     []*wire.NodeSettings
-	heardAt      time.Duration
-	epochCeiling uint64
+	settings                []*wire.NodeSettings
+	heardAt, detailsHeardAt time.Duration
+	epochCeiling            uint64
 	// olderSince is when the current run of older summaries began, or zero.
 	olderSince time.Duration
 	// isReset means that heartbeat is valid although the replicated summary has a higher version.
@@ -51,6 +51,12 @@ func (k *link) getSilence(now time.Duration) time.Duration {
 		return math.MaxInt64
 	}
 	return now - k.heardAt
+}
+
+// hasRecordedNoLaterSummary reports whether the other site has just said that it has replicated no summary of this site after that of state.
+// A node that the site's control group has left can get probes without details.
+func (k *link) hasRecordedNoLaterSummary(state *wire.SiteState, now time.Duration) bool {
+	return k.details != nil && now-k.detailsHeardAt < timing.LinkTimeout && k.details.RecordedSummaryVersion <= state.SummaryVersion
 }
 
 // describeConflict returns how the other site's configuration contradicts state, or "".
@@ -115,7 +121,7 @@ func (k *link) record(heartbeat *wire.CrossSiteHeartbeat, knownVersion uint64, n
 	}
 	k.heartbeat, k.heardAt, k.olderSince, k.isReset = heartbeat, now, 0, heartbeat.Summary.Version < knownVersion
 	if heartbeat.Details != nil {
-		k.details = heartbeat.Details
+		k.details, k.detailsHeardAt = heartbeat.Details, now
 	}
 	if len(heartbeat.Details.GetMembers()) > 0 {
 		k.settings = heartbeat.Details.Settings

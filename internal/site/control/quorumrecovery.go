@@ -120,7 +120,7 @@ func (a *Agent) mayLostVotersBePromoted() bool {
 		return false
 	}
 	// They could have moved this node's shards, but only with the primary, which would then know a later summary.
-	isStateCurrent := a.link.getSilence(now) < timing.LinkTimeout && a.link.details != nil && a.link.details.RecordedSummaryVersion <= a.state.SummaryVersion
+	isStateCurrent := a.link.hasRecordedNoLaterSummary(a.state, now)
 	hasOwnDisk := slices.Contains(replica.AppliedPosition().Voters, replica.ID())
 	return !isStateCurrent || !hasOwnDisk || !a.isNeededForPromotion()
 }

@@ -71,8 +71,13 @@ var formationMutants = []mutant{
 	},
 	{
 		name: "O5 the survivor of two nodes forgets the confirmed cut", test: "TestRemovalFromTwoNodesKeepsStalledCut",
-		original:    `isPrimaryCutKnown := primaryCut != 0 &&`,
-		replacement: `isPrimaryCutKnown := false &&`,
+		original:    `(primaryCut != 0 || isStateRecorded) &&`,
+		replacement: `(primaryCut != 0 || isStateRecorded) && false &&`,
+	},
+	{
+		name: "H7 the survivor of two nodes ignores that the other has continued alone", test: "TestSurvivorOfTwoNodesRequiresCutOfTheOther",
+		original:    `a.link.hasRecordedNoLaterSummary(a.state, a.env.Now())`,
+		replacement: `true`,
 	},
 	{
 		name: "O4 a replica that version 4 has evacuated supplies a move", test: "TestReplicaEvacuatedAtVersion4SuppliesNoMove",

@@ -322,13 +322,47 @@ func TestRemovalFromTwoNodesKeepsStalledCut(t *testing.T) {
 }
 
 func TestRemovalFromTwoNodesAfterPrimaryRestartKeepsStalledCut(t *testing.T) {
+	runOutageScript(t, twoNodeStandbyOptions, func(o standbyOutage) {
+		o.checkpointAboveCut(o.process, func() { o.crashUntilPrimaryLoss(o.failed) })
+		restartAfter(o.process, time.Second, o.listMachines(east)...)
+		o.process.sleep(3 * time.Second)
+		o.requirePromotionAfterControlRecovery()
+	})
+}
+
+func TestRemovalFromTwoNodesAfterSurvivorRestartKeepsStalledCut(t *testing.T) {
 	t.Parallel()
 	knownissue.RequireFailure(t, promotableCutCheck+".*must reach", checkScript(twoNodeStandbyOptions, func(s *simulation, p *process) {
 		p.sleep(3 * time.Second)
 		o := s.newStandbyOutage(p)
 		s.checkpointAboveCut(p, func() { o.crashUntilPrimaryLoss(o.failed) })
-		restartAfter(p, time.Second, s.listMachines(east)...)
+		restartAfter(p, time.Second, slices.DeleteFunc(s.listMachines(west), func(m *machine) bool { return m == o.failed })...)
 		p.sleep(3 * time.Second)
 		o.requirePromotionAfterControlRecovery()
 	}))
+}
+
+// Each node is given up in turn. The primary restarts in between, and forgets the cuts that the first survivor has confirmed.
+func TestSurvivorOfTwoNodesRequiresCutOfTheOther(t *testing.T) {
+	runOutageScript(t, twoNodeStandbyOptions, func(o standbyOutage) {
+		first, second := o.listMachines(west)[0], o.listMachines(west)[1]
+		giveUp := func(lost, survivor *machine) {
+			o.process.sleep(3 * time.Second)
+			o.orderRecovery([]*machine{survivor}, &pb.ReformGroupsRequest{LostNodes: []uint32{uint32(lost.settings.ID)}, PrecedesRemoval: true})
+			o.process.sleep(3 * time.Second)
+		}
+		heal := o.dropMessages(func(from, to *machine, _ wire.Message) bool { return from == second || to == second })
+		giveUp(second, first)
+		first.crash(true)
+		restartAfter(o.process, time.Second, o.listMachines(east)...)
+		heal()
+		formerVersion := o.monitor.nodeStates[second.settings.ID].Version
+		giveUp(first, second)
+		if state := o.monitor.nodeStates[second.settings.ID]; state.Version == formerVersion {
+			o.fail("setup", "node %d has not re-formed the control group", second.settings.ID)
+		} else if !state.HasRecoveredControlGroup && state.RequiredCut == 0 {
+			o.fail(promotableCutCheck, "node %d trusts its own cut", second.settings.ID)
+		}
+		panic(endOfScript)
+	})
 }
