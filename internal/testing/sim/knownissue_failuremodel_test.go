@@ -95,5 +95,7 @@ func TestLostMajorityKeepsAcknowledgedCommit(t *testing.T) {
 // The only survivor does not know that its prepare is committed, so the live rows could be those of another transaction. See journal/undecided-prepares.md.
 func TestUncertainPrepareOfLiveTransactionHasNoEntry(t *testing.T) {
 	t.Parallel()
-	knownissue.RequireFailure(t, "^P8 export at .*the live rows .* have the entries", checkExportOfLonePrepare(lonePrepare{}))
+	knownissue.RequireFailure(t, "^P8 export at .*the live rows .* have the entries", checkSeeds(func(seed uint64) error {
+		return checkExportOfLonePrepareAtSeed(seed, lonePrepare{})
+	}))
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -411,7 +412,7 @@ func TestEvacuatedReplicaDoesNotFollowPromotion(t *testing.T) {
 		o.requireProcedure(o.process, survivor, pb.ProcedureKind_PROMOTE)
 		// The shard's new replica does not answer.
 		allowReports := o.dropMessages(func(from, to *machine, message wire.Message) bool {
-			if leaders, _ := message.(*wire.Leaders); from == o.failed && o.monitor.nodeStates[from.settings.ID].Mode.Role.IsPrimary() && slices.Contains(leaders.GetShards(), 0) {
+			if leaders, _ := message.(*wire.Leaders); from == o.failed && o.haveWorkersPrimaryState(from) && slices.Contains(leaders.GetShards(), 0) {
 				o.fail("P10 second group", "the evacuated node leads shard 0 of the promoted site")
 			}
 			return to == o.failed && wire.GetShard(message) == 0 && isMessageOfType[*wire.LogReport](message)
@@ -419,5 +420,13 @@ func TestEvacuatedReplicaDoesNotFollowPromotion(t *testing.T) {
 		heal()
 		o.process.sleep(5 * time.Second)
 		allowReports()
+	})
+}
+
+// haveWorkersPrimaryState is false while a worker of m can still be handling an event that precedes the agent's state.
+func (s *simulation) haveWorkersPrimaryState(m *machine) bool {
+	isState := func(event loopEvent) bool { return isMessageOfType[*wire.SiteState](event.message) }
+	return s.monitor.nodeStates[m.settings.ID].Mode.Role.IsPrimary() && !slices.ContainsFunc(m.instance.loops[actor.FirstWorker:], func(l *loop) bool {
+		return slices.ContainsFunc(l.mailbox, isState) || slices.ContainsFunc(l.spare, isState)
 	})
 }

@@ -92,7 +92,7 @@ func TestStandbyWithoutSpaceGetsOnlyDeletes(t *testing.T) {
 		commit := func(mutation *pb.Mutation) *pb.Error {
 			topology := c.callMachine(o.machines[0], &pb.Request{GetTopology: &pb.GetTopologyRequest{}}).GetGetTopology()
 			request := &pb.CommitRequest{
-				TransactionId: o.drawTransactionID(kv.Epoch(topology.Epoch)).Append(nil), Mutations: []*pb.Mutation{mutation},
+				TransactionId: kv.NewTxnID(kv.Epoch(topology.Epoch), 0, o.random.Uint64()).Append(nil), Mutations: []*pb.Mutation{mutation},
 				ReadPoint: &pb.ReadPoint{Timeline: topology.Timelines[len(topology.Timelines)-1]},
 			}
 			return c.callMachine(o.machines[0], &pb.Request{Commit: request}).GetError()

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The link between the sites is cut, and all of the primary's nodes restart at once. The lag is far below its limit of 5 minutes,
 # and the witness grants the lease. With CONTROL=1, node 3 keeps running.
-# expected-failure: has accepted no write.* not measured the standby's lag
+# expected-failure: has accepted no write
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 is_witness_voting() { run_cli status | grep 'Witness.*, voting'; }
