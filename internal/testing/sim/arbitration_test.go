@@ -335,6 +335,16 @@ func TestAutoSuspensionNeedsVoteOfWitness(t *testing.T) {
 		s.requireBound(s.requireDecision(p, west, newPromotion()).LossWindow, pb.LossWindow_LAG_LIMIT)
 		s.requireNoService(p, east)
 	})
+	// The witness answers until the site has proposed the lift.
+	runArbiterScript(t, true, func(s *simulation, p *process) {
+		setAutoSuspendDelay(p, autoSuspendDelay, s.listBothSites()...)
+		hasProposed := func() bool { return s.monitor.siteStates[east].Arbitration.GetProposal() != nil }
+		s.cutWitnessLinks(func(m *machine) bool { return m.settings.Site == east && hasProposed() })
+		s.cutLocations(east, west)
+		s.waitForCondition(p, "the proposal", hasProposed)
+		p.sleep(s.getLeaseExpiryTime())
+		s.requireLimitLifted(false, "with an unanswered proposal")
+	})
 }
 
 // Both overrides are true when they are given. The first one's promotion is still running when its site stops.
