@@ -11,7 +11,4 @@
 
 **Cost.** A listing or apply of an earlier fork's entries also scans those of later timelines. The deletion's entry still does not show its range.
 
-**Open.** A primary that continues from reverted disks keeps its stripe of timestamps, so its range delete covers no insert that only the standby had (`range-delete-misses-other-history`, found by an independent tester (a model), on the order of entries).
-Covering those needs a scan of the entry's own timeline for each page, or an index of the range deletes.
-
 **Tests.** `TestLostRangeDeleteCoversInsertOfEarlierFork` and `TestDismissedRangeDeleteCoversNothing`.

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -22,13 +23,13 @@ type deletedRange struct {
 // lostRangeDelete is an entry that has deleted ranges.
 type lostRangeDelete struct {
 	position position
-	stripe   int64
+	origin   settledOrigin
 	ranges   []deletedRange
 }
 
-// lostRangeDeletes has those of the timelines that began at fork or later. fork is zero until they are read.
+// lostRangeDeletes has those with a timestamp from start on. start is zero until they are read.
 type lostRangeDeletes struct {
-	fork    uint64
+	start   kv.Timestamp
 	entries []lostRangeDelete
 }
 
@@ -58,18 +59,24 @@ func listDeletedRanges(rows []*pb.Row) (ranges []deletedRange) {
 
 // withLostRangeDeletes returns a Log that knows the lost range deletes that can follow the pending ones of entries.
 func (log Log) withLostRangeDeletes(ctx context.Context, entries []*pb.LostTransaction) (Log, error) {
-	found := lostRangeDeletes{fork: log.lostRanges.fork}
+	found := lostRangeDeletes{start: log.lostRanges.start}
 	for _, entry := range entries {
 		// Every absent key of a restored entry counts as changed.
-		if fork := entry.ForkTimestamp; entry.State == pb.LostTransaction_PENDING && fork != 0 && (found.fork == 0 || fork < found.fork) {
-			found.fork = fork
+		if entry.State != pb.LostTransaction_PENDING || entry.ForkTimestamp == 0 {
+			continue
 		}
+		// A primary that has lost the entry unnoticed continues in the same stripe.
+		start := kv.Timestamp(entry.ForkTimestamp)
+		if !entry.OnlyFromStandby {
+			start = failover.GetParentTimestampLimit(start)
+		}
+		found.start = min(cmp.Or(found.start, start), start)
 	}
-	if found.fork == log.lostRanges.fork {
+	if found.start == log.lostRanges.start {
 		return log, nil
 	}
 	keys := KeyRange()
-	keys.Start = entryID{timestamp: failover.GetParentTimestampLimit(kv.Timestamp(found.fork))}.getPrefix()
+	keys.Start = entryID{timestamp: found.start}.getPrefix()
 	for {
 		rows, hasMore, err := log.readEntryRows(ctx, keys, MaxPageSize)
 		if err != nil {
@@ -85,7 +92,7 @@ func (log Log) withLostRangeDeletes(ctx context.Context, entries []*pb.LostTrans
 				return log, err
 			}
 			if entry.State != pb.LostTransaction_DISMISSED {
-				found.entries = append(found.entries, lostRangeDelete{getPosition(entry), getStripe(entry), ranges})
+				found.entries = append(found.entries, lostRangeDelete{getPosition(entry), getOrigin(entry, pb.LostTransaction_PENDING), ranges})
 			}
 		}
 		if !hasMore {
@@ -96,10 +103,19 @@ func (log Log) withLostRangeDeletes(ctx context.Context, entries []*pb.LostTrans
 	}
 }
 
-// coversKey reports whether a later timeline than that of entry has deleted a range with key. One of its own has seen the key, and names it.
+// mayFollowUnseen reports whether the range delete is of a later timeline than entry, or of another history of its
+// stripe, whose timestamps do not order the two. One of the entry's own history has seen its keys, and names them.
+func (d lostRangeDelete) mayFollowUnseen(entry *pb.LostTransaction) bool {
+	if d.origin.stripe != getStripe(entry) {
+		return getPosition(entry).isBefore(d.position)
+	}
+	return d.origin != getOrigin(entry, pb.LostTransaction_PENDING)
+}
+
+// coversKey reports whether a lost transaction has deleted a range with key, without having seen entry.
 func (d lostRangeDeletes) coversKey(entry *pb.LostTransaction, key []byte, shardCount int) bool {
 	return slices.ContainsFunc(d.entries, func(later lostRangeDelete) bool {
-		return later.stripe != getStripe(entry) && getPosition(entry).isBefore(later.position) && slices.ContainsFunc(later.ranges, func(deleted deletedRange) bool {
+		return later.mayFollowUnseen(entry) && slices.ContainsFunc(later.ranges, func(deleted deletedRange) bool {
 			buckets := kv.ListRangeBuckets(key, shardCount)
 			return deleted.keys.Contains(key) && slices.Contains(buckets[:], deleted.bucket)
 		})

@@ -2,7 +2,6 @@
 # The standby has received inserts above its cut. The primary starts with --restored from an older copy and continues by the operator's override. A client
 # deletes the inserts' prefix there. West is promoted, and east rejoins. `apply --all --include-inserts` must not leave the rows live without a review.
 # CONTROL=1 deletes the keys by name.
-# expected-failure: lost inserts are live after apply
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$(dirname "$0")/../lib/disk_snapshots.sh" || exit 2
 set_west_faults() { run_step send_http_request 2 /debug/faults --fail --request PUT --data "$1"; }
@@ -33,6 +32,8 @@ set_west_faults '{}'
 run_step run_cli local link --heal
 cli_timeout_seconds=10 run_cli local restart east
 wait_until run_cli rejoin --site east
+# The search for range deletes must not depend on the entry of the earlier fork.
+wait_until run_cli reconcile dismiss "$(run_cli reconcile list | awk '/put other/ { print $1 }')"
 run_cli reconcile list
 run_cli reconcile apply --all --include-inserts 2>&1 | cut -c1-300
 run_step run_cli export --prefix shipment/7/
