@@ -66,7 +66,7 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus, availability str
 	standby := site.GetStandby()
 	if site.GetRole() == plimsollv1.SiteRole_PRIMARY {
 		writeField("Watermark", "%v, %d prepares in doubt", kv.Timestamp(site.GetWatermark()), inDoubtCount)
-		writeField("Standby lag", "%s", describeLag(standby))
+		writeField("Standby lag", "%s", describeLag(site))
 	}
 	if unpromotable := health.DescribeUnpromotableTime(site); unpromotable != "" {
 		writeField("Promotion", "%s", unpromotable)
@@ -106,9 +106,13 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus, availability str
 	}
 }
 
-func describeLag(standby *plimsollv1.StandbyStatus) string {
+func describeLag(site *plimsollv1.SiteStatus) string {
+	standby := site.GetStandby()
 	if reason := standby.GetLimitLiftedReason(); reason != "" {
 		return "not limited: " + reason
+	}
+	if !health.KnowsSiteFigures(site) {
+		return fmt.Sprintf("unknown to node %d", site.GetNodeId())
 	}
 	lag := time.Duration(standby.GetLagMs()) * time.Millisecond
 	text := fmt.Sprintf("%v (limit %v)", lag, time.Duration(standby.GetLagLimitMs())*time.Millisecond)

@@ -184,10 +184,10 @@ func (g *Gateway) tickLease() {
 }
 
 func (g *Gateway) newLeaseError() *pb.Error {
-	subject := "the standby has not"
+	subject, repair := "the standby has not", "the link"
 	if g.site.HasShortLease() {
-		subject = "neither the witness nor the standby has"
+		subject, repair = "neither the witness nor the standby has", "the link or the witness"
 	}
 	return newError(pb.Error_UNAVAILABLE, "node %d has no read lease, because %s granted one within %v, and the standby may have been promoted; "+
-		"if it has not been, `plimsoll standby suspend` lets reads and writes go on without it", g.config.NodeID, subject, g.lease.grants.limit)
+		"repair %s; if the standby has not been promoted, `plimsoll standby suspend` lets reads and writes go on without it", g.config.NodeID, subject, g.lease.grants.limit, repair)
 }

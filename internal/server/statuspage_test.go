@@ -214,3 +214,57 @@ func TestStatusPageFollowsAFailover(t *testing.T) {
 	p.mustRunCommand("reconcile", "apply", "--all", "--include-inserts")
 	p.waitForText("No problems")
 }
+
+// A paused site answers no request, so the page's own requests to it time out as in a partition.
+func TestStatusPageExplainsLostArbiters(t *testing.T) {
+	p := startPageTest(t, localcluster.Options{PrimaryNodeCount: 1, ShardCount: 2, HasWitness: true, LagLimit: 10 * time.Minute})
+	p.openPage(1)
+	p.waitForText("No problems")
+	p.mustRunCommand("local", "kill", "witness")
+	p.waitForText("site east gets no answer from the witness.*still serves, but without the witness it stops if it loses site west or the link")
+
+	requireSuccess(t, p.Pause(p.NodeIDsOf(localcluster.West)...))
+	p.waitForText("site west does not answer this node", `Site west\s+unreachable`, "refuses writes and new reads.*\\s+Next: repair the link or the witness; if the standby has not been promoted")
+	p.requireNoText("still serves")
+	p.saveScreenshot("partition")
+
+	// Each swatch stays beside its label at the width of a phone.
+	for _, width := range []int64{320, 360, 390} {
+		requireSuccess(t, chromedp.Do(p.browser, chromedp.EmulateViewport(width, 800)))
+		p.waitForCondition(`[...document.querySelectorAll(".legend .shard")].every((swatch) => {
+			const label = document.createRange();
+			label.selectNode(swatch.nextSibling);
+			const box = swatch.getBoundingClientRect();
+			return [...label.getClientRects()].every((line) => line.top < box.bottom && box.top < line.bottom);
+		})`)
+	}
+	p.saveScreenshot("phone")
+}
+
+func TestStatusPageOfIsolatedNodeHasNoSiteFigures(t *testing.T) {
+	p := startPageTest(t, localcluster.Options{StandbyNodeCount: 1, ShardCount: 2})
+	p.openPage(1)
+	p.waitForText("No problems", `Commits per second, site east\s+\d`, `Standby lag\s+\d`)
+	requireSuccess(t, p.SetFaults(t.Context(), faults.Set{DropTo: []kv.NodeID{2, 3, 4}, DropFrom: []kv.NodeID{2, 3, 4}}, 1))
+	p.waitForText("This is only the view of node 1", `Commits per second, site east\s+–`, `Standby lag\s+–`, `Throttled per second, site east\s+–`)
+	p.saveScreenshot("isolated")
+	requireSuccess(t, p.SetFaults(t.Context(), faults.Set{}, 1))
+	p.waitForText(`Commits per second, site east\s+\d`, `Standby lag\s+\d`)
+
+	requireSuccess(t, p.Kill(1, 2))
+	p.openPage(4)
+	p.waitForText("as seen by node 3, site east has lost contact with node 1,2[^]*site west has lost contact with site east, where node 3 knows no control leader")
+	p.saveScreenshot("majority-dead")
+
+	// Commands in a site's facts are formatted as those in the findings are.
+	requireSuccess(t, chromedp.Do(p.browser, chromedp.Evaluate[chromedp.Void](`{
+		const fetchOriginal = fetch;
+		fetch = async (...parameters) => {
+			const overview = await (await fetchOriginal(...parameters)).json();
+			overview.sites[0].status.site_procedure = { kind: "PROMOTE", state: "RUNNING", message: "run \x60plimsoll rejoin\x60" };
+			return Response.json(overview);
+		};
+	}`)))
+	p.waitForText(`Procedure\s+promote running: run plimsoll rejoin`)
+	p.waitForElementCount("dd code", 1)
+}

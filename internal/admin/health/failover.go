@@ -63,9 +63,25 @@ func checkLink(site *pb.SiteStatus) (predicate, nextStep string) {
 	return predicate, fmt.Sprintf("repair the link; if the primary is lost, run `plimsoll promote --dry-run --site %s`", site.GetSite())
 }
 
+// explainSilentLink adds a likelier cause than the link to finding, a link_silent of site: only a control leader sends heartbeats.
+func explainSilentLink(finding Finding, site *pb.SiteStatus, sites []*pb.SiteStatus) Finding {
+	for _, other := range sites {
+		if other != site && other.GetControlLeader() == 0 && isPartialView(other) {
+			finding.Message = strings.Replace(finding.Message, "with site "+other.GetSite(),
+				fmt.Sprintf("with site %s, where node %d knows no control leader", other.GetSite(), other.GetNodeId()), 1)
+			// A primary's step already starts with the other site's nodes.
+			if !isPrimary(site) {
+				finding.NextStep = fmt.Sprintf("bring back a majority of the nodes of site %s; if they are running, %s", other.GetSite(), finding.NextStep)
+			}
+		}
+	}
+	return finding
+}
+
 func checkHighLag(site *pb.SiteStatus) (predicate, nextStep string) {
 	standby := site.GetStandby()
-	if !isPrimary(site) || lacksLeader(site) || isRefusingForLag(site) || standby.IsLimitLifted() || standby.GetLagMs() <= max(standby.GetLagLimitMs()/highLagDivisor, minHighLagMs) {
+	isRefusing := isRefusingForLag(site) || site.GetReadRefusal() != ""
+	if !isPrimary(site) || lacksLeader(site) || isRefusing || standby.IsLimitLifted() || standby.GetLagMs() <= max(standby.GetLagLimitMs()/highLagDivisor, minHighLagMs) {
 		return "", ""
 	}
 	lag, limit := time.Duration(standby.GetLagMs())*time.Millisecond, time.Duration(standby.GetLagLimitMs())*time.Millisecond

@@ -70,8 +70,15 @@ func CheckDeployment(sites []*pb.SiteStatus) []Finding {
 			findings = append(findings, Finding{Kind: rule.kind, Message: message, NextStep: nextStep})
 		}
 	}
-	for _, site := range sites {
+	// A site without a control leader causes findings in the other one, and causes come first.
+	leaderlessFirst := slices.SortedStableFunc(slices.Values(sites), func(a, b *pb.SiteStatus) int {
+		return cmp.Compare(min(a.GetControlLeader(), 1), min(b.GetControlLeader(), 1))
+	})
+	for _, site := range leaderlessFirst {
 		for _, finding := range CheckSite(site) {
+			if finding.Name == "link_silent" {
+				finding = explainSilentLink(finding, site, sites)
+			}
 			if finding.Name == "no_control_leader" && site.GetRole() != pb.SiteRole_STANDBY && isSuperseded(site, sites) {
 				finding.NextStep = formerPrimaryMajorityStep
 			} else if isReplacedPrimary(site, sites) {

@@ -79,6 +79,11 @@ func isRefusingWrites(site *pb.SiteStatus) bool {
 // IsFromNonMember reports whether site is the status of a node outside the site, which the site does not keep current.
 func IsFromNonMember(site *pb.SiteStatus) bool { return adminclient.IsFromNonMember(site) }
 
+// KnowsSiteFigures reports whether the node that answered is in a position to know the rates and the lag of site.
+func KnowsSiteFigures(site *pb.SiteStatus) bool {
+	return !isPartialView(site) && !adminclient.IsFromNonMember(site)
+}
+
 // DescribeMissingEntries returns why the reconciliation log of site may lack lost commits, or "".
 func DescribeMissingEntries(site *pb.SiteStatus) string {
 	return adminclient.DescribeMissingEntries(site)

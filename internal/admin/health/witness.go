@@ -20,6 +20,8 @@ func DescribeWitness(site *pb.SiteStatus) string {
 	switch {
 	case witness == nil:
 		return ""
+	case !witness.Reachable && witness.Build == "":
+		return fmt.Sprintf("%s, silent since this node began to ask, %v ago", witness.PeerAddress, getWitnessSilence(witness))
 	case !witness.Reachable:
 		return fmt.Sprintf("%s, silent for %v", witness.PeerAddress, getWitnessSilence(witness))
 	case !IsWitnessVoting(witness):
@@ -34,13 +36,21 @@ func getWitnessSilence(witness *pb.WitnessStatus) time.Duration {
 	return (time.Duration(witness.SilentMs) * time.Millisecond).Round(time.Second)
 }
 
+// describeMissingVote returns the clause that states what a witness without a vote means for a working primary, or "".
+func describeMissingVote(site *pb.SiteStatus) string {
+	if !isPrimary(site) || !DescribeAvailability(site, nil).IsComplete || site.GetLinkSilent() || site.GetOtherSite() == "" {
+		return ""
+	}
+	return fmt.Sprintf("; the site still serves, but without the witness it stops if it loses site %s or the link", site.GetOtherSite())
+}
+
 func checkWitnessContact(site *pb.SiteStatus) (predicate, nextStep string) {
 	witness := site.GetWitness()
 	if witness == nil || witness.Reachable {
 		return "", ""
 	}
 	predicate = fmt.Sprintf("gets no answer from the witness at %s, on node %d", witness.PeerAddress, site.GetNodeId())
-	return appendCause(predicate, witness.Refusal),
+	return appendCause(predicate, witness.Refusal) + describeMissingVote(site),
 		"repair its network or run `plimsoll witness start`; if its machine is lost, start another and run `plimsoll witness add`"
 }
 
@@ -48,7 +58,7 @@ func checkWitnessEnrollment(site *pb.SiteStatus) (predicate, nextStep string) {
 	if witness := site.GetWitness(); !witness.GetReachable() || IsWitnessVoting(witness) {
 		return "", ""
 	}
-	return "has a witness that does not vote, because the two sites have not enrolled it since its start",
+	return "has a witness that does not vote, because the two sites have not enrolled it since its start" + describeMissingVote(site),
 		"they do so by themselves once both are up and connected; follow that with `plimsoll status`"
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/admin/health"
 	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 )
@@ -21,6 +22,8 @@ const (
 type sample struct {
 	UnixMilliseconds int64 `json:"time_ms"`
 	// The rates cover the site, and the latencies this node.
+	// IsPartial means that the node could not know the site's rates, so that they cover only some nodes.
+	IsPartial     bool    `json:"partial,omitempty"`
 	CommitRate    float64 `json:"commit_rate"`
 	ThrottledRate float64 `json:"throttled_rate"`
 	// The latencies are nil if the node acknowledged no commit.
@@ -37,18 +40,19 @@ type totals struct {
 	time      time.Time
 	nodes     map[uint32]*pb.NodeStatus
 	latencies latencyCounts
+	isPartial bool
 }
 
-// getLag returns nil unless status is of a primary that has heard of a cut on its timeline.
+// getLag returns nil unless status is of a primary that has heard of a cut on its timeline, from a node that is in contact with its site.
 func getLag(status *pb.SiteStatus) (milliseconds *uint64) {
-	if status.Role != pb.SiteRole_PRIMARY || status.Standby.GetLagMs() == 0 || status.Standby.GetVisibleCut() == 0 {
+	if status.Role != pb.SiteRole_PRIMARY || !health.KnowsSiteFigures(status) || status.Standby.GetLagMs() == 0 || status.Standby.GetVisibleCut() == 0 {
 		return nil
 	}
 	return new(status.Standby.LagMs)
 }
 
 func readTotals(now time.Time, status *pb.SiteStatus, stats *gateway.Stats) totals {
-	result := totals{time: now, nodes: map[uint32]*pb.NodeStatus{}}
+	result := totals{time: now, nodes: map[uint32]*pb.NodeStatus{}, isPartial: !health.KnowsSiteFigures(status)}
 	for _, node := range status.Nodes {
 		if node.Alive {
 			result.nodes[node.Id] = node
@@ -91,7 +95,7 @@ func (h *history) record(current totals, lagMilliseconds *uint64) {
 	if h.previous = current; interval > maxSampleInterval {
 		return
 	}
-	next := sample{UnixMilliseconds: current.time.UnixMilli(), Lag: lagMilliseconds}
+	next := sample{UnixMilliseconds: current.time.UnixMilli(), Lag: lagMilliseconds, IsPartial: previous.isPartial || current.isPartial}
 	for id, node := range current.nodes {
 		next.addRates(previous.nodes[id], node, interval)
 	}

@@ -22,6 +22,8 @@ type siteView struct {
 	siteDocument
 	IsServing    bool                `json:"serving"`
 	Availability health.Availability `json:"availability"`
+	// IsPartial means that the node that answered cannot tell a failure of the site from its own isolation.
+	IsPartial bool `json:"partial"`
 	// IsFromNonMember means that Status has nothing current about the site.
 	IsFromNonMember  bool   `json:"from_non_member"`
 	Pin              string `json:"pin"`
@@ -84,7 +86,7 @@ func (p *Page) buildOverview(ctx context.Context) (overview, error) {
 func newSiteView(document siteDocument) siteView {
 	status := document.Status.SiteStatus
 	view := siteView{
-		Name: status.Site, siteDocument: document, IsFromNonMember: health.IsFromNonMember(status),
+		Name: status.Site, siteDocument: document, IsFromNonMember: health.IsFromNonMember(status), IsPartial: !health.KnowsSiteFigures(status),
 		IsServing: health.IsServing(status), Pin: health.DescribePin(status.Standby), LossWindow: health.DescribeLossWindow(status),
 		Witness: health.DescribeWitness(status), AutoFailover: health.DescribeAutoFailover(status),
 		LastAutoFailover: health.DescribeLastAutoFailover(status), Unpromotable: health.DescribeUnpromotableTime(status),

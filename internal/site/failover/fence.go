@@ -135,7 +135,7 @@ func DescribeFence(state *wire.SiteState) string {
 		if record := state.GetArbiterRecord(); !arbiter.IsHolder(state) && record.PrimarySite == state.Site {
 			return "the arbiters know a later promotion or recovery of this site than its disks do; run `plimsoll promote --force` on the other site"
 		}
-		return "the other site is being promoted"
+		return "the other site is being promoted, or has been promoted"
 	case wire.Fence_SUPERSEDED:
 		return "the other site has a later history; run `plimsoll rejoin` to become its standby"
 	case wire.Fence_SIBLING:

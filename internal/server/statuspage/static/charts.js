@@ -60,7 +60,7 @@ function drawChart(title, samples, format, ...series) {
 export function drawCharts(primary) {
   if (!primary) return [createElement("p", { class: "card label notice" }, "This node hears from no primary site, so the commit rate, latency and standby lag are unknown.")];
   const { status } = primary;
-  const samples = primary.samples ?? [];
+  const samples = (primary.samples ?? []).map((sample) => (sample.partial ? { ...sample, commit_rate: null, throttled_rate: null } : sample));
   return [
     drawChart(`Commits per second, site ${status.site}`, samples, formatCount, { field: "commit_rate" }),
     drawChart(`Commit latency, node ${status.node_id}`, samples, formatDuration,

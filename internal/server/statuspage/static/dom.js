@@ -13,6 +13,9 @@ export function createElement(tag, attributes, ...children) {
   return fillElement(document.createElement(tag), attributes, children);
 }
 
+// Commands are between backticks.
+export const drawText = (text) => text.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+
 export function createShape(tag, attributes, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }

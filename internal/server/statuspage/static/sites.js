@@ -1,13 +1,13 @@
 // Draws the card of one site.
 
-import { createElement, formatCount } from "./dom.js";
+import { createElement, drawText, formatCount } from "./dom.js";
 
 const formatTimestamp = (value) => `${BigInt(value) >> 16n}.${BigInt(value) & 0xffffn}`;
 const formatNodes = (ids) => ids.join(", ") || "none";
 const drawBadge = (level, text) => createElement("span", { class: `badge ${level}` }, text);
 
 function drawFacts(attributes, facts) {
-  return createElement("dl", attributes, ...facts.flatMap(([term, value]) => [createElement("dt", {}, term), createElement("dd", {}, value)]));
+  return createElement("dl", attributes, ...facts.flatMap(([term, value]) => [createElement("dt", {}, term), createElement("dd", {}, ...drawText(String(value)))]));
 }
 
 function listSiteFacts({ status, pin, loss_window, unpromotable, witness, auto_failover, last_auto_failover }) {
@@ -84,6 +84,8 @@ export function drawSite(site, selectedShard) {
   return createElement("article", { class: "card" },
     drawTitle(drawBadge("", status.role.replace("SITE_ROLE_UNSPECIFIED", "unknown").toLowerCase()),
       drawBadge(availability.complete ? "healthy" : "down", availability.label)),
+    createElement("p", site.partial ? { class: "label" } : { hidden: "" },
+      `This is only the view of node ${status.node_id}, which has lost contact with other nodes. The site may be working without it.`),
     drawFacts({}, listSiteFacts(site)),
     createElement("div", { class: `shards${serving ? "" : " not-serving"}` },
       ...status.shards.map((shard) => drawShard(shard, status, shard.shard === selectedShard))),

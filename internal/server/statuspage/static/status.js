@@ -1,7 +1,7 @@
 // Polls the node and redraws the page.
 
 import { drawCharts } from "./charts.js";
-import { createElement, findElement, updateChildren } from "./dom.js";
+import { createElement, drawText, findElement, updateChildren } from "./dom.js";
 import { drawSite } from "./sites.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -12,9 +12,6 @@ const LEVELS = { problem: "down", warning: "degraded" };
 let latest = {};
 // Maps a site's name to the shard whose details are shown.
 const selectedShards = new Map();
-
-// Commands are between backticks.
-const drawText = (text) => text.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
 
 // Draws findings that share their severity and next step.
 function drawFindings(findings) {
