@@ -41,6 +41,8 @@ type ShardCheckpoint struct {
 	EarliestWallTime int64 `protobuf:"varint,12,opt,name=earliest_wall_time,json=earliestWallTime,proto3" json:"earliest_wall_time,omitempty"`
 	// The primary's wall time at the start of the shard's last refill, or zero.
 	RefillWallTime int64 `protobuf:"varint,13,opt,name=refill_wall_time,json=refillWallTime,proto3" json:"refill_wall_time,omitempty"`
+	// The wall time of the last close record up to position, or zero. Releases up to 4ec7aff2 ignore it, and write none.
+	PreviousWallTime int64 `protobuf:"varint,14,opt,name=previous_wall_time,json=previousWallTime,proto3" json:"previous_wall_time,omitempty"`
 	// The first release ignores them, and writes none.
 	Incarnations []*Incarnation `protobuf:"bytes,100,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// The first release ignores it, and writes none.
@@ -167,6 +169,13 @@ func (x *ShardCheckpoint) GetRefillWallTime() int64 {
 	return 0
 }
 
+func (x *ShardCheckpoint) GetPreviousWallTime() int64 {
+	if x != nil {
+		return x.PreviousWallTime
+	}
+	return 0
+}
+
 func (x *ShardCheckpoint) GetIncarnations() []*Incarnation {
 	if x != nil {
 		return x.Incarnations
@@ -270,7 +279,7 @@ var File_internal_base_wire_checkpoint_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"#internal/base/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x1dinternal/base/wire/feed.proto\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\x1a internal/base/wire/rowdiff.proto\x1a\x1dinternal/base/wire/site.proto\"\xed\x05\n" +
+	"#internal/base/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x1dinternal/base/wire/feed.proto\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\x1a internal/base/wire/rowdiff.proto\x1a\x1dinternal/base/wire/site.proto\"\x9b\x06\n" +
 	"\x0fShardCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12'\n" +
@@ -284,7 +293,8 @@ const file_internal_base_wire_checkpoint_proto_rawDesc = "" +
 	"\twall_time\x18\n" +
 	" \x01(\x03R\bwallTime\x12,\n" +
 	"\x12earliest_wall_time\x18\f \x01(\x03R\x10earliestWallTime\x12(\n" +
-	"\x10refill_wall_time\x18\r \x01(\x03R\x0erefillWallTime\x12>\n" +
+	"\x10refill_wall_time\x18\r \x01(\x03R\x0erefillWallTime\x12,\n" +
+	"\x12previous_wall_time\x18\x0e \x01(\x03R\x10previousWallTime\x12>\n" +
 	"\fincarnations\x18d \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x124\n" +
 	"\tlog_index\x18x \x01(\v2\x17.plimsoll.wire.LogIndexR\blogIndex\x12'\n" +
 	"\x0funchecked_epoch\x18e \x01(\x04R\x0euncheckedEpoch\x12C\n" +

@@ -36,6 +36,7 @@ func (m *ShardCheckpoint) CloneVT() *ShardCheckpoint {
 	r.WallTime = m.WallTime
 	r.EarliestWallTime = m.EarliestWallTime
 	r.RefillWallTime = m.RefillWallTime
+	r.PreviousWallTime = m.PreviousWallTime
 	r.LogIndex = m.LogIndex.CloneVT()
 	r.UncheckedEpoch = m.UncheckedEpoch
 	r.CommitDigests = m.CommitDigests.CloneVT()
@@ -164,6 +165,11 @@ func (m *ShardCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if m.PreviousWallTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousWallTime))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.RefillWallTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefillWallTime))
@@ -354,6 +360,9 @@ func (m *ShardCheckpoint) SizeVT() (n int) {
 	}
 	if m.RefillWallTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefillWallTime))
+	}
+	if m.PreviousWallTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousWallTime))
 	}
 	if len(m.Incarnations) > 0 {
 		for _, e := range m.Incarnations {
@@ -701,6 +710,25 @@ func (m *ShardCheckpoint) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RefillWallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousWallTime", wireType)
+			}
+			m.PreviousWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1318,6 +1346,25 @@ func (m *ShardCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RefillWallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousWallTime", wireType)
+			}
+			m.PreviousWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -559,9 +559,11 @@ type SeekPoint struct {
 	// The primary's wall time after the issue of timestamp, in Unix nanoseconds, or zero.
 	WallTime int64 `protobuf:"varint,3,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The mode at log_index.
-	Mode          *Mode `protobuf:"bytes,4,opt,name=mode,proto3" json:"mode,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mode *Mode `protobuf:"bytes,4,opt,name=mode,proto3" json:"mode,omitempty"`
+	// The wall time of the last close record at or below timestamp, or zero. Releases up to 4ec7aff2 ignore it, and write none.
+	PreviousWallTime int64 `protobuf:"varint,5,opt,name=previous_wall_time,json=previousWallTime,proto3" json:"previous_wall_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SeekPoint) Reset() {
@@ -620,6 +622,13 @@ func (x *SeekPoint) GetMode() *Mode {
 		return x.Mode
 	}
 	return nil
+}
+
+func (x *SeekPoint) GetPreviousWallTime() int64 {
+	if x != nil {
+		return x.PreviousWallTime
+	}
+	return 0
 }
 
 // OverriddenVote is a commit or prepare record without effect, because of an earlier record.
@@ -738,12 +747,13 @@ const file_internal_base_wire_feed_proto_rawDesc = "" +
 	"\vseek_points\x18\x01 \x03(\v2\x18.plimsoll.wire.SeekPointR\n" +
 	"seekPoints\x12)\n" +
 	"\x05forks\x18\x02 \x03(\v2\x13.plimsoll.wire.ModeR\x05forks\x12H\n" +
-	"\x10overridden_votes\x18\x03 \x03(\v2\x1d.plimsoll.wire.OverriddenVoteR\x0foverriddenVotes\"\x8c\x01\n" +
+	"\x10overridden_votes\x18\x03 \x03(\v2\x1d.plimsoll.wire.OverriddenVoteR\x0foverriddenVotes\"\xba\x01\n" +
 	"\tSeekPoint\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1b\n" +
 	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x12'\n" +
-	"\x04mode\x18\x04 \x01(\v2\x13.plimsoll.wire.ModeR\x04mode\"_\n" +
+	"\x04mode\x18\x04 \x01(\v2\x13.plimsoll.wire.ModeR\x04mode\x12,\n" +
+	"\x12previous_wall_time\x18\x05 \x01(\x03R\x10previousWallTime\"_\n" +
 	"\x0eOverriddenVote\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x1b\n" +

@@ -177,6 +177,7 @@ func (m *SeekPoint) CloneVT() *SeekPoint {
 	r.Timestamp = m.Timestamp
 	r.WallTime = m.WallTime
 	r.Mode = m.Mode.CloneVT()
+	r.PreviousWallTime = m.PreviousWallTime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -658,6 +659,11 @@ func (m *SeekPoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousWallTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousWallTime))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Mode != nil {
 		size, err := m.Mode.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -921,6 +927,9 @@ func (m *SeekPoint) SizeVT() (n int) {
 	if m.Mode != nil {
 		l = m.Mode.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PreviousWallTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousWallTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2093,6 +2102,25 @@ func (m *SeekPoint) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousWallTime", wireType)
+			}
+			m.PreviousWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousWallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3356,6 +3384,25 @@ func (m *SeekPoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousWallTime", wireType)
+			}
+			m.PreviousWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousWallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -108,7 +108,7 @@ func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error)
 	s.closed, s.resolved = kv.Timestamp(state.ClosedTimestamp), kv.Timestamp(state.ResolvedTimestamp)
 	s.lastCommit, s.gcThreshold = kv.Timestamp(state.LastCommitTimestamp), kv.Timestamp(state.GcThreshold)
 	s.applied = s.resolved
-	s.wallTimes = []wallTimeSample{{s.resolved, state.EarliestWallTime, state.WallTime, false}}
+	s.restoreWallTimes(state)
 	s.refillWallTime, s.incarnations = state.RefillWallTime, state.Incarnations
 	s.logIndex, s.uncheckedEpoch = decodeLogIndex(state.LogIndex), kv.Epoch(state.UncheckedEpoch)
 	s.digests = decodeCommitDigests(state.CommitDigests)
@@ -138,7 +138,7 @@ func (s *State) describe(position *wire.LogPosition) *wire.ShardCheckpoint {
 		ClosedTimestamp: uint64(s.closed), ResolvedTimestamp: uint64(s.resolved), GcThreshold: uint64(s.gcThreshold),
 		LastLostSequence: s.lastLostSequence, WallTime: s.GetWallTime(s.resolved), EarliestWallTime: s.GetEarliestWallTime(s.resolved),
 		RefillWallTime: s.refillWallTime, Incarnations: s.incarnations, LogIndex: s.logIndex.encode(), UncheckedEpoch: uint64(s.uncheckedEpoch),
-		CommitDigests: s.digests.encode(),
+		CommitDigests: s.digests.encode(), PreviousWallTime: s.GetPreviousWallTime(max(s.closed, s.resolved)),
 	}
 	for prepare := range s.ListPrepares() {
 		state.Prepares = append(state.Prepares, prepare.body)

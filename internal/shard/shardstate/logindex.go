@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxSeekPointCount keeps a checkpoint's state small enough to need no file of its own, at about 40 bytes per point.
+	// maxSeekPointCount keeps a checkpoint's state small enough to need no file of its own, at about 50 bytes per point.
 	maxSeekPointCount = 64
 	// maxOverriddenVoteCount is far above what leader changes cause. Beyond it, the index starts anew.
 	maxOverriddenVoteCount = 1024
@@ -51,7 +51,8 @@ func (s *State) UpdateLogIndex(firstIndex, appliedIndex uint64) {
 	if count := len(index.seekPoints); index.pending != nil || count > 0 && index.seekPoints[count-1].LogIndex >= appliedIndex {
 		return
 	}
-	index.pending = &wire.SeekPoint{LogIndex: appliedIndex, Timestamp: uint64(max(s.resolved, s.lastCommit)), Mode: s.mode}
+	// A replay misses the earlier close records too, and a feed dates its commits by them.
+	index.pending = &wire.SeekPoint{LogIndex: appliedIndex, Timestamp: uint64(max(s.closed, s.resolved, s.lastCommit)), Mode: s.mode}
 	if count := len(s.prepares.queue); count > 0 {
 		index.lastMissedVote = s.prepares.queue[count-1].Timestamp
 	}
@@ -71,7 +72,7 @@ func (s *State) advanceSeekPoint() {
 		index.pending.Timestamp, index.lastMissedVote = max(index.pending.Timestamp, uint64(s.lastCommit)), 0
 	}
 	if timestamp := kv.Timestamp(index.pending.Timestamp); timestamp <= s.resolved {
-		index.pending.WallTime = s.GetWallTime(timestamp)
+		index.pending.WallTime, index.pending.PreviousWallTime = s.GetWallTime(timestamp), s.GetPreviousWallTime(timestamp)
 		index.seekPoints, index.pending = thinSeekPoints(append(index.seekPoints, index.pending)), nil
 	}
 }

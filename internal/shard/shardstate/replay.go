@@ -38,6 +38,9 @@ func (index *logIndex) newReplay(point *wire.SeekPoint) *Replay {
 		store: storage.NewVolatileStore(), scratch: &wire.Scratch{}, mode: point.Mode, resolved: start, applied: start,
 		skippedVotes: map[voteKey]bool{},
 	}
+	if point.PreviousWallTime != 0 {
+		state.closed, state.wallTimes = start, []wallTimeSample{{wallTime: point.PreviousWallTime}}
+	}
 	for _, vote := range index.overriddenVotes {
 		state.skippedVotes[voteKey{kv.Timestamp(vote.Timestamp), vote.Hash}] = true
 	}

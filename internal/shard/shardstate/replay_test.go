@@ -1,10 +1,13 @@
 package shardstate_test
 
 import (
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -91,5 +94,29 @@ func TestReplayFromEverySeekPointHasTheReplicasCommits(t *testing.T) {
 				t.Fatalf("seed %d: the replay from %v has %d commits, which differ from the replica's %d", seed, point, len(actual), len(expected))
 			}
 		}
+	}
+}
+
+// A feed dates its first commits by the close record before its start, which can precede the seek point.
+func TestReplayFromEverySeekPointHasTheReplicasWallTimes(t *testing.T) {
+	for seed := range uint64(10) {
+		l := newRandomLog(t, seed)
+		// A fork replaces the samples above it, so the log ends before the first one.
+		for l.state.Mode().Version == 1 && len(l.entries) < 300 {
+			points := l.state.ListSeekPoints(0)
+			l.checkWallTimes(points[len(points)-1])
+			l.appendEntry(l.addRandomRecord)
+		}
+	}
+}
+
+func (l *randomLog) checkWallTimes(point *wire.SeekPoint) {
+	replay := l.state.NewReplay(point)
+	for _, entry := range l.entries[point.LogIndex+1:] {
+		require.NoError(l.t, replay.Apply(entry))
+	}
+	for after := kv.Timestamp(point.Timestamp); after <= l.clock; after++ {
+		require.Equal(l.t, l.state.GetPreviousWallTime(after), replay.GetState().GetPreviousWallTime(after), "timestamp %d, from %v", after, point)
+		require.Equal(l.t, maps.Collect(l.state.ListWallTimes(after)), maps.Collect(replay.GetState().ListWallTimes(after)), "timestamp %d, from %v", after, point)
 	}
 }

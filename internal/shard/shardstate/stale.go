@@ -86,7 +86,7 @@ func (s *State) BuildRefillMetadata(position *wire.LogPosition, times *wire.Refi
 	state.CommitDigests = digests.encode()
 	// The primary has no earliest time for a pinned timestamp that its checkpoint has passed.
 	state.EarliestWallTime = max(state.EarliestWallTime, times.GetEarliestWallTime())
-	state.WallTime, state.RefillWallTime = times.GetWallTime(), times.GetStartWallTime()
+	state.WallTime, state.PreviousWallTime, state.RefillWallTime = times.GetWallTime(), 0, times.GetStartWallTime()
 	var metadata []storage.Meta
 	if gcThreshold, journal, isComplete := outcomes.split(); isComplete {
 		state.GcThreshold = uint64(gcThreshold)

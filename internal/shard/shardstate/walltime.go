@@ -42,6 +42,20 @@ type wallTimeIndex struct {
 	wallTimes []wallTimeSample
 }
 
+// restoreWallTimes starts the index with the times of checkpoint's resolved timestamp and last close record.
+func (w *wallTimeIndex) restoreWallTimes(checkpoint *wire.ShardCheckpoint) {
+	resolved := wallTimeSample{kv.Timestamp(checkpoint.ResolvedTimestamp), checkpoint.EarliestWallTime, checkpoint.WallTime, false}
+	switch previous := checkpoint.PreviousWallTime; {
+	case previous == 0 || previous == resolved.wallTime:
+		w.wallTimes = []wallTimeSample{resolved}
+	case checkpoint.ClosedTimestamp > checkpoint.ResolvedTimestamp:
+		w.wallTimes = []wallTimeSample{resolved, {kv.Timestamp(checkpoint.ClosedTimestamp), resolved.earliestWallTime, previous, false}}
+	default:
+		resolved.isInterpolated = true
+		w.wallTimes = []wallTimeSample{{wallTime: previous}, resolved}
+	}
+}
+
 // addBatchSamples appends the wall times of batch above its After, up to which the index has those of earlier batches.
 func (w *wallTimeIndex) addBatchSamples(batch *wire.ChangeBatch) {
 	earliest := w.GetEarliestWallTime(kv.Timestamp(batch.After))

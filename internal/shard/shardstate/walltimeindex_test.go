@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
 
 func TestTruncatedWallTimeIndexKeepsBoundsOfItsEnd(t *testing.T) {
@@ -54,5 +55,21 @@ func TestBatchEndBetweenClosesIsNoCloseRecord(t *testing.T) {
 	}
 	if index.discardWallTimes(28); index.GetPreviousWallTime(28) != 210 {
 		t.Errorf("the close record below 28 has the time %d, expected 210", index.GetPreviousWallTime(28))
+	}
+}
+
+func TestCheckpointKeepsTheTimeOfTheLastCloseRecord(t *testing.T) {
+	closes := []wallTimeSample{{10, 0, 100, false}, {20, 0, 200, false}}
+	for name, state := range map[string]*State{
+		"undecided prepare":         {closed: 20, resolved: 5, wallTimeIndex: wallTimeIndex{closes}},
+		"batch ends between closes": {resolved: 25, wallTimeIndex: wallTimeIndex{append(closes, wallTimeSample{25, 0, 900, true})}},
+	} {
+		restored := &State{}
+		if _, err := restored.restoreState([]storage.Meta{EncodeCheckpoint(state.describe(nil))}); err != nil {
+			t.Fatal(err)
+		}
+		if previous := restored.GetPreviousWallTime(25); previous != 200 || restored.GetWallTime(state.resolved) != state.GetWallTime(state.resolved) {
+			t.Errorf("%s: the restored samples are %v, expected the last close record at 200 and an unchanged time of timestamp %d", name, restored.wallTimes, state.resolved)
+		}
 	}
 }
