@@ -92,6 +92,7 @@ func TestDataCommands(t *testing.T) {
 	d.expectOutput("b not found\n", "txn", "get b")
 	d.withStdin("if-version a/1 " + committed.Timestamp + "\r\nput b \"two words\"\r\nadd account 5\r\n").run("txn")
 	d.expectOutput("b\ttwo words\naccount\t5\n", "txn", "if-present b", "if-absent c", "get b", "get account")
+	d.withStdin("# carriage returns\rget b\rget account\r").expectOutput("b\ttwo words\naccount\t5\n", "txn")
 	output := d.run("txn", "get account", "add account 1", "get b", "get account", "delete-prefix b", "get b", "get a/1")
 	if expected := "account\t5\nb\ttwo words\naccount\t6\nb not found\na/1\tone\n"; !strings.HasPrefix(output, expected) {
 		t.Errorf("the reads between writes returned %q, expected %q", output, expected)

@@ -33,8 +33,13 @@ func readIDs(input io.Reader, addID func(string) error) error {
 	scanner.Buffer(nil, maxIDLineBytes)
 	scanner.Split(newLineSplitter())
 	lineNumber, hasID := 1, false
-	for ; scanner.Scan(); lineNumber++ {
-		ids, err := parseIDLine(strings.TrimSpace(scanner.Text()))
+	for lineCount := 0; scanner.Scan(); lineNumber += lineCount {
+		var row string
+		var err error
+		if row, lineCount, err = completeRow(scanner); err != nil {
+			return fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+		ids, err := parseIDLine(row)
 		if isHeading := errors.Is(err, errNoID) && !hasID; isHeading {
 			continue
 		}
@@ -55,6 +60,41 @@ func readIDs(input io.Reader, addID func(string) error) error {
 	default:
 		return err
 	}
+}
+
+// completeRow returns the scanner's current line, joined with those that continue a quoted cell of it, as in CSV.
+func completeRow(scanner *bufio.Scanner) (row string, lineCount int, err error) {
+	row = strings.TrimSpace(scanner.Text())
+	if _, isRefusal := cutRefusedID(row); isRefusal || strings.HasPrefix(row, "{") || strings.HasPrefix(row, "#") || !endsInQuotedCell(row, false) {
+		return row, 1, nil
+	}
+	joined := []byte(row)
+	for lineCount = 2; len(joined) <= maxIDLineBytes && scanner.Scan(); lineCount++ {
+		if joined = append(append(joined, ' '), scanner.Bytes()...); !endsInQuotedCell(scanner.Text(), true) {
+			return string(joined), lineCount, nil
+		}
+	}
+	return "", 0, cmp.Or(scanner.Err(), errors.New("a cell starts with a double quote, and has no closing one"))
+}
+
+// endsInQuotedCell reports whether line ends inside double quotes. Only a quote at the start of a cell opens them.
+func endsInQuotedCell(line string, isQuoted bool) bool {
+	mayOpen := !isQuoted
+	for _, character := range []byte(line) {
+		if character == '"' && (isQuoted || mayOpen) {
+			// A doubled quote closes the cell and opens it again.
+			isQuoted, mayOpen = !isQuoted, isQuoted
+		} else {
+			mayOpen = !isQuoted && strings.IndexByte(",;\t", character) >= 0
+		}
+	}
+	return isQuoted
+}
+
+// cutRefusedID returns the ID at the start of a line in which `reconcile apply` has listed a refusal.
+func cutRefusedID(line string) (id string, isRefusal bool) {
+	id, _, hasReason := strings.Cut(line, ": ")
+	return id, hasReason && resemblesID(id)
 }
 
 // summaryLine matches the last line that `reconcile list` and `reconcile apply` write.
@@ -97,7 +137,7 @@ func parseIDLine(line string) ([]string, error) {
 		return nil, nil
 	}
 	// The reason of a refusal names other entries.
-	if id, _, hasReason := strings.Cut(line, ": "); hasReason && resemblesID(id) {
+	if id, isRefusal := cutRefusedID(line); isRefusal {
 		return []string{id}, nil
 	}
 	fields := strings.FieldsFunc(line, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;|"'[]`, r) })

@@ -46,7 +46,7 @@ Put an operand with spaces or binary data in double quotes: "two words", "\x00\n
 				if err != nil {
 					return err
 				}
-				lines = strings.Split(jsonl.DecodeText(input), "\n")
+				lines = splitLines(jsonl.DecodeText(input))
 			}
 			script, err := txnscript.Parse(lines)
 			if err != nil {
@@ -59,6 +59,14 @@ Put an operand with spaces or binary data in double quotes: "two words", "\x00\n
 	}
 	registerTimeoutFlag(command, &timeout)
 	return command
+}
+
+// splitLines splits text at line feeds or, if none separates two of its lines, at carriage returns.
+func splitLines(text string) []string {
+	if strings.Contains(strings.TrimSpace(text), "\n") {
+		return strings.Split(text, "\n")
+	}
+	return strings.Split(strings.ReplaceAll(text, "\n", "\r"), "\r")
 }
 
 func (a *app) runScript(ctx context.Context, db *client.Client, script txnscript.Script) error {

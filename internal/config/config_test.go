@@ -152,7 +152,7 @@ func TestLoadAcceptsFilesSavedOnWindows(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for name, content := range map[string]string{"utf-8-bom": "\ufeff" + text, "utf-16": utf16} {
+	for name, content := range map[string]string{"utf-8-bom": "\ufeff" + text, "utf-16": utf16, "carriage-returns": strings.ReplaceAll(minimalFile, "\n", "\r")} {
 		path := filepath.Join(directory, name)
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 			t.Fatal(err)

@@ -38,7 +38,7 @@ func Load(path string) (*Config, error) {
 	return c, nil
 }
 
-// readText returns the file as UTF-8 without a byte order mark.
+// readText returns the file as UTF-8 without a byte order mark, and with line feeds as its line ends.
 func readText(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -50,7 +50,7 @@ func readText(path string) ([]byte, error) {
 	if len(text) > maxFileBytes {
 		return nil, fmt.Errorf("%s exceeds the limit of %v", path, ByteSize(maxFileBytes))
 	}
-	return text, err
+	return []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))), err
 }
 
 // Parse decodes and validates text. Relative paths are resolved against baseDirectory.
