@@ -104,6 +104,14 @@ groups:
         annotations:
           summary: "The continuous backup cannot restore the last {{ $value | humanizeDuration }}."
 
+      # Delete this rule if the deployment has no continuous backup.
+      - alert: PlimsollBackupMissing
+        expr: absent_over_time(plimsoll_backup_restorable_timestamp_seconds[7d])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: No continuous backup has reported its metrics for a week, or ever. Check the process and its scrape job.
+
       - alert: PlimsollBackupBaseOverdue
         expr: time() - max(plimsoll_backup_base_due_timestamp_seconds > 0) > 86400
         labels: {severity: warning}

@@ -141,6 +141,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The continuous backup cannot restore the last 15m 0s."}
+  - name: a continuous backup is first scraped after 10 minutes
+    interval: 1m
+    input_series:
+      - {series: plimsoll_backup_restorable_timestamp_seconds, values: _x10 600+60x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: PlimsollBackupMissing}
+      - eval_time: 6m
+        alertname: PlimsollBackupMissing
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No continuous backup has reported its metrics for a week, or ever. Check the process and its scrape job."}
+      - {eval_time: 11m, alertname: PlimsollBackupMissing}
+      - {eval_time: 30m, alertname: PlimsollBackupMissing}
   - name: the commit archive has less than 4 hours left from the fifth minute on
     interval: 1m
     input_series:
