@@ -41,6 +41,8 @@ type reader struct {
 	pinID uint64
 	// minimum is a commit that a standby read must include.
 	minimum ReadPoint
+	// checksFloor marks the reader of checkPreviousFloor.
+	checksFloor bool
 	// mayBind permits a read point that is bound to a shard's leader, which saves
 	// a round trip. A change of that leader fails later reads with ErrConflict.
 	mayBind bool
@@ -146,6 +148,11 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 			if response, failure = e.calls[0].getResult(); failure == nil {
 				if usesFloor && r.raiseMinimum(response, floors) {
 					continue
+				}
+				if usesFloor && !r.checksFloor {
+					if failure := r.client.checkPreviousFloor(ctx, floors, TimelineID(getResponsePoint(response).GetTimeline())); failure != nil {
+						return nil, failure
+					}
 				}
 				return response, nil
 			}

@@ -105,6 +105,21 @@ func (c *Client) checkStandbyFloor() {
 	}
 }
 
+// checkPreviousFloor precedes the first standby read on timeline. It fails once if that lacks the floor of the previous one, as after a restore.
+func (c *Client) checkPreviousFloor(ctx context.Context, floors floorPoints, timeline TimelineID) *Error {
+	previous := floors[0]
+	if previous.timestamp == 0 || floors.findPoint(timeline) != nil {
+		return nil
+	}
+	source := reader{client: c, standby: true, checksFloor: true, minimum: ReadPoint{Timestamp: previous.timestamp, Timeline: previous.timeline}}
+	failure := source.begin(ctx)
+	if failure == nil || !failure.is(ErrSnapshotExpired) {
+		return failure
+	}
+	c.standbyFloor.markRolledBack(previous.timeline, previous.timestamp)
+	return c.standbyFloor.takeRollbackError(previous.timeline)
+}
+
 // getResponsePoint returns the read point of a successful read.
 func getResponsePoint(response *pb.Response) *pb.ReadPoint {
 	switch {

@@ -157,6 +157,9 @@ class Connection:
             if failure.detail.code in (pb.Error.UNAVAILABLE, pb.Error.OUTCOME_UNKNOWN, pb.Error.WRONG_SITE):
                 self._consecutive_failure_count += 1
                 self._last_failure_time = time.monotonic()
+            if channel is self._upload_channel and failure.has_lost_connection:
+                # The pool then opens new channels, which read the certificate files again.
+                self.close()
             raise failure from None
         if method != "GetTopology":
             self._consecutive_failure_count = 0

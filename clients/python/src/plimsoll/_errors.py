@@ -100,6 +100,7 @@ class CallError(Exception):
         super().__init__(address)
         self.detail = pb.Error()
         message, is_denied = str(cause), False
+        self.has_lost_connection = False
         if isinstance(cause, grpc.Call):
             message = cause.details()
             is_denied = cause.code() in (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED)
@@ -108,6 +109,7 @@ class CallError(Exception):
                 status = rpc_status.from_call(cause)
                 for packed in status.details if status else ():
                     packed.Unpack(self.detail)
+            self.has_lost_connection = cause.code() == grpc.StatusCode.UNAVAILABLE and not self.detail.code
         error_type = _ERROR_TYPES.get(self.detail.code, PermissionDeniedError if is_denied else UnavailableError)
         self.error = error_type(self.detail.message or f"node {address}: {message}", self.detail.key)
         if isinstance(self.error, HistoryDivergedError):

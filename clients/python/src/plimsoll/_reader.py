@@ -53,9 +53,13 @@ class StandbyFloor:
             self._timestamps[point.timeline] = max(point.timestamp, self._timestamps.get(point.timeline, 0))
             self.needs_check = False
 
-    def remove_timeline(self, timeline: int) -> None:
+    def remove_lost_timestamp(self, timeline: int, timestamp: int) -> HistoryDivergedError:
+        """Return the error that reports the loss."""
         with self._lock:
-            self._timestamps.pop(timeline, None)
+            self._timestamps[timeline] = 0
+        return HistoryDivergedError(
+            f"the primary's disks were rolled back below the standby read at timestamp {timestamp}"
+        )
 
 
 class Reader:
@@ -68,6 +72,7 @@ class Reader:
         # A commit that a standby read must include.
         self.minimum = ReadPoint(0, 0)
         self._floor = floor
+        self._checks_floor = False
 
     def fetch_read_point(self) -> ReadPoint:
         if not self.point.timestamp:
@@ -135,6 +140,8 @@ class Reader:
             else:
                 point = response.read_point
                 if point.timestamp >= minimums.get(point.timeline, 0):
+                    if floor and minimums and point.timeline not in minimums and not self._checks_floor:
+                        self._check_previous_floor(floor, *minimums.popitem())
                     self._adopt_point(point)
                     return response
                 # The request named another timeline than the node's, so it did not carry this minimum.
@@ -163,6 +170,17 @@ class Reader:
             if self._floor:
                 self._floor.record_point(point)
 
+    def _check_previous_floor(self, floor: StandbyFloor, timeline: int, timestamp: int) -> None:
+        """Precede the first standby read on a timeline, and fail once if that lacks the floor of the previous one."""
+        if not timestamp:
+            return
+        reader = Reader(self.pool, self.retrier, floor)
+        reader.minimum, reader._checks_floor = ReadPoint(timestamp, timeline), True
+        try:
+            reader.fetch_read_point()
+        except SnapshotExpiredError:
+            raise floor.remove_lost_timestamp(timeline, timestamp) from None
+
     def _check_lost_history(self, floor: StandbyFloor, minimums: dict[int, int]) -> None:
         """Raise an error if the primary's history lacks the timestamp for which the standby is waiting."""
         with contextlib.suppress(UnavailableError):
@@ -184,10 +202,7 @@ class Reader:
             floor.needs_check = False
             minimum = minimums.get(point.timeline, 0)
             if point.timestamp >> EPOCH_SHIFT < minimum >> EPOCH_SHIFT:
-                floor.remove_timeline(point.timeline)
-                raise HistoryDivergedError(
-                    f"the primary's disks were rolled back below the standby read at timestamp {minimum}"
-                )
+                raise floor.remove_lost_timestamp(point.timeline, minimum)
 
 
 def check_limit(limit: int | None) -> None:

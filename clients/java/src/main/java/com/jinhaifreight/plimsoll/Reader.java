@@ -20,6 +20,7 @@ final class Reader {
   Kv.ReadPoint point;
   /** A commit that a standby read must include. */
   ReadPoint minimum = new ReadPoint(0, 0);
+  private boolean checksFloor;
 
   Reader(Pool pool, boolean isStandby, boolean mayBind) {
     this.pool = pool;
@@ -97,6 +98,7 @@ final class Reader {
         Site site = pool.requireSite(point.getStandby());
         node = site.selectNode(routingKey, node);
         Kv.Response response = node.executeRequest(operation, buildRequest.apply(buildRequestPoint(site.timeline, floors)), retryCount);
+        checkPreviousFloor(operation, getResponsePoint(response).getTimeline(), floors);
         adoptReadPoint(getResponsePoint(response), floors);
         return response;
       } catch (PlimsollException failure) {
@@ -141,6 +143,22 @@ final class Reader {
       return;
     }
     pool.standbyFloor.checkPrimaryPoint(response.getBegin().getReadPoint(), floors);
+  }
+
+  /** Precedes the first standby read on timeline. It fails once if that lacks the floor of the previous one, as after a restore. */
+  private void checkPreviousFloor(Operation operation, long timeline, Map<Long, Long> floors) {
+    long previous = pool.standbyFloor.lastTimeline;
+    if (checksFloor || floors.containsKey(timeline) || !floors.containsKey(previous)) {
+      return;
+    }
+    Reader reader = new Reader(pool, true, false);
+    reader.minimum = new ReadPoint(floors.get(previous), previous);
+    reader.checksFloor = true;
+    try {
+      reader.sendRead(operation, null, null, Reader::buildBegin);
+    } catch (PlimsollException failure) {
+      throw failure.getKind() == ErrorKind.SNAPSHOT_EXPIRED ? pool.standbyFloor.removeLostTimestamp(previous, floors.get(previous)) : failure;
+    }
   }
 
   private Kv.ReadPoint buildRequestPoint(long timeline, Map<Long, Long> floors) {

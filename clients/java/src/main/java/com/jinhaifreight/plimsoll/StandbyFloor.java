@@ -9,6 +9,9 @@ final class StandbyFloor {
   /** Is set from a failed standby read until the primary is asked about the floor, which may be in a later call. */
   volatile boolean needsCheck;
 
+  /** The timeline of the last standby read. */
+  volatile long lastTimeline;
+
   private final Map<Long, Long> timestamps = new ConcurrentHashMap<>();
 
   static long selectLater(long left, long right) {
@@ -21,6 +24,7 @@ final class StandbyFloor {
 
   void recordPoint(Kv.ReadPoint point) {
     timestamps.merge(point.getTimeline(), point.getTimestamp(), StandbyFloor::selectLater);
+    lastTimeline = point.getTimeline();
     needsCheck = false;
   }
 
@@ -29,9 +33,14 @@ final class StandbyFloor {
     needsCheck = false;
     long floor = floors.getOrDefault(primaryPoint.getTimeline(), 0L);
     if (primaryPoint.getTimestamp() >>> Update.EPOCH_SHIFT < floor >>> Update.EPOCH_SHIFT) {
-      timestamps.remove(primaryPoint.getTimeline(), floor);
-      throw new PlimsollException(ErrorKind.HISTORY_DIVERGED,
-          "the primary's disks were rolled back below the standby read at timestamp " + Long.toUnsignedString(floor));
+      throw removeLostTimestamp(primaryPoint.getTimeline(), floor);
     }
+  }
+
+  /** Returns the exception that reports the loss. */
+  PlimsollException removeLostTimestamp(long timeline, long timestamp) {
+    timestamps.remove(timeline, timestamp);
+    return new PlimsollException(ErrorKind.HISTORY_DIVERGED,
+        "the primary's disks were rolled back below the standby read at timestamp " + Long.toUnsignedString(timestamp));
   }
 }
