@@ -79,8 +79,10 @@ func (t *wallTimeTable) getWallTime(timestamp kv.Timestamp) int64 {
 		return t.floor
 	}
 	wallTime := t.samples[index].wallTime
-	if count := countBelow(t.latest, timestamp); count > 0 {
-		wallTime = min(wallTime, t.latest[count-1].wallTime+int64(timing.MaxCloseGap))
+	if len(t.latest) > 0 {
+		// The feed's start has no sample below it. It must not be dated after the commits that follow it.
+		previous := t.latest[max(countBelow(t.latest, timestamp)-1, 0)]
+		wallTime = min(wallTime, previous.wallTime+int64(timing.MaxCloseGap))
 	}
 	return max(t.floor, wallTime)
 }

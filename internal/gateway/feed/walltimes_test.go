@@ -51,3 +51,12 @@ func TestReplyThatEndsBetweenClosesKeepsTheBound(t *testing.T) {
 	table.addSamples([]*wire.Changes{second})
 	require.Equal(t, crashTime+int64(timing.MaxCloseGap), table.getWallTime(16))
 }
+
+// Consumers raise the times of later commits to that of the start, and so does discard.
+func TestStartOfFeedBeforeOutageIsDatedBeforeIt(t *testing.T) {
+	var table wallTimeTable
+	table.addSamples([]*wire.Changes{newRestartedReply(crashTime)})
+	require.Equal(t, crashTime+int64(timing.MaxCloseGap), table.getWallTime(10))
+	table.discard(10)
+	require.Equal(t, crashTime+int64(timing.MaxCloseGap), table.getWallTime(11))
+}
