@@ -28,7 +28,7 @@ Reading the result showed two more ways to a mixed cut. Each has a test that fai
 
 Refusing a snapshot on the leader's side covers 1,024 elections but not a moved shard, whose leader does not count the rolled-back nodes as voters. The rule is now
 on the side that loses data, and covers rebuilds, removals and snapshots alike: unless the leader provably has its last committed entry, a voter obeys only after most of its own voters
-have given that entry up. A replica that was away for 1,024 elections therefore waited while another voter was down, [until its own voters counted as proof](bugs/long-absent-replica-waits.md).
+have given that entry up. A replica that was away for 1,024 elections therefore waits while another voter is down.
 
 Two majorities fence the site. Exporting one of them inside the site would need a second implementation of the export, so an operator chooses.
 

@@ -1,6 +1,6 @@
 # What remains of the limits of a start
 
-Each of the first four stalls has a second run with the same disks and messages, in which serving would lose a commit. A right answer outranks time, so the node waits, and `status` or the error names the cause.
+Each of the first five stalls has a second run with the same disks and messages, in which serving would lose a commit. A right answer outranks time, so the node waits.
 
 ## A crash beside a dead node
 
@@ -32,9 +32,18 @@ The test is `restarted-site-refuses-writes`.
 that standby may have been replaced, or it may have been reverted too, and its observers are the restored nodes. Only a ban on reusing IDs would make the removal a proof, and that would break existing procedures.
 The manual was wrong, and now says to delete the entry. The test is `restored-site-awaits-removed-node`.
 
+## A replica that has missed 1,024 elections
+
+The leader's term ends no longer reach its last committed entry, so it accepts a snapshot only after most voters have given that entry up. It therefore waits while the third voter is down.
+
+**Failed attempt.** I let it obey a leader whose position has the replica's own voters, since most of those must have followed the leader's history. But they may have been reverted since, and have committed
+the replica's entry after that. `TestMajorityKeepsItsRowsAgainstALogThatIsTooLongToCompare` then lost an acknowledged row, so I removed the rule.
+
+Only the term ends tell those runs apart. Keeping those that an absent voter needs was not tried: a new leader does not know that voter's position, so the log would have to record it.
+The test is `TestReplicaBehindAllTermEndsAcceptsSnapshot`.
+
 ## Cases that break no promise
 
 - A given-up disk from before a shard's move, or before deployment version 4, can count as a restored majority beside a wiped node. The runbook forbids starting such a disk.
-- A replica that has missed 1,024 elections still polls its voters if the membership has changed too. It waits only while most of its former voters, itself included, are silent or may have its entry.
 - The history lease still lasts for up to about 2.5 s after a majority has stopped, and a leader that keeps running can vote above a rolled-back sequencer.
   Both need a majority's revert that no observer notices, which the README lists.

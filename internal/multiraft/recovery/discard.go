@@ -51,9 +51,6 @@ func (m *Machine) mayDiscard(v *View, node kv.NodeID, position *wire.LogPosition
 	if m.mayHoldOtherHistory = true; !v.isPrimaryVoter() || isRecoveredAfter(position, entry.Term) {
 		return true, effects
 	}
-	if !isDivergent && v.haveVotersPassed(position) {
-		return true, effects
-	}
 	var rival kv.NodeID
 	if isDivergent {
 		rival = node
@@ -62,12 +59,6 @@ func (m *Machine) mayDiscard(v *View, node kv.NodeID, position *wire.LogPosition
 	comparesTermEnds := !excludesEntry(position, entry) && haveDifferentTermEnds(position, v.Applied)
 	isAllowed = m.pollHolders(v, rival, comparesTermEnds, &effects)
 	return isAllowed, effects
-}
-
-// haveVotersPassed reports whether the replica's own voters have committed position without it. Most of them then
-// have the leader's history, so either that has the replica's last committed entry or they have given it up.
-func (v *View) haveVotersPassed(position *wire.LogPosition) bool {
-	return position.Term > v.Last.Term && slices.Equal(slices.Sorted(slices.Values(position.Voters)), slices.Sorted(slices.Values(v.Applied.Voters)))
 }
 
 // pollHolders asks the voters for the replica's last committed entry, and reports whether most have given it up.

@@ -1,9 +1,11 @@
 package recovery
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // Replica 1 has committed index 3, and replica 3 follows another history. The answer of replica 2 decides.
@@ -25,19 +27,23 @@ func TestReplicaKeepsEntryThatAVoterIsWriting(t *testing.T) {
 	}
 }
 
-// The leader's term ends begin after the replica's last committed entry, and the third voter is silent.
-func TestReplicaBehindAllTermEndsFollowsItsOwnVoters(t *testing.T) {
-	for voters, expected := range map[string]bool{"r1 r2 r3": true, "r3 r1 r2": true, "r1 r2 r4": false, "r1 r2 r3b": false, "r2": false} {
-		v := newDefaultView(t)
-		position := &wire.LogPosition{Term: 2, Index: 2, Voters: parseNumbers[uint64](t, voters)}
-		for term := range uint64(maxTermEndCount + 1) {
-			AdvancePosition(position, EntryID{3 + term, 3 + term})
-		}
-		m := NewMachine(&v, false, func() uint64 { return 1 })
-		m.MayDiscard(&v, 2, position)
-		m.recordDiscardReport(&v, 2, &wire.LogReport{From: v.Applied.Voters[1], Nonce: m.discard.nonce}, &Effects{})
-		if isAllowed, _ := m.MayDiscard(&v, 2, position); isAllowed != expected || !m.MayHoldOtherHistory() {
-			t.Errorf("the leader's voters are %s: MayDiscard = %t, expected %t; MayHoldOtherHistory = %t", voters, isAllowed, expected, m.MayHoldOtherHistory())
-		}
+// The leader's log has the replica's last committed entry, but its term ends begin later. The third voter is silent. See journal/startup-limits.md.
+func TestReplicaBehindAllTermEndsAcceptsSnapshot(t *testing.T) {
+	v := newDefaultView(t)
+	position := v.Applied.CloneVT()
+	for term := range uint64(maxTermEndCount + 1) {
+		AdvancePosition(position, EntryID{3 + term, 3 + term})
 	}
+	leader := newDefaultView(t)
+	leader.ID, leader.Applied, leader.Log = v.Applied.Voters[1], position, termLog{}
+	m := NewMachine(&v, false, func() uint64 { return 1 })
+	m.MayDiscard(&v, 2, position)
+	report := new(Machine).BuildLogReport(&leader, v.newLogQuery(m.discard.nonce))
+	report.Nonce = m.discard.nonce
+	m.recordDiscardReport(&v, 2, report, &Effects{})
+	var failure error
+	if isAllowed, _ := m.MayDiscard(&v, 2, position); !isAllowed {
+		failure = errors.New("the replica waits for the silent voter")
+	}
+	knownissue.RequireFailure(t, "^the replica waits", failure)
 }
