@@ -153,8 +153,8 @@ func (commit *commitOperation) handleOutcome(s *services, call *Call, result out
 	switch {
 	case result.commitTimestamp != 0:
 		commit.result.CommitTimestamp = uint64(result.commitTimestamp)
-		if result.isFromQuery && call.fetch == 0 {
-			// A fenced shard answers queries, so the commit may be an earlier call's. See refuseCallsAfterFence.
+		if (result.isFromQuery || result.isRepeated && !call.isAnswered) && call.fetch == 0 {
+			// A fenced shard answers queries and a deposed leader repeats votes, so the commit may be an earlier call's. See refuseCallsAfterFence.
 			s.timestamps.awaitFreshEpoch(call)
 			return
 		}

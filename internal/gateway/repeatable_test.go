@@ -155,3 +155,18 @@ func TestRepeatIsNotAcknowledgedAfterFence(t *testing.T) {
 		h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "has been fenced")
 	}
 }
+
+// A leader that was paused during the fence repeats its vote without a majority.
+func TestRepeatedVoteIsNotAcknowledgedAfterFence(t *testing.T) {
+	h := newHarness(t)
+	key, request := h.newRepeatableCommit()
+	request.Commit.ReadPoint.Timestamp, request.Commit.ReadKeys = uint64(h.epoch.Timestamp()), [][]byte{findKey(0)}
+	key.fingerprint = planning.ComputeFingerprint(request.Commit)
+	h.isSequencerFenced = true
+	result := h.submit(request)
+	vote := newVote(key, 0, committed, 9)
+	vote.IsRepeated = true
+	h.deliver(2, vote)
+	h.answerEpochFetch()
+	h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "has been fenced")
+}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -11,7 +13,11 @@ import (
 func TestFencedShardRefusesRepeatedPrepare(t *testing.T) {
 	c := newCluster(t, 1)
 	prepare := c.newPrepare(newPut("key", "1"))
-	c.requireVote(c.requestVote(prepare), committed, noFailure)
+	for _, isRepeated := range []bool{false, true} {
+		vote := c.requestVote(prepare)
+		c.requireVote(vote, committed, noFailure)
+		require.Equal(t, isRepeated, vote.IsRepeated)
+	}
 	c.setRole(c.primary, wire.Role_ROLE_FENCED_PRIMARY)
 	c.advance(time.Second)
 	c.requireVote(c.requestVote(prepare), wire.TxnState_TXN_STATE_UNKNOWN, wire.Failure_FAILURE_WRONG_MODE)

@@ -11,8 +11,13 @@ var replacedSiteMutants = []mutant{
 	},
 	{
 		name: "P4 a repeat is acknowledged after a missed fence", test: "TestRepeatIsNotAcknowledgedAfterFence",
-		original:    `result.isFromQuery && call.fetch == 0`,
-		replacement: `false`,
+		original:    `!call.isAnswered) && call.fetch == 0`,
+		replacement: `!call.isAnswered) && false`,
+	},
+	{
+		name: "P4 a deposed leader's repeated vote is acknowledged", test: "TestRepeatedVoteIsNotAcknowledgedAfterFence",
+		original:    `t.hasNewVote || !vote.IsRepeated &&`,
+		replacement: `t.hasNewVote ||`,
 	},
 	{
 		name: "P4 a fenced shard answers a repeated prepare", test: "TestFencedShardRefusesRepeatedPrepare",
