@@ -24,3 +24,20 @@ func TestUncheckedDecisionIsShippedOnlyAfterChallenge(t *testing.T) {
 	c.primary.progress.AnsweredRequests = []uint64{leader.report.ChallengeRequest}
 	c.waitUntil("the commit is shipped", 5*time.Second, func() bool { return c.isShipped(vote) })
 }
+
+// Marks during a requested challenge would request the next one, for as long as leaderships move.
+func TestNewLeaderMarksVotesOnlyDuringChallengeOfStartedProcess(t *testing.T) {
+	for _, isRequested := range []bool{false, true} {
+		c := newCluster(t, 1)
+		c.drops = func(_ *testNode, message wire.Message) bool {
+			_, isAck := message.(*wire.StreamAck)
+			return isAck
+		}
+		c.primary.progress.HistoryChallenge, c.primary.progress.IsChallengeRequested = 7, isRequested
+		c.updateSite(c.primary, func(state *wire.SiteState) { state.Shards[0].Nodes = []uint32{2, 1, 3} })
+		c.waitUntil("the leader change", 10*time.Second, func() bool { return c.findLeader(c.primary) == c.getNode(2) })
+		vote := c.requestVote(c.newCrossShardPrepare(newPut("key", "1")))
+		c.requireVote(vote, wire.TxnState_TXN_STATE_PREPARED, noFailure)
+		require.Equal(t, !isRequested, vote.IsUnchecked)
+	}
+}

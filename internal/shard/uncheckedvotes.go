@@ -36,8 +36,10 @@ func (s *siteView) isProcessUnchecked() bool {
 }
 
 // mayBeRolledBack returns the mark of the leader's votes. An open challenge counts, because a rolled-back follower can elect a leader that has kept running.
+// One that only answers requests does not: the marks of each new leader would request the next, for as long as leaderships move.
 func (s *localShard) mayBeRolledBack() bool {
-	return !s.votes.isLeaderChecked && (s.site.isProcessUnchecked() || s.site.progress.HistoryChallenge != 0) &&
+	hasStartedProcess := s.site.progress.HistoryChallenge != 0 && !s.site.progress.IsChallengeRequested
+	return !s.votes.isLeaderChecked && (s.site.isProcessUnchecked() || hasStartedProcess) &&
 		len(s.site.remoteNodes) > 0
 }
 

@@ -30,6 +30,7 @@ func getMinStateVersion(current, next *wire.SiteState) uint64 {
 // nothing, so a primary that has just started acknowledges no write until all shards have checked theirs.
 func (m *shardMonitor) adoptStandbyProgress(progress *wire.SiteProgress) {
 	progress.AnsweredRequests = m.answerChallengeRequests()
+	progress.IsChallengeRequested = m.isChallengeRequested
 	checks := &m.shards.Histories
 	progress.AwaitsHistoryCheck, progress.HistoryChallenge = m.progress.Cut == 0 && !checks.IsCommon(), m.table.getChallenge()
 	if failover.HasLostAttachment(m.state, m.link.heartbeat) || m.state.Fence.GetCause() == wire.Fence_LOST_HISTORY {
@@ -49,7 +50,7 @@ func (m *shardMonitor) adoptStandbyProgress(progress *wire.SiteProgress) {
 // renewHistoryChallenge asks every shard for a new check of its standby's history (H3). It is called
 // for each process that has started, because its disk may have been rolled back.
 func (m *shardMonitor) renewHistoryChallenge() {
-	m.challengedAt = m.env.Now()
+	m.challengedAt, m.isChallengeRequested = m.env.Now(), false
 	m.table.setChallenge(m.env.Random() | 1)
 	m.aggregateShards()
 }
@@ -70,7 +71,7 @@ func (m *shardMonitor) hasCommonHistory() bool {
 
 // mayClearProcesses reports whether the site's started processes count as checked. Restored ones first need a timeline of their own.
 func (l *leader) mayClearProcesses() bool {
-	return l.monitor.hasCommonHistory() && !failover.AwaitsContinuation(l.state, l.monitor.shards, l.restore.ListRestoredProcessIDs())
+	return l.monitor.hasCheckedProcesses() && !failover.AwaitsContinuation(l.state, l.monitor.shards, l.restore.ListRestoredProcessIDs())
 }
 
 // getCheckedProcessID returns wire.Heartbeat.CheckedProcessId for node.

@@ -207,7 +207,7 @@ func (l *leader) updateProgress() {
 		l.monitor.adoptStandbyProgress(progress)
 		l.monitor.limitToMatchedCuts(progress)
 	}
-	if l.adoptProgress(progress, l.monitor.hasCommonHistory()) {
+	if l.adoptProgress(progress, l.monitor.hasCheckedProcesses()) {
 		l.updates.hasUnsentChanges, l.crossSiteHeartbeats.hasUnsentChanges = true, l.state.Mode.Role.IsStandby()
 	}
 	l.lag.update(kv.Timestamp(l.progress.VisibleCut), l.sequencer.GetNextEpoch(), l.env.Now())

@@ -28,6 +28,8 @@ type shardMonitor struct {
 	outageStateVersion uint64
 	// challengedAt is the time of the last history challenge.
 	challengedAt time.Duration
+	// isChallengeRequested is as in wire.SiteProgress.
+	isChallengeRequested bool
 	// A primary uses vectors, and a standby matcher.
 	vectors *vectorSource
 	matcher *vectorMatcher

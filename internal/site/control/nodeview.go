@@ -98,6 +98,7 @@ func (n *nodeView) adoptProgress(update *wire.SiteProgress, isChecked bool) bool
 	n.isProcessChecked = n.isProcessChecked || isStandby(n.state) || isChecked
 	current, isUnchecked := n.progress, !n.isProcessChecked || n.hasUncheckedMajority
 	leaseEpoch := cmp.Or(update.GetLeaseEpoch(), current.LeaseEpoch)
+	isChallengeRequested := update.GetIsChallengeRequested() && update.HistoryChallenge != 0 && !n.hasUncheckedLivePeer()
 	isSameBacklog := func(left, right *wire.ShardBacklog) bool {
 		return left.Shard == right.Shard && left.Timestamp == right.Timestamp
 	}
@@ -106,7 +107,8 @@ func (n *nodeView) adoptProgress(update *wire.SiteProgress, isChecked bool) bool
 		update.LastCommit <= current.LastCommit && update.AwaitsHistoryCheck == current.AwaitsHistoryCheck && update.HistoryChallenge == current.HistoryChallenge &&
 		slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) && update.FullArchiveNode == current.FullArchiveNode &&
 		proto.Equal(update.RefillPacing, current.RefillPacing) && update.LagCause == current.LagCause && isSameTimestamp(update.RestoredUpTo, current.RestoredUpTo) &&
-		slices.Equal(update.AnsweredRequests, current.AnsweredRequests) && leaseEpoch == current.LeaseEpoch && current.IsProcessUnchecked == isUnchecked {
+		slices.Equal(update.AnsweredRequests, current.AnsweredRequests) && leaseEpoch == current.LeaseEpoch && current.IsProcessUnchecked == isUnchecked &&
+		current.IsChallengeRequested == isChallengeRequested {
 		return false
 	}
 	n.progress = &wire.SiteProgress{
@@ -114,7 +116,8 @@ func (n *nodeView) adoptProgress(update *wire.SiteProgress, isChecked bool) bool
 		VisibleCut: current.VisibleCut, VisibleWallTime: current.VisibleWallTime, Backlogs: update.Backlogs, FullArchiveNode: update.FullArchiveNode,
 		RefillsStaged: update.RefillsStaged, RefillTimestamp: update.RefillTimestamp, AwaitsHistoryCheck: update.AwaitsHistoryCheck,
 		RefillPacing: update.RefillPacing, LagCause: update.LagCause, IsProcessUnchecked: isUnchecked, HistoryChallenge: update.HistoryChallenge,
-		LeaseEpoch: leaseEpoch, AnsweredRequests: update.AnsweredRequests, RestoredUpTo: update.RestoredUpTo, LastCommit: max(current.LastCommit, update.LastCommit),
+		IsChallengeRequested: isChallengeRequested,
+		LeaseEpoch:           leaseEpoch, AnsweredRequests: update.AnsweredRequests, RestoredUpTo: update.RestoredUpTo, LastCommit: max(current.LastCommit, update.LastCommit),
 	}
 	if update.VisibleCut > current.VisibleCut {
 		n.progress.VisibleCut, n.progress.VisibleWallTime = update.VisibleCut, cmp.Or(update.VisibleWallTime, current.VisibleWallTime)
