@@ -25,7 +25,7 @@ A node lists only its own suspicions. If it also listed those that it has heard,
 
 The intermediate passes a message from the receiving connection to the transport's bounded queue for the same lane, without an actor and without decoding it.
 It accepts the message only from its origin's authenticated connection. The destination trusts it for that, so one member can claim to be
-another member of its site. Its certificate already counts as `admin`. Nodes of the other site, removed nodes and the witness can take no part.
+another member of its site. Its certificate already counts as `admin`. Removed nodes and the witness can take no part. From deployment version 5, a route can also [lead to the other site](bugs/three-cross-site-links-stop-writes.md).
 
 Without a late heartbeat, nothing more is sent. A message costs one atomic load, 2.6 to 3.7 ns in three runs of `BenchmarkRouteMessageWithoutRoutes` on a busy machine.
 Selecting an intermediate scans the peers once per suspected link and heartbeat.
@@ -44,7 +44,6 @@ The intermediate's load at peak traffic has not been measured.
 
 ## What still withdraws
 
-One end still withdraws, by the rule for a single link, before `upgrade finalize`, if no node reaches both ends, and if the link is excluded because it
-flaps or stalls data. In the last case the fault may be in one end's interface, and its forwarded data would stall one intermediate after another. A forwarded link would
-also carry no data that renews a stall's verdict, so an MTU black hole would return every 4 s. Both are predictions, not measurements.
-Several such links at once can still withdraw all voters of a group.
+One end still withdraws, by the rule for a single link, before `upgrade finalize`, and if no node reaches both ends. So does a node with [several stalled links](bugs/slow-node-blocks-resolution.md),
+whose forwarded data would stall one intermediate after another. Several such nodes at once can still withdraw all voters of a group.
+A link that [flaps](bugs/flapping-links-stop-writes.md), or that alone stalls, is forwarded. It then carries no data that renews a stall's verdict, so an MTU black hole should return every 4 s. That is a prediction, not a measurement.

@@ -734,7 +734,7 @@ type NodeStatus struct {
 	SlowNetwork bool `protobuf:"varint,50,opt,name=slow_network,json=slowNetwork,proto3" json:"slow_network,omitempty"`
 	// The node hears nothing from the other site although its peers do, so it hands over its leaderships.
 	LostOtherSite bool `protobuf:"varint,180,opt,name=lost_other_site,json=lostOtherSite,proto3" json:"lost_other_site,omitempty"`
-	// The nodes of its site that the node reaches only through a third one.
+	// The nodes of its site or of the standby that the node reaches only through a third one.
 	ForwardedPeers []uint32 `protobuf:"varint,520,rep,packed,name=forwarded_peers,json=forwardedPeers,proto3" json:"forwarded_peers,omitempty"`
 	// A `node remove` that names the node is running.
 	Leaving bool `protobuf:"varint,181,opt,name=leaving,proto3" json:"leaving,omitempty"`

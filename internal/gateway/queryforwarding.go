@@ -7,8 +7,8 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// A data connection that is slow but makes progress has no TCP timeout, and heartbeats use another connection. So the
-// failure detector does not notice it, and the transactions between its two ends would hold the cut. An overdue
+// A data connection that is slow but makes progress has no TCP timeout, and heartbeats use another connection. So before
+// deployment version 5 the failure detector does not notice it, and the transactions between its two ends would hold the cut. An overdue
 // query therefore also takes a path through a third node, on which its answer returns. See journal/bugs/slow-data-link-holds-cut.md.
 
 // minForwardedTimeoutCount is the age from which a query is overdue, in multiples of timing.RequestRetransmitTimeout.

@@ -26,7 +26,7 @@ only by TCP's timeout, which a connection that makes any progress never reaches.
 | Forward all messages of such a link | Not built. It needs the round trip of the data lane, and a verdict that an overload does not trigger. |
 | Forward overdue queries and their answers | Chosen. It needs no verdict, and adds at most two queries to the five of one attempt. |
 
-Transactions between the two ends still time out while the connection is slow, and each holds the cut for about 3 s: 2 s of prepares, and 0.8 s of queries.
+Deployment version 5 [detects and forwards such a link](slow-node-blocks-resolution.md). Before it, transactions between the two ends still time out while the connection is slow, and each holds the cut for about 3 s: 2 s of prepares, and 0.8 s of queries.
 The fix has run only in the simulator, which drops the lane's messages instead of delaying them.
 
 **Test.** `TestResolutionDuringUndetectedDataStall` failed on all 8 seeds without the fix, and passes 200 with it.

@@ -17,9 +17,12 @@ const (
 	RouteSetupTime = 200 * time.Millisecond
 	// RouteReportDelay keeps the short routes of a restart or a late heartbeat out of the status.
 	RouteReportDelay = 2 * time.Second
-	// FlappingInterval is the longest time between the silences of a peer that counts as flapping, and how long it then counts as dead.
+	// FlappingInterval is the longest time between the silences of a peer that counts as flapping, and how long its link is then not used.
 	FlappingInterval = time.Second
-	// DataStallHoldTime is how long a peer counts as dead after its data connection has stalled.
+	// MaxDataLag is the delay of a data connection behind its heartbeats from which it counts as stalled.
+	// A resolution crosses a node's links up to five times, and must end within 5 s (P3).
+	MaxDataLag = 800 * time.Millisecond
+	// DataStallHoldTime is how long a link is not used after its data connection has stalled.
 	DataStallHoldTime = 4 * time.Second
 	// FirstContactTimeout is the time that a new peer gets to connect.
 	FirstContactTimeout = time.Second

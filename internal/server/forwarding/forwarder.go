@@ -1,11 +1,11 @@
-// Package forwarding carries messages around a failed link within a site, through one intermediate node.
+// Package forwarding carries messages around a failed link, through one intermediate node.
 // It lies between actor.Env and the network, in the server and in the simulator. The failure detector selects the routes,
 // except for overdue queries, which a gateway forwards itself, and their answers.
 //
 // Invariants:
 //   - A message takes at most two hops, so routes cannot form a loop.
-//   - The origin, the intermediate and the destination are members of one site. The intermediate accepts
-//     a message only from the connection of its origin, and the destination trusts the intermediate for that.
+//   - The intermediate is in the site of the origin or of the destination. It accepts a message only from the connection of
+//     its origin, and the destination trusts it for that. A node of the other site cannot pass for one of this site.
 //   - The package queues nothing. Both hops use the transport's bounded queue for the message's own lane.
 package forwarding
 
@@ -20,8 +20,8 @@ import (
 
 // Forwarder holds a node's routes. It is safe for concurrent use.
 type Forwarder struct {
-	self    kv.NodeID
-	members atomic.Pointer[[]kv.NodeID]
+	self                   kv.NodeID
+	members, remoteMembers atomic.Pointer[[]kv.NodeID]
 	// routes is nil while no peer needs an intermediate.
 	routes     atomic.Pointer[map[kv.NodeID]kv.NodeID]
 	voteRoutes voteRouteTable
@@ -30,13 +30,14 @@ type Forwarder struct {
 // New returns the Forwarder of node self. It accepts no message before SetMembers.
 func New(self kv.NodeID) *Forwarder {
 	f := &Forwarder{self: self}
-	f.SetMembers(nil)
+	f.SetMembers(nil, nil)
 	return f
 }
 
-// SetMembers replaces the nodes of this node's site.
-func (f *Forwarder) SetMembers(nodes []kv.NodeID) {
-	f.members.Store(new(slices.Sorted(slices.Values(nodes))))
+// SetMembers replaces the nodes of this node's site, and those of the other site.
+func (f *Forwarder) SetMembers(localNodes, remoteNodes []kv.NodeID) {
+	f.members.Store(new(slices.Sorted(slices.Values(localNodes))))
+	f.remoteMembers.Store(new(slices.Sorted(slices.Values(remoteNodes))))
 }
 
 // SetRoutes replaces the intermediates, by destination. The caller must not modify routes afterwards.
@@ -60,7 +61,7 @@ func (f *Forwarder) RouteMessage(destination kv.NodeID, message wire.Message) (k
 		return destination, message
 	}
 	switch message.(type) {
-	case *wire.Heartbeat, *wire.Forwarded:
+	case *wire.Heartbeat, *wire.DataProbe, *wire.LinkProbe, *wire.Forwarded:
 		// The failure detector measures the direct link and the route with these, so it selects their path itself.
 		return destination, message
 	}
@@ -74,17 +75,25 @@ func (f *Forwarder) RouteMessage(destination kv.NodeID, message wire.Message) (k
 // actors, whose sender is forwarded.Origin, or forwarded itself for its destination. isValid is false if it must be dropped.
 func (f *Forwarder) AcceptMessage(from kv.NodeID, forwarded *wire.Forwarded) (next actor.Envelope, isValid bool) {
 	origin, destination := kv.NodeID(forwarded.Origin), kv.NodeID(forwarded.Destination)
-	if !f.isPeer(from) || !f.isPeer(origin) {
-		return actor.Envelope{}, false
-	}
 	if destination != f.self {
-		return actor.Envelope{To: destination, Message: forwarded}, from == origin && f.isPeer(destination)
+		return actor.Envelope{To: destination, Message: forwarded}, from == origin &&
+			(f.isPeer(origin) && f.isKnown(destination) || f.isRemote(origin) && f.isPeer(destination))
+	}
+	if isTrusted := f.isPeer(from) && f.isKnown(origin) || f.isRemote(from) && f.isRemote(origin); !isTrusted {
+		return actor.Envelope{}, false
 	}
 	message, _, err := wire.CutMessage(forwarded.Frame)
 	if query, isQuery := message.(*wire.Query); isQuery {
 		f.voteRoutes.recordQuery(origin, from, query)
 	}
 	return actor.Envelope{To: f.self, Message: message}, err == nil && message.Kind() != forwarded.Kind()
+}
+
+func (f *Forwarder) isKnown(node kv.NodeID) bool { return f.isPeer(node) || f.isRemote(node) }
+
+func (f *Forwarder) isRemote(node kv.NodeID) bool {
+	_, isMember := slices.BinarySearch(*f.remoteMembers.Load(), node)
+	return isMember
 }
 
 func (f *Forwarder) isPeer(node kv.NodeID) bool {

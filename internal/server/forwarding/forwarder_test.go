@@ -11,7 +11,7 @@ import (
 
 func newMember(self kv.NodeID) *Forwarder {
 	f := New(self)
-	f.SetMembers([]kv.NodeID{4, 3, 2, 1})
+	f.SetMembers([]kv.NodeID{4, 3, 2, 1}, []kv.NodeID{6, 5})
 	return f
 }
 
@@ -35,7 +35,7 @@ func TestMessageKeepsItsLaneAndUrgencyOnBothHops(t *testing.T) {
 func TestHeartbeatsAndForwardedMessagesTakeTheDirectLink(t *testing.T) {
 	origin := newMember(1)
 	origin.SetRoutes(map[kv.NodeID]kv.NodeID{3: 2})
-	for _, message := range []wire.Message{&wire.Heartbeat{}, &wire.Forwarded{}} {
+	for _, message := range []wire.Message{&wire.Heartbeat{}, &wire.DataProbe{}, &wire.LinkProbe{}, &wire.Forwarded{}} {
 		nextHop, routed := origin.RouteMessage(3, message)
 		require.EqualValues(t, 3, nextHop)
 		require.Same(t, message, routed)
@@ -49,15 +49,17 @@ func TestInvalidForwardedMessageIsDropped(t *testing.T) {
 		from      kv.NodeID
 		forwarded *wire.Forwarded
 	}{
-		"origin is not the sender":  {4, wire.NewForwarded(1, 3, vote)},
-		"origin is no member":       {1, wire.NewForwarded(nonMember, self, vote)},
-		"origin is the witness":     {1, wire.NewForwarded(kv.WitnessNode, self, vote)},
-		"origin is the receiver":    {1, wire.NewForwarded(self, self, vote)},
-		"intermediate is no member": {nonMember, wire.NewForwarded(1, self, vote)},
-		"destination is no member":  {1, wire.NewForwarded(1, nonMember, vote)},
-		"local message":             {3, wire.NewForwarded(1, self, &wire.SiteState{})},
-		"nested envelope":           {3, wire.NewForwarded(1, self, wire.NewForwarded(1, 4, vote))},
-		"empty frame":               {3, &wire.Forwarded{Origin: 1, Destination: self}},
+		"origin is not the sender":        {4, wire.NewForwarded(1, 3, vote)},
+		"origin is no member":             {1, wire.NewForwarded(nonMember, self, vote)},
+		"origin is the witness":           {1, wire.NewForwarded(kv.WitnessNode, self, vote)},
+		"origin is the receiver":          {1, wire.NewForwarded(self, self, vote)},
+		"intermediate is no member":       {nonMember, wire.NewForwarded(1, self, vote)},
+		"destination is no member":        {1, wire.NewForwarded(1, nonMember, vote)},
+		"other site names a local origin": {5, wire.NewForwarded(1, self, vote)},
+		"both ends are in the other site": {5, wire.NewForwarded(5, 6, vote)},
+		"local message":                   {3, wire.NewForwarded(1, self, &wire.SiteState{})},
+		"nested envelope":                 {3, wire.NewForwarded(1, self, wire.NewForwarded(1, 4, vote))},
+		"empty frame":                     {3, &wire.Forwarded{Origin: 1, Destination: self}},
 	} {
 		_, isValid := newMember(self).AcceptMessage(test.from, test.forwarded)
 		require.False(t, isValid, name)

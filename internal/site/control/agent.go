@@ -68,7 +68,7 @@ type Config struct {
 
 // Forwarder is the part of the node's network that carries messages around failed links.
 type Forwarder interface {
-	SetMembers(nodes []kv.NodeID)
+	SetMembers(localNodes, remoteNodes []kv.NodeID)
 	// SetRoutes takes the intermediates by destination.
 	SetRoutes(routes map[kv.NodeID]kv.NodeID)
 }
@@ -171,6 +171,8 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 		}
 	case *wire.Heartbeat:
 		a.receiveHeartbeat(from, message)
+	case *wire.DataProbe:
+		a.detector.RecordDataProbe(from, message)
 	case *wire.ConnectionLost:
 		if message.IsDataStall {
 			a.detector.RecordDataStall(kv.NodeID(message.Node))

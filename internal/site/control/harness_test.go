@@ -28,7 +28,9 @@ type testSite struct {
 	configuredNodes []kv.NodeID
 	// drops, which may be nil, selects the messages that the network loses.
 	drops func(from, to kv.NodeID) bool
-	seed  uint64
+	// getDataDelay, which may be nil, returns the further delay of a message on the data lane.
+	getDataDelay func(from, to kv.NodeID) time.Duration
+	seed         uint64
 	// crossSiteHeartbeats holds those that were sent to the other site.
 	crossSiteHeartbeats []*wire.CrossSiteHeartbeat
 	// termGrantCount counts the sent wire.QuorumRecoveryTerm messages.
@@ -170,6 +172,9 @@ func (s *testSite) route(from, to kv.NodeID, message wire.Message) {
 		d := delivery{from: from, message: message}
 		if from != to && int(from) <= len(s.nodes) {
 			d.remainingDelay = s.nodes[from-1].sendDelay
+			if s.getDataDelay != nil && wire.GetLane(message) == wire.DataLane {
+				d.remainingDelay += s.getDataDelay(from, to)
+			}
 		}
 		n.inbox = append(n.inbox, d)
 	}

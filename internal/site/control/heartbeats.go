@@ -61,6 +61,9 @@ func (a *Agent) sendHeartbeat(node kv.NodeID, counters Counters) {
 	heartbeat.HistoryStartUnixMs, heartbeat.Admission = counters.HistoryStartUnixMs, counters.Admission
 	heartbeat.SpooledPageCount, heartbeat.HasUncomparedReplicas = counters.SpooledPageCount, counters.HasUncomparedReplicas
 	a.env.Send(node, heartbeat)
+	if heartbeat.DataLagMs != nil {
+		a.env.Send(node, &wire.DataProbe{ProcessId: a.settings.ProcessId, SendTimeNs: heartbeat.SendTimeNs})
+	}
 	if intermediate, forwarded := a.detector.ForwardHeartbeat(node, heartbeat); forwarded != nil {
 		a.env.Send(intermediate, forwarded)
 	}

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -26,10 +28,19 @@ func (a *Agent) maybeProbeStandbyNodes() {
 	a.link.nextLinkProbe = now + timing.CrossSiteProbeInterval/2
 	for _, node := range a.state.ListRemoteNodes() {
 		a.env.Send(node, &wire.LinkProbe{})
+		if intermediate, forwarded := a.detector.ForwardLinkProbe(node); forwarded != nil {
+			a.env.Send(intermediate, forwarded)
+		}
 	}
 }
 
 func (a *Agent) receiveLinkProbe(from kv.NodeID, probe *wire.LinkProbe) {
+	if intermediate := kv.NodeID(probe.Intermediate); intermediate != 0 {
+		if remoteNodes := a.state.ListRemoteNodes(); slices.Contains(remoteNodes, from) && slices.Contains(remoteNodes, intermediate) {
+			a.detector.RecordReverseRoute(from, intermediate)
+		}
+		return
+	}
 	// A fenced primary may hear only replies, from a standby that has no control leader.
 	if a.detector.RecordLinkProbe(); probe.IsReply {
 		a.detector.RecordOtherSite()

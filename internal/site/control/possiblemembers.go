@@ -63,7 +63,7 @@ func (a *Agent) updatePeers() {
 	} else {
 		a.detector.SetPeers(a.listPossibleMembers(), a.state)
 	}
-	a.config.Forwarder.SetMembers(a.localNodes)
+	a.config.Forwarder.SetMembers(a.localNodes, a.state.ListRemoteNodes())
 	a.host.SetUnlistedNodes(a.listUnlistedNodes())
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
@@ -39,9 +40,17 @@ type Detector struct {
 	groups []*wire.Placement
 	// awaitsRedundancy is as in wire.SiteState.
 	awaitsRedundancy bool
+	// isAtVersion5 allows data probes and routes between the sites.
+	isAtVersion5 bool
 	// The lists are as in wire.Heartbeat, and routes is the result of GetRoutes. All are replaced, never modified.
 	suspectedLinks, forwardedPeers []uint32
 	routes                         map[kv.NodeID]kv.NodeID
+	// crossSiteRoutes is indexed by destination.
+	crossSiteRoutes map[kv.NodeID]crossSiteRoute
+	// typicalDataLag is the lower median of the lags of the peers' data connections to this node.
+	typicalDataLag time.Duration
+	// hasFaultyInterface is the result of hasStalledLinks in the last heartbeat interval.
+	hasFaultyInterface bool
 
 	clock, lastTick, nextHeartbeat time.Duration
 	disk                           diskHealth
@@ -71,8 +80,9 @@ type peer struct {
 	// restartCount is the number of the peer's restarts while the site has awaited redundancy.
 	restartCount int
 	// last is nil before the first heartbeat.
-	last  *wire.Heartbeat
-	timer roundTripTimer
+	last    *wire.Heartbeat
+	timer   roundTripTimer
+	dataLag dataLagMeter
 	// partitionRole is this node's verdict on the peer. connectedAt is when the peer
 	// last reached all nodes that this one reaches.
 	partitionRole wire.PartitionRole
@@ -104,7 +114,7 @@ func (d *Detector) isAlive(p *peer) bool { return d.clock < p.direct.aliveUntil 
 
 // New returns the Detector of node self, without peers.
 func New(env actor.Env, log wal.Log, self kv.NodeID) *Detector {
-	return &Detector{env: env, log: log, self: self, liveness: &wire.Liveness{}, controlLiveness: &wire.Liveness{}}
+	return &Detector{env: env, log: log, self: self, liveness: &wire.Liveness{}, controlLiveness: &wire.Liveness{}, crossSiteRoutes: map[kv.NodeID]crossSiteRoute{}}
 }
 
 // StartDraining makes the next verdict hand over this node's leaderships, because it is about to stop.
@@ -122,7 +132,7 @@ func (d *Detector) SetPeers(nodes []kv.NodeID, state *wire.SiteState) {
 		}
 	}
 	d.peers, d.groups = peers, append(slices.Clone(state.Shards), state.Control)
-	d.awaitsRedundancy = state.AwaitsRedundancy
+	d.awaitsRedundancy, d.isAtVersion5 = state.AwaitsRedundancy, state.Allows(version.V5)
 	d.markNeighbors(state)
 }
 
@@ -161,6 +171,15 @@ func (d *Detector) listLiveNeighbors(yield func(*peer) bool) {
 	}
 }
 
+// listHeardPeers iterates over the peers whose direct heartbeats arrive, even if they are excluded.
+func (d *Detector) listHeardPeers(yield func(*peer) bool) {
+	for _, p := range d.peers {
+		if p.last != nil && d.clock < p.direct.heardUntil && !yield(p) {
+			return
+		}
+	}
+}
+
 // Tick advances the clock, and reports whether heartbeats are due.
 func (d *Detector) Tick() bool {
 	now := d.env.Now()
@@ -183,9 +202,12 @@ func (d *Detector) Tick() bool {
 			p.aliveAt = d.clock
 		}
 	}
+	d.updateDataLag()
 	d.updateIntermediates()
 	d.assignPartitionRoles()
 	d.updateOtherSiteContact()
+	d.updateCrossSiteRoutes()
+	d.forwardedPeers = slices.AppendSeq(d.forwardedPeers, d.listForwardedStandbyNodes)
 	d.updateDiskHealth(stats)
 	d.updateNetworkHealth()
 	d.isDiskSpaceLow = stats.LowSpace
@@ -208,7 +230,7 @@ func (d *Detector) RecordHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) bo
 		return p.intermediate != 0 && p.forwarded.recordHeartbeat(heartbeat, d.clock)
 	}
 	wasSilent := p.direct.recordHeartbeat(heartbeat, d.clock)
-	if wasSilent {
+	if p.dataLag.recordHeartbeat(heartbeat, wasSilent, d.clock); wasSilent {
 		d.recordSilence(p)
 	}
 	if d.maybeEndExclusion(p); d.isExcluded(p) {
@@ -232,7 +254,7 @@ func (d *Detector) NewHeartbeat(node kv.NodeID) *wire.Heartbeat {
 	return &wire.Heartbeat{
 		ExtraIntervalMs: uint32(extraInterval.Milliseconds()), HearsReceiver: d.clock < p.direct.heardUntil && !d.isExcluded(p),
 		Draining: d.liveness.Draining, Withdrawn: d.liveness.Withdrawn, Dead: d.liveness.Dead,
-		PartitionRole: p.partitionRole, HasDataStall: d.hasDataStall(p),
+		PartitionRole: p.partitionRole, HasDataStall: d.hasDataStall(p), DataLagMs: d.getReportedDataLag(),
 		SuspectedLinks: d.suspectedLinks, ForwardedPeers: d.forwardedPeers, LinkProbeAgeMs: d.getLinkProbeAge(),
 		ReachableStandbyNodes: d.otherSite.reachableNodes, HearsOtherSite: d.hearsOtherSite(), HasLostOtherSite: d.HasLostOtherSite(),
 		WriteLatencyMs: uint32(d.disk.getReportedLatency().Milliseconds()), SlowDisk: d.HasSlowDisk(),
@@ -286,7 +308,7 @@ func (d *Detector) UpdateLiveness(restore RestoreStatus) bool {
 	}
 	isWithdrawn := ownRole == wire.PartitionRole_PARTITION_ROLE_WITHDRAW
 	hasOtherReason := d.isStopping || d.isDiskSpaceLow || d.otherSite.isLostAlone || d.network.isSlow(d.clock) || isWithdrawn ||
-		restore.IsCatchingUp || d.hasStalledLinks()
+		restore.IsCatchingUp || d.hasFaultyInterface
 	isDraining, drainsOnlyForDisk := hasOtherReason || d.HasSlowDisk(), !hasOtherReason && d.HasSlowDisk()
 	hasPartitionRole := ownRole != wire.PartitionRole_PARTITION_ROLE_NONE
 	isControlDraining, controlDrainsOnlyForDisk := isDraining || hasPartitionRole, drainsOnlyForDisk && !hasPartitionRole

@@ -15,8 +15,8 @@ const FlappingSilenceCount = 3
 // minStalledLinkCount is the number of stalled links that show which of their ends is faulty.
 const minStalledLinkCount = 2
 
-// exclusion makes a peer count as dead although its heartbeats arrive, because no leader could work over the link.
-// Meanwhile this node says that it does not hear the peer, so both ends reach the verdict. Times are on the detector's clock.
+// exclusion makes a direct link count as failed although its heartbeats arrive, because no leader could work over it. The peer is
+// dead unless it has a route. This node says that it does not hear the peer, so both ends reach the verdict. Times are on the detector's clock.
 type exclusion struct {
 	endTime time.Duration
 	// stallEndTime is when the last data stall is forgotten, whether or not it has excluded the peer.
@@ -83,7 +83,7 @@ func (d *Detector) recordSilence(p *peer) {
 	}
 	e.silenceCount, e.silenceEndTime = e.silenceCount+1, d.clock
 	if e.silenceCount >= FlappingSilenceCount {
-		d.excludePeer(p, timing.FlappingInterval, "a peer keeps falling silent, and counts as dead")
+		d.excludePeer(p, timing.FlappingInterval, "a peer keeps falling silent, and its link is not used")
 	}
 }
 
@@ -95,21 +95,26 @@ func (d *Detector) RecordDataStall(node kv.NodeID) {
 		return
 	}
 	if d.isExcluded(p) || !d.IsDead(node) && d.clock-p.exclusion.deadAt >= timing.SameSiteAckTimeout {
-		p.exclusion.stallEndTime = d.clock + timing.DataStallHoldTime
-		d.excludePeer(p, timing.DataStallHoldTime, "a peer sends heartbeats but acknowledges no data, and counts as dead; check the MTU of the path")
+		d.markDataStall(p, "a peer sends heartbeats but acknowledges no data, and its link is not used; check the MTU of the path")
 	}
+}
+
+// markDataStall makes the link to p suspected, so that it gets a route even if a majority needs p.
+func (d *Detector) markDataStall(p *peer, warning string) {
+	p.exclusion.stallEndTime = d.clock + timing.DataStallHoldTime
+	d.excludePeer(p, timing.DataStallHoldTime, warning)
 }
 
 func (d *Detector) hasDataStall(p *peer) bool { return d.clock < p.exclusion.stallEndTime }
 
 func (d *Detector) isLinkStalled(p *peer) bool { return d.hasDataStall(p) || p.last.GetHasDataStall() }
 
-// hasStalledLinks reports whether data stalls, in either direction, between this node and several peers that count as alive.
-// A majority then needs this node, so nobody excludes it, and it must hand over the groups that do not.
+// hasStalledLinks reports whether data stalls, in either direction, between this node and several peers that suspect fewer links
+// than it does. The fault is then its own. That is a strict order, so some node never has this verdict.
 func (d *Detector) hasStalledLinks() bool {
 	linkCount := 0
-	for _, p := range d.peers {
-		if d.isAlive(p) && d.isLinkStalled(p) {
+	for p := range d.listHeardPeers {
+		if d.isLinkStalled(p) && len(p.last.SuspectedLinks) < len(d.suspectedLinks) {
 			linkCount++
 		}
 	}

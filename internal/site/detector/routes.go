@@ -16,7 +16,7 @@ import (
 
 // isLinkSuspected reports whether the direct link to p has failed or is about to.
 func (d *Detector) isLinkSuspected(p *peer) bool {
-	return p.direct.aliveUntil-d.clock <= timing.RouteSetupTime
+	return p.direct.aliveUntil-d.clock <= timing.RouteSetupTime || d.isLinkStalled(p)
 }
 
 // suspectsLinkTo reports whether the last heartbeat of p lists node in SuspectedLinks.
@@ -29,9 +29,7 @@ func (d *Detector) needsIntermediate(p *peer) bool {
 	return d.isLinkSuspected(p) || p.suspectsLinkTo(d.self)
 }
 
-func (d *Detector) hasRoute(p *peer) bool {
-	return d.clock < p.forwarded.aliveUntil && !d.isExcluded(p)
-}
+func (d *Detector) hasRoute(p *peer) bool { return d.clock < p.forwarded.aliveUntil }
 
 // updateIntermediates runs once per heartbeat interval.
 func (d *Detector) updateIntermediates() {
@@ -40,6 +38,9 @@ func (d *Detector) updateIntermediates() {
 		if d.isLinkSuspected(p) {
 			d.suspectedLinks = append(d.suspectedLinks, uint32(p.node))
 		}
+	}
+	d.hasFaultyInterface = d.hasStalledLinks()
+	for _, p := range d.peers {
 		if d.updateIntermediate(p); !d.hasRoute(p) {
 			p.unroutedAt = d.clock
 		} else if d.clock-p.unroutedAt >= timing.RouteReportDelay {
@@ -48,11 +49,10 @@ func (d *Detector) updateIntermediates() {
 	}
 }
 
-// updateIntermediate gives an excluded peer no route. The fault may be in its own
-// network interface, and forwarded data would then stall one intermediate's link after another.
+// updateIntermediate selects none for a node with a faulty interface, whose forwarded data would stall one intermediate's link after another.
 func (d *Detector) updateIntermediate(p *peer) {
 	previous := p.intermediate
-	if d.needsIntermediate(p) && !d.isExcluded(p) {
+	if d.needsIntermediate(p) && !d.hasFaultyInterface {
 		p.intermediate = d.selectIntermediate(p)
 	} else {
 		p.intermediate = 0
@@ -99,14 +99,21 @@ func (d *Detector) ForwardHeartbeat(node kv.NodeID, heartbeat *wire.Heartbeat) (
 func (d *Detector) UpdateRoutes() bool {
 	previous := d.routes
 	d.routes = nil
-	for _, p := range d.peers {
-		if !d.hasRoute(p) {
-			continue
-		}
+	addRoute := func(destination, intermediate kv.NodeID) {
 		if d.routes == nil {
 			d.routes = map[kv.NodeID]kv.NodeID{}
 		}
-		d.routes[p.node] = p.intermediate
+		d.routes[destination] = intermediate
+	}
+	for _, p := range d.peers {
+		if d.hasRoute(p) {
+			addRoute(p.node, p.intermediate)
+		}
+	}
+	for node, route := range d.crossSiteRoutes {
+		if d.clock >= route.startTime {
+			addRoute(node, route.intermediate)
+		}
 	}
 	return !maps.Equal(d.routes, previous)
 }
@@ -114,5 +121,5 @@ func (d *Detector) UpdateRoutes() bool {
 // GetRoutes returns the intermediates that carry this node's messages, by destination. Callers must not modify it.
 func (d *Detector) GetRoutes() map[kv.NodeID]kv.NodeID { return d.routes }
 
-// ListForwardedPeers returns the peers that have had a route for timing.RouteReportDelay. Callers must not modify it.
+// ListForwardedPeers returns the peers that have had a route for timing.RouteReportDelay, and the standby's nodes that have one. Callers must not modify it.
 func (d *Detector) ListForwardedPeers() []uint32 { return d.forwardedPeers }

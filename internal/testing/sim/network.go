@@ -17,7 +17,10 @@ const maxEventCount = 50_000
 // network carries encoded messages between nodes. Without a rule, each lane of a
 // node pair delivers once and in order, as a TCP connection does.
 type network struct {
-	rules []*networkRule
+	rules  []*networkRule
+	limits []*bandwidthLimit
+	// queues has the frames that wait for a limit.
+	queues map[connection][][]byte
 	// arrivalTimes has the time of the latest message, by sender, receiver and lane. See getNetworkIndex.
 	arrivalTimes [][][wire.BulkLane + 1]time.Duration
 	digest       uint64
@@ -33,7 +36,7 @@ type networkRule struct {
 }
 
 func newNetwork(nodeCount int) network {
-	n := network{arrivalTimes: make([][][wire.BulkLane + 1]time.Duration, nodeCount+1)}
+	n := network{arrivalTimes: make([][][wire.BulkLane + 1]time.Duration, nodeCount+1), queues: map[connection][][]byte{}}
 	for index := range n.arrivalTimes {
 		n.arrivalTimes[index] = make([][wire.BulkLane + 1]time.Duration, nodeCount+1)
 	}
@@ -97,7 +100,7 @@ func (s *simulation) transmitMessage(from, to *machine, message wire.Message) {
 	}
 	frame := wire.AppendMessage(nil, message)
 	s.network.digest = (s.network.digest+uint64(s.now))*31 + xxhash.Sum64(frame)
-	deliver := func() { s.deliverFrame(from, to, frame) }
+	deliver := func() { s.enqueueFrame(connection{from, to, wire.GetLane(message)}, frame) }
 	latency, isDelayed := s.drawLatency(from, to), false
 	subject := unwrapResolutionMessage(message)
 	for _, rule := range s.network.rules {

@@ -91,7 +91,7 @@ func (s *simulation) requireWatermarkProgress(p *process, observers []*machine, 
 	}
 }
 
-// A connection that is slow but makes progress has no TCP timeout, and heartbeats use another, so no node reports it.
+// A connection that is slow but makes progress has no TCP timeout, and before deployment version 5 it has no probes. Here they pass, so no node reports it.
 func TestResolutionDuringUndetectedDataStall(t *testing.T) {
 	runSeeds(t, Options{hasLargePrimary: true}, (*simulation).resolveDuringDataStall, 8, "transaction in doubt")
 }
@@ -108,7 +108,8 @@ func (s *simulation) resolveDuringDataStall(p *process) {
 	}
 	first, second := findLeader(keys[0]), findLeader(keys[1])
 	undo := s.dropMessages(func(from, to *machine, message wire.Message) bool {
-		return wire.GetLane(message) == wire.DataLane && (from == first && to == second || from == second && to == first)
+		_, isProbe := message.(*wire.DataProbe)
+		return wire.GetLane(message) == wire.DataLane && !isProbe && (from == first && to == second || from == second && to == first)
 	})
 	s.startProcess(func(p *process) { s.tryPut(p, first, keys...) })
 	for range 2 {

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # All five nodes run, and only the data connection between nodes 1 and 2 is delayed by 3 s each way. Every shard has a majority without that
 # connection, so node 5 must decide an interrupted commit within 5 s. With CONTROL=1, the proxies add no delay.
-# expected-failure: stayed in doubt
-# intermittent: the delay is close to the limit
 source "$(dirname "$0")/../lib/common.sh"
 
 grep -qa "ip link set lo up" /proc/1/cmdline || report_setup_error "the script needs private network and PID namespaces"

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Each primary node loses its link to a different standby node. Every standby node is still reached by two primary nodes, so writes
 # must continue. With CONTROL=1, only node 1 loses a link.
-# expected-failure: writes are refused
 source "$(dirname "$0")/../lib/common.sh"
 
 run_step run_cli local up --shards 16 --memory 400MiB --lag-limit 5s --fault-controls --witness
