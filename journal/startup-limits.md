@@ -14,7 +14,7 @@ so the start still waits if that one dies afterwards. If B and C both start, bot
 
 B could drop A's messages until C has noted A's return, but A and B would then stall if C died meanwhile. A clean stop of A could serve as evidence for a crash of B. That is not implemented: starting A ends the wait.
 
-The named observer does not learn of a start under the override while it is cut off. A revert past that start then goes unnoticed, as it does after any override that replaces the observers that knew.
+The named observer does not learn of a start under the override while it is down, so it breaks the tie only if its process has heard the node. An override while it runs is a false one.
 
 ## A whole site without the external vote
 

@@ -17,4 +17,4 @@ has every write of its process. Each later start from it needs that observer's r
 
 **Cost.** Such a start takes the 500 ms for which the silent observer may still answer. [What remains](../startup-limits.md).
 
-**Tests.** The scenario `dead-node-blocks-restart`. `observer`: `TestCleanStopBreaksTieForOneStart` and `TestOnlyNamedObserverBreaksTie`. `sim`: `TestCleanRestartsBesideDeadNode`.
+**Tests.** The scenario `dead-node-blocks-restart`. `observer`: `TestCleanStopBreaksTieForOneStart`, `TestRestartedObserverBreaksNoTie` and `TestOnlyNamedObserverBreaksTie`. `sim`: `TestCleanRestartsBesideDeadNode`.

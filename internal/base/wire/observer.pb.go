@@ -265,7 +265,9 @@ type ObserverReply struct {
 	// An operator has used the override on the observer since the requester started. Both are in one site.
 	IsOverridden bool `protobuf:"varint,6,opt,name=is_overridden,json=isOverridden,proto3" json:"is_overridden,omitempty"`
 	// Set if it is a newer state of the requester's site.
-	State         *SiteState `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	State *SiteState `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	// The observer's process has received a stamp of the requester.
+	HasLiveStamp  bool `protobuf:"varint,8,opt,name=has_live_stamp,json=hasLiveStamp,proto3" json:"has_live_stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +349,13 @@ func (x *ObserverReply) GetState() *SiteState {
 		return x.State
 	}
 	return nil
+}
+
+func (x *ObserverReply) GetHasLiveStamp() bool {
+	if x != nil {
+		return x.HasLiveStamp
+	}
+	return false
 }
 
 // ObservedStamps is what an observer stores.
@@ -570,7 +579,7 @@ const file_internal_base_wire_observer_proto_rawDesc = "" +
 	"\x04Step\x12\v\n" +
 	"\aREFRESH\x10\x00\x12\t\n" +
 	"\x05QUERY\x10\x01\x12\f\n" +
-	"\bREGISTER\x10\x02\"\x96\x02\n" +
+	"\bREGISTER\x10\x02\"\xbc\x02\n" +
 	"\rObserverReply\x127\n" +
 	"\x04step\x18\x01 \x01(\x0e2#.plimsoll.wire.ObserverRequest.StepR\x04step\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12.\n" +
@@ -579,7 +588,8 @@ const file_internal_base_wire_observer_proto_rawDesc = "" +
 	"\n" +
 	"is_running\x18\x05 \x01(\bR\tisRunning\x12#\n" +
 	"\ris_overridden\x18\x06 \x01(\bR\fisOverridden\x12.\n" +
-	"\x05state\x18\a \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\"\x9c\x01\n" +
+	"\x05state\x18\a \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12$\n" +
+	"\x0ehas_live_stamp\x18\b \x01(\bR\fhasLiveStamp\"\x9c\x01\n" +
 	"\x0eObservedStamps\x12=\n" +
 	"\aentries\x18\x01 \x03(\v2#.plimsoll.wire.ObservedStamps.EntryR\aentries\x1aK\n" +
 	"\x05Entry\x12\x12\n" +

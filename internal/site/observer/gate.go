@@ -73,6 +73,8 @@ type Gate struct {
 	tieBreaker kv.NodeID
 	// peerHealth has an element for each local observer whose connection works.
 	peerHealth map[kv.NodeID]peerHealth
+	// stampSenders have sent this process a stamp.
+	stampSenders map[kv.NodeID]bool
 	// vouchedStartCount is the start count that has followed foundStamp.
 	vouchedStartCount uint64
 	// stamp is the latest that the node reports. It is nil until the start count of this process is durable.
@@ -101,7 +103,7 @@ func NewGate(env actor.Env, log wal.Log, config Config) (*Gate, error) {
 	g := &Gate{
 		env: env, log: log, config: config, nonce: env.Random(), record: record, registrations: newTally(),
 		table: loggedTable{Table: NewTable(stamps), env: env, log: log}, peerWaits: map[kv.NodeID]peerWait{},
-		tieBreaker: kv.NodeID(record.TieBreaker), peerHealth: map[kv.NodeID]peerHealth{},
+		tieBreaker: kv.NodeID(record.TieBreaker), peerHealth: map[kv.NodeID]peerHealth{}, stampSenders: map[kv.NodeID]bool{},
 	}
 	if record.IsRestored {
 		g.isOpen.Store(true)
@@ -203,12 +205,15 @@ func (g *Gate) setState(state *wire.SiteState) {
 func (g *Gate) saveRecord(done func()) { saveMetadata(g.env, g.log, recordKey, g.record, done) }
 
 func (g *Gate) answerRequest(from kv.NodeID, request *wire.ObserverRequest) {
+	if request.Stamp != nil {
+		g.stampSenders[from] = true
+	}
 	reply, mustSync := g.table.HandleRequest(from, request)
 	if reply == nil {
 		return
 	}
 	if request.Step == wire.ObserverRequest_QUERY && g.state != nil {
-		reply.Site, reply.IsRunning = g.state.Site, g.IsOpen()
+		reply.Site, reply.IsRunning, reply.HasLiveStamp = g.state.Site, g.IsOpen(), g.stampSenders[from]
 		if request.Site == g.state.Site {
 			g.peerWaits[from] = peerWait{request.AwaitedObservers, request.AwaitedDisks, g.env.Now() + timing.NodeSilenceTimeout}
 			reply.IsOverridden = g.isOverrideAddressedTo(request)

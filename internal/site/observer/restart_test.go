@@ -54,6 +54,25 @@ func TestOnlyNamedObserverBreaksTie(t *testing.T) {
 	c.requireOutcome(reverted, 2)
 }
 
+// Node 1 is down while node 2 runs under the override, so only node 3 knows of that start.
+func TestRestartedObserverBreaksNoTie(t *testing.T) {
+	c := newCluster(t, 1, 2, 3)
+	c.stopCleanly(2, 1)
+	revert := c.saveDisk(2)
+	c.stopCleanly(1, 3)
+	c.start(2)
+	c.requireOutcome(waiting, 2)
+	c.nodes[2].gate.Override()
+	c.requireOutcome(running, 2)
+	c.crash(2)
+	c.start(1)
+	c.requireOutcome(running, 1)
+	c.crash(3)
+	revert()
+	c.start(2)
+	c.requireOutcome(waiting, 2)
+}
+
 // Both disks may be from one snapshot.
 func TestStartingObserverBreaksNoTie(t *testing.T) {
 	c := newCluster(t, 1, 2, 3)

@@ -24,6 +24,8 @@ type tally struct {
 	votes map[kv.NodeID]vote
 	// hasUnknownRemoteAnswer means that an unknown node of the other site has answered, which may have replaced the known observers.
 	hasUnknownRemoteAnswer bool
+	// hasTieBreakerRestarted means that it may have been down during a start under the override, of which it would not know.
+	hasTieBreakerRestarted bool
 }
 
 func newTally() tally { return tally{votes: map[kv.NodeID]vote{}} }
@@ -68,7 +70,8 @@ func (t *tally) hasQuorum(observers observerSet, hasTimedOut bool) bool {
 		// Nodes that were reverted to one snapshot would vouch for each other.
 		return false
 	default:
-		return margin > 0 || margin == 0 && (external == approval || hasTimedOut && observers.canTie() && t.votes[observers.tieBreaker] == approval)
+		isTieBroken := observers.canTie() && t.votes[observers.tieBreaker] == approval && !t.hasTieBreakerRestarted
+		return margin > 0 || margin == 0 && (external == approval || hasTimedOut && isTieBroken)
 	}
 }
 

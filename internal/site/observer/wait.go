@@ -103,6 +103,9 @@ func (g *Gate) receiveQueryReply(from kv.NodeID, reply *wire.ObserverReply) {
 		w.answers.hasUnknownRemoteAnswer = true
 	}
 	w.replyTimes[from] = g.env.Now()
+	if from == g.observers.tieBreaker {
+		w.answers.hasTieBreakerRestarted = !reply.HasLiveStamp
+	}
 	if reply.Stamp != nil && !reply.IsRunning && !isExternal {
 		w.waitingPeers[from] = g.env.Now()
 	} else {
