@@ -77,12 +77,17 @@ func (l *standbyLeader) needsRefill() bool {
 	return l.isReceiving() && (l.receiver.IsTruncated() || l.state.IsStale() || l.getRefillTimestamp() != 0 && l.getFreeBacklogBytes() <= 0)
 }
 
+// lacksRows reports whether the shard has no part in any cut.
+func (l *standbyLeader) lacksRows() bool {
+	return l.state.IsStale() || l.state.ResolvedTimestamp() == 0
+}
+
 // mayStartRefill waits for a round, unless the site or the shard has no cut to preserve.
 func (l *standbyLeader) mayStartRefill() bool {
 	progress := l.getProgress()
 	_, isDigestFinal := l.findHistoryEndDigest()
 	return l.needsRefill() && isDigestFinal &&
-		(l.state.IsStale() || l.hasOutageLogs() || l.getRefillTimestamp() != 0 || progress.GetRefillsStaged() && progress.RefillTimestamp == 0)
+		(l.lacksRows() || l.hasOutageLogs() || l.getRefillTimestamp() != 0 || progress.GetRefillsStaged() && progress.RefillTimestamp == 0)
 }
 
 // isStagedDiffUseful is false once the stream has overtaken the diff, or a later round has begun.
@@ -101,7 +106,7 @@ func (l *standbyLeader) mayInstallRefill(rowsTimestamp kv.Timestamp) bool {
 	if l.hasOutageLogs() && (l.outage.hasGap || l.receiver.GetAccepted() < cut) && (rowsTimestamp <= cut || l.hasLostCut()) {
 		return true
 	}
-	return l.state.IsStale() || progress.GetRefillsStaged() && (progress.RefillTimestamp == 0 || l.getRefillTimestamp() != 0)
+	return l.lacksRows() || progress.GetRefillsStaged() && (progress.RefillTimestamp == 0 || l.getRefillTimestamp() != 0)
 }
 
 func (l *standbyLeader) getRefillProgress(c *catchUp) wire.Refill {

@@ -7,6 +7,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -15,6 +16,9 @@ import (
 // or have received that timestamp by their streams. The old cut is promotable until
 // then, and the round's timestamp right after, without further help from the primary.
 // If the primary no longer has a shard's rows as of that timestamp, a new round begins.
+//
+// A standby without a cut first refills only the shards that have no valid rows, and then runs a round whose shards install at once.
+// Shards that refilled by themselves would never be on their streams at the same time, and would starve those without rows.
 //
 // Safety does not depend on rounds: promotion checks the shards' own reports.
 
@@ -31,23 +35,42 @@ func (m *shardMonitor) chooseRefillTimestamp(hasCut bool) kv.Timestamp {
 		if current > shards.ResolvedTimestamp && (shards.PendingCount > 0 || !m.table.hasReached(current)) {
 			return current
 		}
-		return m.findInterruptedRound()
-	}
-	if current > shards.ResolvedTimestamp && isNeeded && !m.table.hasLaterRefill(current) && !m.isRoundUnprovable(current) {
+		if interrupted := m.findInterruptedRound(); interrupted != 0 || !m.holdsRefillsWithoutCut() || m.table.lacksRows() {
+			return interrupted
+		}
+	} else if current > shards.ResolvedTimestamp && isNeeded && !m.table.hasLaterRefill(current) && !m.isRoundUnprovable(current) {
 		return current
 	}
 	// The primary pins the timestamp of a round only for the shards whose leaders ask for it in time.
 	if !isNeeded || len(shards.Leaderless) > 0 {
 		return 0
 	}
-	primary := m.link.heartbeat.GetProgress()
-	isPrimaryKnown := m.link.getSilence(m.env.Now()) < timing.LinkTimeout &&
-		m.link.heartbeat.Summary.Role.IsPrimary() && primary.GetTimeline() == m.state.Mode.Timeline
 	// No checkpoint of the primary passes its present watermark within the next seconds (S1).
-	if watermark := kv.Timestamp(primary.GetWatermark()); isPrimaryKnown && watermark > shards.ResolvedTimestamp {
+	if watermark := m.getRoundWatermark(); watermark > shards.ResolvedTimestamp && watermark >= shards.Floor {
 		return watermark
 	}
 	return 0
+}
+
+// getRoundWatermark returns the watermark of the primary, or zero if that is silent.
+func (m *shardMonitor) getRoundWatermark() kv.Timestamp {
+	if m.link.getSilence(m.env.Now()) >= timing.LinkTimeout {
+		return 0
+	}
+	return kv.Timestamp(m.getPrimaryProgress().GetWatermark())
+}
+
+// holdsRefillsWithoutCut reports whether the shards that have rows must wait for a round. Staged rows may restore
+// a cut by themselves, so they are installed first, unless a shard without rows keeps the site from having one.
+// Under an enforced limit, the primary keeps the streams, and a round would keep outage logs from opening.
+func (m *shardMonitor) holdsRefillsWithoutCut() bool {
+	mayLoseStreams := m.state.Allows(version.V5) && !m.isPrimaryLimitEnforced()
+	return mayLoseStreams && m.shards.PendingCount == 0 && m.getRoundWatermark() != 0 && (m.shards.StagedCount == 0 || m.table.lacksRows())
+}
+
+// lacksRows reports whether a shard is stale or empty. It refills without a round.
+func (table shardTable) lacksRows() bool {
+	return slices.ContainsFunc(table, func(entry shardEntry) bool { return entry.GetBaseStale() || entry.GetResolvedTimestamp() == 0 })
 }
 
 // isRoundUnprovable reports whether the staged refills at timestamp have long matched no vector of a reachable primary.
@@ -97,7 +120,7 @@ func (l *leader) planRefills(progress *wire.SiteProgress) {
 	timestamp := l.monitor.chooseRefillTimestamp(hasCut)
 	progress.RefillTimestamp, progress.RefillPacing = uint64(timestamp), l.refillPacing
 	if l.monitor.shards.PendingCount > 0 || !hasCut {
-		progress.RefillsStaged = l.monitor.shards.PendingCount == 0
+		progress.RefillsStaged = l.monitor.shards.PendingCount == 0 && (timestamp != 0 || !l.monitor.holdsRefillsWithoutCut())
 		return
 	}
 	// A promotion would cancel the diffs that are not installed yet, and leave neither cut.

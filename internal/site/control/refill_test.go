@@ -92,3 +92,23 @@ func TestUnprovenRoundEndsOnceEveryShardHasReachedIt(t *testing.T) {
 	reportShards(wire.Refill_REFILL_FETCHING, 50, 60)
 	s.requireRound(0, true)
 }
+
+func TestStandbyWithoutCutRefillsStaleShardsAndThenRunsRound(t *testing.T) {
+	s := newSiteAtVersion(t, config.Standby, 3, version.V5, func(state *wire.SiteState) { state.LimitState = wire.LimitState_LIMIT_CATCHING_UP })
+	// Each shard has installed the primary's checkpoint of another moment, and has lost its stream since.
+	reportShards := func(isStale bool, lowestTimestamp uint64) {
+		s.report(10, 10, func(shards []*wire.ShardReport) {
+			for index, shard := range shards {
+				timestamp := lowestTimestamp + uint64(index)
+				shard.Refill, shard.ResolvedTimestamp, shard.FloorTimestamp = wire.Refill_REFILL_FETCHING, timestamp, timestamp
+			}
+			shards[0].BaseStale = isStale
+		})
+	}
+	s.sendPrimaryWatermark(500)
+	reportShards(true, 100)
+	s.requireRound(0, false)
+	s.sendPrimaryWatermark(600)
+	reportShards(false, 100)
+	s.requireRound(600, true)
+}

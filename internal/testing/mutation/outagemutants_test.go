@@ -65,6 +65,16 @@ var outageMutants = []mutant{
 		replacement: `if t.isDrained() {`,
 	},
 	{
+		name: "P10 an evacuated replica leads in the promoted site", test: "TestEvacuatedReplicaDoesNotFollowPromotion",
+		original:    `func (s *localShard) isSuperseded() bool {`,
+		replacement: `func (s *localShard) isSuperseded() bool { if s.site.Mode.Role.IsPrimary() { return false };`,
+	},
+	{
+		name: "P9 a standby without a cut runs no round", test: "TestStandbyWithoutCutRefillsStaleShardsAndThenRunsRound",
+		original:    `interrupted != 0 || !m.holdsRefillsWithoutCut()`,
+		replacement: `true || !m.holdsRefillsWithoutCut()`,
+	},
+	{
 		name: "P6 a node without a link keeps its streams", test: "TestWritesOutlastStandbyFault",
 		original:    `leader == 0 || m.hasLostOtherSite(leader) {`,
 		replacement: `leader == 0 {`,
