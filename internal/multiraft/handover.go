@@ -10,6 +10,10 @@ import (
 // Heartbeats make the offer, and their responses decline it until the follower's
 // state machine is ready to serve. A draining leader does not wait for that.
 
+// loadReportBatchCount is the number of batches until a follower's present load reaches its leader. A starved leader waits that
+// long before it sheds. Its followers may be starved too, and the election would then delay resolutions by many more batches (P3).
+const loadReportBatchCount = 4
+
 // offerState is a follower's side of that exchange.
 type offerState struct{ isOffered, isDeclined bool }
 
@@ -30,7 +34,11 @@ func (h *Host) ShedCount() uint64 { return h.shedCount }
 // ShedLeadership offers the leadership to a follower, for as long as that one's load is well
 // below this node's. It returns false if there is no such follower, or already an offer.
 func (s *Supervisor) ShedLeadership(reason ShedReason) bool {
-	return s.IsLeading() && s.members.startShedding(reason)
+	if !s.IsLeading() || !s.members.startShedding(reason) {
+		return false
+	}
+	s.leader.sheddingTime = s.env.Now() + loadReportBatchCount*s.leader.heartbeatDelay.Truncate(timing.RaftHeartbeatInterval)
+	return true
 }
 
 // TransferToNextVoter hands the leadership to the voter that follows this one in the placement, even if that lacks its state.
@@ -66,7 +74,7 @@ func (s *Supervisor) maybeStartTransfer() bool {
 		return false
 	}
 	successor := s.members.selectSuccessor(now)
-	if successor == raft.None {
+	if successor == raft.None || successor == s.members.sheddingTarget && now < s.leader.sheddingTime && !s.members.mustHandOver() {
 		return false
 	}
 	*s.lastRebalance, s.leader.isShedding = now, successor == s.members.sheddingTarget

@@ -32,6 +32,8 @@ type leaderState struct {
 	skippedHeartbeatCount int
 	// isShedding means that the latest transfer went to the memberSet's sheddingTarget.
 	isShedding bool
+	// heartbeatDelay is by how much the last heartbeat was late, and sheddingTime the earliest time of a transfer to the sheddingTarget.
+	heartbeatDelay, sheddingTime time.Duration
 	// previousApplied is the applied index at the previous heartbeat.
 	previousApplied uint64
 	// membershipIndex is the index of the last membership change proposed.
@@ -45,6 +47,9 @@ func (s *Supervisor) pollHeartbeat() bool {
 	now := s.env.Now()
 	if now < s.leader.nextHeartbeat {
 		return false
+	}
+	if s.leader.nextHeartbeat != 0 {
+		s.leader.heartbeatDelay = now - s.leader.nextHeartbeat
 	}
 	// All leaders of a node send in the same tick, so an idle peer wakes once per interval.
 	s.leader.nextHeartbeat = now.Truncate(timing.RaftHeartbeatInterval) + timing.RaftHeartbeatInterval

@@ -23,7 +23,7 @@ The longest time in doubt, in the simulator:
 **Wrong guess.** That the gateway's query timeout dropped late votes. The slow runs that were traced all waited for a leader.
 
 **What remains.** An election and a resolution take about 16 batches in sequence, so they miss P3 from about 300 ms per batch, and the known issue stays open.
-At 500 ms, leaders also shed to followers whose last reported load is a second old, which adds a needless election.
+At 500 ms, leaders also shed to followers whose last reported load was a second old, which added a needless election.
 
 **A third cause** showed in the sweep of `TestRevertedDisks`, at seed 7310099. One voter granted a pre-vote just before a restarted one rejected it with a skipped term. The candidate counted that as a failed
 election each time, and finally waited 3.5 s. Such a term now resets its backoff, as it did for a pre-candidate.
@@ -69,3 +69,19 @@ In most runs that missed P3, the median commit of the whole drill took over 2 s,
 
 **What remains.** In the three longest runs of `kill-node` that were traced, the first election was over within 0.9 s. Then one write of over 500 ms gave a survivor the verdict of a slow disk, and it handed all its leaderships to the other,
 which in two runs handed them back. With one node of three dead, that gains nothing, because commits and votes need both disks. A leader now [keeps such a group](stall-moves-all-leaderships.md).
+
+## A later attempt at the known issue
+
+The longest time in doubt of 16 seeds in the simulator, and how many seeds missed P3:
+
+| Delay per batch | 200 ms | 300 ms | 400 ms | 500 ms |
+|---|---|---|---|---|
+| Before | 3.4 s, 0 | 5.7 s, 6 | 7.2 s, 12 | 19 s, 14 |
+| A leader whose heartbeats are late waits four such delays before it sheds | 3.4 s, 0 | 5.7 s, 6 | 7.2 s, 8 | 9 s, 8 |
+| No shedding, and the preferred voter skips the pre-vote once its leader is dead | 2.6 s, 0 | 4.8 s, 0 | 5.6 s, 7 | 7 s, 8 |
+
+The wait was kept, and gives the same times as no shedding at all. Its test is `TestStarvedSiteShedsNoLeadership`.
+
+Skipping the pre-vote was not kept. It saves up to four batches and still misses the limit, and a voter that alone has lost its leader would depose a healthy one.
+The remaining 14 batches are the vote with its log writes, the new leader's first entry, the query and the decision. Each needs the result of the one before, so no timeout or retransmission shortens them.
+A fixed deadline cannot hold under an unbounded delay per batch, and the known issue stays open.
