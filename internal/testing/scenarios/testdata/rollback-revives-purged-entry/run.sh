@@ -42,6 +42,10 @@ run_step mv "$directory/copy" "$cluster/data/node-2"
 run_step run_cli local restart west
 replace_primary west east
 wait_until has_value order/2 second
-poll_until 5 has_entry first || report_success "the purged value stayed deleted"
+if ! poll_until 5 has_entry first; then
+	# has_entry also fails if the export does.
+	check_step "reconcile export fails" poll_until 20 run_cli reconcile export
+	grep --quiet '"first"' "$directory/step.log" || report_success "the purged value stayed deleted"
+fi
 run_cli reconcile list --all
 report_failure "the reconciliation log has the purged value of order/1 again"
