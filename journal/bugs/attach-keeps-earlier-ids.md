@@ -10,4 +10,4 @@
 
 **Cost.** An earlier ID that had aborted gets an unknown outcome.
 
-**Tests.** `TestEachWaiverExpiresEarlierIDs` in `failover`.
+**Tests.** `TestEachWaiverStartsTimeline` in `failover`, since each waiver starts a timeline.

@@ -10,6 +10,6 @@
 
 **Cost.** Each settlement has one more condition, usually on another shard. A copy that arrives after a purge is listed as settled, and needs another purge.
 
-**Tests.** The scenario `dismissed-undecided-entry-returns`, and `TestSettlementOfUndecidedEntryCoversLaterCopy` and `TestEntriesThatAreNotJoinedApplyOnce` in `reconcile`.
+**Tests.** `TestSettlementOfUndecidedEntryCoversLaterCopy` and `TestEntriesThatAreNotJoinedApplyOnce` in `reconcile`.
 
 **Since then.** [No fork lies below a confirmed cut](../confirmed-cut.md), so `node recover` refuses while the link is cut, and the scenario is deleted.

@@ -12,6 +12,6 @@ Below deployment version 3 it refuses without `--allow-partial-transactions`.
 
 **Cost.** The promotion of such a site needs the standby's answer, or the flag.
 
-**Tests.** `kept-primary-of-older-timeline-splits` and `TestPrimaryRestoredToEarlierTimelineNeedsWholeCut`.
+**Tests.** `kept-primary-of-older-timeline-splits` and `TestPrimaryRestoredToEarlierTimelineIsNotPromoted`.
 
 **Since then.** [No fork lies below a confirmed cut](../confirmed-cut.md), so such a primary refuses its promotion.

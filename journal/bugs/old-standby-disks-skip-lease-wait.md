@@ -5,4 +5,4 @@
 - **Fix:** a control leader that has not heard the primary since it started waits whatever its state says, unless the live nodes have `allow_stale_reads` or one has an earlier binary.
 - **Cost:** before `upgrade finalize`, a standby that restarts during the primary's outage delays its writes until one lag limit after that start.
 - **Related:** `upgrade finalize --force` with the standby down stops reads at once, because the primary has no lease yet. It cannot grant itself one, since that standby may have been promoted without a wait. The command now says so.
-- **Tests:** `TestStandbyThatNeverHeardPrimaryWaitsForLease`.
+- **Tests:** `TestStaleReadsOfThePreviousReleaseShortenNoWait`, since `allow_stale_reads` has been deleted.

@@ -8,4 +8,4 @@
 
 Beyond 16 ranges, a client merges those that it locks, and the tester showed the same failure for a range that spanned two prefixes. The server now ends such a lock with its first prefix.
 
-**Test.** `TestPrefixesAndLimits` and `TestLockRangeIsReducedToItsWritablePart`.
+**Test.** `TestPrefixesAndLimits`.

@@ -17,4 +17,4 @@ A shard compares a prepare only with the first intent that it conflicts with, so
 
 **Cost.** A transaction that reads a busy key under a read-only prefix can conflict until its deadline. The plan of every commit, and of a `Get` with a lock owner, checks the prefix of each read key once more; the speed was not measured.
 
-**Test.** `TestGetLocksOnlyWritableKeysAndReadsAll`, `TestLockRangeIsReducedToItsWritablePart`, `TestCommitWithReadOnlyReadsYieldsToWriters` and `TestWriteIsNotStarvedByReadersThatCannotWriteItsKey`.
+**Test.** `TestGetLocksOnlyWritableKeysAndReadsAll`, `TestCommitWithReadOnlyReadsYieldsToWriters` and `TestWriteIsNotStarvedByReadersThatCannotWriteItsKey`.

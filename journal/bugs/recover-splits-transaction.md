@@ -34,7 +34,7 @@ had a transaction that was both live and exported. Now only a shard that has see
 **Cost.** The healthy shards' commits above the cut move to the reconciliation log: up to the lag limit of them, or all since the loss while it is lifted. Every `node recover` of a shard now starts a timeline.
 A standby whose tables are above the cut is refilled. The record needs deployment version 3, so below it both commands refuse without the flag. A site without a standby used to keep its lost batches for good, and now discards them once merged.
 
-**Tests.** `recover-splits-transaction`, `TestKeptHistoryOfPrimaryHasWholeTransactions`, `TestLostNodesWithOldDisksServeNoStaleRead`, `TestRecoveryKeepsTransactionsWhole`, which replays the whole history,
+**Tests.** `recover-splits-transaction`, `TestPrimaryThatHasLostHistoryIsNotPromoted`, `TestLostNodesWithOldDisksServeNoStaleRead`, `TestRecoveryKeepsTransactionsWhole`, which replays the whole history,
 `TestPromisesAcrossNodeRecovery` on processes, and the mutants of H7. `TestLostHistory` now checks atomicity for either kept history.
 
 **Since then.** [No fork lies below a confirmed cut](../confirmed-cut.md), so a recovery fetches what the standby has, and a primary that has lost history is not promoted.

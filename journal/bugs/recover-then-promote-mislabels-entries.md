@@ -13,6 +13,6 @@ merged do not record whether their history had diverged, and for those a higher 
 
 **Cost.** None.
 
-**Tests.** `recover-then-promote-mislabels-entries` and `TestEntryOfRecoveryTakesLowerForkOfPromotion`. `TestEntryOfRecoveryTakesHigherForkOfPromotion` is an expected failure.
+**Tests.** `recover-then-promote-mislabels-entries` and `TestEntryOfRecoveryTakesLowerForkOfPromotion`.
 
 **Since then.** [No fork lies below a confirmed cut](../confirmed-cut.md), so a promotion no longer forks above a recovery (`TestPromotionAfterRecoveryKeepsNothingThatWasExported`).

@@ -11,4 +11,4 @@ Refusing every promotion at the fork was rejected: a site with intact disks woul
 
 **Cost.** The refused site has no cut, so only a backup remains if the other site is lost.
 
-**Tests.** `TestStandbyWithRestoredShardIsPromotedOnlyAboveItsFork`, `TestFencedPrimaryWithSomeRestoredShardsIsNotPromoted`, `TestRestoredStandbyIsUncheckedUntilItHasAppliedAboveItsFork` and `TestFormerPrimaryServesNoFeedBeforeItsFirstBatch`.
+**Tests.** `TestStandbyWithRestoredShardIsNotPromoted`, `TestFencedPrimaryWithRestoredShardsIsNotPromoted`, `TestRestoredStandbyIsUncheckedUntilItHasReachedPrimaryWatermark` and `TestFormerPrimaryServesNoFeedBeforeItsFirstBatch`.

@@ -10,6 +10,6 @@
 
 **Cost.** A summary also holds the IDs of uncertain entries without missing shards in memory.
 
-**Tests.** `reconcile`: `TestRestoredUndecidedEntryJoinsTheEntryOfItsCommit`. Scenario `restored-entries-never-joined`.
+**Tests.** `reconcile`: `TestRestoredUndecidedEntryJoinsTheEntryOfItsCommit`.
 
 **Since then.** [No fork lies below a confirmed cut](../confirmed-cut.md), so `node recover` keeps those transactions, and the scenario is deleted.

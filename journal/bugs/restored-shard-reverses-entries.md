@@ -10,6 +10,6 @@
 
 **Cost.** Rows that an earlier release has merged lack the field, so their siblings stay in the order of their timestamps, as in that release.
 
-**Tests.** `reconcile`: `TestRollbackOfOneShardAcrossTimelinesKeepsTheOrder`. Scenario `restored-shard-reverses-entries`.
+**Tests.** `reconcile`: `TestRollbackOfOneShardAcrossTimelinesKeepsTheOrder`.
 
 **Since then.** [No fork lies below a confirmed cut](../confirmed-cut.md), so that primary refuses its promotion, and the scenario is deleted.

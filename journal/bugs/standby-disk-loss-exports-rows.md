@@ -18,6 +18,6 @@ The export does not search the followers for a longer log. That would help only 
 
 **Cost.** The export reads the log once.
 
-**Tests.** `sim`: `TestCommitLostWithStandbyDiskIsExportedWhole`, and `TestCommitLostWithStandbyDiskAndLogIsExportedWhole` as an expected failure. `shard`: `TestCommitsWithoutArchiveAreExportedFromLog`.
+**Tests.** `sim`: `TestCommitLostWithStandbyDiskIsExportedWhole` and `TestUndetectableStandbyRevertExportsRows`. `shard`: `TestCommitsWithoutArchiveAreExportedFromLog`.
 
 **Since then.** [No fork lies below a confirmed cut](../confirmed-cut.md), so such a standby is not promoted (`TestRestoredStandbyIsPromotedOnlyAfterItsRecheck`). That entry has the proof for a revert that nobody can detect.

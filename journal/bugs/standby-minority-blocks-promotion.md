@@ -14,7 +14,7 @@ A survivor that was current has no such limit.
 
 **Cost.** Reads and feeds on the standby may have returned commits between the fork and the abandoned cut. The nodes keep the order in memory, so it has to be repeated after they restart.
 
-**Tests.** Scenario `standby-minority-blocks-promotion`, `TestStandbyMinorityBehindTheCutIsPromotedAfterRecovery` and `TestStandbyMinorityBehindCheckpointIsNotPromoted`. The remainder is the expected failure `TestStandbyMinorityBehindCheckpointCanBePromoted`.
+**Tests.** Scenario `standby-minority-blocks-promotion`, `TestStandbyMinorityBehindTheCutIsNotPromoted` and `TestStandbyMinorityBehindCheckpointIsNotPromoted`. The remainder is the expected failure `TestStandbyMinorityBehindCheckpointCanBePromoted`.
 
 **Since then.** [No fork lies below a confirmed cut](../confirmed-cut.md), so such a standby is promoted only once its primary has checked it. Otherwise `site detach` continues it.
 
