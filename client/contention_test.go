@@ -15,6 +15,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/testing/testseed"
 )
 
 const (
@@ -43,8 +44,8 @@ func buildHotKeys(db *client.Client, prefix string) (keys [][]byte) {
 }
 
 // drawKeys returns lockedRowCount of hotKeys, or one for every fourth client.
-func (pattern lockPattern) drawKeys(hotKeys [][]byte, clientIndex int) (keys [][]byte) {
-	indexes := rand.Perm(len(hotKeys))[:lockedRowCount]
+func (pattern lockPattern) drawKeys(random *rand.Rand, hotKeys [][]byte, clientIndex int) (keys [][]byte) {
+	indexes := random.Perm(len(hotKeys))[:lockedRowCount]
 	if clientIndex%4 == 0 {
 		indexes = indexes[:1]
 	}
@@ -81,6 +82,7 @@ func (pattern lockPattern) incrementRows(ctx context.Context, db *client.Client,
 // All multi-row transactions lock the same rows, so a younger one should hardly ever commit before an older one.
 func testLockSetsAreNotStarved(t *testing.T, db *client.Client) {
 	const clientCount, commitsPerClient, maxOvertakerCount = 24, 5, 8
+	random := testseed.NewRandom(t)
 	for _, pattern := range lockPatterns {
 		hotKeys := buildHotKeys(db, "starvation/"+pattern.name)[:lockedRowCount]
 		var mutex sync.Mutex
@@ -89,7 +91,7 @@ func testLockSetsAreNotStarved(t *testing.T, db *client.Client) {
 		var startSequence, incrementCount atomic.Int64
 		checkError(t, runConcurrently(clientCount, func(index int) error {
 			for range commitsPerClient {
-				keys, sequence := pattern.drawKeys(hotKeys, index), startSequence.Add(1)
+				keys, sequence := pattern.drawKeys(random, hotKeys, index), startSequence.Add(1)
 				sequenceAtGrant := int64(math.MaxInt64)
 				recordGrant := func() { sequenceAtGrant = min(sequenceAtGrant, startSequence.Load()) }
 				if _, err := pattern.incrementRows(t.Context(), db, keys, recordGrant); err != nil {
@@ -182,10 +184,11 @@ func BenchmarkLockSets(b *testing.B) {
 		for _, clientCount := range []int{8, 64, 512} {
 			b.Run(fmt.Sprintf("closed_loop/%s/clients=%d", pattern.name, clientCount), func(b *testing.B) {
 				var record contentionRecord
+				random := testseed.NewRandom(b)
 				hotKeys, end, commitCounts := buildHotKeys(db, b.Name()), time.Now().Add(duration), make([]int, clientCount)
 				_ = runConcurrently(clientCount, func(index int) error {
 					for time.Now().Before(end) {
-						if record.runTransaction(b.Context(), db, pattern, pattern.drawKeys(hotKeys, index), 30*time.Second) {
+						if record.runTransaction(b.Context(), db, pattern, pattern.drawKeys(random, hotKeys, index), 30*time.Second) {
 							commitCounts[index]++
 						}
 					}
@@ -205,12 +208,13 @@ func BenchmarkLockSets(b *testing.B) {
 		for _, rate := range []int{1000, 8000} {
 			b.Run(fmt.Sprintf("open_loop/%s/rate=%d", pattern.name, rate), func(b *testing.B) {
 				var record contentionRecord
+				random := testseed.NewRandom(b)
 				var transactions sync.WaitGroup
 				hotKeys, start := buildHotKeys(db, b.Name()), time.Now()
 				for index := range 2 * rate * int(duration.Seconds()) {
 					time.Sleep(time.Until(start.Add(time.Duration(index) * time.Second / time.Duration(rate))))
 					transactions.Go(func() {
-						record.runTransaction(b.Context(), db, pattern, pattern.drawKeys(hotKeys, index), 4*time.Second)
+						record.runTransaction(b.Context(), db, pattern, pattern.drawKeys(random, hotKeys, index), 4*time.Second)
 					})
 				}
 				transactions.Wait()

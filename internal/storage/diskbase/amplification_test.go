@@ -12,6 +12,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
+	"github.com/jinhai-freight/plimsoll/internal/testing/testseed"
 )
 
 // A base of modelRowCount rows is a model of one of 2.5 GB.
@@ -38,7 +39,7 @@ func putRows(t *testing.T, b storage.Base, indexes []int) {
 
 // loadModelRows writes all rows in key order, and returns their size.
 func loadModelRows(t *testing.T, engine *Engine, b storage.Base, rowsPerBatch int) uint64 {
-	for indexes := range slices.Chunk(slices.Sorted(slices.Values(rand.Perm(modelRowCount))), rowsPerBatch) {
+	for indexes := range slices.Chunk(slices.Sorted(slices.Values(testseed.NewRandom(t).Perm(modelRowCount))), rowsPerBatch) {
 		putRows(t, b, indexes)
 		waitUntilCompacted(t, engine)
 	}

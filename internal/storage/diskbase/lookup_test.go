@@ -13,6 +13,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
+	"github.com/jinhai-freight/plimsoll/internal/testing/testseed"
 )
 
 // openDirectBase returns a base with one row, whose reads bypass the page cache.
@@ -72,11 +73,12 @@ func TestLookupAgreesWithGet(t *testing.T) {
 
 // An event loop may stop between two steps.
 func TestPendingLookupDoesNotBlockClose(t *testing.T) {
+	random := testseed.NewRandom(t)
 	_, b := openDirectBase(t)
 	var running storage.Lookup
 	visit := func(int, kv.Row) {}
 	waitUntil(t, "a lookup is pending", func() bool {
-		indexes := slices.Sorted(slices.Values(rand.Perm(1000)))
+		indexes := slices.Sorted(slices.Values(random.Perm(1000)))
 		putRows(t, b, indexes)
 		v := openView(t, b)
 		require.NoError(t, v.Get([][]byte{newRowPut(0, nil).Key}, visit))
@@ -91,11 +93,12 @@ func TestPendingLookupDoesNotBlockClose(t *testing.T) {
 
 // The runs are large enough for a merge to read ahead.
 func TestMergeWithDirectReadsKeepsAllRows(t *testing.T) {
+	random := testseed.NewRandom(t)
 	engine, b := openDirectBase(t)
 	reference, err := membase.NewEngine().OpenBase(0)
 	require.NoError(t, err)
 	for range 15 {
-		indexes := slices.Compact(slices.Sorted(slices.Values(append(rand.Perm(30_000)[:6000], 0))))
+		indexes := slices.Compact(slices.Sorted(slices.Values(append(random.Perm(30_000)[:6000], 0))))
 		putRows(t, b, indexes)
 		putRows(t, reference, indexes)
 	}
@@ -143,7 +146,7 @@ func TestShortScansMergeUpperRuns(t *testing.T) {
 func TestLevelsExcludeAbsentKeysAfterReopening(t *testing.T) {
 	const rowCount = 1000
 	engine, b := openTestBase(t, Options{FS: vfs.NewMem(), Gate: version.NewGate(version.V1)})
-	indexes := slices.Sorted(slices.Values(rand.Perm(2 * rowCount)))
+	indexes := slices.Sorted(slices.Values(testseed.NewRandom(t).Perm(2 * rowCount)))
 	putRows(t, b, indexes[:rowCount/2])
 	require.NoError(t, b.Close())
 	b, err := engine.OpenBase(0)

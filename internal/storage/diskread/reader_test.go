@@ -12,14 +12,17 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jinhai-freight/plimsoll/internal/testing/testseed"
 )
 
 // checkRandomReads reads more ranges at once than the queue holds. The first ends with the file.
 func checkRandomReads(t *testing.T, reader *Reader, files []*File, content []byte) {
+	random := testseed.NewRandom(t)
 	requests := []*Request{{File: files[0], Offset: int64(len(content) - 5), Length: 5}}
 	for index := range 300 {
-		length := 1 + rand.IntN(1<<rand.IntN(20))
-		requests = append(requests, &Request{File: files[index%len(files)], Offset: int64(rand.IntN(len(content) - length)), Length: length})
+		length := 1 + random.IntN(1<<random.IntN(20))
+		requests = append(requests, &Request{File: files[index%len(files)], Offset: int64(random.IntN(len(content) - length)), Length: length})
 	}
 	if err := errors.Join(reader.Read(requests...), reader.Read(requests[0])); err != nil {
 		t.Error(err)

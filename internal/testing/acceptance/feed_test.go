@@ -10,6 +10,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/testing/acceptance/history"
+	"github.com/jinhai-freight/plimsoll/internal/testing/testseed"
 )
 
 // feedCatchUpTimeout bounds the time that the consumers take to reach the end of a run.
@@ -21,6 +22,7 @@ type feedConsumers struct {
 	cancel   context.CancelFunc
 	database *client.Client
 	running  sync.WaitGroup
+	random   *rand.Rand
 	getTime  func() time.Duration
 	// hasDiscardedLogs is set once a fault has deleted the log of a replica.
 	hasDiscardedLogs bool
@@ -33,7 +35,7 @@ type feedConsumers struct {
 
 // startFeeds starts a consumer that prefers each site, and one with several streams. All begin with the deployment's first commit.
 func (r *run) startFeeds() *feedConsumers {
-	c := &feedConsumers{database: r.database, getTime: r.getTime}
+	c := &feedConsumers{database: r.database, getTime: r.getTime, random: testseed.NewRandom(r.t)}
 	c.ctx, c.cancel = context.WithCancel(r.t.Context())
 	r.t.Cleanup(c.running.Wait)
 	hasShortLogs := r.hasShortLogs()
@@ -78,7 +80,7 @@ func (c *feedConsumers) start(name string, options client.WatchOptions, mayExpir
 
 // resume extends feed by a random number of transactions, and sets options to continue after them.
 func (c *feedConsumers) resume(feed *history.Feed, options *client.WatchOptions) {
-	remainingCount := 1 + rand.IntN(400)
+	remainingCount := 1 + c.random.IntN(400)
 	advance := func(token client.ResumeToken, position history.Position) {
 		options.Resume, options.After, feed.Last = token, client.ReadPoint{}, position
 	}

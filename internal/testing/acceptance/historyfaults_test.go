@@ -75,7 +75,7 @@ func (r *run) recoverPrimary() {
 }
 
 // isUndecidedAfterRecovery reports whether entry has only some prepares of a transaction that `node recover` or `rejoin --lost` has interrupted.
-// Such an entry cannot be applied. Without it, the checker still requires one for each acknowledged commit.
+// Such an entry cannot be applied. It stands for an acknowledged commit only if that has directly preceded the fault, and is whole.
 func (r *run) isUndecidedAfterRecovery(entry exportedEntry, timeline history.TimelineID) bool {
 	return entry.OutcomeUnknown && !entry.Complete && slices.Contains(r.recoveredTimelines, timeline)
 }

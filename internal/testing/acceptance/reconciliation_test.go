@@ -1,11 +1,13 @@
 package acceptance
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 	"github.com/jinhai-freight/plimsoll/internal/testing/acceptance/history"
 )
 
@@ -38,6 +40,57 @@ func (r *run) applyRemainingEntries() {
 		_, _ = r.settleEntries(mayBeRefused, "dismiss") // The next round repeats a failed command.
 		return errors.Join(fmt.Errorf("%d entries were pending", count), err)
 	})
+}
+
+func listPendingEntries(entries []exportedEntry) []exportedEntry {
+	return slices.DeleteFunc(slices.Clone(entries), func(entry exportedEntry) bool { return entry.State != "pending" })
+}
+
+// checkApplyAllCompletes repeats `apply --all` without faults or load, because a fault may have interrupted the earlier commands.
+// It must apply or refuse each pending entry. before has the entries from before the earlier commands.
+func (r *run) checkApplyAllCompletes(before []exportedEntry) {
+	var remaining []exportedEntry
+	r.waitUntil("apply --all accounts for every pending entry", func() error {
+		pendingCount := len(listPendingEntries(r.exportEntries()))
+		// A refused entry makes the command fail too.
+		output, err := localclustertest.RunCommand(r.t, slices.Concat(applyAllArguments, []string{"--dir", r.cluster.Directory(), "--output", "json"})...)
+		var report struct {
+			SettledCount int `json:"settled_count"`
+			FailedCount  int `json:"failed_count"`
+		}
+		if decodeErr := json.NewDecoder(strings.NewReader(output)).Decode(&report); decodeErr != nil {
+			return errors.Join(err, decodeErr)
+		}
+		remaining = listPendingEntries(r.exportEntries())
+		if report.SettledCount+report.FailedCount != pendingCount || report.FailedCount != len(remaining) {
+			return errors.Join(fmt.Errorf("%d entries were pending, %d still are, and the report is %+v", pendingCount, len(remaining), report), err)
+		}
+		return nil
+	})
+	appliedCount, unaffectedCount := len(listPendingEntries(before))-len(remaining), countUnaffectedEntries(remaining)
+	r.logStep("apply --all has applied %d entries, and refused %d, of which %d look unaffected", appliedCount, len(remaining), unaffectedCount)
+	hasOneOrigin := !slices.ContainsFunc(before, func(entry exportedEntry) bool {
+		return entry.Timeline != before[0].Timeline || entry.State != "pending"
+	})
+	if appliedCount == 0 && unaffectedCount > 0 && hasOneOrigin && len(r.recoveredTimelines) == 0 {
+		r.t.Errorf("apply --all has applied no entry, although %d are complete, unconditional, unchanged and first on their keys", unaffectedCount)
+	}
+}
+
+// countUnaffectedEntries counts the complete entries without conditions that only put unchanged keys which no earlier entry writes.
+func countUnaffectedEntries(pending []exportedEntry) (count int) {
+	isWritten := map[string]bool{}
+	for _, entry := range pending {
+		isUnaffected := entry.Complete && !entry.OutcomeUnknown && entry.Conditional != nil && !*entry.Conditional
+		for _, mutation := range entry.Mutations {
+			isUnaffected = isUnaffected && mutation.Operation == history.Put && !mutation.ChangedSinceFork && !isWritten[mutation.Key]
+			isWritten[mutation.Key] = true
+		}
+		if isUnaffected {
+			count++
+		}
+	}
+	return count
 }
 
 // checkGuardedEntriesWereSkipped takes the entries from before `apply --all --overwrite`.

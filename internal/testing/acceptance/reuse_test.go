@@ -15,6 +15,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/testing/testseed"
 )
 
 const (
@@ -26,20 +27,24 @@ const (
 )
 
 // apiSite has a unary gRPC client for each node of a site.
-type apiSite []pb.KeyValueClient
+type apiSite struct {
+	nodes  []pb.KeyValueClient
+	random *rand.Rand
+}
 
 func connectToSites(t *testing.T, cluster *localcluster.Cluster) (sites []apiSite) {
+	random := testseed.NewRandom(t)
 	o := operator{t, cluster}
 	settings, err := cluster.LoadClientConfig()
 	o.requireNoError(err)
 	for _, name := range []string{localcluster.East, localcluster.West} {
-		var site apiSite
+		site := apiSite{random: random}
 		for _, id := range cluster.NodeIDsOf(name) {
 			node, _ := cluster.Config().FindNode(id)
 			connection, err := adminclient.Dial(settings, node.ClientAddress)
 			o.requireNoError(err)
 			t.Cleanup(func() { connection.Close() })
-			site = append(site, pb.NewKeyValueClient(connection))
+			site.nodes = append(site.nodes, pb.NewKeyValueClient(connection))
 		}
 		sites = append(sites, site)
 	}
@@ -51,7 +56,7 @@ func callNode[Request, Response, Option any](ctx context.Context, site apiSite,
 	method func(pb.KeyValueClient, context.Context, Request, ...Option) (Response, error), request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, apiCallTimeout)
 	defer cancel()
-	return method(site[rand.IntN(len(site))], ctx, request)
+	return method(site.nodes[site.random.IntN(len(site.nodes))], ctx, request)
 }
 
 // findErrorDetail returns nil if err has no answer of a node.
@@ -132,7 +137,10 @@ func (s *session) reuseTransactionID(ctx context.Context) {
 func (site apiSite) commitAndResolve(ctx context.Context, request *pb.CommitRequest, isDuplicated bool) (timestamp uint64, failure *client.Error) {
 	gateways := []apiSite{site}
 	if isDuplicated {
-		gateways = slices.Collect(slices.Chunk(site, 1))
+		gateways = nil
+		for nodes := range slices.Chunk(site.nodes, 1) {
+			gateways = append(gateways, apiSite{nodes, site.random})
+		}
 	}
 	responses, errs := make([]*pb.CommitResponse, len(gateways)), make([]error, len(gateways))
 	var calls sync.WaitGroup

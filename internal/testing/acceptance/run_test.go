@@ -178,9 +178,9 @@ func (r *run) startNodes(nodes ...kv.NodeID) {
 	r.requireNoError(r.cluster.WaitUntilListening(r.t.Context(), nodes...))
 }
 
-func (r *run) applyAllEntries() error {
-	return r.runCommand(nil, "reconcile", "apply", "--all", "--include-inserts", "--overwrite")
-}
+var applyAllArguments = []string{"reconcile", "apply", "--all", "--include-inserts", "--overwrite"}
+
+func (r *run) applyAllEntries() error { return r.runCommand(nil, applyAllArguments...) }
 
 // applyEntriesConcurrently lets two operators apply the same entries at once, under load and while a node fails. It then stops the load.
 func (r *run) applyEntriesConcurrently() {
@@ -204,6 +204,7 @@ func (r *run) applyEntriesConcurrently() {
 func (r *run) finish() history.Counts {
 	pendingEntries := r.exportEntries()
 	r.applyEntriesConcurrently()
+	r.checkApplyAllCompletes(pendingEntries)
 	r.checkGuardedEntriesWereSkipped(pendingEntries)
 	r.applyRemainingEntries()
 	r.logStep("reading the final state")
@@ -218,6 +219,8 @@ func (r *run) finish() history.Counts {
 		r.requireNoError(err)
 		if !r.isUndecidedAfterRecovery(exported, entry.Commit.Timeline) {
 			r.history.LostEntries = append(r.history.LostEntries, entry)
+		} else {
+			r.history.UndecidedEntries = append(r.history.UndecidedEntries, entry)
 		}
 	}
 	if err := errors.Join(r.runCommand(nil, "verify"), r.cluster.CheckCrashes()); err != nil {

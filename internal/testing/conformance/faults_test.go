@@ -26,6 +26,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/harness/linkemu"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/workload"
+	"github.com/jinhai-freight/plimsoll/internal/testing/testseed"
 )
 
 const (
@@ -47,6 +48,7 @@ type historyRecorder struct {
 	// clock only converts times.
 	clock       *recorder.Recorder
 	commitCount atomic.Int64
+	random      *rand.Rand
 
 	mutex   sync.Mutex
 	history checker.History
@@ -56,32 +58,32 @@ func formatObjectKey(object checker.Object) string {
 	return fmt.Sprintf("history/%d.%d/", object.Group, object.Index)
 }
 
-func newObjectRead(object checker.Object) step {
+func (r *historyRecorder) newObjectRead(object checker.Object) step {
 	if object.Index < listCount {
 		return newGet(formatObjectKey(object))
 	}
-	return newScan(formatObjectKey(object), 0, rand.IntN(2) == 0)
+	return newScan(formatObjectKey(object), 0, r.random.IntN(2) == 0)
 }
 
-func buildGroupView(group int, standby bool) (call request, objects []checker.Object) {
+func (r *historyRecorder) buildGroupView(group int, standby bool) (call request, objects []checker.Object) {
 	call = request{Op: "view", Standby: standby}
-	for _, index := range rand.Perm(objectCount) {
+	for _, index := range r.random.Perm(objectCount) {
 		object := checker.Object{Group: group, Index: index}
-		call.Steps, objects = append(call.Steps, newObjectRead(object)), append(objects, object)
+		call.Steps, objects = append(call.Steps, r.newObjectRead(object)), append(objects, object)
 	}
 	return call, objects
 }
 
 // buildWrite returns a transaction and the objects that it reads, and adds its writes to operation.
-func buildWrite(id int, operation *checker.Operation) (call request, reads []checker.Object) {
-	group, order := id/operationsPerGroup, rand.Perm(objectCount)
-	written := order[:1+rand.IntN(2)]
-	if call.Op = "update"; rand.IntN(4) == 0 {
+func (r *historyRecorder) buildWrite(id int, operation *checker.Operation) (call request, reads []checker.Object) {
+	group, order := id/operationsPerGroup, r.random.Perm(objectCount)
+	written := order[:1+r.random.IntN(2)]
+	if call.Op = "update"; r.random.IntN(4) == 0 {
 		call.Op, written = "commit", []int{listCount}
 	} else {
 		// A read of an object that is not written exposes write skew.
 		reads = append(reads, checker.Object{Group: group, Index: order[objectCount-1]})
-		call.Steps = append(call.Steps, newObjectRead(reads[0]))
+		call.Steps = append(call.Steps, r.newObjectRead(reads[0]))
 	}
 	for _, index := range written {
 		object := checker.Object{Group: group, Index: index}
@@ -89,7 +91,7 @@ func buildWrite(id int, operation *checker.Operation) (call request, reads []che
 		switch {
 		case index == listCount:
 			op, key = "put", key+strconv.Itoa(id)
-		case rand.IntN(3) == 0:
+		case r.random.IntN(3) == 0:
 			call.Steps, reads = append(call.Steps, newLock(key)), append(reads, object, object)
 		default:
 			reads = append(reads, object)
@@ -128,13 +130,13 @@ func (r *historyRecorder) runOperation(t *testing.T, standby bool) {
 	r.mutex.Unlock()
 
 	operation := checker.Operation{IsStandby: standby, Outcome: checker.Aborted}
-	call, objects := buildGroupView(max(0, id/operationsPerGroup-rand.IntN(2)), standby)
-	if !standby && rand.IntN(4) > 0 {
-		call, objects = buildWrite(id, &operation)
+	call, objects := r.buildGroupView(max(0, id/operationsPerGroup-r.random.IntN(2)), standby)
+	if !standby && r.random.IntN(4) > 0 {
+		call, objects = r.buildWrite(id, &operation)
 	}
-	if call.TimeoutMs = operationTimeout.Milliseconds(); rand.IntN(8) == 0 {
+	if call.TimeoutMs = operationTimeout.Milliseconds(); r.random.IntN(8) == 0 {
 		// This timeout may end at any step of the transaction.
-		call.TimeoutMs = 1 + rand.Int64N(30)
+		call.TimeoutMs = 1 + r.random.Int64N(30)
 	}
 	operation.Start = r.getTime()
 	reply := r.sendRequest(call)
@@ -181,7 +183,7 @@ func (r *historyRecorder) waitForCommits(t *testing.T, fault string) {
 func (r *historyRecorder) readFinalState(t *testing.T, standby bool) (reads []checker.Read) {
 	t.Helper()
 	for group := range len(r.history.Operations)/operationsPerGroup + 1 {
-		call, objects := buildGroupView(group, standby)
+		call, objects := r.buildGroupView(group, standby)
 		reads = append(reads, decodeReads(t, objects, r.requireSuccess(t, call))...)
 	}
 	return reads
@@ -196,7 +198,7 @@ func (r *historyRecorder) assignTimeline(timeline uint64) {
 }
 
 func (f fixture) testFaults(t *testing.T) {
-	r := &historyRecorder{driver: f.driver, clock: recorder.New(nil, "")}
+	r := &historyRecorder{driver: f.driver, clock: recorder.New(nil, ""), random: testseed.NewRandom(t)}
 	ctx, cluster, west := t.Context(), f.cluster, f.cluster.NodeIDsOf(localcluster.West)
 	var lostCommit response
 	r.recordDuring(t, func() {

@@ -215,6 +215,12 @@ var doctoredHistories = []struct {
 	{"promotion drops a visible commit", BoundedLoss, "was then promoted", func(h *History) { h.Forks[0].Parent.Timestamp = 15 }},
 
 	{"entry is missing", Reconciliation, "has no entry", func(h *History) { h.LostEntries = nil }},
+	{"entry of an old commit is undecided", Reconciliation, "has an unknown outcome", func(h *History) { h.LostEntries, h.UndecidedEntries = nil, h.LostEntries }},
+	{"undecided entry lacks a write", Reconciliation, "its undecided entry has", func(h *History) {
+		h.LostEntries, h.UndecidedEntries, h.Forks[1].Start = nil, h.LostEntries, h.getOperation("lost").End
+		h.UndecidedEntries[0].Mutations = h.UndecidedEntries[0].Mutations[1:]
+	}},
+	{"undecided entry is applied", Reconciliation, "has been applied", func(h *History) { h.UndecidedEntries = h.LostEntries }},
 	{"entry lacks a shard", Reconciliation, "only one is exported", func(h *History) {
 		attempt := &h.getOperation("lost").Attempts[0]
 		attempt.Mutations = append(attempt.Mutations, newMarker("lost-elsewhere"))

@@ -66,6 +66,8 @@ type History struct {
 	FinalRows        []Row
 	FinalStandbyRows []Row
 	LostEntries      []LostEntry
+	// UndecidedEntries have an unknown outcome after a recovery, so they prove no commit.
+	UndecidedEntries []LostEntry
 	RestoredStates   []RestoredState
 	// NodeProblems holds unexpected process exits and the complaints of `plimsoll verify`.
 	NodeProblems []string

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // evidence is what the end of the run shows about one attempt.
@@ -45,6 +46,11 @@ func (c *checker) determineOutcomes() {
 	}
 	for marker, entry := range entries {
 		c.addViolation(Reconciliation, "entry %s has the marker %q, which no client sent", entry.TransactionID, marker)
+	}
+	for _, entry := range c.UndecidedEntries {
+		if entry.IsApplied {
+			c.addViolation(Reconciliation, "the undecided entry %s has been applied", entry.TransactionID)
+		}
 	}
 }
 
@@ -112,7 +118,28 @@ func (c *checker) checkAcknowledgedCommit(committed commit, found evidence) {
 	}
 	c.report.LostAcknowledged++
 	if found.entry == nil {
-		c.addViolation(Reconciliation, "%v was acknowledged at %v, above a fork, and has no entry", committed.operation, committed.Position)
+		c.checkUndecidedEntry(committed)
+	}
+}
+
+// maxCommitIndexDelay bounds how long a follower's log can hold an acknowledged commit without its leader's proof of that.
+const maxCommitIndexDelay = time.Second
+
+// checkUndecidedEntry takes an acknowledged commit above a fork. If its leader was destroyed right after the acknowledgment,
+// the survivor has all of its writes, but cannot know that they were committed.
+func (c *checker) checkUndecidedEntry(committed commit) {
+	operation := committed.operation
+	index := slices.IndexFunc(c.UndecidedEntries, func(entry LostEntry) bool { return entry.TransactionID == operation.TransactionID })
+	isRecent := slices.ContainsFunc(c.Forks, func(fork Fork) bool {
+		return fork.Parent.Timeline == committed.Timeline && operation.End >= fork.Start-maxCommitIndexDelay
+	})
+	switch {
+	case index < 0:
+		c.addViolation(Reconciliation, "%v was acknowledged at %v, above a fork, and has no entry", operation, committed.Position)
+	case !isRecent:
+		c.addViolation(Reconciliation, "%v was acknowledged over %v before its fork, and its entry has an unknown outcome", operation, maxCommitIndexDelay)
+	case !slices.Equal(sortMutations(c.UndecidedEntries[index].Mutations), sortMutations(committed.attempt.Mutations)):
+		c.addViolation(Reconciliation, "%v wrote %.40v, and its undecided entry has %.40v", operation, committed.attempt.Mutations, c.UndecidedEntries[index].Mutations)
 	}
 }
 
