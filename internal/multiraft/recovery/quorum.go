@@ -104,7 +104,8 @@ func (m *Machine) ReceiveTermGrant(answer *wire.QuorumRecoveryTerm) { m.survey.g
 // or the replica must be the founder of v.Formation.
 func (m *Machine) PlanQuorumRecovery(v *View) (term uint64, changes []*raftpb.ConfChange) {
 	term = m.survey.grant.Term
-	if v.Formation.GetFounder() == v.ID {
+	// A restored state can name the founder of a formation that has long been running.
+	if v.Formation.GetFounder() == v.ID && LacksFormation(v.Applied, v.Formation) {
 		term = v.Formation.Term
 	} else if known := max(v.Term, v.StateVersion, v.Formation.GetTerm()); term <= known {
 		term = known + orderedTermGap
