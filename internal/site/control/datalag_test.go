@@ -109,3 +109,13 @@ func TestOwnPauseIsNoDataLag(t *testing.T) {
 	s.requireDead(paused)
 	require.False(t, isDraining(paused))
 }
+
+// Only node 4 reaches node 5, and asks every control voter to leave the leadership to another.
+func TestControlLeaderStaysIfNoVoterReachesMore(t *testing.T) {
+	s := newSite(t, config.Primary, 5)
+	s.drops = func(from, to kv.NodeID) bool { return max(from, to) == 5 && min(from, to) != 4 }
+	s.advance(3 * time.Second)
+	term := s.getLeader().agent.leader.term
+	s.advance(3 * time.Second)
+	require.Equal(t, term, s.getLeader().agent.leader.term)
+}

@@ -302,7 +302,10 @@ func (d *Detector) UpdateLiveness(restore RestoreStatus) bool {
 		if p.last.GetWithdrawn() {
 			withdrawn = append(withdrawn, uint32(p.node))
 		}
-		if p.last.GetDraining() || p.partitionRole != wire.PartitionRole_PARTITION_ROLE_NONE {
+	}
+	for _, p := range d.peers {
+		sharesOwnRole := ownRole == wire.PartitionRole_PARTITION_ROLE_REMAIN && p.hasLostAll(dead)
+		if d.isAlive(p) && (p.last.GetDraining() || p.partitionRole != wire.PartitionRole_PARTITION_ROLE_NONE || sharesOwnRole) {
 			controlDraining = append(controlDraining, uint32(p.node))
 		}
 	}

@@ -52,3 +52,9 @@ func (d *Detector) findOtherEnd(p *peer, node uint32) *peer {
 	}
 	return other
 }
+
+// hasLostAll reports whether p counts all of dead, this node's verdict, as dead too. This node then cannot see that a third
+// one has given both the same role, and the two would hand the control group back and forth.
+func (p *peer) hasLostAll(dead []uint32) bool {
+	return len(dead) > 0 && !slices.ContainsFunc(dead, func(node uint32) bool { return !slices.Contains(p.last.GetDead(), node) })
+}
