@@ -15,6 +15,8 @@ has every write of its process. Each later start from it needs that observer's r
 | Let either observer break it after a clean stop | The node can start with one, commit, be reverted, and start with the other. |
 | Trust a peer that saw the connection close | A firewall or a proxy closes it too, while the node goes on committing with the third. |
 
+The first version let a restarted observer break the tie, which an independent tester (a model) also showed to lose a commit after a true override and a revert.
+
 **Cost.** Such a start takes the 500 ms for which the silent observer may still answer. [What remains](../startup-limits.md).
 
 **Tests.** The scenario `dead-node-blocks-restart`. `observer`: `TestCleanStopBreaksTieForOneStart`, `TestRestartedObserverBreaksNoTie` and `TestOnlyNamedObserverBreaksTie`. `sim`: `TestCleanRestartsBesideDeadNode`.

@@ -638,8 +638,6 @@ type LogReport struct {
 	HasEntry bool `protobuf:"varint,22,opt,name=has_entry,json=hasEntry,proto3" json:"has_entry,omitempty"`
 	// In place of obeying a leader: most of the replica's voters have a committed entry that the leader's log excludes.
 	KeepsOtherHistory bool `protobuf:"varint,23,opt,name=keeps_other_history,json=keepsOtherHistory,proto3" json:"keeps_other_history,omitempty"`
-	// applied has every entry that the replica knows to be committed. Earlier releases do not send it.
-	HasAppliedCommits bool `protobuf:"varint,700,opt,name=has_applied_commits,json=hasAppliedCommits,proto3" json:"has_applied_commits,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -768,13 +766,6 @@ func (x *LogReport) GetHasEntry() bool {
 func (x *LogReport) GetKeepsOtherHistory() bool {
 	if x != nil {
 		return x.KeepsOtherHistory
-	}
-	return false
-}
-
-func (x *LogReport) GetHasAppliedCommits() bool {
-	if x != nil {
-		return x.HasAppliedCommits
 	}
 	return false
 }
@@ -1292,7 +1283,7 @@ const file_internal_base_wire_raft_proto_rawDesc = "" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12%\n" +
 	"\x0ecommitted_term\x18\x04 \x01(\x04R\rcommittedTerm\x12'\n" +
 	"\x0fcommitted_index\x18\x05 \x01(\x04R\x0ecommittedIndex\x124\n" +
-	"\aapplied\x18\x06 \x01(\v2\x1a.plimsoll.wire.LogPositionR\aapplied\"\x80\x04\n" +
+	"\aapplied\x18\x06 \x01(\v2\x1a.plimsoll.wire.LogPositionR\aapplied\"\xcf\x03\n" +
 	"\tLogReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
@@ -1310,8 +1301,7 @@ const file_internal_base_wire_raft_proto_rawDesc = "" +
 	"\fhas_advanced\x18\x14 \x01(\bR\vhasAdvanced\x12!\n" +
 	"\fis_divergent\x18\x15 \x01(\bR\visDivergent\x12\x1b\n" +
 	"\thas_entry\x18\x16 \x01(\bR\bhasEntry\x12.\n" +
-	"\x13keeps_other_history\x18\x17 \x01(\bR\x11keepsOtherHistory\x12/\n" +
-	"\x13has_applied_commits\x18\xbc\x05 \x01(\bR\x11hasAppliedCommits\"\xb4\x01\n" +
+	"\x13keeps_other_history\x18\x17 \x01(\bR\x11keepsOtherHistory\"\xb4\x01\n" +
 	"\vJoinRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12#\n" +

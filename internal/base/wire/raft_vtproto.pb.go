@@ -220,7 +220,6 @@ func (m *LogReport) CloneVT() *LogReport {
 	r.IsDivergent = m.IsDivergent
 	r.HasEntry = m.HasEntry
 	r.KeepsOtherHistory = m.KeepsOtherHistory
-	r.HasAppliedCommits = m.HasAppliedCommits
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -886,18 +885,6 @@ func (m *LogReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.HasAppliedCommits {
-		i--
-		if m.HasAppliedCommits {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2b
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.KeepsOtherHistory {
 		i--
@@ -1657,9 +1644,6 @@ func (m *LogReport) SizeVT() (n int) {
 		n += 3
 	}
 	if m.KeepsOtherHistory {
-		n += 3
-	}
-	if m.HasAppliedCommits {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3338,26 +3322,6 @@ func (m *LogReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsOtherHistory = bool(v != 0)
-		case 700:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasAppliedCommits", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasAppliedCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5786,26 +5750,6 @@ func (m *LogReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeepsOtherHistory = bool(v != 0)
-		case 700:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasAppliedCommits", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasAppliedCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

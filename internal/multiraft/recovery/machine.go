@@ -51,7 +51,7 @@ type Effects struct {
 	ForgottenIndex uint64
 	// Term, unless it is zero, must become the replica's term, without a leader or a vote.
 	Term uint64
-	// ResumesVoter means that a suspect replica has passed its startup check as a voter, and a quorum may depend on it.
+	// ResumesVoter means that a suspect replica has passed its startup check as a voter, so it may now be part of a quorum.
 	ResumesVoter bool
 	// ClearsSuspicion removes the disk's mark.
 	ClearsSuspicion bool
@@ -133,7 +133,7 @@ func (m *Machine) BuildLogReport(v *View, query *wire.LogQuery) *wire.LogReport 
 	return &wire.LogReport{
 		Shard: uint32(v.Group), From: v.ID, Term: v.Term, LastTerm: v.Last.Term, LastIndex: v.Last.Index,
 		Applied:  &wire.LogPosition{Index: v.Applied.Index, Term: v.Applied.Term, Voters: v.Applied.Voters, Learners: v.Applied.Learners},
-		IsLeader: v.IsRaftLeader, IsSuspect: m.IsSuspect() || m.claim != nil, HasAdvanced: v.HasAdvanced, HasAppliedCommits: v.Applied.Index >= v.CommitIndex,
+		IsLeader: v.IsRaftLeader, IsSuspect: m.IsSuspect() || m.claim != nil, HasAdvanced: v.HasAdvanced,
 		IsDivergent: excludesEntry(v.Applied, committed), HasEntry: hasEntry && !haveDifferentTermEnds(v.Applied, query.GetApplied()),
 	}
 }

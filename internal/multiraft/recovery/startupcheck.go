@@ -56,8 +56,6 @@ type startupCheck struct {
 	ownLeaderTerm uint64
 	// trustedReplicas have reported that their disks are not suspect.
 	trustedReplicas []uint64
-	// settledReplicas are those of them that had applied every change of the membership that they knew to be committed.
-	settledReplicas []uint64
 	// earlierTermVoters have advanced in a term before that of the last applied entry.
 	earlierTermVoters []uint64
 }
@@ -160,9 +158,6 @@ func (m *Machine) recordStartupReport(v *View, from kv.NodeID, report *wire.LogR
 	if !report.IsSuspect && !slices.Contains(check.trustedReplicas, report.From) {
 		check.trustedReplicas = append(check.trustedReplicas, report.From)
 	}
-	if !report.IsSuspect && report.HasAppliedCommits && !slices.Contains(check.settledReplicas, report.From) {
-		check.settledReplicas = append(check.settledReplicas, report.From)
-	}
 	if hasNewerMembership {
 		check.membership = report.Applied
 	}
@@ -196,7 +191,7 @@ func (m *Machine) maybeAcceptReports(v *View, effects *Effects) {
 	if check.hasReports = check.hasEnoughReports(v); !check.hasReports {
 		return
 	}
-	effects.ResumesVoter = check.isSuspect && (slices.Contains(check.membership.Voters, v.ID) || check.ownLeaderTerm != 0) && !check.hasTrustedMajority(v)
+	effects.ResumesVoter = check.isSuspect && (slices.Contains(check.membership.Voters, v.ID) || check.ownLeaderTerm != 0)
 	// If a majority was rolled back, no report has the terms that it went on to. A second leader in one of
 	// them would write other entries than the first, and Raft could not tell a disk that has those from its own.
 	if !check.hasSeenLeader && slices.Contains(check.membership.Voters, v.ID) && v.Last.Term != InitialTerm {
@@ -209,16 +204,6 @@ func (m *Machine) maybeAcceptReports(v *View, effects *Effects) {
 	if term > v.Term {
 		effects.Term = term
 	}
-}
-
-// hasTrustedMajority reports whether a primary's group has a majority without any suspect disk. It has then lost nothing,
-// and could have filled an empty disk instead of this one. Only a current leader or a settled majority proves the membership.
-func (c *startupCheck) hasTrustedMajority(v *View) bool {
-	replicas := c.settledReplicas
-	if c.ownLeaderTerm == max(c.term, v.Term) {
-		replicas = c.trustedReplicas
-	}
-	return !v.IsStandby && isMajorityOf(c.membership.Voters, replicas)
 }
 
 func (c *startupCheck) hasEnoughReports(v *View) bool {

@@ -126,10 +126,8 @@ func (v *View) isOnRemovedNode(replicaID uint64) bool {
 }
 
 // isMajority reports whether replicas include most of the applied voters.
-func (v *View) isMajority(replicas []uint64) bool { return isMajorityOf(v.Applied.Voters, replicas) }
-
-func isMajorityOf(voters, replicas []uint64) bool {
-	count := 0
+func (v *View) isMajority(replicas []uint64) bool {
+	voters, count := v.Applied.Voters, 0
 	for _, voter := range voters {
 		if slices.Contains(replicas, voter) {
 			count++

@@ -58,9 +58,8 @@ func (c *Checker) mayHaveResumedVoter(index uint32, shard *wire.Placement) bool 
 	})
 }
 
-// isEquivalentToEmptyDisk reports whether peers have checked every shard in which this node has resumed as a voter. No replica
-// may be suspect: an unresumed one has then been deleted, refilled as a learner, or brought up to date by a trusted majority.
+// isEquivalentToEmptyDisk reports whether `node recover` has given this node up, and peers have checked every shard in
+// which it has resumed as a voter. No replica may be suspect: an unresumed one has then been deleted, or refilled as a learner.
 func (c *Checker) isEquivalentToEmptyDisk(state *wire.SiteState) bool {
-	isEligible := state.Mode.Role.IsPrimary() || slices.Contains(state.GivenUpNodes, uint32(c.self))
-	return c.tracksUnresumedShards(state) && isEligible && c.canPeersCheck(state, c.unresumedShards)
+	return c.tracksUnresumedShards(state) && slices.Contains(state.GivenUpNodes, uint32(c.self)) && c.canPeersCheck(state, c.unresumedShards)
 }

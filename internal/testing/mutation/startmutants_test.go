@@ -54,9 +54,4 @@ var startMutants = []mutant{
 		original:    `case !v.hasTimelyMajority():`,
 		replacement: `case false:`,
 	},
-	{
-		name: "H10 start: an unproven membership has a trusted majority", test: "TestRestoredReplicaResumesUnlessTrustedMajorityIsProven",
-		original:    `replicas := c.settledReplicas`,
-		replacement: `replicas := c.trustedReplicas`,
-	},
 }

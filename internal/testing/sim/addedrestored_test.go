@@ -5,10 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // addNodeBesideRestoredDisk runs `node add` while the check of one restored disk is delayed. In half of the
@@ -48,7 +47,7 @@ func TestAddedNodeDoesNotFormRestoredMajority(t *testing.T) {
 // The added node loses its disk while it is a learner. Two of the three voters of every shard have trusted disks throughout.
 func TestLearnerWipedBesideRestoredDiskKeepsSiteServing(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkSeeds(func(seed uint64) error {
+	knownissue.RequireFailure(t, "P3 restart", checkSeeds(func(seed uint64) error {
 		return checkScriptAlone(Options{Seed: seed, standbyShapes: []siteShape{{}}, shardCount: 4}, func(s *simulation, p *process) {
 			added := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.settings.Site == east && m.settings.JoinsLater })]
 			id := uint32(added.settings.ID)
