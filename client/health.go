@@ -20,6 +20,8 @@ const (
 	probeTimeoutTicks = 9
 	// handshakeTimeoutTicks replaces probeTimeoutTicks for the first probe.
 	handshakeTimeoutTicks = uint64(timing.ClientDialTimeout / timing.ClientTickInterval)
+	// downloadSilenceTicks replaces it for as long after a slow download has made progress.
+	downloadSilenceTicks = uint64(timing.TransferChunkTimeout / timing.ClientTickInterval)
 	// refreshTicks is the period of the probes that keep the topology and the
 	// epoch of an idle connection current.
 	refreshTicks = uint64(timing.TopologyRefreshInterval / timing.ClientTickInterval)
@@ -162,7 +164,7 @@ func (conn *connection) tick(refresh bool) {
 		conn.silentTicks++
 	}
 	if conn.silentTicks > 0 && conn.probeOutstanding.Load() {
-		conn.checkProbeTimeout()
+		conn.checkProbeTimeout(tickCount)
 	}
 	// A response also brings the epoch and the topology's version.
 	isRefreshDue := tickCount%refreshTicks == 0 && !conn.hasResponded.Swap(false)
@@ -171,11 +173,15 @@ func (conn *connection) tick(refresh bool) {
 	}
 }
 
-func (conn *connection) checkProbeTimeout() {
+func (conn *connection) checkProbeTimeout(tickCount uint64) {
 	timeoutTicks := handshakeTimeoutTicks
 	if conn.handshakeDone.Load() {
 		unconfirmedTicks := conn.uploadTicks.Load() - conn.confirmedUploadTicks.Load()
 		timeoutTicks = probeTimeoutTicks + min(unconfirmedTicks, callTimeoutTicks)
+	}
+	if conn.downloadTick != 0 && tickCount-conn.downloadTick < downloadSilenceTicks {
+		// A retransmission waits in the router's queue that the download has filled.
+		timeoutTicks = max(timeoutTicks, downloadSilenceTicks)
 	}
 	if conn.probeWaitTicks++; conn.probeWaitTicks >= timeoutTicks {
 		conn.cancel(fmt.Errorf("no response for %s", time.Duration(conn.silentTicks)*timing.ClientTickInterval))

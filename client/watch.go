@@ -27,7 +27,7 @@ type WatchOptions struct {
 	Resume    ResumeToken
 	After     ReadPoint
 	StartTime time.Time
-	// Without any of them, the feed starts up to about a second before the iteration does, or where the Client last had contact.
+	// Without any of them, the feed starts where the Client last had contact, or at the standby's confirmed cut if that is earlier.
 	// If no node has served since Open, it fails with ErrUnavailable.
 	// AllowLaterStart takes the present of the first node that answers instead. Commits until that answer may be missing.
 	AllowLaterStart bool

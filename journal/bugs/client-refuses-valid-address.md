@@ -6,6 +6,6 @@
 
 **Cause.** gRPC's resolvers parse an address as a URI, and use proxies. The JDK refuses such names in a certificate's check.
 
-**Fix.** Java has its own resolver and reads the key itself. For those two kinds of name, it compares the certificate's names after the JDK has checked the chain. It also reads the files for each connection, as Python does. Python names the scheme and disables proxies.
+**Fix.** Java has its own resolver and reads the key itself. For the names that the JDK refuses, it compares the certificate's names after the JDK has checked the chain. It also reads the files for each connection, as Python does. Python names the scheme and disables proxies.
 
 **Tests.** Scenarios `client-host-names` and `python-dials-http-proxy`. Conformance: `Addresses` and `KeyFormats`.

@@ -53,19 +53,38 @@ func FindClientTimeline(history []*Timeline, baseID uint64, timestamp kv.Timesta
 	return baseID
 }
 
-// FindRestoreLimit returns the timestamp up to which the restores that have followed the client timeline id have kept every commit, or kv.MaxTimestamp.
-func FindRestoreLimit(history []*Timeline, id uint64) kv.Timestamp {
-	limit, isLater := kv.MaxTimestamp, false
+// ListLaterContinuations returns the continuations of history that follow the client timeline id, oldest first.
+func ListLaterContinuations(history []*Timeline, id uint64) (later []*Continuation) {
+	isLater := false
 	for _, timeline := range history {
 		isLater = isLater || timeline.Id == id
 		for _, continuation := range timeline.Continuations {
-			if isLater && continuation.KeptTimestamp != nil {
-				limit = min(limit, kv.Timestamp(*continuation.KeptTimestamp))
+			if isLater {
+				later = append(later, continuation)
 			}
 			isLater = isLater || continuation.Id == id
 		}
 	}
+	return later
+}
+
+// FindRestoreLimit returns the timestamp up to which the restores that have followed the client timeline id have kept every commit, or kv.MaxTimestamp.
+func FindRestoreLimit(history []*Timeline, id uint64) kv.Timestamp {
+	limit := kv.MaxTimestamp
+	for _, continuation := range ListLaterContinuations(history, id) {
+		if continuation.KeptTimestamp != nil {
+			limit = min(limit, kv.Timestamp(*continuation.KeptTimestamp))
+		}
+	}
 	return limit
+}
+
+// GetBoundary returns the timestamp above which a feed's positions belong to the continuation. Restored shards have closed those up to its start anew.
+func (c *Continuation) GetBoundary() kv.Timestamp {
+	if c.KeptTimestamp != nil {
+		return kv.Timestamp(min(c.StartTimestamp, *c.KeptTimestamp))
+	}
+	return kv.Timestamp(c.StartTimestamp)
 }
 
 // IsFirstTimelineUnused reports whether a continuation has replaced the first timeline before its first timestamp. state may be nil.

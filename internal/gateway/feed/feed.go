@@ -181,7 +181,13 @@ func (f *Feed) resolveStart() (failure *pb.Error) {
 	if f.start.Timeline == 0 && !f.start.hasProof {
 		f.start.Timestamp = f.limit
 	} else if descendants, isKnown := wire.ListDescendants(f.view.site.Timelines, f.start.Timeline); isKnown {
-		// A primary's limit is at most the lag limit behind. A standby's may have stood still for any time.
+		if f.start.isUpperBound {
+			// A continuation may issue lower timestamps than the history that its disks have lost.
+			for _, continuation := range wire.ListLaterContinuations(f.view.site.Timelines, f.start.Timeline) {
+				f.start.Timestamp = min(f.start.Timestamp, kv.Timestamp(continuation.StartTimestamp))
+			}
+		}
+		// A primary has at most the lag limit's worth of commits above its limit. A standby may lack any number.
 		if f.start.isUpperBound && f.limit != 0 && f.view.site.Mode.Role.IsPrimary() {
 			f.start.Timestamp = min(f.start.Timestamp, f.limit)
 		}

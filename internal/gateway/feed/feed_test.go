@@ -319,7 +319,8 @@ func TestReadPointAboveRestoreIsRefused(t *testing.T) {
 	f := newFixture(t)
 	f.site.Timelines[0].Continuations = []*wire.Continuation{{Id: continuation, StartTimestamp: 10, KeptTimestamp: new(uint64(5))}}
 	f.requireNext(f.open(&pb.WatchRequest{Timeline: testTimeline, AfterTimestamp: 6}), 0, pb.Error_HISTORY_DIVERGED)
-	f.requireNext(f.open(&pb.WatchRequest{Timeline: testTimeline, AfterTimestamp: 5}), 10, 0)
+	f.requireNext(f.open(&pb.WatchRequest{Timeline: testTimeline, AfterTimestamp: 4}), 5, 0)
+	f.requireNext(f.open(&pb.WatchRequest{Timeline: testTimeline, AfterTimestamp: 5}), 100, 0)
 	f.requireNext(f.open(&pb.WatchRequest{Timeline: continuation, AfterTimestamp: 20}), 100, 0)
 }
 
@@ -330,5 +331,14 @@ func TestUpperBoundIsNotLoweredToStandbyCut(t *testing.T) {
 	opened := f.open(&pb.WatchRequest{Timeline: testTimeline, AfterTimestamp: 500, AllowsEarlierStart: true})
 	if f.requireNext(opened, 0, 0); !opened.IsStalled() {
 		t.Error("the feed does not report a stall")
+	}
+}
+
+func TestUpperBoundStartsBeforeLaterContinuation(t *testing.T) {
+	f := newFixture(t)
+	f.site.Timelines[0].Continuations = []*wire.Continuation{{Id: 9, StartTimestamp: 10}}
+	opened := f.open(&pb.WatchRequest{Timeline: testTimeline, AfterTimestamp: 500, AllowsEarlierStart: true})
+	if f.requireNext(opened, 100, 0); opened.start.Timestamp != 10 {
+		t.Errorf("the feed starts at %d, expected 10", opened.start.Timestamp)
 	}
 }

@@ -72,7 +72,18 @@ func (v *siteView) listReplicas(shard kv.ShardID) (nodes []kv.NodeID) {
 // findTimeline returns the timeline on which timestamp was issued.
 func (v *siteView) findTimeline(timestamp kv.Timestamp) uint64 {
 	timestamp = max(timestamp, 1)
-	return wire.FindClientTimeline(v.site.Timelines, wire.FindTimelineAt(v.site.Timelines, timestamp), timestamp)
+	id := wire.FindTimelineAt(v.site.Timelines, timestamp)
+	for _, timeline := range v.site.Timelines {
+		if timeline.Id != id {
+			continue
+		}
+		for _, continuation := range slices.Backward(timeline.Continuations) {
+			if continuation.GetBoundary() < timestamp {
+				return continuation.Id
+			}
+		}
+	}
+	return id
 }
 
 // findNextFork returns the lowest fork or start of a continuation above timestamp, or kv.MaxTimestamp.
@@ -83,7 +94,7 @@ func (v *siteView) findNextFork(timestamp kv.Timestamp) kv.Timestamp {
 			next = min(next, fork)
 		}
 		for _, continuation := range timeline.Continuations {
-			if start := kv.Timestamp(continuation.StartTimestamp); start > timestamp {
+			if start := continuation.GetBoundary(); start > timestamp {
 				next = min(next, start)
 			}
 		}

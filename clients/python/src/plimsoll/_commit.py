@@ -36,6 +36,7 @@ class SentCommit:
     transaction_id: bytes = b""
     # An ID has expired during its upload. Later attempts without reads let the node assign one.
     is_upload_slow: bool = False
+    has_expired_late: bool = False
 
     def describe_failure(self, cause: BaseException) -> OutcomeUnknownError:
         """Return the error in place of cause, which a signal handler may have raised to end the program."""
@@ -63,7 +64,9 @@ def send_commit(pool: Pool, request: pb.CommitRequest, retrier: Retrier, sent: S
     if isinstance(outcome, PlimsollError):
         sent.may_have_committed = False
         if isinstance(outcome, SnapshotExpiredError) and time.monotonic() - start_time >= _SLOW_UPLOAD_DURATION:
-            sent.is_upload_slow = request.ByteSize() >= LARGE_REQUEST_BYTES
+            # A small request may have waited behind others. One delay may also be a pause of the process.
+            sent.is_upload_slow = sent.has_expired_late or request.ByteSize() >= LARGE_REQUEST_BYTES
+            sent.has_expired_late = True
         raise outcome
     return outcome
 

@@ -1,3 +1,5 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.jinhaifreight.plimsoll.Client;
 import com.jinhaifreight.plimsoll.ClientConfig;
 import com.jinhaifreight.plimsoll.PlimsollException;
@@ -11,8 +13,8 @@ public final class Probe {
       boolean isRefused = address.equals(arguments[3]);
       ClientConfig config = new ClientConfig(address).setTimeout(Duration.ofSeconds(isRefused ? 3 : 30));
       PlimsollException failure = null;
-      try {
-        Client.open(config.setCaFile(Path.of(arguments[1])).setCertificateFile(Path.of(arguments[2]))).close();
+      try (Client db = Client.open(config.setCaFile(Path.of(arguments[1])).setCertificateFile(Path.of(arguments[2])))) {
+        db.update(transaction -> transaction.put(("java/" + address).getBytes(UTF_8), "written".getBytes(UTF_8)));
       } catch (PlimsollException thrown) {
         failure = thrown;
       }

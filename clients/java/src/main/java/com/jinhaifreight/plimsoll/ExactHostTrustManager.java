@@ -6,11 +6,12 @@ import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
 
-/** Checks a host name that nodes accept, but the JDK's own check refuses: one with an underscore or a final dot. */
+/** Checks a host name that nodes accept, but the JDK's own check refuses, such as one with an underscore or a final dot. */
 final class ExactHostTrustManager extends X509ExtendedTrustManager {
   private static final Integer DNS_NAME_TYPE = 2;
 
@@ -23,7 +24,13 @@ final class ExactHostTrustManager extends X509ExtendedTrustManager {
   }
 
   static boolean isNeededFor(String host) {
-    return host.contains("_") || host.endsWith(".");
+    try {
+      new SNIHostName(host);
+      return false;
+    } catch (IllegalArgumentException refusal) {
+      // The JDK does check an IPv6 address.
+      return !host.contains(":");
+    }
   }
 
   private static String removeFinalDot(String name) {

@@ -27,6 +27,7 @@ final class Update {
   private boolean hasExpired;
   /** An ID has expired during its upload. Later attempts without reads let the node assign one. */
   private boolean isUploadSlow;
+  private boolean hasExpiredLate;
   private Node excludedNode;
 
   Update(Pool pool, Operation operation) {
@@ -92,8 +93,11 @@ final class Update {
       if (failure.getKind() != ErrorKind.OUTCOME_UNKNOWN) {
         operation.recordAbort();
       }
-      isUploadSlow |= failure.getKind() == ErrorKind.SNAPSHOT_EXPIRED && System.nanoTime() - startTime >= SLOW_UPLOAD_NANOS
-          && request.build().getSerializedSize() >= LARGE_REQUEST_BYTES;
+      if (failure.getKind() == ErrorKind.SNAPSHOT_EXPIRED && System.nanoTime() - startTime >= SLOW_UPLOAD_NANOS) {
+        // A small request may have waited behind others. One delay may also be a pause of the process.
+        isUploadSlow = hasExpiredLate || request.build().getSerializedSize() >= LARGE_REQUEST_BYTES;
+        hasExpiredLate = true;
+      }
       excludedNode = failure.getKind() == ErrorKind.UNAVAILABLE ? node : null;
       throw failure;
     }
