@@ -121,7 +121,7 @@ func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *
 		call.rejection = planner.planResolve(call, request.Resolve)
 	case request.PinSnapshot != nil:
 		call.rejection = planner.planPin(call, request.PinSnapshot, options.MaxSnapshotCount)
-		call.setFanOutBytes(g.config.ShardCount * (shardRequestBytes + minReadBytes))
+		call.fanOut = newFanOutReservation(fanOutClassPin, g.config.ShardCount*(shardRequestBytes+minReadBytes), 0)
 	case request.Begin != nil:
 		call.readPoint, call.operation = request.Begin.ReadPoint, beginOperation{}
 	default:
@@ -132,7 +132,7 @@ func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *
 	}
 	if options.Internal {
 		// The node's own work must not wait for clients without authentication, whose share it would have.
-		call.fanOut.byteCount = 0
+		call.fanOut = fanOutReservation{}
 	}
 	if request.GetCommit().GetRepeatable() {
 		call.sink = &repeatableCommit{site: &g.siteView, admission: g.admission, followUps: &g.followUps, sink: sink, commit: call}

@@ -95,8 +95,10 @@ func (call *Call) computeDebtBytes(now time.Duration) float64 {
 
 // chargeBytes counts byteCount toward the byte rate of a call that has a limit.
 // Begin is free, or under a low rate the commit that it precedes would be refused until its ID has expired.
+// So is the renewal of a snapshot, which always passes, or its debt could grow faster than a low rate repays it.
 func (call *Call) chargeBytes(byteCount int, now time.Duration) {
-	if _, isBegin := call.operation.(beginOperation); isBegin {
+	_, isPin := call.operation.(*pinOperation)
+	if _, isBegin := call.operation.(beginOperation); isBegin || isPin && call.readPoint.GetPinned() {
 		return
 	}
 	call.caller.debtBytes, call.caller.chargeTime = call.computeDebtBytes(now)+float64(byteCount), now

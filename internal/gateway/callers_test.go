@@ -80,3 +80,11 @@ func TestByteRateCountsEncodedBytesAndDeletedKeys(t *testing.T) {
 	h.requireError(refused, pb.Error_THROTTLED, "limit of 1000 bytes per second")
 	require.True(t, refused.Error.ByteRateExceeded)
 }
+
+func TestSnapshotRenewalsAddNoDebt(t *testing.T) {
+	h := newHarness(t)
+	options := CallOptions{Caller: h.gateway.GetCallers().GetCaller("customs"), MaxBytesPerSecond: 1}
+	point := &pb.ReadPoint{Timestamp: uint64(h.epoch.Timestamp()), Timeline: testTimeline, Pinned: true, PinId: 1}
+	h.requirePending(h.submitWithOptions(&pb.Request{PinSnapshot: &pb.PinSnapshotRequest{ReadPoint: point, TtlMs: 60_000}}, options))
+	h.requirePending(h.submitWithOptions(&pb.Request{Get: &pb.GetRequest{Keys: [][]byte{findKey(0)}, ReadPoint: point}}, options))
+}

@@ -62,11 +62,10 @@ func (t *callTable) finishCall(call *Call, err *pb.Error) {
 	if pin, isPin := call.operation.(*pinOperation); isPin && err != nil {
 		pin.releaseAfterFailure(t.requests, call)
 	}
+	call.settleRangeDelete(err)
 	t.overload.removeCall(call, err)
 	t.reads.release(&call.reservation)
-	if call.fanOut.byteCount > 0 {
-		t.fanOut.release(call)
-	}
+	t.fanOut.release(&call.fanOut)
 	if call.largeWrite != nil {
 		t.largeWrites.release(*call.largeWrite, err == nil, t.env.Now())
 	}
@@ -144,8 +143,8 @@ func (t *callTable) growCall(call *Call, byteCount int) *pb.Error {
 	if call.maxBytesPerSecond != 0 {
 		call.chargeBytes(byteCount, t.env.Now())
 	}
-	if call.caller != nil {
-		call.caller.pacing.usedBytes += measurePacedBytes(call.byteCount+byteCount) - measurePacedBytes(call.byteCount)
+	if call.isPaced() {
+		call.caller.pacing.usedBytes += byteCount
 	}
 	call.byteCount, t.overload.byteCount = call.byteCount+byteCount, t.overload.byteCount+byteCount
 	t.overload.addCallerUsage(call.caller, 0, byteCount)

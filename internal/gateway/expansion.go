@@ -30,7 +30,7 @@ type expansionReader struct {
 	isComplete bool
 }
 
-// start is commitOperation.start. It runs a second time if the completed commit has waited as a large write.
+// start is commitOperation.start. It runs a second time if the completed commit has waited for the writePacer or as a large write.
 func (e *expansionReader) start(s *services, call *Call) {
 	if e.isComplete {
 		s.resumeCall(call)
@@ -84,6 +84,7 @@ func (e *expansionReader) handlePage(s *services, request *shardRequest, page *w
 func (e *expansionReader) completeCommit(s *services, call *Call, prepares []wire.Prepare) {
 	s.calls.reads.release(&call.reservation)
 	call.requests = nil
+	hasPassedPacer := call.isPaced()
 	if err := s.calls.growCall(call, e.MeasureDeletions()); err != nil {
 		s.calls.finishCall(call, err)
 		return
@@ -92,6 +93,7 @@ func (e *expansionReader) completeCommit(s *services, call *Call, prepares []wir
 	resume := func() {
 		switch e.isComplete = true; {
 		case call.isFinished:
+		case !hasPassedPacer && call.isPaced() && s.calls.pacer.delayCall(call, s.env.Now()):
 		case call.isLargeWrite() && call.largeWrite == nil:
 			s.calls.largeWrites.waiters.schedule(&call.waitLink, call, s.env.Now())
 		default:

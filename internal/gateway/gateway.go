@@ -172,6 +172,9 @@ func (g *Gateway) Tick() {
 func (g *Gateway) Flush() {
 	g.followUps.drain(g.Submit)
 	g.startLargeWrites()
+	if g.router.hasChanged {
+		g.reclassifyFanOutCalls()
+	}
 	g.startFanOutWaiters()
 	g.calls.reads.serveWaiters(g.env.Now())
 	if g.epochs.maybeStartFetch(g.calls.overload.callCount) {

@@ -119,22 +119,26 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	if request.UnlockedKeyCount > 0 || request.LockPriority != 0 {
 		call.priority = continuingWork
 	}
-	call.setFanOutBytes(get.measureFanOut())
+	call.fanOut = get.measureFanOut()
 	return nil
 }
 
-// measureFanOut returns the memory of the Get's messages, without the keys that Call.byteCount covers.
-func (get *getOperation) measureFanOut() (byteCount int) {
+// measureFanOut covers the Get's messages, without the keys that Call.byteCount covers.
+func (get *getOperation) measureFanOut() fanOutReservation {
+	class, messageBytes, readCount := fanOutClassRead, 0, 0
+	if get.lock.keyCount > 0 {
+		class = fanOutClassLock
+	}
 	for index := range get.parts {
 		part := &get.parts[index]
-		if byteCount += shardRequestBytes; len(part.keys) > 0 {
-			byteCount += minReadBytes
+		if messageBytes += shardRequestBytes; len(part.keys) > 0 {
+			readCount++
 		}
 		for _, name := range part.rangeLocks {
-			byteCount += len(name) + rangeLockCopyBytes
+			messageBytes += len(name) + rangeLockCopyBytes
 		}
 	}
-	return byteCount
+	return newFanOutReservation(class, messageBytes, readCount)
 }
 
 func (get *getOperation) start(s *services, call *Call) {
@@ -184,6 +188,11 @@ func (get *getOperation) reserveFirstRound(s *services, call *Call) uint32 {
 func (get *getOperation) resume(s *services, call *Call) {
 	if get.isBound {
 		get.startBoundRead(s, call)
+		return
+	}
+	if call.fanOut.class == fanOutClassLock && len(get.partOfKey) > 0 || call.fanOut.class == fanOutClassLockWithRead {
+		call.fanOut.class = fanOutClassOwnerRead
+		s.admitFanOut(call)
 		return
 	}
 	call.timestamp = max(call.timestamp, get.lock.grantTimestamp)

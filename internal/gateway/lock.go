@@ -141,7 +141,7 @@ func (g *Gateway) renewGrantedLocks() {
 // requestLocks requests the locks of all parts. A bound read locks and reads in one exchange.
 func (get *getOperation) requestLocks(s *services, call *Call, phase lockPhase) {
 	lock := &get.lock
-	readsAtPreviousPoint := get.mayKeepPreviousPoint(s, call)
+	readsAtPreviousPoint := get.mayKeepPreviousPoint(s, call) && s.calls.fanOut.tryReserveLockWithRead(call)
 	get.discardGrantedValues()
 	lock.setPhase(s.calls, call, phase)
 	lock.priority = cmp.Or(lock.priority, uint64(s.epochs.newest.Timestamp()))

@@ -120,5 +120,6 @@ func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
 		g.calls.finishCall(request.call, convertFailure(result.Failure, nil))
 		return
 	}
+	g.calls.fanOut.refundResult(&request.call.fanOut, result)
 	request.call.operation.(resultHandler).handleResult(g.services, request, result)
 }

@@ -150,7 +150,7 @@ func (p planner) planScan(call *Call, request *pb.ScanRequest) *pb.Error {
 	}
 	call.allocateRequests(planning.ShardSet{}.AddRange(scanned.FirstShard, scanned.EndShard))
 	call.readPoint, call.priority = request.ReadPoint, getReadPriority(request.ReadPoint)
-	call.setFanOutBytes(len(call.requests) * (shardRequestBytes + scanned.Bounds.SizeVT() + minReadBytes))
+	call.fanOut = newFanOutReservation(fanOutClassRead, len(call.requests)*(shardRequestBytes+scanned.Bounds.SizeVT()), len(call.requests))
 	call.operation = &scanOperation{
 		bounds:    scanned.Bounds,
 		direction: kv.Direction(request.Reverse),

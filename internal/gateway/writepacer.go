@@ -53,6 +53,8 @@ type callerPacing struct {
 	isListed bool
 	// usedBytes were started in this period, or exceeded the quotas of earlier ones.
 	usedBytes int
+	// hasRefund means that settleRangeDelete has lowered usedBytes since the last success.
+	hasRefund bool
 	// These are Caller.RequestCount at the start of the period and of its quiet phase.
 	periodStartCount, quietStartCount uint64
 	// protectedCount is the caller's part of writePacer.protectedCount.
@@ -78,7 +80,7 @@ func (p *writePacer) tryAcquire(call *Call) bool {
 	if !hasQuota && p.isContended(pacing) {
 		return false
 	}
-	pacing.usedBytes += measurePacedBytes(call.byteCount)
+	pacing.usedBytes += call.byteCount
 	return true
 }
 
@@ -134,18 +136,25 @@ func (p *writePacer) finishPeriod(now time.Duration) {
 	p.quotaBytes = max(min(p.quotaBytes, 2*maxUsedBytes), p.getBaseQuota())
 }
 
-// isPaced includes a range delete of any size. It needs quota before it lists its keys, and growCall charges those.
+// isPaced can become true once a range delete has listed its keys.
 func (call *Call) isPaced() bool {
-	commit, isCommit := call.operation.(*commitOperation)
-	return isCommit && call.caller != nil && (call.byteCount > maxSmallCallBytes || commit.expansion != nil)
+	_, isCommit := call.operation.(*commitOperation)
+	return isCommit && call.caller != nil && call.byteCount > maxSmallCallBytes
 }
 
-// measurePacedBytes returns what a commit of byteCount bytes takes from its caller's quota.
-func measurePacedBytes(byteCount int) int {
-	if byteCount <= maxSmallCallBytes {
-		return 0
+// settleRangeDelete follows the response to a paced range delete. After a conflict it returns the quota, so that the retry does not
+// wait while it holds its range lock. It does so once per success, or conflicts would escape the pacer.
+func (call *Call) settleRangeDelete(err *pb.Error) {
+	commit, isCommit := call.operation.(*commitOperation)
+	if !isCommit || commit.expansion == nil || !call.isPaced() {
+		return
 	}
-	return byteCount
+	switch pacing := &call.caller.pacing; {
+	case err == nil:
+		pacing.hasRefund = false
+	case err.Code == pb.Error_CONFLICT && !pacing.hasRefund:
+		pacing.usedBytes, pacing.hasRefund = max(pacing.usedBytes-call.byteCount, 0), true
+	}
 }
 
 // startPacedWrites starts the waiting commits whose callers have quota, and refuses those that have waited too long.

@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -73,15 +75,31 @@ func TestRangeDeletesArePacedByTheirKeys(t *testing.T) {
 	options := CallOptions{Caller: h.gateway.GetCallers().GetCaller("customs")}
 	h.gateway.GetCallers().GetCaller("billing").RequestCount.Add(minProtectedRequestCount)
 	h.advance(pacingPeriod)
-	for _, rowCount := range []int{1, minQuotaBytes/kv.MaxKeyBytes + 1} {
+	// deleteRows returns the commit's prepare, or nil if it is paced.
+	deleteRows := func(rowCount int) *wire.Prepare {
 		h.requirePending(h.submitWithOptions(h.newRangeDeleteCommit("{a}0", "{a}9"), options))
-		require.Zero(t, options.Caller.PacedCount.Load())
 		page := &wire.ReadResult{}
 		for index := range rowCount {
 			page.Rows = append(page.Rows, &pb.Row{Key: fmt.Appendf(nil, "{a}%0*d", kv.MaxKeyBytes-3, index)})
 		}
 		h.answerKeyPage(page)
+		if prepares := actortest.Take[*wire.Prepare](h.env); len(prepares) > 0 {
+			return prepares[0].Message
+		}
+		return nil
 	}
-	h.requirePending(h.submitWithOptions(h.newRangeDeleteCommit("{a}0", "{a}9"), options))
+	const largeRowCount = minQuotaBytes/kv.MaxKeyBytes + 1
+	// Only the first conflict returns the quota.
+	for range 2 {
+		prepare := deleteRows(largeRowCount)
+		require.NotNil(t, prepare, "a large delete within the quota")
+		h.deliverRefusal(getTransactionKey(prepare), prepare.Shard, wire.Failure_FAILURE_CONFLICT, []byte("{a}1"))
+	}
+	require.Nil(t, deleteRows(largeRowCount), "a large delete beyond the quota")
+	require.NotNil(t, deleteRows(1), "a small delete beyond the quota")
 	require.EqualValues(t, 1, options.Caller.PacedCount.Load())
+	h.advance(2 * pacingPeriod)
+	require.True(t, slices.ContainsFunc(actortest.Take[*wire.Prepare](h.env), func(sent actortest.Envelope[*wire.Prepare]) bool {
+		return sent.Message.SizeVT() > maxSmallCallBytes
+	}), "the paced delete in a later period")
 }

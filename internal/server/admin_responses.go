@@ -14,7 +14,7 @@ import (
 
 var errTooManyLookups = &pb.Error{Code: pb.Error_THROTTLED, Message: "too many lookups of lost transactions are in flight"}
 
-// chargeAdminResponses makes the unary methods of description count their responses as unsent, as callGateway does.
+// chargeAdminResponses makes the unary methods of description count their responses and their encodings in adminResponses until they are sent.
 // Beyond the caller's share, a read-only method is refused. An administrator always gets the status, on which procedures depend.
 func (f *frontend) chargeAdminResponses(description *grpc.ServiceDesc) *grpc.ServiceDesc {
 	for index, method := range description.Methods {
@@ -25,8 +25,12 @@ func (f *frontend) chargeAdminResponses(description *grpc.ServiceDesc) *grpc.Ser
 			if err != nil {
 				return nil, err
 			}
-			isExempt := name == pb.Admin_GetStatus_FullMethodName && getCaller(ctx).getIdentity().Role == security.RoleAdmin
-			if !f.tryChargeUnsentBytes(ctx, response.(sizedMessage).SizeVT(), isReadOnly && !isExempt) {
+			// Applications call FindLostTransactions, so it does not take from the share of an operator with the same identity.
+			holder := quotaHolder{getCaller(ctx).getIdentity(), name != pb.Admin_FindLostTransactions_FullMethodName}
+			isExempt := name == pb.Admin_GetStatus_FullMethodName && holder.identity.Role == security.RoleAdmin
+			if byteCount := 2 * response.(sizedMessage).SizeVT(); f.adminResponses.tryAcquireUnits(holder, byteCount) {
+				context.AfterFunc(ctx, func() { f.adminResponses.releaseUnits(holder, byteCount) })
+			} else if isReadOnly && !isExempt {
 				return nil, convertError(errTooManyUnreadBytes)
 			}
 			return response, nil

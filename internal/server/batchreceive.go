@@ -81,14 +81,18 @@ func (b *batchStream) receiveMessage() error {
 	return b.submitMessage(encoded, &reservation)
 }
 
-// submitMessage decodes a BatchRequest one request at a time, so that a refusal affects only that request.
+// submitMessage takes a BatchRequest that may be compressed.
 func (b *batchStream) submitMessage(encoded []byte, reservation *requestReservation) error {
+	if grpccodec.IsCompressedBatch(encoded) {
+		return b.submitCompressedMessage(encoded, reservation)
+	}
+	return b.submitRequests(encoded, reservation)
+}
+
+// submitRequests decodes a BatchRequest one request at a time, so that a refusal affects only that request.
+func (b *batchStream) submitRequests(encoded []byte, reservation *requestReservation) (err error) {
 	if err := b.caller.revalidate(); err != nil {
 		return err
-	}
-	encoded, err := grpccodec.DecompressBatch(encoded)
-	if err != nil {
-		return convertError(&pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: "BatchRequest.compressed is invalid: " + err.Error()})
 	}
 	defer b.decoder.Reset()
 	options := b.caller.newCallOptions(b.frontend.runtime.Now())

@@ -45,8 +45,13 @@ func (b *batchStream) reserveMessage(length int) (requestReservation, error) {
 func (b *batchStream) refuseLargeRequests(length int) error {
 	body := b.stream.openBody(length)
 	defer body.close()
-	reader := bufio.NewReaderSize(&body, progressChunkBytes)
-	countRemainingBytes := func() int { return body.remainingBytes + reader.Buffered() }
+	return b.submitSmallRequests(&body, &body.remainingBytes, b.submitMessage)
+}
+
+// submitSmallRequests passes each small field of the BatchRequest in source to submit, and refuses the other requests. source updates unreadBytes.
+func (b *batchStream) submitSmallRequests(source io.Reader, unreadBytes *int, submit func([]byte, *requestReservation) error) error {
+	reader := bufio.NewReaderSize(source, progressChunkBytes)
+	countRemainingBytes := func() int { return *unreadBytes + reader.Buffered() }
 	for countRemainingBytes() > 0 {
 		field, err := readFieldHeader(reader, countRemainingBytes())
 		switch {
@@ -54,7 +59,7 @@ func (b *batchStream) refuseLargeRequests(length int) error {
 		case field.payloadBytes <= maxSmallMessageBytes:
 			encoded := append(field.encoded, make([]byte, field.payloadBytes)...)
 			if _, err = io.ReadFull(reader, encoded[len(field.encoded):]); err == nil {
-				err = b.submitMessage(encoded, &requestReservation{})
+				err = submit(encoded, &requestReservation{})
 			}
 		case field.number == grpccodec.BatchCompressedField:
 			err = status.Error(codes.ResourceExhausted, errTooManyLargeRequests.Message)

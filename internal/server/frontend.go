@@ -42,13 +42,18 @@ type frontend struct {
 
 	requests *requestBudget
 	// mediumMessages has the bytes of the messages that are too small for requests, but too large for a call's own memory.
-	mediumMessages     *quota
+	mediumMessages *quota
+	// expandedMessages has the bytes of decompressed BatchRequests, and expansionBuffers has the buffers that the expandingReaders share.
+	expandedMessages   *quota
+	expansionBuffers   chan []byte
 	queuedRequestBytes *semaphore.Weighted
 	// mailboxWaiterCount counts the calls of submitCalls that wait for queuedRequestBytes.
 	mailboxWaiterCount atomic.Int64
 	// stalledStreams has a unit for each Batch stream whose requests gRPC may buffer, because its receiver waits.
 	stalledStreams *quota
 	responses      *responseBudget
+	// adminResponses has the bytes of the unsent responses of the Admin service.
+	adminResponses *quota
 	// sends has the small responses that have left responses, or never were in it.
 	sends *sendBudget
 	// pausedStreamCount counts the streams that read no requests, which gRPC buffers meanwhile.
@@ -79,6 +84,9 @@ func newFrontend(target *gateway.Gateway, runtime *eventloop.Runtime, limits bud
 		requests: newRequestBudget(limits.requestBytes), responses: &responseBudget{limitBytes: limits.responseBytes},
 		sends:              &sendBudget{limitBytes: limits.responseBytes / sendBudgetDivisor, getTime: runtime.Now},
 		mediumMessages:     newQuota("bytes of messages", 2*int(limits.requestBytes), defaultShareFactor),
+		expandedMessages:   newQuota("bytes of decompressed messages", int(limits.requestBytes), defaultShareFactor),
+		expansionBuffers:   newExpansionBuffers(),
+		adminResponses:     newQuota("bytes of responses", int(limits.responseBytes/sendBudgetDivisor), defaultShareFactor),
 		stalledStreams:     newQuota("stalled streams", int(limits.responseBytes/streamWindowBytes), defaultShareFactor),
 		queuedRequestBytes: semaphore.NewWeighted(min(limits.requestBytes, maxQueuedRequestBytes)),
 		stopping:           make(chan struct{}), streams: map[*batchStream]struct{}{},
@@ -195,22 +203,17 @@ func (f *frontend) submitRequest(ctx context.Context, request *pb.Request, sink 
 // It returns response, or a THROTTLED error in place of a read's result that exceeds the caller's share.
 func (f *frontend) chargeResponse(ctx context.Context, response *pb.Response) *pb.Response {
 	byteCount := response.SizeVT()
-	if byteCount > maxSmallMessageBytes && !f.tryChargeUnsentBytes(ctx, byteCount, isReadResult(response)) {
-		return &pb.Response{Error: errTooManyUnreadBytes}
+	if byteCount > maxSmallMessageBytes {
+		// The encoding takes as much again.
+		account, chargedBytes := f.getResponseAccount(ctx), 2*byteCount
+		if isReadResult(response) && !account.canKeepResult(chargedBytes) {
+			return &pb.Response{Error: errTooManyUnreadBytes}
+		}
+		account.addBytes(chargedBytes)
+		context.AfterFunc(ctx, func() { account.addBytes(-chargedBytes) })
 	}
 	getCaller(ctx).countResponseBytes(byteCount)
 	return response
-}
-
-// tryChargeUnsentBytes counts a response of byteCount bytes and its encoding until ctx ends. With mayRefuse, it fails beyond the caller's share.
-func (f *frontend) tryChargeUnsentBytes(ctx context.Context, byteCount int, mayRefuse bool) bool {
-	account := f.getResponseAccount(ctx)
-	if mayRefuse && !account.canKeepResult(2*byteCount) {
-		return false
-	}
-	account.addBytes(2 * byteCount)
-	context.AfterFunc(ctx, func() { account.addBytes(-2 * byteCount) })
-	return true
 }
 
 // isReadResult reports whether response may be replaced by an error. Only reads are large, and a client can repeat them safely.

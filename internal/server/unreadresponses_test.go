@@ -94,3 +94,26 @@ func TestPausedClientsDoNotStopTheirCallersOtherClients(t *testing.T) {
 		})
 	}
 }
+
+func TestUnreadResponsesDoNotFailTheirCallersAdminCalls(t *testing.T) {
+	t.Parallel()
+	cluster, _, writer, admin := startSmallNode(t)
+	_, err := writer.Commit(newContext(t), newPutRequest("row", make([]byte, 10<<10)))
+	require.NoError(t, err)
+	batch := &pb.BatchRequest{Requests: slices.Repeat([]*pb.Request{{Get: newGetRequest("row")}}, 100)}
+	for range 20 {
+		ctx, connection := openWindowedConnection(t, cluster, admin)
+		stream, err := pb.NewKeyValueClient(connection).Batch(ctx)
+		require.NoError(t, err)
+		go func() {
+			for range 200 {
+				_ = stream.Send(batch) // The node may close the connection.
+			}
+		}()
+	}
+	for start := time.Now(); time.Since(start) < 3*time.Second; time.Sleep(20 * time.Millisecond) {
+		// The load may also cause other refusals.
+		_, err := admin.ListSnapshots(newContext(t), &pb.ListSnapshotsRequest{})
+		require.NotContains(t, status.Convert(err).Message(), "response bytes")
+	}
+}

@@ -6,6 +6,6 @@
 
 **Cause.** The rate was charged with the call's memory before its ranges were expanded, and so was the pacer.
 
-**Fix.** The rate counts encoded bytes. A range delete needs quota from the pacer before it lists its keys, and then pays both for them.
+**Fix.** The rate counts encoded bytes. A range delete pays the rate and the pacer for the keys that it has listed.
 
 **Test.** The scenario `byte-limit-overcharges-ranges`, `TestByteRateCountsEncodedBytesAndDeletedKeys` and `TestRangeDeletesArePacedByTheirKeys`.

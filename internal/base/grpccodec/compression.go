@@ -39,9 +39,15 @@ func (c *BatchCompressor) Compress(encoded []byte) []byte {
 	return protowire.AppendVarint(protowire.AppendTag(encoded, batchChecksumField, protowire.VarintType), uint64(checksum))
 }
 
-// DecompressBatch returns encoded, a BatchRequest, unless that has been compressed.
-func DecompressBatch(encoded []byte) ([]byte, error) {
-	if number, _, _ := protowire.ConsumeTag(encoded); number != BatchCompressedField {
+// IsCompressedBatch reports whether encoded, a BatchRequest, has been compressed.
+func IsCompressedBatch(encoded []byte) bool {
+	number, _, _ := protowire.ConsumeTag(encoded)
+	return number == BatchCompressedField
+}
+
+// DecompressBatch returns encoded, a BatchRequest, unless that has been compressed. The result uses buffer if that has enough capacity.
+func DecompressBatch(buffer, encoded []byte) ([]byte, error) {
+	if !IsCompressedBatch(encoded) {
 		return encoded, nil
 	}
 	field, rest, err := CutField(encoded)
@@ -60,9 +66,21 @@ func DecompressBatch(encoded []byte) ([]byte, error) {
 	case length > MaxCompressedBatchBytes:
 		return nil, fmt.Errorf("it expands to %d bytes, and the limit is %d", length, MaxCompressedBatchBytes)
 	}
-	decoded, err := minlz.Decode(nil, field.Bytes)
+	decoded, err := minlz.Decode(buffer, field.Bytes)
 	if err == nil && checksum.Varint != 0 {
 		err = blockcodec.VerifyChecksum(decoded, uint32(checksum.Varint))
 	}
 	return decoded, err
+}
+
+// MeasureExpandedBatch returns the size of the result of DecompressBatch for a compressed batch, or zero if that is invalid.
+func MeasureExpandedBatch(encoded []byte) int {
+	field, _, err := CutField(encoded)
+	if err != nil {
+		return 0
+	}
+	if length, err := minlz.DecodedLen(field.Bytes); err == nil && length <= MaxCompressedBatchBytes {
+		return length
+	}
+	return 0
 }

@@ -23,7 +23,7 @@ func TestOnlyCompressibleBatchesOfMediumSizeAreCompressed(t *testing.T) {
 		if err := message.UnmarshalVTUnsafe(sent); err != nil || (message.Compressed != nil) != test.isCompressed {
 			t.Errorf("a batch of %d bytes was sent as %d, with the error %v", len(original), len(sent), err)
 		}
-		if received, err := DecompressBatch(sent); err != nil || !bytes.Equal(received, original) {
+		if received, err := DecompressBatch(nil, sent); err != nil || !bytes.Equal(received, original) {
 			t.Errorf("a batch of %d bytes arrived as %d, with the error %v", len(original), len(received), err)
 		}
 	}
@@ -38,7 +38,7 @@ func TestInvalidCompressedBatchIsRefused(t *testing.T) {
 	for name, encoded := range map[string][]byte{
 		"too large": compressZeros(MaxCompressedBatchBytes+1, 0), "truncated": compressZeros(8000, 1), "repeated": bytes.Repeat(compressZeros(8000, 0), 2),
 	} {
-		if _, err := DecompressBatch(encoded); err == nil {
+		if _, err := DecompressBatch(nil, encoded); err == nil {
 			t.Errorf("a block that is %s was accepted", name)
 		}
 	}
@@ -52,7 +52,7 @@ func TestBatchEncoderFaultChangesNoByte(t *testing.T) {
 	compressor.encode = func(buffer, data []byte, level int) ([]byte, error) {
 		return minlz.Encode(buffer, bytes.ToUpper(data), level)
 	}
-	if received, err := DecompressBatch(compressor.Compress(bytes.Clone(repeatedText))); err != nil || !bytes.Equal(received, repeatedText) {
+	if received, err := DecompressBatch(nil, compressor.Compress(bytes.Clone(repeatedText))); err != nil || !bytes.Equal(received, repeatedText) {
 		t.Errorf("the received bytes differ, error %v", err)
 	}
 }
@@ -60,7 +60,7 @@ func TestBatchEncoderFaultChangesNoByte(t *testing.T) {
 // To the receiver, a changed literal is the same as a decoder fault.
 func TestDecoderFaultIsAnError(t *testing.T) {
 	changeLiteral := func(encoded []byte) []byte { return bytes.Replace(encoded, []byte("transit"), []byte("transib"), 1) }
-	if _, err := DecompressBatch(changeLiteral(new(BatchCompressor).Compress(bytes.Clone(repeatedText)))); err == nil {
+	if _, err := DecompressBatch(nil, changeLiteral(new(BatchCompressor).Compress(bytes.Clone(repeatedText)))); err == nil {
 		t.Error("a changed batch was accepted")
 	}
 	encoder, response := WatchEncoder{Compresses: true}, &pb.WatchResponse{}
