@@ -48,17 +48,23 @@ func (s *simulation) enqueueFrame(c connection, frame []byte) {
 		s.deliverFrame(c.from, c.to, frame)
 	case len(queue) < maxQueuedFrameCount:
 		if s.network.queues[c] = append(queue, frame); len(queue) == 0 {
-			s.transferFirstFrame(c)
+			s.transferFirstFrame(c, 0)
 		}
 	}
 }
 
-func (s *simulation) transferFirstFrame(c connection) {
+// transferFirstFrame continues a transfer after elapsed. It looks the limit up again in each pollInterval, because that may be removed.
+func (s *simulation) transferFirstFrame(c connection, elapsed time.Duration) {
 	frame := s.network.queues[c][0]
-	s.schedule(s.network.getTransferTime(c, frame), func() {
+	remaining := max(s.network.getTransferTime(c, frame)-elapsed, 0)
+	if remaining > pollInterval {
+		s.schedule(pollInterval, func() { s.transferFirstFrame(c, elapsed+pollInterval) })
+		return
+	}
+	s.schedule(remaining, func() {
 		s.counts["slow frame"]++
 		if s.network.queues[c] = s.network.queues[c][1:]; len(s.network.queues[c]) > 0 {
-			s.transferFirstFrame(c)
+			s.transferFirstFrame(c, 0)
 		}
 		s.deliverFrame(c.from, c.to, frame)
 	})
