@@ -99,7 +99,7 @@ func (c *feedConsumer) checkAgainstHistory(final finalState, last kv.Timestamp) 
 		// An operator who keeps the primary's history gives up what only the standby has.
 		isGivenUp := isOriginal && loss.survivor == east && !loss.isStandbyPrefix
 		if laterFork == nil && d.position.Timestamp > limit && !fork.GetLossless() && !s.keepsAllCommits(fork, line) &&
-			!d.wasLimitLifted && !s.wasUnprotectedSince(line) && !isGivenUp {
+			!d.wasLimitLifted && !s.faults.hasUndetectableStandbyRevert && !isGivenUp {
 			s.fail("F2 retraction", "a feed reached %+v, above the fork at %v", d.position, limit)
 		}
 		commits := keptCommits
@@ -160,11 +160,6 @@ func (r refusal) isFromAbandonedBranch(line *timeline) bool {
 	limit, fork := refuser.getSharedLimit(line)
 	depth := len(line.lineage)
 	return fork != nil && r.position.Timestamp > limit && len(issuer.lineage) > depth && issuer.lineage[depth].Id != refuser.lineage[depth].Id
-}
-
-// wasUnprotectedSince reports whether a standby of line or of a later timeline has lost confirmed commits.
-func (s *simulation) wasUnprotectedSince(line *timeline) bool {
-	return slices.ContainsFunc(s.monitor.timelineOrder[slices.Index(s.monitor.timelineOrder, line):], func(t *timeline) bool { return t.wasUnprotected })
 }
 
 func (c *feedConsumer) checkDelivery(d *delivery, commits []*transaction) {

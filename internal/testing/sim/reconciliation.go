@@ -125,13 +125,13 @@ func hasCommitArchive(state *wire.SiteState) bool {
 // mayLoseCheckpointedCommits reports whether a fork of t can be below a checkpoint, or below what a feed has delivered.
 func (t *timeline) mayLoseCheckpointedCommits() bool { return t.wasLimitLifted || t.wasUnprotected }
 
-// mayBeCheckpointed reports whether the lost commits of origin could reach a base without its archive: origin
-// was unprotected, or a descendant that kept them and was abandoned for final.
+// mayBeCheckpointed reports whether the lost commits of origin could reach a base without its archive. That needs a standby that
+// was reverted unnoticed, or a limit that was lifted without an archive: on origin, or on a descendant that kept them and was abandoned for final.
 func (s *simulation) mayBeCheckpointed(origin, final *timeline) bool {
-	return origin.wasUnprotected || origin.wasLiftedWithoutArchive || slices.ContainsFunc(s.monitor.timelineOrder, func(t *timeline) bool {
+	return s.faults.hasUndetectableStandbyRevert || origin.wasLiftedWithoutArchive || slices.ContainsFunc(s.monitor.timelineOrder, func(t *timeline) bool {
 		limit, _ := t.getSharedLimit(origin)
 		finalLimit, _ := final.getSharedLimit(origin)
-		return (t.wasUnprotected || t.wasLiftedWithoutArchive) && limit > finalLimit
+		return t.wasLiftedWithoutArchive && limit > finalLimit
 	})
 }
 
