@@ -3,6 +3,111 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [The acceptance suite reported an acknowledged commit without an entry after `node recover`](acceptance-drops-undecided-entry.md)
+- [After a pause of the primary, a feed that started at a time dated a commit seconds later, and repeated it](adjacent-windows-repeat-commit.md)
+- [Floods of ordinary requests exceeded the memory budget, or stopped another caller](any-request-exceeds-memory.md)
+- [Refusals after the authentication had no audit record](audit-omits-refusals.md)
+- [`backup` failed on a slow link on which cf0baf1d succeeded](backup-fails-on-slow-link.md)
+- [The byte rate counted memory, and missed the keys of range deletes](byte-limit-overcharges-ranges.md)
+- [A handover offer outlasted its own site's promotion](claim-leaves-handover-offer.md)
+- [A slow one-shot transaction expired in Java and Python, and with a range delete in Go too](client-one-shot-expires.md)
+- [The Java and Python clients refused addresses and keys that nodes accept](client-refuses-valid-address.md)
+- [Python and Java updates that scanned starved beside faster writers](client-scans-starve.md)
+- [Compressed batches exceeded the memory budget](compressed-batches-exceed-memory.md)
+- [One node's link decided whether its site reached the witness](control-leader-cut-off-from-witness.md)
+- [Two control voters handed the leadership back and forth](control-leadership-alternates.md)
+- [A cut link between two nodes blocked the restart of one](cut-link-blocks-restart.md)
+- [A damaged table or a failed sync stops the whole node](damaged-table-stops-node.md)
+- [In a single site of three, one dead node blocked the restart of another](dead-node-blocks-restart.md)
+- [A dead node kept automatic suspension off after a change of the witness](dead-node-disables-auto-suspension.md)
+- [A paused leader of a replaced primary acknowledged a repeated commit](deposed-leader-repeats-vote.md)
+- [A standby node that returned empty stopped all writes](empty-node-gets-no-outage-log.md)
+- [Empty replacements of a standby's majority revived a replaced primary](empty-standby-majority-revives-primary.md)
+- [An evacuation ignored `refill_rate`](evacuation-ignores-refill-rate.md)
+- [Failed syncs rotated the audit history away](failed-appends-rotate-audit-log.md)
+- [A new feed skipped commits while its site started, and `watch` beside a silent site](feed-without-epoch-skips-commits.md)
+- [A replaced primary acknowledged a commit that reached it twice](fenced-shard-repeats-vote.md)
+- [After a site's first start, a majority waited for the dead first leader](first-start-waits-for-leader.md)
+- [Three flapping links stopped all writes](flapping-links-stop-writes.md)
+- [A standby shard never got a leader after a restore of all disks](founder-repeats-formation-term.md)
+- [A full disk ended the witness](full-disk-ends-witness.md)
+- [`status` blamed the observers for a start on a full disk](full-disk-start-blames-observers.md)
+- [One full node prevented the rebuild of a dead node's replicas](full-node-blocks-rebuild.md)
+- [Deletes could not free a full standby disk](full-standby-refuses-deletes.md)
+- [Each spelling of a token kept a session](header-variants-exceed-memory.md)
+- [Beside idle shards, the sites date a commit microseconds apart (open)](idle-shard-changes-commit-times.md)
+- [`import` accepted some null and repeated fields](import-accepts-null-and-repeated-fields.md)
+- [Initialized machines voted for their site, which made two primaries or lost a confirmed commit](initialized-machines-vote-for-site.md)
+- [An interrupted `init --node` left a directory that blocked the first start](interrupted-init-blocks-first-start.md)
+- [Java futures never completed if their callbacks blocked](java-async-callbacks-deadlock.md)
+- [A closed Java client kept its feeds open](java-close-keeps-feeds.md)
+- [An interrupted Java thread did not release its snapshot](java-interrupt-leaks-snapshots.md)
+- [A Java client with a short timeout could not open beside one silent node](java-open-fails-beside-silent-node.md)
+- [A Java client's standby reads waited for good after a revert of both sites](java-standby-reads-wait-after-rollback.md)
+- [A large read never finished behind a router with a deep queue](large-read-fails-behind-router-queue.md)
+- [Late heartbeats and reports renewed the history lease without a bound](late-heartbeats-renew-history-lease.md)
+- [Calls that waited for a lock or a shard blocked their caller's other reads](lock-waiters-block-reads.md)
+- [A merged lock range covered only the first write prefix](merged-lock-covers-one-prefix.md)
+- [A feed that started during an outage skipped the commits that followed a restore](new-feed-skips-commits-after-restore.md)
+- [A new feed on a suspended standby started arbitrarily far in the past](new-standby-feed-replays-old-commits.md)
+- [`node add` stopped the cut, and writes were refused](node-add-holds-cut.md)
+- [A standby node that died at the start of a timeline stopped all writes](node-death-at-new-timeline-stops-writes.md)
+- [A node that had missed two switchovers distrusted its intact disk](node-misses-two-switchovers.md)
+- [An obsolete refill exhausted a standby node's memory](obsolete-refill-exceeds-memory.md)
+- [A one-way cut after a handover offer left no primary](one-way-cut-at-handover.md)
+- [Ordinary input files were refused with an error that named no cause](ordinary-input-files-refused.md)
+- [A client's unread responses failed the operator's commands](paused-client-fails-admin-commands.md)
+- [The previous release's `standby suspend` relayed the vote of any standby](previous-command-relays-vote.md)
+- [A restart of the primary kept outage logs from starting](primary-restart-blocks-outage-log.md)
+- [A Python update that conflicted until its timeout raised `UnavailableError`](python-conflict-reported-as-unavailable.md)
+- [A Python feed raised `ValueError` after a switchover](python-feed-raises-value-error.md)
+- [The child of a Python process that had closed its client crashed](python-fork-after-close.md)
+- [The Python client kept sending a third of its requests to an isolated node](python-keeps-using-isolated-node.md)
+- [A Python call with a timeout of 10^10 s never returned](python-long-timeout-hangs.md)
+- [Python's large requests failed after the certificate authority was replaced](python-upload-keeps-old-authority.md)
+- [Many small one-shots expired on a slow link in Java and Python](queued-one-shots-expire.md)
+- [A lost range delete did not cover an insert that only the standby had](range-delete-misses-other-history.md)
+- [A range delete within its limits timed out through a follower](range-delete-times-out.md)
+- [Held locks and the copies of a read for each shard were in no budget](range-locks-exceed-memory.md)
+- [A byte rate failed `backup`, `export` and `import`](rate-limit-fails-backup.md)
+- [A feed, a standby read and `WaitForStandby` accepted a read point that a restore had lost](read-point-survives-restore.md)
+- [`node recover` needed no witness once empty machines answered for the cut-off nodes](recover-beside-empty-replacements.md)
+- [A refused command left a proposal behind](refused-command-leaves-proposal.md)
+- [Under load, a rejoin repeated its refills without end](rejoin-refills-forever.md)
+- [`cert renew` kept the witness's previous host](renew-keeps-old-witness-host.md)
+- [At the lowest byte rates, an export never finished](renewals-outrun-byte-rate.md)
+- [A repeated commit was acknowledged beyond the lag limit](repeat-acknowledged-beyond-lag-limit.md)
+- [A replaced standby that kept running blocked automatic failover](replaced-site-blocks-auto-failover.md)
+- [After a rolling restart behind a cut link, the primary refused writes far below the lag limit](restarted-primary-refuses-writes.md)
+- [A primary with a restored majority served before the standby had checked it](restored-majority-serves-unchecked.md)
+- [A returned standby node never caught up](returned-node-never-catches-up.md)
+- [A second clean restart of the witness stopped a primary without a standby](second-witness-restart-stops-primary.md)
+- [A lower replica count kept dead replicas in place of live ones](shrink-keeps-dead-replicas.md)
+- [A whole site that restarted behind a cut link elected no leader](site-restarts-behind-cut-link.md)
+- [A slow follower filled the disks of the healthy nodes](slow-follower-fills-peers-disks.md)
+- [The Java and Python clients never finished a large transfer on a slow link](slow-link-counts-as-silence.md)
+- [A node or connection with little bandwidth kept transactions in doubt](slow-node-blocks-resolution.md)
+- [A small range delete was paced like a large commit](small-range-delete-is-paced.md)
+- [A split vote disarmed automatic failover](split-vote-disarms-failover.md)
+- [One slow write moved all leaderships, although every commit needed that disk](stall-moves-all-leaderships.md)
+- [A node with a stalled disk grew until it ran out of memory](stalled-disk-exhausts-memory.md)
+- [Commands that reached a node with a stalled disk never ended](stalled-disk-hangs-commands.md)
+- [Standby reads of all three clients went back in time after a restore](standby-read-goes-back-after-restore.md)
+- [`status --check` passed on the report of a witness process that had ended](status-check-passes-before-enrollment.md)
+- [The status page showed false figures, and contradictory or misordered findings](status-page-misleads-in-outages.md)
+- [Idle streams kept their metadata outside any budget](stream-metadata-exceeds-memory.md)
+- [The loss of a site during its takeover left the other one fenced](switchover-target-lost-after-claim.md)
+- [A hidden second name of a key or an export survived a power failure](temporary-link-survives.md)
+- [Three failed links of nine between the sites stopped all writes](three-cross-site-links-stop-writes.md)
+- [A token file with a byte order mark was refused with a wrong cause](token-file-with-bom.md)
+- [A standby without a vote served reads at an explicit timestamp](unadmitted-standby-serves-reads.md)
+- [An unconfirmed feed stopped silently while the standby was down](unconfirmed-feed-waits-for-standby.md)
+- [`undo` ran out of memory on large rows](undo-exceeds-memory.md)
+- [Responses of `Admin` were in no budget](unread-lookups-exceed-memory.md)
+- [A continuous backup that was never scraped raised no alert](unscraped-backup-raises-no-alert.md)
+- [`watch --snapshot` was denied to a token with a prefix](watch-snapshot-denies-prefix.md)
+- [`watch --standby --snapshot` failed beside a dead standby node](watch-snapshot-lacks-fallback.md)
+- [A node that was wiped during its own move, beside a restored one, stopped the site](wiped-learner-stops-site.md)
 - [An empty replacement of the old primary ended the lease wait](empty-primary-ends-lease-wait.md)
 - [Open clients ignored the only standby after the primary was initialized again](initialized-primary-hides-standby.md)
 - [A standby that was never attached voted for a suspension](unattached-standby-votes-for-suspension.md)
