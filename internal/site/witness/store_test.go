@@ -93,9 +93,7 @@ func TestStalledDiskBoundsRepliesAndSilencesProbes(t *testing.T) {
 func TestFailedWriteIsRepeatedAndStopsNoVote(t *testing.T) {
 	disk := &memoryDisk{err: syscall.ENOSPC}
 	w, env := startWitness(t, 1, disk)
-	durable := w.store.newSection()
-	durable.markChanged()
-	durable.sendWhenSynced(1, &wire.ObserverReply{})
+	env.Deliver(w, 1, &wire.ObserverRequest{Step: wire.ObserverRequest_REGISTER, Stamp: &wire.DiskStamp{StartCount: 1, LogPosition: 1}})
 	env.Deliver(w, 1, recordRequest)
 	require.Len(t, actortest.Take[*wire.ArbiterReply](env), 1)
 
