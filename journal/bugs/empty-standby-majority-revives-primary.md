@@ -8,6 +8,6 @@
 
 **Fix.** A group that re-forms without a majority of its voters starts a new instance, which A8 admits like any other. It keeps the old one after an order with the override, or if the survivor has the only replica of a shard and the primary knows no later state, because no promotion can then do without that node.
 
-**Cost.** It needs deployment version 5. Without a voting witness, the primary of such a standby with three replicas stops until `standby suspend --allow-unreported-loss`. Copies that start with `--restored` still keep their vote, so their originals must be stopped.
+**Cost.** It needs deployment version 5. Without a voting witness, the primary of such a standby with three replicas stops until `standby suspend --allow-unreported-loss`.
 
 **Tests.** The scenario `empty-standby-majority-revives-primary`. `sim`: `TestReformedStandbyKeepsOnlyVoteThatLostNodesCannotUse`, with a mutant.

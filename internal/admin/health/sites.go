@@ -41,7 +41,7 @@ func checkAvailability(site *pb.SiteStatus) (predicate, nextStep string) {
 
 func checkReadRefusal(site *pb.SiteStatus) (predicate, nextStep string) {
 	if site.GetStandby().GetLacksVote() {
-		return fmt.Sprintf("refuses writes and new reads: site %s has started with new disks, and the machines that it replaces may be running", site.GetOtherSite()),
+		return fmt.Sprintf("refuses writes and new reads: site %s has started with new or restored disks, and the machines that it replaces may be running", site.GetOtherSite()),
 			formatAdmissionAdvice()
 	}
 	// Other rules name the cause if the site is unavailable, or is a standby without a cut.

@@ -944,8 +944,12 @@ type SiteState struct {
 	FoundingProcessIds []uint64 `protobuf:"fixed64,700,rep,packed,name=founding_process_ids,json=foundingProcessIds,proto3" json:"founding_process_ids,omitempty"`
 	// The last state version at which a group had continued without its majority. From deployment version 5.
 	LastRecoveryVersion uint64 `protobuf:"varint,701,opt,name=last_recovery_version,json=lastRecoveryVersion,proto3" json:"last_recovery_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From deployment version 5: most of the control group runs on restored disks, or did so and the site is still fenced or unadmitted.
+	HasCopiedVote bool `protobuf:"varint,770,opt,name=has_copied_vote,json=hasCopiedVote,proto3" json:"has_copied_vote,omitempty"`
+	// From deployment version 5: the processes on restored disks for which a standby has drawn instance_id.
+	InstanceProcessIds []uint64 `protobuf:"fixed64,771,rep,packed,name=instance_process_ids,json=instanceProcessIds,proto3" json:"instance_process_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SiteState) Reset() {
@@ -1347,6 +1351,20 @@ func (x *SiteState) GetLastRecoveryVersion() uint64 {
 		return x.LastRecoveryVersion
 	}
 	return 0
+}
+
+func (x *SiteState) GetHasCopiedVote() bool {
+	if x != nil {
+		return x.HasCopiedVote
+	}
+	return false
+}
+
+func (x *SiteState) GetInstanceProcessIds() []uint64 {
+	if x != nil {
+		return x.InstanceProcessIds
+	}
+	return nil
 }
 
 // Formation names the one Raft lineage of a shard that is valid: the logs with an entry of term.
@@ -2211,8 +2229,10 @@ type SiteSummary struct {
 	OutageLogShardCount uint32 `protobuf:"varint,470,opt,name=outage_log_shard_count,json=outageLogShardCount,proto3" json:"outage_log_shard_count,omitempty"`
 	// The dead members whose shards a standby refills on other nodes. It needs deployment version 4.
 	EvacuatedNodes []uint32 `protobuf:"varint,471,rep,packed,name=evacuated_nodes,json=evacuatedNodes,proto3" json:"evacuated_nodes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// SiteState.has_copied_vote.
+	HasCopiedVote bool `protobuf:"varint,770,opt,name=has_copied_vote,json=hasCopiedVote,proto3" json:"has_copied_vote,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteSummary) Reset() {
@@ -2446,6 +2466,13 @@ func (x *SiteSummary) GetEvacuatedNodes() []uint32 {
 		return x.EvacuatedNodes
 	}
 	return nil
+}
+
+func (x *SiteSummary) GetHasCopiedVote() bool {
+	if x != nil {
+		return x.HasCopiedVote
+	}
+	return false
 }
 
 // MembershipTarget is where a membership procedure ends.
@@ -4001,7 +4028,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xa3\x15\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xff\x15\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -4067,7 +4094,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"formations\x18\xdb\x03 \x03(\v2\x18.plimsoll.wire.FormationR\n" +
 	"formations\x121\n" +
 	"\x14founding_process_ids\x18\xbc\x05 \x03(\x06R\x12foundingProcessIds\x123\n" +
-	"\x15last_recovery_version\x18\xbd\x05 \x01(\x04R\x13lastRecoveryVersion\"n\n" +
+	"\x15last_recovery_version\x18\xbd\x05 \x01(\x04R\x13lastRecoveryVersion\x12'\n" +
+	"\x0fhas_copied_vote\x18\x82\x06 \x01(\bR\rhasCopiedVote\x121\n" +
+	"\x14instance_process_ids\x18\x83\x06 \x03(\x06R\x12instanceProcessIds\"n\n" +
 	"\tFormation\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -4151,8 +4180,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
 	"\aSIBLING\x10\x05\x12\x10\n" +
-	"\fLOST_HISTORY\x10\x06J\x04\bi\x10jJ\x04\bj\x10k\"\xf3\n" +
-	"\n" +
+	"\fLOST_HISTORY\x10\x06J\x04\bi\x10jJ\x04\bj\x10k\"\x9c\v\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
@@ -4189,7 +4217,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\rauto_failover\x18\xc0\x02 \x01(\v2!.plimsoll.wire.AutoFailoverPolicyR\fautoFailover\x12&\n" +
 	"\x0eexport_holders\x18\xae\x03 \x03(\rR\rexportHolders\x124\n" +
 	"\x16outage_log_shard_count\x18\xd6\x03 \x01(\rR\x13outageLogShardCount\x12(\n" +
-	"\x0fevacuated_nodes\x18\xd7\x03 \x03(\rR\x0eevacuatedNodes\"\x98\x02\n" +
+	"\x0fevacuated_nodes\x18\xd7\x03 \x03(\rR\x0eevacuatedNodes\x12'\n" +
+	"\x0fhas_copied_vote\x18\x82\x06 \x01(\bR\rhasCopiedVote\"\x98\x02\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +

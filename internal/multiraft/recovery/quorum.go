@@ -76,7 +76,7 @@ func (m *Machine) PollQuorum(v *View, hasRemoteCopy bool) (shouldRecover bool, e
 		if isConfirmed && (next.grant.Term != 0 || isOrdered) {
 			voters := findNewestVoters(reports)
 			lostVoters := slices.DeleteFunc(slices.Clone(voters), func(voter uint64) bool {
-				return slices.ContainsFunc(reports, func(report *wire.LogReport) bool { return report.From == voter })
+				return slices.ContainsFunc(reports, func(report *wire.LogReport) bool { return report.From == voter && !report.IsSuspect })
 			})
 			m.survey.areLostVotersMajority = len(voters) == 0 || len(lostVoters) > len(voters)/2
 			return true, effects
@@ -90,7 +90,7 @@ func (m *Machine) PollQuorum(v *View, hasRemoteCopy bool) (shouldRecover bool, e
 	return false, effects
 }
 
-// AreLostVotersMajority reports whether the voters that the survey has not found could elect a leader. PollQuorum must have returned true.
+// AreLostVotersMajority reports whether the voters that the survey has not found on trusted disks could elect a leader. PollQuorum must have returned true.
 func (m *Machine) AreLostVotersMajority() bool { return m.survey.areLostVotersMajority }
 
 // ResetSurvey discards all evidence of a lost majority, and any granted term.

@@ -131,7 +131,10 @@ func (l *leader) flush() {
 		l.group.replica.RaiseTerm(l.term + 1)
 		return
 	}
-	l.sendConfirmedGrants()
+	mayUseVote := l.mayUseVote()
+	if mayUseVote {
+		l.sendConfirmedGrants()
+	}
 	if l.state.Mode.Role.IsPrimary() {
 		l.sequencer.GrantTerms()
 		if l.state.Fence != nil {
@@ -151,6 +154,7 @@ func (l *leader) flush() {
 		}
 		l.maybeProposeAdoptedState()
 		l.maybeOutrankLostState()
+		l.maybeProposeVoteChange()
 		if !l.isProposingState {
 			l.proposeState(failover.Advance(l.state, l.observe()))
 			// Advance has had its chance to fence the site for an epoch that the standby has and the sequencer has not issued.
@@ -161,8 +165,10 @@ func (l *leader) flush() {
 	}
 	l.maybeSendUpdates()
 	l.maybeSendDigestVector()
-	l.maybeSendCrossSiteHeartbeat()
-	l.maybeAskWitness()
+	if mayUseVote {
+		l.maybeSendCrossSiteHeartbeat()
+		l.maybeAskWitness()
+	}
 	l.group.replica.RaiseTerm(sequencer.GetPromotionTerm(l.group.machine.State))
 }
 
@@ -251,6 +257,7 @@ func (l *leader) proposeState(next *wire.SiteState) {
 	if next.InstanceId == 0 {
 		next.InstanceId = l.env.Random() | 1
 	}
+	l.recordRestoredVote(next)
 	next.FoundingProcessIds = l.listFoundingProcesses()
 	maybeRecordRecovery(l.state, next)
 	next.RemovedNodes = l.listRemovedNodes(next.ListMembers(true), l.state.RemovedNodes, placement.ListMemberIDs(l.state.ListMembers(true)))

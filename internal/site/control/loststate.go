@@ -35,7 +35,7 @@ func (l *leader) maybeOutrankLostState() {
 		l.sequencer.RaiseFloor(ceiling)
 	}
 	l.env.Logger().Warn("the control group lacks a committed state", "group_version", known.Version, "state_version", lost.Version, "keeps_group_state", keepsKnown)
-	l.isProposingState = l.group.propose(record)
+	l.proposeAdoption(record)
 }
 
 // isPreferredOver reports whether known has a timeline or a fence that continuing from lost would undo.

@@ -131,7 +131,7 @@ func (q *callQueue) completeCall(reply *wire.ProcedureReply) {
 // receiveCall drops a call that it cannot decide yet. The caller repeats it.
 func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 	request := call.Request
-	if request == nil || l.isUnvouched || l.isProposingState || call.ModeVersion != l.state.Mode.Version {
+	if request == nil || l.isUnvouched || l.isProposingState || l.needsNewInstance(l.state) || call.ModeVersion != l.state.Mode.Version {
 		return
 	}
 	next, procedure, err := l.startProcedure(request, call.MayWait)

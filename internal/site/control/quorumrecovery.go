@@ -7,7 +7,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
@@ -104,25 +103,12 @@ func (a *Agent) maybeRecoverQuorum() {
 		record.EpochCeiling = uint64(a.findHighestEpoch() + quorumRecoveryEpochGap)
 	} else {
 		record.Cut = a.progress.Cut
-		if a.mayLostVotersBePromoted() && a.state.Allows(version.V5) {
-			record.NewInstanceId = a.env.Random() | 1
+		if a.mayLostVotersBePromoted() {
+			a.markCopiedVote(record)
 		}
 	}
 	a.lifecycle.closeGroup()
 	a.host.WaitForWrites(func() { a.host.RecoverQuorum(replica, wire.Marshal(record), a.lifecycle.reopenGroup) })
-}
-
-// mayLostVotersBePromoted reports whether the voters that this standby is about to give up could take over without this node.
-// Empty machines may have answered in their place while they are only cut off, so the re-formed group must not keep their vote (A8).
-func (a *Agent) mayLostVotersBePromoted() bool {
-	now, replica := a.env.Now(), a.lifecycle.group.replica
-	if now < a.recoveryOverrideExpiry || !replica.AreLostVotersMajority() {
-		return false
-	}
-	// They could have moved this node's shards, but only with the primary, which would then know a later summary.
-	isStateCurrent := a.link.hasRecordedNoLaterSummary(a.state, now)
-	hasOwnDisk := slices.Contains(replica.AppliedPosition().Voters, replica.ID())
-	return !isStateCurrent || !hasOwnDisk || !a.isNeededForPromotion()
 }
 
 // isStandby includes a fenced standby, which has issued no epochs either.
@@ -141,7 +127,7 @@ func isSplitOnTimelineOf(known, newer *wire.SiteState) bool {
 // maybeProposeAdoptedState brings a group from an old disk up to the state that the site's other nodes have.
 func (l *leader) maybeProposeAdoptedState() {
 	if known := l.group.machine.State; l.state.Version > known.Version && mayGroupAdopt(known, l.state) && !l.isProposingState {
-		l.isProposingState = l.group.propose(&wire.ControlRecord{RecoversQuorum: true, State: l.state})
+		l.proposeAdoption(&wire.ControlRecord{RecoversQuorum: true, State: l.state})
 	}
 }
 

@@ -51,6 +51,7 @@ func (c *continuity) getID(env actor.Env) uint64 {
 func differsOnlyInRemote(known, newer *wire.SiteState) bool {
 	expected := known.CloneVT()
 	expected.Version, expected.SummaryVersion, expected.Remote, expected.Suspension = newer.Version, newer.SummaryVersion, newer.Remote, newer.Suspension
+	expected.HasCopiedVote = newer.HasCopiedVote
 	return proto.Equal(expected, newer)
 }
 

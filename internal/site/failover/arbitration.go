@@ -290,6 +290,7 @@ func (t *transition) maintainRecord() {
 		return
 	}
 	if t.lacksArbiterForNewStandby() {
+		t.maybeAdmitRestoredStandby()
 		// A proposal would stay pending, and the record's standby would accept its own replacement if it returned.
 		return
 	}
@@ -315,6 +316,14 @@ func (t *transition) maintainRecord() {
 
 func (t *transition) lacksArbiterForNewStandby() bool {
 	return !arbiter.AreSitesArbiters(t.state) && !t.isWitnessVoting() && !t.isPrimaryAlone()
+}
+
+// maybeAdmitRestoredStandby completes the restore of a whole deployment, which leaves no arbiter that could vote. A silent witness may still have its vote.
+func (t *transition) maybeAdmitRestoredStandby() {
+	mayWitnessVote := t.getRecord().HasEnrolledWitness() && t.Arbiters.Witness == nil
+	if t.state.HasCopiedVote && t.Remote.GetHasCopiedVote() && t.Remote.Role.IsStandby() && !mayWitnessVote && t.getRecord().PrimaryInstanceId == t.state.InstanceId {
+		t.adoptRecord(arbiter.NewSuccessor(t.state.Arbitration, func(record *wire.ArbiterRecord) { record.StandbyInstanceId = t.Remote.InstanceId }))
+	}
 }
 
 // hasUnusedClaim reports whether the arbiters have decided that this site starts a timeline, and it has not yet.

@@ -30,13 +30,13 @@ const maxUnusedClaimCount = 3
 
 var errAwaitingWitness = TransientError{errors.New("the witness has not recorded the change yet: repeat the command")}
 
-var errStandbyWithoutVote = errors.New("the standby has started with new disks, and has no vote yet: see `plimsoll status`")
+var errStandbyWithoutVote = errors.New("the standby has started with new or restored disks, and has no vote yet: see `plimsoll status`")
 
 // describeMissingVotes says why no other arbiter decides.
 func (t *transition) describeMissingVotes() string {
 	siteSilence, hasLink := "the other site does not answer", t.requireLink() == nil
 	if hasLink && !t.isRemoteVoting() {
-		siteSilence = "a site has started with new disks, and has no vote while the one that it replaces may be running"
+		siteSilence = "a site has started with new or restored disks, and has no vote while the one that it replaces may be running"
 	}
 	switch {
 	case !t.getRecord().HasEnrolledWitness():

@@ -315,7 +315,7 @@ func Summarize(state *wire.SiteState) *wire.SiteSummary {
 	summary.ExportHolders = state.ExportHolders
 	summary.RecoveryHold = state.RecoveryHold
 	summary.OutageLogShardCount, summary.EvacuatedNodes = state.CountOutageLogShards(), state.ListEvacuatedNodes()
-	summary.AutoFailover = state.AutoFailover
+	summary.AutoFailover, summary.HasCopiedVote = state.AutoFailover, state.HasCopiedVote
 	summarizeRedundancy(state, summary)
 	if count := state.Attachment.GetRemoteCount(); count > 0 {
 		summary.KnownAttachmentCount, summary.KnownInstanceId = count, state.Attachment.InstanceId

@@ -92,9 +92,9 @@ func (t *transition) findLastGrantAge(replaced *wire.ArbiterRecord) time.Duratio
 func (t *transition) hasRemoteStoppedServing() bool {
 	remote := t.state.Remote
 	fence := remote.GetFence()
-	// The earlier instance of a site that was initialized again, or the second majority of a split or recovered one, may be running.
+	// The earlier instance of a site that was initialized again, or the second majority of a split, recovered or restored one, may be running.
 	if !fence.GetDrained() || remote.LimitState == wire.LimitState_LIMIT_AWAITING_STANDBY || len(fence.SplitShards) > 0 ||
-		fence.FollowsRecovery() || t.isRemoteSummaryOutdated() {
+		fence.FollowsRecovery() || remote.HasCopiedVote || t.isRemoteSummaryOutdated() {
 		return false
 	}
 	return fence.Cause == wire.Fence_SUPERSEDED || fence.Cause == wire.Fence_LOST_HISTORY ||

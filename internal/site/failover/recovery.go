@@ -116,7 +116,7 @@ func (t *transition) mayRemoteHaveSecondMajority() bool {
 	fence := t.state.Remote.GetFence()
 	// Until it is drained, the fence of a re-formed control group may not show the recovery.
 	mayFollowRecovery := fence.FollowsRecovery() || fence.GetCause() == wire.Fence_LOST_HISTORY && !fence.Drained
-	return t.getRole().IsStandby() && (mayFollowRecovery || len(fence.GetSplitShards()) > 0)
+	return t.getRole().IsStandby() && (mayFollowRecovery || t.state.Remote.GetHasCopiedVote() || len(fence.GetSplitShards()) > 0)
 }
 
 // awaitsRevocation reports whether an arbiter that could grant leases to a second majority lacks the claim. The
@@ -140,8 +140,10 @@ func (t *transition) requireRevocableLeases(allowsUnreportedLoss bool) error {
 	hasWitnessVote := !t.getRecord().HasEnrolledWitness() || t.isWitnessVoting()
 	lacksWitness := !hasWitnessVote && t.LeadershipTime >= timing.ControlWarmUpTime
 	mayLackLease := t.getReplacedRecord().IsLeaseWaived() && len(t.state.Remote.GetFence().GetSplitShards()) == 0
+	// The originals of restored disks may have lifted the limit with a vote that the operator has relayed.
+	mayLackLease = mayLackLease || t.state.Remote.GetHasCopiedVote() && !t.getRecord().HasEnrolledWitness() && !t.isLimitConfirmed()
 	if t.mayRemoteHaveSecondMajority() && (lacksWitness || mayLackLease) && !allowsUnreportedLoss {
-		return OverrideError{error: fmt.Errorf("site %q cannot take over, because nodes that the other site has given up may still serve, "+
+		return OverrideError{error: fmt.Errorf("site %q cannot take over, because nodes that the other site has given up or restored may still serve, "+
 			"and no witness ends their leases; %s", t.state.Site, wire.OverrideAdvice)}
 	}
 	if allowsUnreportedLoss || !t.mayHaveSecondMajority() || hasWitnessVote && canRevokeLeases(t.state, t.requireLink() == nil) {

@@ -79,7 +79,7 @@ func CheckSuspensionInstances(state *wire.SiteState, request *pb.ProcedureReques
 	default:
 		return nil
 	}
-	return OverrideError{error: fmt.Errorf("site %q has started with new disks, and has no vote while the one that it replaces may be running", site)}
+	return OverrideError{error: fmt.Errorf("site %q has started with new or restored disks, and has no vote while the one that it replaces may be running", site)}
 }
 
 func isFromNewPrimary(state *wire.SiteState, request *pb.ProcedureRequest) bool {
@@ -111,7 +111,7 @@ func (t *transition) isLimitConfirmed() bool {
 func (t *transition) maybeConfirmNotice() {
 	remote, noticeID := t.state.Remote, t.state.Suspension.GetNoticeId()
 	isReturned := t.getRole().IsStandby() && t.getRecord() != nil && remote.GetInstanceId() == t.getRecord().PrimaryInstanceId &&
-		remote.GetSuspension().GetKnownNoticeId() == noticeID && !arbiter.GetLastVote(remote.GetVote()).GetIsLimitLifted()
+		!remote.GetHasCopiedVote() && remote.GetSuspension().GetKnownNoticeId() == noticeID && !arbiter.GetLastVote(remote.GetVote()).GetIsLimitLifted()
 	if isReturned && t.state.Arbitration.ConfirmedNoticeId != noticeID {
 		t.editArbitration().ConfirmedNoticeId = noticeID
 	}

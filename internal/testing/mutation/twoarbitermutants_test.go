@@ -19,8 +19,28 @@ func init() {
 		},
 		{
 			name: "A8 a re-formed standby keeps its vote", test: "TestReformedStandbyKeepsOnlyVoteThatLostNodesCannotUse",
-			original:    `if a.mayLostVotersBePromoted() &&`,
-			replacement: `if false && a.mayLostVotersBePromoted() &&`,
+			original:    `if a.mayLostVotersBePromoted() {`,
+			replacement: `if false && a.mayLostVotersBePromoted() {`,
+		},
+		{
+			name: "A8 an initialized voter counts as its predecessor", test: "TestStandbyOnReplacedDisksHasNoVote",
+			original:    `return report.From == voter && !report.IsSuspect`,
+			replacement: `return report.From == voter`,
+		},
+		{
+			name: "A8 an initialized control group adopts a vote", test: "TestStandbyOnReplacedDisksHasNoVote",
+			original:    `if l.isOfOtherInstance(record.State) {`,
+			replacement: `if false && l.isOfOtherInstance(record.State) {`,
+		},
+		{
+			name: "A8 a restored standby keeps its vote", test: "TestStandbyOnReplacedDisksHasNoVote",
+			original:    `return isStandby(state) && n.hasRestoredGroup(state) &&`,
+			replacement: `return false && n.hasRestoredGroup(state) &&`,
+		},
+		{
+			name: "A8 a restored primary's vote binds its originals", test: "TestRestoredPrimaryAloneDecidesNoPromotion",
+			original:    `(mayFollowRecovery || t.state.Remote.GetHasCopiedVote() ||`,
+			replacement: `(mayFollowRecovery ||`,
 		},
 		{
 			name: "A8 any instance's relayed vote counts", test: "TestSuspensionWithoutLinkNeedsRecordInStandby",

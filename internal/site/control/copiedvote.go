@@ -1,0 +1,90 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+)
+
+// Empty, initialized and restored machines answer under the IDs of predecessors that may only be cut off. So a control group keeps
+// its site's vote only if most of the voters that last held it are in the group with their own disks (A8). Otherwise its vote is a copy:
+// a standby becomes a new instance, and a primary tells its standby that the vote does not bind the predecessors.
+// A group gets a copy in three ways: it is re-formed, it adopts the state of another instance, or most of its disks are restored.
+
+// markCopiedVote makes record, which has a MinStateVersion, give up the vote of its state.
+func (n *nodeView) markCopiedVote(record *wire.ControlRecord) {
+	switch {
+	case !record.State.Allows(version.V5):
+	case isStandby(record.State):
+		record.NewInstanceId = n.env.Random() | 1
+	default:
+		record.MarksRecovery = true
+	}
+}
+
+// mayLostVotersBePromoted reports whether the voters that this standby is about to give up could take over without this node.
+func (a *Agent) mayLostVotersBePromoted() bool {
+	now, replica := a.env.Now(), a.lifecycle.group.replica
+	if now < a.recoveryOverrideExpiry || !replica.AreLostVotersMajority() {
+		return false
+	}
+	// They could have moved this node's shards, but only with the primary, which would then know a later summary.
+	isStateCurrent := a.link.hasRecordedNoLaterSummary(a.state, now)
+	hasOwnDisk := slices.Contains(replica.AppliedPosition().Voters, replica.ID()) && !replica.IsSuspect()
+	return !isStateCurrent || !hasOwnDisk || !a.isNeededForPromotion()
+}
+
+// isOfOtherInstance reports whether the group has never held the vote of state, which it has from a node outside the group.
+func (l *leader) isOfOtherInstance(state *wire.SiteState) bool {
+	return state.InstanceId != l.group.machine.State.InstanceId && state.Allows(version.V5)
+}
+
+// proposeAdoption replicates record, whose state the group may not have committed.
+func (l *leader) proposeAdoption(record *wire.ControlRecord) {
+	if l.isOfOtherInstance(record.State) {
+		record.MinStateVersion = max(record.MinStateVersion, record.State.Version+lostStateVersionGap)
+		l.markCopiedVote(record)
+	}
+	l.isProposingState = l.group.propose(record)
+}
+
+// hasRestoredGroup reports whether most voters of the control group of state are on unchecked restored disks.
+func (n *nodeView) hasRestoredGroup(state *wire.SiteState) bool {
+	return state.Allows(version.V5) && n.restore.IsRestoredShard(state.Control)
+}
+
+// needsNewInstance reports whether state is a standby's, and has the instance ID that its restored disks were copied with.
+func (n *nodeView) needsNewInstance(state *wire.SiteState) bool {
+	return isStandby(state) && n.hasRestoredGroup(state) && !failover.IsRestoreWaived(state.InstanceProcessIds, n.restore.ListRestoredProcessIDs())
+}
+
+// hasCopiedVote returns the value for state.HasCopiedVote.
+func (n *nodeView) hasCopiedVote(state *wire.SiteState) bool {
+	isPending := state.Fence != nil || isStandby(state) && !arbiter.AreSitesArbiters(state)
+	return n.hasRestoredGroup(state) || state.HasCopiedVote && isPending
+}
+
+// mayUseVote is false until the group has replicated that its vote is a copy. The leader sends nothing to the other arbiters meanwhile.
+func (l *leader) mayUseVote() bool {
+	return l.isUnvouched || !l.isOfOtherInstance(l.state) && !l.needsNewInstance(l.state)
+}
+
+// maybeProposeVoteChange does not wait for another cause of a new state.
+func (l *leader) maybeProposeVoteChange() {
+	isOutdated := l.needsNewInstance(l.state) || l.state.HasCopiedVote && !l.hasCopiedVote(l.state)
+	if isOutdated && !l.isProposingState {
+		l.proposeState(l.state.CloneSuccessor())
+	}
+}
+
+// recordRestoredVote precedes the proposal of next, so a restored group casts no vote that passes for that of its originals.
+func (l *leader) recordRestoredVote(next *wire.SiteState) {
+	if l.needsNewInstance(next) {
+		arbiter.ReplaceInstance(next, l.env.Random()|1)
+		next.InstanceProcessIds = l.restore.ListRestoredProcessIDs()
+	}
+	next.HasCopiedVote = l.hasCopiedVote(next)
+}

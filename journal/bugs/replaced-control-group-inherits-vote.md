@@ -1,0 +1,22 @@
+# Initialized and restored control groups inherited their site's vote
+
+**Found by** an independent tester (a model), on the arbiters.
+
+**Symptom.** Five ways to two primaries without an override. Initialized or restored machines started beside the other site, while their predecessors were only cut off.
+
+**Cause.** They answer under their predecessors' IDs. The [earlier](empty-standby-majority-revives-primary.md) [fixes](initialized-machines-vote-for-site.md) went case by case.
+A survey took an initialized voter for present, a wholly initialized control group adopted the instance ID from a fourth node, and copies had it on their disks.
+
+**Fix.** `control/copiedvote.go`: a control group keeps the vote only if most of the voters that last held it are in it with their own disks.
+Otherwise a standby becomes a new instance. A primary's vote then decides no promotion while its predecessors could get leases elsewhere.
+
+**Failed attempt.** Without an exception, a restore of both sites needed the override. A restored primary now admits a restored standby if no witness can have a vote.
+
+**Cost.** Two fields, at deployment version 5. Without a voting witness, a restored standby stops its primary until `standby suspend --allow-unreported-loss`.
+A promotion beside a restored primary waits out the lease. It needs the witness or, without one, a limit that the original has confirmed, or the override.
+
+**Open.** A restored primary serves once the standby has checked it, so a copy that lacks no commit of that standby serves beside its original: `checked-primary-copy-serves`.
+To close that, every restored primary would need a new claim, and so the witness or the override.
+
+**Tests.** Scenarios `initialized-standby-majority-revives-primary`, `initialized-control-group-adopts-instance`, `initialized-primary-control-group-votes`,
+`restored-standby-copies-revive-primary` and `restored-primary-copies-vote`. `sim`: `TestStandbyOnReplacedDisksHasNoVote` and `TestRestoredPrimaryAloneDecidesNoPromotion`, with mutants.
