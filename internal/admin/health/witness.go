@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // IsWitnessVoting reports whether the witness would decide with the site of the node that reports witness.
@@ -58,8 +59,14 @@ func checkWitnessEnrollment(site *pb.SiteStatus) (predicate, nextStep string) {
 	if witness := site.GetWitness(); !witness.GetReachable() || IsWitnessVoting(witness) {
 		return "", ""
 	}
-	return "has a witness that does not vote, because the two sites have not enrolled it since its start" + describeMissingVote(site),
-		"they do so by themselves once both are up and connected; follow that with `plimsoll status`"
+	predicate = "has a witness that does not vote, because the two sites have not enrolled it since its start" + describeMissingVote(site)
+	if site.GetAwaitsRecoveryCut() {
+		return predicate, "they do so only after the recovery, which that process cannot confirm: " + wire.FormatOverrideCommand("node recover --force")
+	}
+	if !isPrimary(site) {
+		return predicate, "the primary proposes that only while it is not fenced and reaches the standby; follow that with `plimsoll status`"
+	}
+	return predicate, "they do so by themselves once both are up and connected; follow that with `plimsoll status`"
 }
 
 func checkWitnessVersion(site *pb.SiteStatus) (predicate, nextStep string) {

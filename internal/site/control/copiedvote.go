@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
@@ -25,16 +26,21 @@ func (n *nodeView) markCopiedVote(record *wire.ControlRecord) {
 	}
 }
 
-// mayLostVotersBePromoted reports whether the voters that this standby is about to give up could take over without this node.
+// mayLostVotersBePromoted reports whether the voters that this standby is about to give up could take over without the surviving nodes.
 func (a *Agent) mayLostVotersBePromoted() bool {
 	now, replica := a.env.Now(), a.lifecycle.group.replica
 	if now < a.recoveryOverrideExpiry || !replica.AreLostVotersMajority() {
 		return false
 	}
-	// They could have moved this node's shards, but only with the primary, which would then know a later summary.
+	// They could have moved the survivors' shards, but only with the primary, which would then know a later summary.
 	isStateCurrent := a.link.hasRecordedNoLaterSummary(a.state, now)
 	hasOwnDisk := slices.Contains(replica.AppliedPosition().Voters, replica.ID()) && !replica.IsSuspect()
-	return !isStateCurrent || !hasOwnDisk || !a.isNeededForPromotion()
+	// An initialized node has the mark of a replacement only once it has the state.
+	isNeededPeer := func(node kv.NodeID, last *wire.Heartbeat) bool {
+		return last.GetStateVersion() == a.state.Version && !a.detector.IsDead(node) && !a.restore.HasUncheckedDisk(node) && a.hasOnlyReplica(node)
+	}
+	hasNeededNode := hasOwnDisk && a.isNeededForPromotion() || a.detector.HasMatchingPeer(isNeededPeer)
+	return !isStateCurrent || !hasNeededNode
 }
 
 // isOfOtherInstance reports whether the group has never held the vote of state, which it has from a node outside the group.

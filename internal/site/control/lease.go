@@ -121,8 +121,12 @@ func (a *Agent) isNeededForPromotion() bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(a.state.Shards, func(shard *wire.Placement) bool {
-		return len(shard.Nodes) == 1 && shard.Nodes[0] == self && len(shard.PreviousVoters) == 0
+	return a.hasOnlyReplica(a.config.Self)
+}
+
+func (n *nodeView) hasOnlyReplica(node kv.NodeID) bool {
+	return slices.ContainsFunc(n.state.Shards, func(shard *wire.Placement) bool {
+		return len(shard.Nodes) == 1 && shard.Nodes[0] == uint32(node) && len(shard.PreviousVoters) == 0
 	})
 }
 
