@@ -30,9 +30,15 @@ func (l *primaryLeader) receiveStreamAck(from kv.NodeID, ack *wire.StreamAck) {
 // mayStartOutageLog reports whether the shard is known to have the standby's history up to the start of the empty log of ack (O3).
 // A leader on rolled-back disks would otherwise pass its challenge against that log, and lose confirmed commits unnoticed.
 func (s *shipper) mayStartOutageLog(ack *wire.StreamAck) bool {
-	isChecked := s.getProgress().GetCut() != 0 && !s.isShippingHeld()
+	if s.getProgress().GetCut() != 0 && !s.isShippingHeld() {
+		return true
+	}
+	if s.site.hasUncheckedRestore {
+		// The standby's replica may have commits above the log's start that the restored disks lack.
+		return false
+	}
 	// A promotion decides against whatever else the other site has up to the fork (H4).
-	return isChecked || ack.Received <= s.state.Mode().ForkTimestamp || s.state.MatchesProof(kv.Timestamp(ack.Received), ack.StartProof)
+	return ack.Received <= s.state.Mode().ForkTimestamp || s.state.MatchesProof(kv.Timestamp(ack.Received), ack.StartProof)
 }
 
 // receivePassiveAck checks the history of a replica that needs a refill, and leaves the stream to its subscriber.

@@ -353,6 +353,23 @@ func TestRolledBackPrimaryStartsNoOutageLog(t *testing.T) {
 	})
 }
 
+// The copies match the cut, but the dead node may have later commits that they lack.
+func TestRestoredPrimaryStartsNoOutageLog(t *testing.T) {
+	runOutageScript(t, Options{shardCount: 1}, func(o standbyOutage) {
+		allowStart := o.dropMessages(isOutageLogStart)
+		o.failed.crash(true)
+		holder := o.getHolder()
+		o.crashPrimary()
+		o.restoreSite(o.process, o.listMachines(east), o.copyDisks(o.process, o.listMachines(east), false))
+		allowStart()
+		if o.process.sleep(8 * time.Second); holder.measureOutageLogs() > 0 {
+			o.fail("H3 challenge", "the restored primary ships shard 0, although the dead node has not checked it")
+		}
+		o.failed.start()
+		o.waitForCatchUp()
+	})
+}
+
 func TestReplicaThatFallsBehindItsOutageLogThrottlesWrites(t *testing.T) {
 	runOutageScript(t, Options{}, func(o standbyOutage) {
 		o.failed.crash(true)
