@@ -92,7 +92,7 @@ func (r *replica) isReportDue() bool {
 		last.ResolvedTimestamp != uint64(state.ResolvedTimestamp()) || last.AppliedTimestamp != uint64(state.Applied()) ||
 		last.BaseStale != state.IsStale() || last.Refill != role.refill || last.HistoryCheck != role.historyCheck ||
 		last.ModeVersion != state.Mode().Version || last.InDoubtCount != role.inDoubtCount || last.HistoryChallenge != role.historyChallenge ||
-		r.primary != nil && last.ChallengeRequest != r.votes.challengeRequest
+		r.primary != nil && (last.ChallengeRequest != r.votes.challengeRequest || last.GetIsStandbyDiskSpaceLow() != r.primary.shipper.isStandbyDiskSpaceLow)
 }
 
 func (r *replica) buildReport() *wire.ShardReport {
@@ -120,6 +120,9 @@ func (r *replica) buildReport() *wire.ShardReport {
 	if r.primary != nil {
 		report.ChallengeRequest = r.votes.challengeRequest
 		report.Restore = r.primary.buildRestoreReport()
+		if r.primary.shipper.hasAcceptedAck {
+			report.IsStandbyDiskSpaceLow = new(r.primary.shipper.isStandbyDiskSpaceLow)
+		}
 	}
 	members := r.raft.ListMembers()
 	report.Voters, report.Learners, report.Synchronized = members.Voters, members.Learners, members.CurrentVoters

@@ -18,8 +18,8 @@ type shipper struct {
 	predecessorID uint64
 	digests       *digestChecker
 	recorder      *digestRecorder
-	// isStandbyDiskSpaceLow is from the subscriber's last acknowledgment.
-	isStandbyDiskSpaceLow bool
+	// isStandbyDiskSpaceLow is from the subscriber's last acknowledgment, if hasAcceptedAck is set.
+	isStandbyDiskSpaceLow, hasAcceptedAck bool
 }
 
 func newShipper(local *localShard, log *leader) shipper {
@@ -71,6 +71,7 @@ func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 		s.fencingTokens.ReceiveToken(ack.FencingToken)
 		s.recordAcceptedAck(ack, history)
 		s.recorder.acknowledged, s.isStandbyDiskSpaceLow = kv.Timestamp(ack.Received), ack.IsDiskSpaceLow && s.site.Allows(version.V5)
+		s.hasAcceptedAck = true
 		s.sender.ReceiveAck(subscriber, ack)
 	}
 }

@@ -3570,8 +3570,10 @@ type ShardReport struct {
 	FormationTerm uint64 `protobuf:"varint,475,opt,name=formation_term,json=formationTerm,proto3" json:"formation_term,omitempty"`
 	// On a standby: ShardProof.incarnation_id at resolved_timestamp.
 	LastIncarnationId uint64 `protobuf:"fixed64,480,opt,name=last_incarnation_id,json=lastIncarnationId,proto3" json:"last_incarnation_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// On a primary: the last StreamAck.is_disk_space_low. Unset until this leader has accepted an acknowledgment.
+	IsStandbyDiskSpaceLow *bool `protobuf:"varint,482,opt,name=is_standby_disk_space_low,json=isStandbyDiskSpaceLow,proto3,oneof" json:"is_standby_disk_space_low,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -3875,6 +3877,13 @@ func (x *ShardReport) GetLastIncarnationId() uint64 {
 		return x.LastIncarnationId
 	}
 	return 0
+}
+
+func (x *ShardReport) GetIsStandbyDiskSpaceLow() bool {
+	if x != nil && x.IsStandbyDiskSpaceLow != nil {
+		return *x.IsStandbyDiskSpaceLow
+	}
+	return false
 }
 
 // ShardReports goes from a worker to the local agent, with the shards that it
@@ -4309,7 +4318,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fcontinuation\x18\x90\x03 \x01(\x06R\fcontinuation\x12'\n" +
 	"\x0fhas_short_lease\x18\xad\x02 \x01(\bR\rhasShortLease\x12,\n" +
 	"\x0fhandover_age_ms\x18\xc0\x02 \x01(\x04H\x00R\rhandoverAgeMs\x88\x01\x01B\x12\n" +
-	"\x10_handover_age_ms\"\xac\r\n" +
+	"\x10_handover_age_ms\"\x8a\x0e\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -4351,8 +4360,10 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x15is_reading_outage_log\x18\xd7\x03 \x01(\bR\x12isReadingOutageLog\x124\n" +
 	"\x16has_damaged_outage_log\x18\xd8\x03 \x01(\bR\x13hasDamagedOutageLog\x12&\n" +
 	"\x0eformation_term\x18\xdb\x03 \x01(\x04R\rformationTerm\x12/\n" +
-	"\x13last_incarnation_id\x18\xe0\x03 \x01(\x06R\x11lastIncarnationIdB\x12\n" +
-	"\x10_recovered_up_toJ\x04\bh\x10i\"D\n" +
+	"\x13last_incarnation_id\x18\xe0\x03 \x01(\x06R\x11lastIncarnationId\x12>\n" +
+	"\x19is_standby_disk_space_low\x18\xe2\x03 \x01(\bH\x01R\x15isStandbyDiskSpaceLow\x88\x01\x01B\x12\n" +
+	"\x10_recovered_up_toB\x1c\n" +
+	"\x1a_is_standby_disk_space_lowJ\x04\bh\x10i\"D\n" +
 	"\fShardReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports*r\n" +
 	"\x04Role\x12\x14\n" +

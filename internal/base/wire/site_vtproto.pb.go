@@ -1017,6 +1017,10 @@ func (m *ShardReport) CloneVT() *ShardReport {
 		tmpVal := *rhs
 		r.RecoveredUpTo = &tmpVal
 	}
+	if rhs := m.IsStandbyDiskSpaceLow; rhs != nil {
+		tmpVal := *rhs
+		r.IsStandbyDiskSpaceLow = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4370,6 +4374,18 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStandbyDiskSpaceLow != nil {
+		i--
+		if *m.IsStandbyDiskSpaceLow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.LastIncarnationId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastIncarnationId))
@@ -6087,6 +6103,9 @@ func (m *ShardReport) SizeVT() (n int) {
 	}
 	if m.LastIncarnationId != 0 {
 		n += 10
+	}
+	if m.IsStandbyDiskSpaceLow != nil {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15104,6 +15123,27 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastIncarnationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 482:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStandbyDiskSpaceLow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.IsStandbyDiskSpaceLow = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24239,6 +24279,27 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LastIncarnationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 482:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStandbyDiskSpaceLow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.IsStandbyDiskSpaceLow = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -76,16 +76,17 @@ func (l *leader) describePin(pin *wire.CutPin) string {
 }
 
 // stallTimer measures for how long the standby has shown nothing new, although the primary has more.
+// A standby that is low on disk space counts as stalled, because its cut advances only while the primary refuses puts.
 type stallTimer struct {
 	visibleCut uint64
 	startTime  time.Duration
 	isRunning  bool
 }
 
-func (s *stallTimer) update(progress *wire.SiteProgress, now time.Duration) (stallTime time.Duration) {
-	if !s.isRunning || progress.VisibleCut != s.visibleCut {
+func (s *stallTimer) update(progress *wire.SiteProgress, isDiskSpaceLow bool, now time.Duration) (stallTime time.Duration) {
+	if !s.isRunning || progress.VisibleCut != s.visibleCut && !isDiskSpaceLow {
 		s.visibleCut, s.startTime = progress.VisibleCut, now
 	}
-	s.isRunning = progress.VisibleCut < progress.Watermark
+	s.isRunning = progress.VisibleCut < progress.Watermark || isDiskSpaceLow
 	return now - s.startTime
 }

@@ -239,7 +239,7 @@ func (l *leader) observe() failover.Observation {
 		RemoteNodeSilence:  l.detector.GetOtherSiteSilence(),
 		HasLostAttachment:  remote != nil && failover.HasLostAttachment(l.state, l.link.heartbeat),
 		RemoteUnreadyCount: int(l.link.heartbeat.GetUnreadyGroupCount()), IsStandbyEmpty: l.link.heartbeat.GetEmpty(),
-		Nodes: l.nodes, IsBehind: l.link.heartbeat.GetStandbyBehind(), StandbyStallTime: l.standbyStall.update(l.progress, now),
+		Nodes: l.nodes, IsBehind: l.link.heartbeat.GetStandbyBehind(), StandbyStallTime: l.standbyStall.update(l.progress, l.monitor.shards.IsStandbyDiskSpaceLow, now),
 		Lag: l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.getLagLimit(),
 		ProcedureTime: now - l.procedureSeenAt, LeadershipTime: now - l.startedAt,
 		LeadershipID: l.view.continuity.getID(l.env), AnnouncementTime: now - l.announcementSeenAt,

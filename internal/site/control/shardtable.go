@@ -26,6 +26,8 @@ type shardEntry struct {
 	challenge uint64
 	// challengedRequest is the report's ChallengeRequest at the start of the last challenge.
 	challengedRequest uint64
+	// isStandbyDiskSpaceLow is the last ShardReport.IsStandbyDiskSpaceLow that was set, so it outlasts a change of leader.
+	isStandbyDiskSpaceLow bool
 }
 
 func (table shardTable) record(from kv.NodeID, report *wire.ShardReport, now time.Duration) {
@@ -41,6 +43,9 @@ func (table shardTable) record(from kv.NodeID, report *wire.ShardReport, now tim
 	isNewlyStale := report.BaseStale && report.Term == entry.GetTerm() && report.ModeVersion == entry.GetModeVersion()
 	if order >= 0 || isNewlyStale || now-entry.receivedAt >= timing.ReportReorderWindow {
 		entry.ShardReport, entry.receivedAt, entry.leader = report, now, from
+		if report.IsStandbyDiskSpaceLow != nil {
+			entry.isStandbyDiskSpaceLow = *report.IsStandbyDiskSpaceLow
+		}
 	}
 	if report.HistoryChallenge == entry.challenge {
 		entry.challenge = 0
@@ -95,6 +100,7 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector.Detector, r
 		if state.IsDestroyed(shard) {
 			continue
 		}
+		shards.IsStandbyDiskSpaceLow = shards.IsStandbyDiskSpaceLow || entry.isStandbyDiskSpaceLow && mode.Role.IsPrimary()
 		if !entry.HasApplied(mode) {
 			if shards.PendingCount++; shards.PendingCount == 1 {
 				shards.FirstPending = shard

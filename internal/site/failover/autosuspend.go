@@ -35,7 +35,11 @@ func (t *transition) maybeSuspendAutomatically() {
 	switch {
 	case !isDue || t.Cut == 0 && !t.isTakingOver():
 	case t.isAuthorized(recordLiftedLimit):
-		t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, fmt.Sprintf("suspended automatically, because the standby made no progress for %v", delay))
+		cause := "made no progress"
+		if t.Shards.IsStandbyDiskSpaceLow {
+			cause = "was low on disk space"
+		}
+		t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, fmt.Sprintf("suspended automatically, because the standby %s for %v", cause, delay))
 	default:
 		t.Arbiters.IsRequestPending = true
 		if !t.getRecord().IsLimitLifted {

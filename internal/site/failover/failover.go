@@ -59,6 +59,8 @@ type Shards struct {
 	LostBatchCount int
 	// HasStaleBase means that some shard resolves nothing until it is refilled.
 	HasStaleBase bool
+	// IsStandbyDiskSpaceLow means that some shard of a primary accepts only deletes under an enforced limit, although the cut may advance.
+	IsStandbyDiskSpaceLow bool
 	// DamagedLogShards cannot reach the cut from their outage logs.
 	DamagedLogShards []kv.ShardID
 	// RestoredCount shards have most of their replicas on restored disks that nothing has checked.
@@ -150,7 +152,7 @@ type Observation struct {
 	Lag           time.Duration
 	IsLagMeasured bool
 	LagLimit      time.Duration
-	// StandbyStallTime is how long the visible cut has stood still below a primary's watermark.
+	// StandbyStallTime is how long the visible cut has stood still below a primary's watermark, or Shards.IsStandbyDiskSpaceLow has been set.
 	StandbyStallTime time.Duration
 	// ProcedureTime is how long this leader has seen the current site procedure.
 	ProcedureTime time.Duration

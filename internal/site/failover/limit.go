@@ -67,8 +67,9 @@ func IsLagCaughtUp(lag time.Duration, isMeasured bool, lagLimit time.Duration) b
 	return isMeasured && lag <= computeCaughtUpLag(lagLimit)
 }
 
+// hasStandbyCaughtUp reports whether the standby would permit writes under an enforced limit.
 func (t *transition) hasStandbyCaughtUp() bool {
-	return IsLagCaughtUp(t.Lag, t.IsLagMeasured, t.LagLimit) && t.LinkSilence < timing.LinkTimeout
+	return IsLagCaughtUp(t.Lag, t.IsLagMeasured, t.LagLimit) && t.LinkSilence < timing.LinkTimeout && !t.Shards.IsStandbyDiskSpaceLow
 }
 
 func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure, error) {
@@ -112,6 +113,9 @@ func (t *transition) resumeStandby(*pb.ProcedureRequest) (*pb.Procedure, error) 
 		return newSuccess("the lag limit is in force"), nil
 	case wire.LimitState_LIMIT_SUSPENDED:
 		t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, "resumed, and the standby has not caught up yet")
+	}
+	if t.Shards.IsStandbyDiskSpaceLow {
+		return newSuccess("the lag limit returns as soon as the standby is above min_free_disk, and lags by at most %v", t.getCaughtUpLag()), nil
 	}
 	return newSuccess("the lag limit returns as soon as the standby lags by at most %v", t.getCaughtUpLag()), nil
 }
