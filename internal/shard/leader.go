@@ -86,6 +86,12 @@ func (l *leader) maybeProposeMode() {
 	if l.mode.Role == wire.Role_ROLE_STANDBY && (isFork || mode.Role != l.mode.Role) && l.hasOutageLogs() && l.readOutageLogsVersion != l.site.Version {
 		return
 	}
+	if l.needsUnfenceForOutageLogs() {
+		l.mode = l.mode.CloneVT()
+		l.mode.Version, l.mode.Role = l.mode.Version+1, wire.Role_ROLE_STANDBY
+		l.appendRecords().AddMode(l.mode)
+		return
+	}
 	hasStalePrepares := isFork && !mode.ExportsPrepares && l.state.InDoubtCount() > 0 && !l.state.IsRecovered()
 	if hasStalePrepares && !mode.Role.IsStandby() {
 		return
@@ -96,7 +102,11 @@ func (l *leader) maybeProposeMode() {
 	if isPromotion && l.site.isMember() && l.raft.RaiseTerm(mode.Version) {
 		return
 	}
-	l.mode = l.site.GetModeAfter(l.mode.Timeline)
+	if isFork && mode.Version > l.mode.Version+1 {
+		l.mode = l.getModeBeforeFence()
+	} else {
+		l.mode = l.site.GetModeAfter(l.mode.Timeline)
+	}
 	if hasStalePrepares {
 		l.dropStalePrepares()
 	} else if isFork {

@@ -322,7 +322,7 @@ func (s *replicaSet) recoverQuorum(r *replica, keepsRows bool) {
 			// The base stays stale, and so serves nothing, should the site have been promoted meanwhile.
 			entry.AddRefill(0)
 		}
-		entry.AddMode(s.site.GetModeAfter(r.state.Mode().Timeline))
+		entry.AddMode(r.getModeBeforeFence())
 	} else {
 		r.addRecoveryRecords(&entry)
 	}

@@ -56,6 +56,24 @@ func (s *localShard) getFormerProgress() *wire.SiteProgress {
 
 func (s *localShard) hasOutageLogs() bool { return len(s.listOutageLogs()) > 0 }
 
+// getModeBeforeFence returns the Mode for a replica that forks or re-forms. If the site is a fenced standby with outage logs
+// of the shard, that is the preceding Mode, in which the replica reads them. The fenced Mode would let the site drop them (O7).
+func (s *localShard) getModeBeforeFence() *wire.Mode {
+	applied := s.state.Mode()
+	mode := s.site.GetModeAfter(applied.Timeline)
+	if mode.Role == wire.Role_ROLE_FENCED_STANDBY && mode.Version > applied.Version && s.site.FindOpenOutageLog(s.shard) != nil {
+		mode.Version, mode.Role = mode.Version-1, wire.Role_ROLE_STANDBY
+	}
+	return mode
+}
+
+// needsUnfenceForOutageLogs reports whether the replica has missed the end of its fence, after which the site has logged its shard (O7).
+func (l *leader) needsUnfenceForOutageLogs() bool {
+	mode := l.site.Mode
+	isSiteUnfenced := mode.Role == wire.Role_ROLE_STANDBY && mode.Timeline == l.mode.Timeline
+	return l.mode.Role == wire.Role_ROLE_FENCED_STANDBY && mode.Role.IsStandby() && !isSiteUnfenced && mode.Version > l.mode.Version+1 && l.hasOutageLogs()
+}
+
 // getApplyLimit returns how far a standby replica may apply the batches in its log.
 func (s *localShard) getApplyLimit() kv.Timestamp {
 	return min(kv.Timestamp(s.getProgress().GetCut()), max(s.getUnloggedEnd(), s.state.GetCheckedTimestamp()))
