@@ -30,15 +30,13 @@ func (l *primaryLeader) receiveStreamAck(from kv.NodeID, ack *wire.StreamAck) {
 // mayStartOutageLog reports whether the shard is known to have the standby's history up to the start of the empty log of ack (O3).
 // A leader on rolled-back disks would otherwise pass its challenge against that log, and lose confirmed commits unnoticed.
 func (s *shipper) mayStartOutageLog(ack *wire.StreamAck) bool {
-	if s.getProgress().GetCut() != 0 && !s.isShippingHeld() {
-		return true
-	}
-	if s.site.hasUncheckedRestore {
-		// The standby's replica may have commits above the log's start that the restored disks lack.
+	if progress := s.getProgress(); progress == nil || progress.IsProcessUnchecked {
+		// A started process may be on a reverted disk, and only the standby's replica has the commits above the log's start.
 		return false
 	}
+	isChecked := s.getProgress().Cut != 0 && !s.isShippingHeld()
 	// A promotion decides against whatever else the other site has up to the fork (H4).
-	return ack.Received <= s.state.Mode().ForkTimestamp || s.state.MatchesProof(kv.Timestamp(ack.Received), ack.StartProof)
+	return isChecked || ack.Received <= s.state.Mode().ForkTimestamp || s.state.MatchesProof(kv.Timestamp(ack.Received), ack.StartProof)
 }
 
 // receivePassiveAck checks the history of a replica that needs a refill, and leaves the stream to its subscriber.

@@ -1,17 +1,24 @@
-# A restart of the primary kept outage logs from starting
+# A restart of the primary keeps outage logs from starting
 
 **Found by** the design of [outage logs](../outage-logs.md), and shown by an independent tester (a model).
 
-**Symptom.** A standby node died, and the primary restarted before its logs had begun. All writes were refused until that node returned.
+**Symptom.** A standby node dies, and the primary restarts before its logs have begun. All writes are refused until that node returns, or `standby suspend`. The lost nodes' start after `node recover` has the same effect.
+So has any restart of the whole primary beside a standby node that has only lost its link, because that node's log ends meanwhile.
 
-**Cause.** A restarted primary ships nothing before it has compared every shard's history with the standby's, and only the dead node had it.
+**Cause.** A started process ships nothing before every shard's history has been compared with the standby's, and only the dead node has it.
 
-**Fix.** From deployment version 5, each cut is replicated with the digest and the last incarnation of every shard that has changed. A new log carries them, and the primary compares them with its own (O3).
-That also holds after a restart of both sites.
+**Failed attempt.** Each cut is replicated with every shard's digest and last incarnation, and I let a restarted primary compare those instead.
+That [lost a confirmed commit](restored-primary-passes-check-against-empty-log.md), so the proof now serves only processes that have been checked, or have run since before their promotion.
 
-**Rejected.** Trusting a disk that its observers have vouched for. An unnoticed revert would then lose confirmed commits that the dead node still has.
+**Why it stays open.** The standby has the nodes H, which hosts the shard, A and B. Take snapshots of the primary and A at time t.
+
+1. H dies at t, and the primary and A crash.
+2. B hears nothing from t, and its connections close. H and A confirm a commit x. H dies, and the primary and A crash and get their snapshots.
+
+When the primary and A start, all running nodes have the same disks and messages in both runs. Writing in the first forks the history below x in the second. Without A's snapshot, the same holds for an
+acknowledged x above the cut, if A hears nothing either. Waiting for H reveals both. `status` and the refusal name that cause, and H.
 
 **Cost.** A standby with one replica and at least three nodes logs 22 to 25 bytes per changed shard with each cut, by calculation. Its speed was not measured.
 
-**Tests.** `TestWritesOutlastStandbyFaultAtPrimaryRestart`, `TestWritesOutlastStandbyFaultAtRestartOfBothSites`, `TestProofNeedsDigestAndIncarnationUpToCut`, and the scenario `primary-restart-blocks-outage-log`.
-`TestRolledBackPrimaryStartsNoOutageLog` replaces a test that required the stall after any restart.
+**Tests.** The scenario `primary-restart-blocks-outage-log` is an expected failure. `TestWritesOutlastStandbyFaultAtPrimaryRestart` and `TestWritesOutlastStandbyFaultAtRestartOfBothSites` restart after the logs have begun.
+`TestProofNeedsDigestAndIncarnationUpToCut` and `TestWritesOutlastRestoredStandbyDisk` cover the proof.

@@ -1,14 +1,16 @@
 # A restored primary passed its history check against an empty outage log
 
-**Found by** an independent tester (a model), on the standby's stalls. It was a regression of the [fix for a restarted primary](primary-restart-blocks-outage-log.md).
+**Found by** an independent tester (a model), on the standby's stalls. It was a regression of an [attempt to end a stall](primary-restart-blocks-outage-log.md).
 
-**Symptom.** A standby node received acknowledged commits above the cut, and died. The primary started from copies that lacked them, served the old values, and never fenced itself.
+**Symptom.** A standby node received commits above the cut that its peers knew, and died. The primary started from copies that lacked them, served the old values, and never fenced itself.
+After in-place reverts of the primary and of another standby node, that happened to a confirmed commit.
 
-**Cause.** The proof in a new log covers the history only up to the cut. The primary took it for the answer of the dead replica.
+**Cause.** The proof in a new log covers the history only up to its start. The primary took it for the answer of the dead replica.
 
-**Fix.** A site with an unchecked restore starts no log, and waits for that replica.
+**Failed attempt.** Refusing the log only on disks that are known to be restored left the in-place reverts.
 
-**Remainder.** An in-place revert to a state between the cut and those commits goes unnoticed if every observer that answers was cut off in between. All running nodes then have the disks and messages of an ordinary restart.
-The commits get entries with an unknown outcome when the node returns, where 4ec7aff2 waited for it and exported complete ones. The README lists such reverts.
+**Fix.** No log starts while the leader's process, or a shard's majority, has started and is unchecked (O3).
 
-**Test.** `TestRestoredPrimaryStartsNoOutageLog`.
+**Cost.** The stall is back.
+
+**Test.** `TestUncheckedPrimaryStartsNoOutageLog`.

@@ -6,7 +6,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// Only a shard's replica has its history, and a primary that has restarted ships nothing before it has compared that (H3).
+// Only a shard's replica has its history, and a primary without a cut ships nothing before it has compared that (H3).
 // So each cut is replicated with every shard's digest and incarnation, which the holder of an outage log presents instead (O3).
 
 // buildCutProof returns wire.ControlRecord.CutProof for cut, or nil if no matched vector covers cut.

@@ -187,7 +187,7 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 		heartbeat.MatchedVectorHash = l.monitor.matcher.matchedHash
 		heartbeat.Empty = l.monitor.shards.PendingCount == 0 && !l.monitor.shards.HasData
 	} else {
-		heartbeat.Progress = &wire.SiteProgress{Timeline: p.Timeline, Watermark: p.Watermark, Cut: p.Cut, DivergedShards: l.monitor.listDivergedShards()}
+		heartbeat.Progress = &wire.SiteProgress{Timeline: p.Timeline, Watermark: p.Watermark, Cut: p.Cut, DivergedShards: l.monitor.listDivergedShards(), HistoryChallenge: p.HistoryChallenge}
 		heartbeat.UnreadyGroupCount = l.countUnreadyRefillSources()
 		heartbeat.StandbyBehind = !l.state.IsLimitEnforced() && !failover.IsLagCaughtUp(l.lag.getLag(now), l.lag.isMeasured, l.getLagLimit())
 	}

@@ -115,6 +115,10 @@ func (m *shardMonitor) findShardPin() *wire.CutPin {
 	switch {
 	case m.outages[shard].report.GetIsFull():
 		return newPin(shard, "has no replica, and its outage log has reached budgets.outage_log or min_free_disk")
+	case m.isOutageLogAwaitingCheck(shard):
+		pin := newPin(shard, "has no replica, and a node of the primary that has started must compare its history with that replica before the outage log begins")
+		pin.Node = m.state.Shards[shard].Nodes[0]
+		return pin
 	case entry.Refill != wire.Refill_REFILL_NONE:
 		return newPin(shard, "is catching up by row diff")
 	case !isStandby && entry.InDoubtCount > 0:

@@ -142,6 +142,12 @@ func (m *shardMonitor) needsNewOutageLog(shard kv.ShardID) bool {
 	return blockedSince != 0 && now-blockedSince >= liveNodeDelayFactor*delay && m.isPrimaryLimitEnforced()
 }
 
+// isOutageLogAwaitingCheck reports whether the open log of shard is empty, and the primary has an unanswered challenge (O3).
+func (m *shardMonitor) isOutageLogAwaitingCheck(shard kv.ShardID) bool {
+	open := m.state.FindOpenOutageLog(shard)
+	return open != nil && m.loggedTable[shard].GetResolvedTimestamp() <= open.Start && m.link.heartbeat.GetProgress().GetHistoryChallenge() != 0
+}
+
 // outageLogHolder is a node that can take a log.
 type outageLogHolder struct {
 	node     uint32

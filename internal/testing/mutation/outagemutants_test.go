@@ -30,12 +30,12 @@ var outageMutants = []mutant{
 		replacement: ``,
 	},
 	{
-		name: "O3 an unchecked primary starts an outage log", test: "TestRolledBackPrimaryStartsNoOutageLog",
-		original:    `isChecked := s.getProgress().GetCut() != 0 && !s.isShippingHeld()`,
-		replacement: `isChecked := true`,
+		name: "O3 an unchecked primary starts an outage log", test: "TestUncheckedPrimaryStartsNoOutageLog",
+		original:    `progress == nil || progress.IsProcessUnchecked`,
+		replacement: `progress == nil`,
 	},
 	{
-		name: "O3 a cut is replicated without its proof", test: "TestWritesOutlastStandbyFaultAtRestartOfBothSites",
+		name: "O3 a cut is replicated without its proof", test: "TestWritesOutlastRestoredStandbyDisk",
 		original:    `, CutProof: l.monitor.buildCutProof(cut)`,
 		replacement: ``,
 	},

@@ -353,17 +353,18 @@ func TestRolledBackPrimaryStartsNoOutageLog(t *testing.T) {
 	})
 }
 
-// The copies match the cut, but the dead node may have later commits that they lack.
-func TestRestoredPrimaryStartsNoOutageLog(t *testing.T) {
+// The disks match the cut, but they may be copies, and the dead node may have later commits that they lack.
+func TestUncheckedPrimaryStartsNoOutageLog(t *testing.T) {
 	runOutageScript(t, Options{shardCount: 1}, func(o standbyOutage) {
 		allowStart := o.dropMessages(isOutageLogStart)
 		o.failed.crash(true)
 		holder := o.getHolder()
 		o.crashPrimary()
-		o.restoreSite(o.process, o.listMachines(east), o.copyDisks(o.process, o.listMachines(east), false))
+		kind := []string{diskRestored, diskRolledBack}[o.options.Seed%2]
+		startFromBackups(o.listMachines(east), kind, o.copyDisks(o.process, o.listMachines(east), false))
 		allowStart()
 		if o.process.sleep(8 * time.Second); holder.measureOutageLogs() > 0 {
-			o.fail("H3 challenge", "the restored primary ships shard 0, although the dead node has not checked it")
+			o.fail("H3 challenge", "the primary ships shard 0 from disks that are %s, although the dead node has not checked it", kind)
 		}
 		o.failed.start()
 		o.waitForCatchUp()

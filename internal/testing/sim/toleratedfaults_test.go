@@ -87,19 +87,34 @@ func TestWritesOutlastStandbyFault(t *testing.T) {
 	runToleratedFaults(t, toleratedFaults, func(_ standbyOutage, inject func()) { inject() })
 }
 
+// listFaultsWithLastingLogs omits the node that has only lost the primary. Its log ends while the primary is down, and must begin again.
+func listFaultsWithLastingLogs() []toleratedFault {
+	return slices.DeleteFunc(slices.Clone(toleratedFaults), func(fault toleratedFault) bool { return fault.name == "no link to the primary" })
+}
+
+// waitForOutageLogs returns once the logs have a cut. A primary that starts earlier waits for the failed node (O3).
+func (o standbyOutage) waitForOutageLogs() {
+	o.getHolder()
+	o.waitForCondition(o.process, "a cut in the outage logs", func() bool {
+		cut := o.monitor.timelineOrder[len(o.monitor.timelineOrder)-1].cut
+		return uint64(cut) > max(o.getState().FindOpenOutageLog(0).GetStart(), o.getState().Mode.ForkTimestamp)
+	})
+}
+
 func TestWritesOutlastStandbyFaultAtPrimaryRestart(t *testing.T) {
-	runToleratedFaults(t, toleratedFaults, func(o standbyOutage, inject func()) {
+	runToleratedFaults(t, listFaultsWithLastingLogs(), func(o standbyOutage, inject func()) {
 		inject()
+		o.waitForOutageLogs()
 		o.process.sleep(o.drawDuration(0, 700*time.Millisecond))
 		machines := o.listMachines(east)
 		restartAfter(o.process, o.drawDuration(0, time.Second), machines[:drawElement(o.simulation, 1, len(machines), len(machines))]...)
 	})
 }
 
-// No process remembers the failed replica's history.
 func TestWritesOutlastStandbyFaultAtRestartOfBothSites(t *testing.T) {
-	runToleratedFaults(t, toleratedFaults, func(o standbyOutage, inject func()) {
+	runToleratedFaults(t, listFaultsWithLastingLogs(), func(o standbyOutage, inject func()) {
 		inject()
+		o.waitForOutageLogs()
 		others := slices.DeleteFunc(o.listMachines(west), func(m *machine) bool { return m == o.failed })
 		restartAfter(o.process, o.drawDuration(0, time.Second), append(others, o.listMachines(east)...)...)
 	})
@@ -118,7 +133,9 @@ func TestWritesOutlastStandbyFaultAtSwitchover(t *testing.T) {
 }
 
 // recoverPrimary wipes two replicas of shard 0 while the link is down, so that the survivor needs no commit from the standby.
-func (o standbyOutage) recoverPrimary() {
+func (o standbyOutage) recoverPrimary() { o.recoverPrimaryWithHook(func() {}) }
+
+func (o standbyOutage) recoverPrimaryWithHook(beforeLostNodesStart func()) {
 	o.faults.clientsPausedUntil = math.MaxInt64
 	heal := o.dropMessages(isBetweenSites)
 	o.process.sleep(time.Second)
@@ -127,6 +144,7 @@ func (o standbyOutage) recoverPrimary() {
 	o.recordHistoryLoss(&historyLoss{survivor: east})
 	heal()
 	o.requireRecovery(o.process, survivors, order)
+	beforeLostNodesStart()
 	o.startLostNodes(order)
 	o.faults.clientsPausedUntil = 0
 }
@@ -147,7 +165,7 @@ func TestWritesOutlastStandbyFaultAfterRecovery(t *testing.T) {
 			p.sleep(o.drawDuration(0, 3*o.scenario.linkLatency))
 			inject()
 		})
-		o.recoverPrimary()
+		o.recoverPrimaryWithHook(o.waitForOutageLogs)
 	})
 }
 
