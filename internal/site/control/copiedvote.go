@@ -62,9 +62,11 @@ func (n *nodeView) hasRestoredGroup(state *wire.SiteState) bool {
 	return state.Allows(version.V5) && n.restore.IsRestoredShard(state.Control)
 }
 
-// needsNewInstance reports whether state is a standby's, and has the instance ID that its restored disks were copied with.
+// needsNewInstance reports whether state has a standby's vote, and the instance ID that its restored disks were copied with.
+// A copy of a former primary has that vote as soon as it learns that the other site has taken over.
 func (n *nodeView) needsNewInstance(state *wire.SiteState) bool {
-	return isStandby(state) && n.hasRestoredGroup(state) && !failover.IsRestoreWaived(state.InstanceProcessIds, n.restore.ListRestoredProcessIDs())
+	hasStandbyVote := isStandby(state) || !arbiter.IsHolder(state) && !state.Remote.GetRole().IsStandby()
+	return hasStandbyVote && n.hasRestoredGroup(state) && !failover.IsRestoreWaived(state.InstanceProcessIds, n.restore.ListRestoredProcessIDs())
 }
 
 // hasCopiedVote returns the value for state.HasCopiedVote.

@@ -34,7 +34,7 @@ func init() {
 		},
 		{
 			name: "A8 a restored standby keeps its vote", test: "TestStandbyOnReplacedDisksHasNoVote",
-			original:    `return isStandby(state) && n.hasRestoredGroup(state) &&`,
+			original:    `return hasStandbyVote && n.hasRestoredGroup(state) &&`,
 			replacement: `return false && n.hasRestoredGroup(state) &&`,
 		},
 		{
