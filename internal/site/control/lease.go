@@ -112,7 +112,8 @@ func (a *Agent) receiveLeaseRequest(from kv.NodeID, request *wire.LeaseRequest) 
 // isNeededForPromotion reports whether this node has the only replica of a shard, or one of two of the control group.
 // It then adopts the state of any promotion before that starts a timeline.
 func (a *Agent) isNeededForPromotion() bool {
-	if a.restore.IsMarked() {
+	// The original of a restored or replaced disk may take part in a promotion instead.
+	if a.restore.HasUncheckedDisk(a.config.Self) {
 		return false
 	}
 	self := uint32(a.config.Self)

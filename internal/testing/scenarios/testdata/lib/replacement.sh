@@ -38,7 +38,7 @@ start_cluster() {
 	run_step run_on_side far ip link set far up
 
 	run_step run_cli init --primary-hosts "$(format_hosts $1)" --primary-replicas $((${#east[@]} < 3 ? 1 : 3)) \
-		--standby-hosts "$(format_hosts $2)" --standby-replicas $((${#west[@]} < 3 ? 1 : 3)) "${witness_flags[@]}" \
+		--standby-hosts "$(format_hosts $2)" --standby-replicas "${STANDBY_REPLICAS:-$((${#west[@]} < 3 ? 1 : 3))}" "${witness_flags[@]}" \
 		--shards 4 --no-tls --allow-insecure --data-root "$cluster/data"
 	run_step sed -i 's/^memory = .*/memory = "256MiB"/' "$cluster/plimsoll.toml"
 	run_step mkdir -p "$replacement/data"
