@@ -7,6 +7,7 @@
 **Cause.** Only a site with the primary's role recognized that it had lost an attachment.
 
 **Fix.** A standby recognizes that too, and takes the sender for the other site.
+A restored standby [becomes a new instance](replaced-control-group-inherits-vote.md), so the sender may know it by the ID in the arbiter record.
 
 **Cost.** None.
 

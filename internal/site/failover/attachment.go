@@ -11,6 +11,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
 
 // maxInstanceCount bounds each list of instances in a wire.Attachment.
@@ -83,8 +84,14 @@ func IsUnlistedPrimary(state *wire.SiteState, heartbeat *wire.CrossSiteHeartbeat
 // The site's disks are then older than that command. For two primaries, see IsSupersededBy.
 func HasLostAttachment(state *wire.SiteState, heartbeat *wire.CrossSiteHeartbeat) bool {
 	remote := heartbeat.GetSummary()
-	return remote.GetKnownAttachmentCount() > state.Attachment.GetCount() && remote.KnownInstanceId == state.InstanceId &&
+	return remote.GetKnownAttachmentCount() > state.Attachment.GetCount() && isOwnInstance(state, remote.KnownInstanceId) &&
 		(state.Mode.Role.IsStandby() || remote.Role.IsStandby()) && !IsAttached(state, heartbeat)
+}
+
+// isOwnInstance reports whether instanceID, by which the other site knows this one, is its ID now or the one that its disks were copied with.
+func isOwnInstance(state *wire.SiteState, instanceID uint64) bool {
+	record := state.GetArbiterRecord()
+	return instanceID == state.InstanceId || state.HasCopiedVote && instanceID != 0 && record != nil && arbiter.NamesInstance(record, instanceID)
 }
 
 // SummarizeDetachment returns the summary for the site instanceID, which is not attached. A former primary
@@ -127,7 +134,7 @@ func (t *transition) recordAttachmentCounts() {
 	if t.Remote.AttachmentCount != t.state.Attachment.GetRemoteCount() {
 		t.editAttachment().RemoteCount = t.Remote.AttachmentCount
 	}
-	if t.Remote.KnownInstanceId == t.state.InstanceId && t.Remote.KnownAttachmentCount > t.state.Attachment.GetCount() {
+	if isOwnInstance(t.state, t.Remote.KnownInstanceId) && t.Remote.KnownAttachmentCount > t.state.Attachment.GetCount() {
 		t.editAttachment().Count = t.Remote.KnownAttachmentCount
 	}
 }
