@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# The primary has the new binary, and the standby still has the previous release. While the link is down, the operator runs `upgrade finalize --force`
-# and `standby suspend`. The link returns, and the operator runs `promote --force`. No command has --allow-unreported-loss.
+# The primary has the new binary, and the standby still has the previous release. While the link is down, the operator runs `standby suspend`
+# and `upgrade finalize --force`. The link returns, and the operator runs `promote --force`. No command has --allow-unreported-loss.
 # CONTROL=1 leaves out the finalization.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/upgrade.sh" || exit 2
@@ -9,8 +9,8 @@ cli_timeout_seconds=60
 start_previous_cluster
 upgrade_nodes 1 2 3
 run_step run_cli local link --cut
-is_control_run || wait_until run_cli upgrade finalize --force
 wait_until run_cli standby suspend
+is_control_run || wait_until run_cli upgrade finalize --force
 run_step run_cli local link --heal
 check_step "the sites do not decide the promotion although the link works" poll_until 30 run_cli promote --force --site west
 wait_until send_http_request 4 /v1/keys/order/1 --fail --request PUT --data cancelled
