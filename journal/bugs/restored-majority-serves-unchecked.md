@@ -8,6 +8,9 @@
 
 **Fix.** That attempt is undone.
 
+**A second cause.** The scenario still failed in 3 of 12 runs. An initialized node votes before it has adopted the site's state and marked itself, so the restored node took it for a trusted peer, and gave up its mark.
+A peer that still has the initial state now counts as a replacement.
+
 **Cost.** The stall is open again.
 
 **Tests.** Scenario `restored-majority-serves-unchecked`.

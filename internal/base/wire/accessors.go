@@ -53,6 +53,9 @@ func (state *SiteState) IsAwaitingStandby() bool {
 const AwaitingStandbyReason = "the site is newly initialized and has not heard from its standby that it holds no earlier primary's commits; " +
 	"start all of the standby's nodes or, if the deployment is new, run `plimsoll standby suspend`"
 
+// InitialStateVersion is the SiteState.Version that `init` writes.
+const InitialStateVersion = 1
+
 // UncheckedRestoreReason explains Liveness.HasUncheckedRestore.
 const UncheckedRestoreReason = "its data directory, or that of a shard's majority, is a copy or was restored, and the standby has not confirmed that it holds no later commits; " +
 	"start all nodes, also the standby's, or run `plimsoll standby suspend`"

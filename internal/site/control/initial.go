@@ -14,7 +14,7 @@ import (
 func NewInitialState(deployment *config.Config, site string) *wire.SiteState {
 	timeline := max(xxhash.Sum64String(deployment.DeploymentID), 1)
 	state := &wire.SiteState{
-		Version:   1,
+		Version:   wire.InitialStateVersion,
 		Site:      site,
 		Mode:      &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: timeline},
 		Timelines: []*wire.Timeline{{Id: timeline}},

@@ -62,6 +62,8 @@ type Checker struct {
 	processID uint64
 
 	own marks
+	// stateVersion is that of the last UpdateMarks.
+	stateVersion uint64
 	// unresumedShards is as in wire.Heartbeat. It only shrinks, and is replaced, never modified.
 	unresumedShards []uint32
 	// isCatchingUp is as in detector.RestoreStatus.
@@ -111,7 +113,9 @@ func (c *Checker) findMarks(node kv.NodeID) (_ marks, isKnown bool) {
 		return c.own, true
 	}
 	last := c.peers.GetHeartbeat(node)
-	return marks{last.GetHasUncheckedRestore(), last.GetHasRestoredMajority(), last.GetHasUncheckedReplacement()}, last != nil
+	// An initialized node votes at once, but marks itself only when it adopts the site's state.
+	mayBeReinitialized := last.GetStateVersion() == wire.InitialStateVersion && c.stateVersion > wire.InitialStateVersion
+	return marks{last.GetHasUncheckedRestore(), last.GetHasRestoredMajority(), last.GetHasUncheckedReplacement() || mayBeReinitialized}, last != nil
 }
 
 // IsReplacement reports whether node has started on an empty disk, and is not trusted yet.
@@ -154,8 +158,7 @@ func (c *Checker) hasUncheckedVoters(shard *wire.Placement, isMarked func(kv.Nod
 // canPeersCheck reports whether every majority of each of this node's shards, other than exemptShards, includes a live node whose disk is trusted.
 func (c *Checker) canPeersCheck(state *wire.SiteState, exemptShards []uint32) bool {
 	isUnproven := func(node kv.NodeID) bool {
-		last := c.peers.GetHeartbeat(node)
-		return last == nil || c.peers.IsDead(node) || last.HasUncheckedRestore || last.HasUncheckedReplacement
+		return c.peers.GetHeartbeat(node) == nil || c.peers.IsDead(node) || c.HasUncheckedDisk(node)
 	}
 	return !c.hasLocalShard(state, func(index uint32, shard *wire.Placement) bool {
 		return !slices.Contains(exemptShards, index) && placement.IsMajority(shard, isUnproven)
@@ -250,6 +253,7 @@ type Evidence struct {
 // The cut that a running node remembers proves nothing about a restored shard. It reports whether peers must be told at once.
 func (c *Checker) UpdateMarks(state *wire.SiteState, evidence Evidence) bool {
 	previous := *c
+	c.stateVersion = state.Version
 	// A replica that resumes and catches up between these two reads must not pass for a removed one.
 	hasSuspectReplica := c.own.isMarked && multiraft.HasSuspectReplica(c.log)
 	c.updateUnresumedShards(state)
