@@ -13,4 +13,4 @@ A peer that still has the initial state now counts as a replacement.
 
 **Cost.** The stall is open again.
 
-**Tests.** Scenario `restored-majority-serves-unchecked`.
+**Tests.** Scenario `restored-majority-serves-unchecked`, and `TestPeerWithInitialStateChecksNoRestoredDisk`.
