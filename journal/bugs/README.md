@@ -3,6 +3,14 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [An empty standby node granted leases for its predecessor](empty-node-beside-copy-grants-leases.md)
+- [A copy from before a switchover revived a replaced primary](former-primary-copy-revives-primary.md)
+- [A standby node behind a forwarded link blocks promotions](forwarded-standby-never-promotable.md)
+- [Initialized and restored control groups inherited their site's vote](replaced-control-group-inherits-vote.md)
+- [A restored primary passed its history check against an empty outage log](restored-primary-passes-check-against-empty-log.md)
+- [A replica that returns during a second fork skips its outage logs](second-fork-drops-outage-logs.md)
+- [A standby that was low on disk space stopped puts in spite of `auto_suspend_delay`](standby-low-disk-defeats-auto-suspension.md)
+- [A suspension ended while the standby's lack of disk space still refused puts](standby-low-disk-ends-suspension.md)
 - [The acceptance suite reported an acknowledged commit without an entry after `node recover`](acceptance-drops-undecided-entry.md)
 - [After a pause of the primary, a feed that started at a time dated a commit seconds later, and repeated it](adjacent-windows-repeat-commit.md)
 - [Floods of ordinary requests exceeded the memory budget, or stopped another caller](any-request-exceeds-memory.md)
