@@ -30,6 +30,8 @@ type commitOperation struct {
 	isEarly bool
 	// isExpired means that the call only resolves the transaction, and sends no prepare.
 	isExpired bool
+	// hasJoined means that the call waits for another call's transaction, whose votes may precede its arrival.
+	hasJoined bool
 	// readOnlyShards are those on which the request depends on keys that its caller cannot write.
 	readOnlyShards planning.ShardSet
 	// prepares is parallel to transaction.participants.
@@ -74,6 +76,7 @@ func (commit *commitOperation) resume(s *services, call *Call) {
 		call.response.Commit = &commit.result
 		s.calls.finishCall(call, nil)
 	case running != nil:
+		commit.hasJoined = true
 		running.addWaiter(call)
 	case commit.hasID && s.epochs.isIDExpired(t.id):
 		// The request may repeat one that committed, so only the participants can refuse it.
@@ -153,7 +156,7 @@ func (commit *commitOperation) handleOutcome(s *services, call *Call, result out
 	switch {
 	case result.commitTimestamp != 0:
 		commit.result.CommitTimestamp = uint64(result.commitTimestamp)
-		if (result.isFromQuery || result.isRepeated && !call.isAnswered) && call.fetch == 0 {
+		if (commit.hasJoined || result.isFromQuery || result.isRepeated && !call.isAnswered) && call.fetch == 0 {
 			// A fenced shard answers queries and a deposed leader repeats votes, so the commit may be an earlier call's. See refuseCallsAfterFence.
 			s.timestamps.awaitFreshEpoch(call)
 			return

@@ -170,3 +170,17 @@ func TestRepeatedVoteIsNotAcknowledgedAfterFence(t *testing.T) {
 	h.answerEpochFetch()
 	h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "has been fenced")
 }
+
+// The vote was replicated before the fence, and reaches a paused gateway after a repeat that was sent after the fence.
+func TestJoinedRepeatIsNotAcknowledgedAfterFence(t *testing.T) {
+	h := newHarness(t)
+	key, request := h.newRepeatableCommit()
+	request.Commit.ReadPoint.Timestamp, request.Commit.ReadKeys = uint64(h.epoch.Timestamp()), [][]byte{findKey(0)}
+	key.fingerprint = planning.ComputeFingerprint(request.Commit)
+	h.submit(request.CloneVT())
+	h.isSequencerFenced = true
+	result := h.submit(request)
+	h.deliver(2, newVote(key, 0, committed, 9))
+	h.answerEpochFetch()
+	h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "has been fenced")
+}

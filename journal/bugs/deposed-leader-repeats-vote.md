@@ -10,6 +10,6 @@
 
 **Cost.** One field, which 4ec7aff2 ignores, and one epoch fetch for a repeated commit that has needed none.
 
-**What remains.** By reading, a repeat is not marked if it joins a vote whose acknowledgments were already in the paused node's mailbox.
+**What remains.** See the repeat that [joins a running transaction](repeat-joins-commit-after-fence.md).
 
 **Tests.** `TestRepeatedVoteIsNotAcknowledgedAfterFence` in `gateway` with its mutant, and `TestFencedShardRefusesRepeatedPrepare` in `shard`.

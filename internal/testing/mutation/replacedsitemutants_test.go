@@ -20,6 +20,11 @@ var replacedSiteMutants = []mutant{
 		replacement: `t.hasNewVote ||`,
 	},
 	{
+		name: "P4 a repeat that joins a transaction is acknowledged after a missed fence", test: "TestJoinedRepeatIsNotAcknowledgedAfterFence",
+		original:    `commit.hasJoined = true`,
+		replacement: `commit.hasJoined = false`,
+	},
+	{
 		name: "P4 a fenced shard answers a repeated prepare", test: "TestFencedShardRefusesRepeatedPrepare",
 		original:    `if l.isInRole(wire.Role_ROLE_PRIMARY) { l.repeatVote(`,
 		replacement: `if true { l.repeatVote(`,
