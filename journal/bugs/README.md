@@ -3,6 +3,8 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [A paused node of a replaced primary answers at an earlier read point](paused-node-reads-lost-row.md)
+- [A replaced primary acknowledged a repeat that joined a running commit](repeat-joins-commit-after-fence.md)
 - [An empty standby node granted leases for its predecessor](empty-node-beside-copy-grants-leases.md)
 - [A copy from before a switchover revived a replaced primary](former-primary-copy-revives-primary.md)
 - [A standby node behind a forwarded link blocks promotions](forwarded-standby-never-promotable.md)
