@@ -1,6 +1,7 @@
 # What remains of the limits of a start
 
 Each of the first five stalls has a second run with the same disks and messages, in which serving would lose a commit. A right answer outranks time, so the node waits.
+A reviewer (a model) accepted the arguments. The third and the fifth hold only for the present design, and each names an untried remedy.
 
 ## A crash beside a dead node
 

@@ -3,7 +3,7 @@
 **Found by** the design of [outage logs](../outage-logs.md), and shown by an independent tester (a model).
 
 **Symptom.** A standby node dies, and the primary restarts before its logs have begun. All writes are refused until that node returns, or `standby suspend`. The lost nodes' start after `node recover` has the same effect.
-So has any restart of the whole primary beside a standby node that has only lost its link, because that node's log ends meanwhile.
+So has any restart of the whole primary beside a standby node that has only lost its link, because that node's log ends meanwhile. In the simulator, one node's restart before that log begins is enough.
 
 **Cause.** A started process ships nothing before every shard's history has been compared with the standby's, and only the dead node has it.
 
@@ -17,6 +17,9 @@ That [lost a confirmed commit](restored-primary-passes-check-against-empty-log.m
 
 When the primary and A start, all running nodes have the same disks and messages in both runs. Writing in the first forks the history below x in the second. Without A's snapshot, the same holds for an
 acknowledged x above the cut, if A hears nothing either. Waiting for H reveals both. `status` and the refusal name that cause, and H.
+
+A reviewer (a model) accepted this only for a crash of the whole primary beside a dead H, and notes that the second run is an unnoticed revert, which can lose commits in other ways too.
+The same rule also stalls a primary of which two nodes restart in turn, and the two cases above. Those may have a fix.
 
 **Cost.** A standby with one replica and at least three nodes logs 22 to 25 bytes per changed shard with each cut, by calculation. Its speed was not measured.
 

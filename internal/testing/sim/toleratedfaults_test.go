@@ -87,7 +87,7 @@ func TestWritesOutlastStandbyFault(t *testing.T) {
 	runToleratedFaults(t, toleratedFaults, func(_ standbyOutage, inject func()) { inject() })
 }
 
-// listFaultsWithLastingLogs omits the node that has only lost the primary. Its log ends while the primary is down, and must begin again.
+// listFaultsWithLastingLogs omits the node that has only lost the primary. Its log begins late, and ends while the primary is down (O3).
 func listFaultsWithLastingLogs() []toleratedFault {
 	return slices.DeleteFunc(slices.Clone(toleratedFaults), func(fault toleratedFault) bool { return fault.name == "no link to the primary" })
 }
@@ -98,6 +98,14 @@ func (o standbyOutage) waitForOutageLogs() {
 	o.waitForCondition(o.process, "a cut in the outage logs", func() bool {
 		cut := o.monitor.timelineOrder[len(o.monitor.timelineOrder)-1].cut
 		return uint64(cut) > max(o.getState().FindOpenOutageLog(0).GetStart(), o.getState().Mode.ForkTimestamp)
+	})
+}
+
+func TestWritesOutlastStandbyFaultAtRestartOfOnePrimaryNode(t *testing.T) {
+	runToleratedFaults(t, listFaultsWithLastingLogs(), func(o standbyOutage, inject func()) {
+		inject()
+		o.process.sleep(o.drawDuration(0, 700*time.Millisecond))
+		restartAfter(o.process, o.drawDuration(0, time.Second), o.listMachines(east)[0])
 	})
 }
 
