@@ -35,7 +35,7 @@ func init() {
 		{
 			name: "A8 a restored standby keeps its vote", test: "TestStandbyOnReplacedDisksHasNoVote",
 			original:    `return hasStandbyVote && n.hasRestoredGroup(state) &&`,
-			replacement: `return false && n.hasRestoredGroup(state) &&`,
+			replacement: `return false && hasStandbyVote && n.hasRestoredGroup(state) &&`,
 		},
 		{
 			name: "A8 a restored primary's vote binds its originals", test: "TestRestoredPrimaryAloneDecidesNoPromotion",
