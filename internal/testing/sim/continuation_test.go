@@ -101,6 +101,8 @@ func TestReinitializedMajorityElectsNoLaggingReplica(t *testing.T) {
 		for _, m := range majority {
 			m.initializeDisk()
 		}
+		leadersByShard, stopRecording := s.recordLeaders()
+		defer stopRecording()
 		for _, m := range machines {
 			m.start()
 		}
@@ -109,6 +111,9 @@ func TestReinitializedMajorityElectsNoLaggingReplica(t *testing.T) {
 			if response := s.callUnrecorded(p, lagging, &pb.Request{Get: &pb.GetRequest{Keys: [][]byte{key}}}); response.GetGet() != nil {
 				s.fail("P10 stale read", "Get got {%v} for a row that only the standby has", response)
 			}
+		}
+		if slices.Contains(leadersByShard[0], lagging) {
+			s.fail("P10 election", "the initialized replicas have elected node %d, which lacks an acknowledged commit", lagging.settings.ID)
 		}
 	}))
 }
