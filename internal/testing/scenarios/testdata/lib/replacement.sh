@@ -10,6 +10,8 @@ format_hosts() { printf '10.77.0.%s\n' "$@" | paste -s -d ,; }
 run_cli_on_node() { run_on_side "${node_sides[$1]}" timeout 40 "$binary" --dir "$cluster" --endpoints "10.77.0.$1:7400" "${@:2}"; }
 # send_request NODE CURL_ARGUMENT... calls the original NODE.
 send_request() { run_on_side "${node_sides[$1]}" curl --silent --show-error --fail-with-body --noproxy '*' --max-time 3 "${@:2}" "http://10.77.0.$1:7401/v1/keys/account/7"; }
+# call_node SIDE NODE METHOD REQUEST calls the machine that has the address of NODE on SIDE.
+call_node() { run_on_side "$1" curl --silent --noproxy '*' --max-time 5 --data "$4" "http://10.77.0.$2:7401/v1/KeyValue/$3"; }
 write_value() { send_request "$1" -X PUT --data "$2"; }
 is_stopped() { ! send_request "$1"; }
 wait_until_healthy() { poll_until 40 run_cli status --check || report_setup_error "the cluster is not healthy"; }
@@ -76,6 +78,15 @@ fail_over_behind_partition() {
 	poll_until 40 promote_node "$1" || report_setup_error "west was not promoted"
 	wait_until is_stopped 1
 }
+# lose_commit_behind_partition promotes node 2 without a commit of lost/1 that node 1 has acknowledged. It sets lost_request and lost_timestamp.
+lose_commit_behind_partition() {
+	lost_request=$(call_node near 1 Begin '{}' | jq --compact-output --arg key "$(printf lost/1 | base64)" \
+		'{transaction_id, read_point: {timeline: .read_point.timeline}, mutations: [{kind: "PUT", key: $key, value: "YQ=="}]}')
+	cut_link
+	lost_timestamp=$(call_node near 1 Commit "$lost_request" | jq --raw-output --exit-status .commit_timestamp) || report_setup_error "east has not acknowledged the commit"
+	fail_over_behind_partition 2
+	! run_cli_on_node 2 get lost/1 || report_setup_error "west has the commit"
+}
 # suspend_behind_partition lets east continue with the witness.
 suspend_behind_partition() {
 	cut_link
@@ -97,6 +108,16 @@ start_replacements() {
 	done
 }
 
+# configure_new_standby NODE gives the replacement's configuration a near machine with its own address and the ID NODE, instead of node 2.
+configure_new_standby() {
+	run_step ip address add 10.77.0.9/32 dev lo
+	run_step sed -i "s|10.77.0.2|10.77.0.9|; s|^id = 2$|id = $1|" "$replacement/plimsoll.toml"
+}
+start_new_standby() {
+	cluster=$replacement run_step run_cli init --node "$1"
+	start_process near "$replacement" start --node "$1"
+}
+
 # check_single_primary NODE PRIMARY_NODE fails if NODE accepts a write within 40 s, while PRIMARY_NODE on the other side still does.
 check_single_primary() {
 	poll_until 40 write_value "$1" second || { wait_until write_value "$2" first; report_success "node $1 accepts no write"; }
@@ -109,4 +130,10 @@ check_promotion_refused() {
 	local refusal=$(get_last_line)
 	wait_until write_value 1 first
 	report_success "the promotion is refused: $refusal"
+}
+# check_suspension_refused fails if `standby suspend` with the new standby's configuration lets node 1 serve beside the promoted node 2.
+check_suspension_refused() {
+	sleep 6
+	cluster=$replacement run_cli standby suspend >"$directory/step.log" 2>&1 || report_success "standby suspend is refused: $(get_last_line)"
+	check_single_primary 1 2
 }

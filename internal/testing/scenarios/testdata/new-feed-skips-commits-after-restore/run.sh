@@ -15,9 +15,7 @@ build_probe
 build_java_probe
 run_step run_cli local up --shards 2 --primary-nodes 1 --standby-nodes 1 --memory 512MiB
 wait_until run_cli put start-marker value
-kill_sites
-run_step cp -a "$cluster/data" "$directory/copy"
-start_sites
+copy_sites
 restart_sites 3
 start_consumer Go "$directory/probe"
 start_consumer Java java -cp "$class_path" ProbeLauncher
@@ -29,14 +27,7 @@ for language in Go Java Python; do wait_until grep '^watching' "$directory/$lang
 sleep 1
 consumer_ids=("${process_ids[@]}")
 run_step kill -STOP "${consumer_ids[@]}"
-if ! is_control_run; then
-	run_step rm -r "$cluster"/data/node-*
-	run_step cp -a "$directory"/copy/node-* "$cluster/data"
-fi
-for node in 1 2; do
-	"$binary" start --config "$cluster/plimsoll.toml" --node "$node" $(is_control_run || echo --restored) >"$directory/node-$node.log" 2>&1 &
-	process_ids+=($!)
-done
+start_sites_from_copies
 for index in 1 2 3 4 5; do wait_until run_cli put "order/$index" value; done
 wait_until has_value order/5 value --standby
 sleep 2

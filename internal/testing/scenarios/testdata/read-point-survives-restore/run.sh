@@ -4,29 +4,18 @@
 # CONTROL=1 restarts the sites without the restore.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/disk_snapshots.sh" || exit 2
-list_endpoints() { awk -F'"' '$1 == "client_address = " { print $2 }' "$cluster/plimsoll.toml" | paste -s -d ,; }
+process_ids=()
+clean_up_extra() { kill -KILL "${process_ids[@]}"; wait; } 2>/dev/null
 
 build_probe
 run_step run_cli local up --shards 2 --primary-nodes 3 --standby-nodes 1 --memory 512MiB
 wait_until run_cli put start-marker value
-kill_sites
-run_step cp -a "$cluster/data" "$directory/copy"
-start_sites
+copy_sites
 run_step "$directory/probe" "$(list_endpoints)" save
 positions=$(get_last_line)
 kill_sites
-if is_control_run; then
-	start_sites
-else
-	run_step rm -r "$cluster"/data/node-*
-	run_step cp -a "$directory"/copy/node-* "$cluster/data"
-	for node in 1 2 3 4; do
-		"$binary" start --config "$cluster/plimsoll.toml" --node "$node" --restored >"$directory/node-$node.log" 2>&1 &
-		node_pids+=" $!"
-	done
-	clean_up_extra() { kill -KILL $node_pids; wait; } 2>/dev/null
-	wait_until run_cli put start-marker value
-fi
+start_sites_from_copies
+wait_until run_cli put start-marker value
 run_step run_cli put invoice/2 open
 wait_until has_value invoice/2 open --standby
 run_step "$directory/probe" "$(list_endpoints)" follow "$positions"

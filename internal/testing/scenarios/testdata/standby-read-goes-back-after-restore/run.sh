@@ -13,9 +13,7 @@ build_java_probe
 run_step run_cli local up --shards 2 --standby-nodes 1 --memory 512MiB
 wait_until run_cli put invoice/1 open
 wait_until has_value invoice/1 open --standby
-kill_sites
-run_step cp -a "$cluster/data" "$directory/copy"
-start_sites
+copy_sites
 run_step run_cli put invoice/1 paid
 wait_until has_value invoice/1 paid --standby
 arguments=("$(list_endpoints)" "$directory/restarted")
@@ -27,16 +25,7 @@ probe_ids+=($!)
 probe_ids+=($!)
 for language in Go Java Python; do wait_until grep '^ready paid' "$directory/$language.log"; done
 kill_sites
-if is_control_run; then
-	start_sites
-else
-	run_step rm -r "$cluster"/data/node-*
-	run_step cp -a "$directory"/copy/node-* "$cluster/data"
-	for node in 1 2 3 4; do
-		"$binary" start --config "$cluster/plimsoll.toml" --node "$node" --restored >"$directory/node-$node.log" 2>&1 &
-		process_ids+=($!)
-	done
-fi
+start_sites_from_copies
 wait_until run_cli put start-marker last
 wait_until has_value start-marker last --standby
 run_step touch "$directory/restarted"

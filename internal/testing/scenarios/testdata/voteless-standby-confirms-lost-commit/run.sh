@@ -1,66 +1,28 @@
 #!/usr/bin/env bash
 # A partition separates east from west and the witness. East acknowledges one more commit, and west is promoted without it. A machine with
 # west's node ID and address then starts on an empty disk beside east. It has no vote, but confirms the lost commit. No command has
-# --allow-unreported-loss. CONTROL=1 leaves out the replacement. ADDRESS=10.77.0.9 gives it its own address, and initializes it.
+# --allow-unreported-loss. CONTROL=1 leaves out the replacement. OWN_ADDRESS=1 gives it its own address, and initializes it.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
-east=10.77.0.1 west=10.77.0.2 witness=10.77.0.3 process_ids=()
-clean_up_extra() { { kill -KILL "${process_ids[@]}"; wait; } 2>/dev/null; }
-run_remotely() { nsenter --net="/proc/$namespace_pid/ns/net" "$@"; }
-run_remote_cli() { run_remotely timeout 30 "$binary" --dir "$cluster" --endpoints "$west:7400" "$@"; }
-run_east_cli() { timeout 30 "$binary" --dir "$cluster" --endpoints "$east:7400" "$@"; }
-send_request() { curl --silent --show-error --fail-with-body --noproxy '*' --max-time 3 "${@:2}" "http://$1:7401/v1/keys/account/7"; }
-send_remote_request() { run_remotely curl --silent --show-error --fail-with-body --noproxy '*' --max-time 3 "$@" "http://$west:7401/v1/keys/account/7"; }
-has_own_namespace() { [ "$(readlink "/proc/$namespace_pid/ns/net")" != "$(readlink /proc/self/ns/net)" ]; }
-is_east_stopped() { ! send_request $east; }
-promote_west() { run_remote_cli promote --force --site west && send_remote_request -X PUT --data west-0; }
+source "$script_directory/../lib/replacement.sh" || exit 2
+resolve_lost_commit() { call_node "${node_sides[$1]}" "$1" Resolve "{\"request\": $lost_request}"; }
+is_reported() { [ "$(resolve_lost_commit 1 | jq .committed)" = true ]; }
 
-grep -qa "ip link set lo up" /proc/1/cmdline || report_setup_error "the script needs the private namespaces of TestScenarios"
-unshare --net sleep 300 &
-namespace_pid=$! process_ids+=($!)
-wait_until has_own_namespace
-run_step ip link add near type veth peer name far netns "$namespace_pid"
-run_step ip address add $east/24 dev near
-run_step ip link set near up
-for address in $west $witness; do run_step run_remotely ip address add $address/24 dev far; done
-for device in lo far; do run_step run_remotely ip link set $device up; done
-
-run_step run_cli init --primary-hosts $east --primary-replicas 1 --standby-hosts $west --witness $witness --shards 4 --no-tls --allow-insecure --data-root "$cluster/data"
-run_step sed -i 's/^memory = .*/memory = "256MiB"/' "$cluster/plimsoll.toml"
-for node in 1 2; do run_step run_cli init --node $node; done
-"$binary" --dir "$cluster" start --node 1 2>"$directory/east.log" &
-process_ids+=($!)
-for arguments in "start --node 2" "witness start"; do
-	nsenter --net="/proc/$namespace_pid/ns/net" "$binary" --dir "$cluster" $arguments 2>>"$directory/remote.log" &
-	process_ids+=($!)
-done
-poll_until 40 run_cli status --check || { cat "$directory"/*.log; report_setup_error "the cluster is not healthy"; }
-wait_until send_request $east -X PUT --data 0
-sleep 3
-call_east() { curl --silent --noproxy '*' --max-time 5 --data "$2" "http://$east:7401/v1/KeyValue/$1"; }
-call_west() { run_remotely curl --silent --noproxy '*' --max-time 5 --data "$2" "http://$west:7401/v1/KeyValue/$1"; }
-"$binary" --dir "$cluster" --endpoints "$east:7400" watch >"$directory/feed.jsonl" 2>"$directory/feed.log" &
+start_cluster 1 2 2
+"$binary" --dir "$cluster" --endpoints 10.77.0.1:7400 watch >"$directory/feed.jsonl" 2>"$directory/feed.log" &
 process_ids+=($!)
 sleep 2
-request=$(call_east Begin '{}' | jq --compact-output --arg key "$(printf lost/1 | base64)" \
-	'{transaction_id, read_point: {timeline: .read_point.timeline}, mutations: [{kind: "PUT", key: $key, value: "YQ=="}]}')
-run_step run_remotely ip link set far down
-call_east Commit "$request" | grep -q commit_timestamp || report_setup_error "east has not acknowledged the commit"
-run_step promote_west
-wait_until is_east_stopped
-is_permanent=$(call_west Resolve "{\"request\": $request}" | jq '.details[0].permanent')
-echo "before the replacement: permanent on west: $is_permanent; east: $(call_east Resolve "{\"request\": $request}")"
-if ! is_control_run; then
-	run_step ip address add "${ADDRESS:-$west}/32" dev lo
-	run_step mkdir "$directory/replacement"
-	sed "s|$west|${ADDRESS:-$west}|; s|$cluster/data|$directory/replacement/data|" "$cluster/plimsoll.toml" >"$directory/replacement/plimsoll.toml"
-	[ -z "${ADDRESS:-}" ] || run_step "$binary" --dir "$directory/replacement" init --node 2
-	"$binary" --dir "$directory/replacement" start --node 2 2>"$directory/replacement.log" &
-	process_ids+=($!)
+lose_commit_behind_partition
+is_permanent=$(resolve_lost_commit 2 | jq '.details[0].permanent')
+echo "before the replacement: permanent on west: $is_permanent; east: $(resolve_lost_commit 1)"
+if [ "${OWN_ADDRESS:-0}" = 1 ] && ! is_control_run; then
+	configure_new_standby 2
+	start_new_standby 2
+else
+	start_replacements empty 2
 fi
-is_reported() { [ "$(call_east Resolve "{\"request\": $request}" | jq .committed)" = true ]; }
 if poll_until 12 is_reported && [ "$is_permanent" = true ]; then record_failure "west calls the outcome permanently unknown, and east then reports the commit"; fi
 sleep 3
 cat "$directory/feed.jsonl" "$directory/feed.log"
-run_remote_cli get lost/1 && report_setup_error "west has the commit"
+run_cli_on_node 2 get lost/1 && report_setup_error "west has the commit"
 ! grep -q lost/1 "$directory/feed.jsonl" || record_failure "a feed of confirmed commits has delivered lost/1, which the promotion has lost"
 report_result "east neither reports nor delivers the lost commit"
