@@ -19,7 +19,8 @@
 //
 //   - Every attempt has a new transaction ID, and is applied at most once. A new
 //     attempt starts only after a definite answer that the previous one did not
-//     commit. A lost reply is resolved on another node, and not sent again.
+//     commit. A lost reply is resolved on another node, and not sent again. Only the
+//     retry of a one-shot transaction whose upload took over 10 s has no ID.
 //   - Every error except ErrOutcomeUnknown means that nothing was written.
 //   - No request goes to a timeline that the Client knows to have a descendant.
 //   - Within a timeline, the standby reads of one Client never go back in time.

@@ -52,7 +52,7 @@ type Error struct {
 	Message string
 	// Key is the key that caused the error, if there is one.
 	Key []byte
-	// TransactionID is set with ErrOutcomeUnknown.
+	// TransactionID is set with ErrOutcomeUnknown, unless the attempt had no ID.
 	TransactionID TransactionID
 	// Fork is set with ErrHistoryDiverged if the position of a Watch is above a fork. It is the last timestamp that was kept.
 	// It is zero if a resume token does not prove that the earlier commits were kept too.

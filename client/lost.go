@@ -21,7 +21,7 @@ const maxLookupIDCount = 10_000
 // LostState says what an operator has done with a lost transaction.
 type LostState uint8
 
-// The states of a LostTransaction. Only with LostApplied are its writes in the database.
+// The states of a LostTransaction. Only with LostApplied are its writes in the database, unless its outcome is unknown.
 const (
 	LostPending   = LostState(pb.LostTransaction_PENDING)
 	LostApplied   = LostState(pb.LostTransaction_APPLIED)
@@ -34,7 +34,7 @@ type LostTransaction struct {
 	EntryID string
 	ID      TransactionID
 	State   LostState
-	// Complete means that Mutations has all writes. OutcomeUnknown means that the transaction may have aborted.
+	// Complete means that Mutations has all writes. OutcomeUnknown means that the transaction may have aborted, or be live.
 	Complete, OutcomeUnknown bool
 	// Purged means that only EntryID, ID and State are left.
 	Purged bool

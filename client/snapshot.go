@@ -42,8 +42,9 @@ func (o SnapshotOptions) checkAge(age time.Duration) *Error {
 	return nil
 }
 
-// Snapshot is a read point that stays readable until Close, also while nodes restart and replicas
-// move. While it is open, the nodes keep its tables on disk. It is safe for concurrent use.
+// Snapshot is a read point that outlasts restarts of nodes and moves of replicas. It ends at Close, at a
+// switchover or promotion, or when a node runs low on space, because the nodes keep its tables on disk.
+// While a node that holds it is down, reads may fail with ErrUnavailable. It is safe for concurrent use.
 type Snapshot struct {
 	// reader is never modified, because its read point is fixed.
 	reader        reader

@@ -57,7 +57,8 @@ type AdminClient interface {
 	ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
 	// ReleaseSnapshots releases snapshots on this node. Call it on every node of their site.
 	ReleaseSnapshots(ctx context.Context, in *ReleaseSnapshotsRequest, opts ...grpc.CallOption) (*ReleaseSnapshotsResponse, error)
-	// ListLostTransactions reads one page of the primary's reconciliation log, in commit order.
+	// ListLostTransactions reads one page of the primary's reconciliation log, in the order of the entries' IDs.
+	// That is the commit order unless LostTransactionSummary.needs_sorting is set.
 	ListLostTransactions(ctx context.Context, in *ListLostTransactionsRequest, opts ...grpc.CallOption) (*ListLostTransactionsResponse, error)
 	// Searches the reconciliation log by transaction ID. It needs only the role read.
 	FindLostTransactions(ctx context.Context, in *FindLostTransactionsRequest, opts ...grpc.CallOption) (*FindLostTransactionsResponse, error)
@@ -254,7 +255,8 @@ type AdminServer interface {
 	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
 	// ReleaseSnapshots releases snapshots on this node. Call it on every node of their site.
 	ReleaseSnapshots(context.Context, *ReleaseSnapshotsRequest) (*ReleaseSnapshotsResponse, error)
-	// ListLostTransactions reads one page of the primary's reconciliation log, in commit order.
+	// ListLostTransactions reads one page of the primary's reconciliation log, in the order of the entries' IDs.
+	// That is the commit order unless LostTransactionSummary.needs_sorting is set.
 	ListLostTransactions(context.Context, *ListLostTransactionsRequest) (*ListLostTransactionsResponse, error)
 	// Searches the reconciliation log by transaction ID. It needs only the role read.
 	FindLostTransactions(context.Context, *FindLostTransactionsRequest) (*FindLostTransactionsResponse, error)

@@ -98,7 +98,7 @@ type LostTransaction struct {
 	// The keys of mutations that have been written or deleted since the fork, other than by applying entries.
 	// A pending entry also lists its absent keys if the record of deletions does not reach back to the fork.
 	ChangedKeys [][]byte `protobuf:"bytes,11,rep,name=changed_keys,json=changedKeys,proto3" json:"changed_keys,omitempty"`
-	// The transaction may have aborted: a missing shard was destroyed, or a vote survives only in a replica that
+	// The transaction may have aborted, or be live: a missing shard was destroyed, or a vote survives only in a replica that
 	// did not know it to be replicated. commit_timestamp is then fork_timestamp + 1, or a shard's vote.
 	OutcomeUnknown bool `protobuf:"varint,12,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
 	// Whether the transaction had conditions or reads. Absent if that is unknown: it

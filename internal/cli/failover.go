@@ -161,7 +161,8 @@ func newRejoinCommand(a *app) *cobra.Command {
 
 Every shard rolls back to the fork and moves its later commits to the
 reconciliation log. The command waits until the site has caught up; only what it
-missed crosses the link. See the lost commits with "plimsoll reconcile list".
+missed crosses the link, although a refill may read both copies.
+See the lost commits with "plimsoll reconcile list".
 
 If every replica of a shard is gone, name their nodes with --lost. That shard's
 part of the lost commits is given up, and a transaction that only it could have

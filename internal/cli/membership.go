@@ -33,7 +33,8 @@ waits until the replicas are balanced; interrupting it does not stop the moves.`
 If the standby cannot follow without the nodes, the command first lifts the lag
 limit, which returns once the other nodes have been refilled from the primary.
 It gives up the disks only of nodes that are down when it starts and stay down for
-5 s. If a node fails for good during its removal, repeat the command. It
+5 s. In a standby, only --force does so before their shards are refilled.
+If a node fails for good during its removal, repeat the command. It
 refuses a dead node that may hold the last copy of commits that a failover lost,
 or of a shard while the primary cannot refill it.`,
 		Args: cobra.MinimumNArgs(1),

@@ -15,7 +15,8 @@ func newUpgradeCommand(a *app) *cobra.Command {
 		Long: `Let the nodes use the formats and features of their new binary.
 
 Run this once every node of both sites and the witness have been restarted with it.
-Until then a node can return to the previous binary; afterwards it cannot.`,
+Until then, in a rolling upgrade, a node that has kept its disk can return to the
+previous binary; afterwards it cannot.`,
 		Args: cobra.NoArgs,
 	}
 	procedure := newProcedureCommand(a, pb.ProcedureKind_FINALIZE_UPGRADE, finalize, findSiteToFinalize)

@@ -31,8 +31,8 @@ the previous witness need not. No node has to restart.`,
 		Short: "Continue without a witness",
 		Long: `Continue without a witness. Both sites must answer; the witness need not.
 
-Afterwards, stop the witness, and delete the [witness] section and
-auto_suspend_delay from the configuration file.`,
+Afterwards, stop the witness, and delete the [witness] section, auto_suspend_delay
+and auto_failover_delay from the configuration file.`,
 		Args: cobra.NoArgs,
 	}
 	newProcedureCommand(a, pb.ProcedureKind_REMOVE_WITNESS, remove, findPrimarySite)
