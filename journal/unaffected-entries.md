@@ -14,7 +14,7 @@ The question is now whether the entry's keys are exactly as its transaction saw 
 | A debit has read a lost credit, which the operator dismisses, or which is not merged yet | The pass remembers the keys of entries that were dismissed after the later one's fork |
 | A second failover loses the repeat too, so no client's write is left | Likewise for applied entries of another timeline |
 
-A repeat that shares no key with the original is a different transaction to the store. Nothing can detect it.
+A repeat that writes no key of the original is detected [if it reads one](bugs/conditional-repeat-applied-twice.md), and [otherwise not](bugs/blind-repeat-applied-twice.md).
 
 ## Recording reads
 

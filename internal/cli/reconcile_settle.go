@@ -34,6 +34,9 @@ then exits with an error. It always refuses:
     other keys. --include-inserts applies these too, and keeps the other checks;
   - an entry with a key that a client has written or deleted since the fork, even
     as part of a range, because the client may have repeated the transaction;
+  - an entry with a key that a commit has read or checked since the fork, or that
+    shares a hash tag or a prefix with a range that one has read, for that reason;
+  - an entry from a fork before deployment version 5, which records those reads;
   - an entry whose conditions or reads may no longer hold: they were on keys that
     it does not write, or an earlier entry on one of its keys has been dismissed;
   - an entry that may repeat an applied entry of another failover;

@@ -18,12 +18,12 @@ type stepRow struct {
 // stepRows is nil for a request without steps, in which no key is repeated.
 type stepRows map[string]stepRow
 
-// listSteps returns the mutations that evaluate applies in order.
+// listSteps returns the mutations that evaluate applies in order. They lack the read marks, whose Adds cannot fail.
 func listSteps(t *transaction) kv.Mutations {
 	if len(t.request.Steps) > 0 {
 		return t.request.Steps
 	}
-	return t.claim.Mutations
+	return t.request.Mutations
 }
 
 // applyStep advances row, the state of step's key, and stores it. An Add must have been checked.

@@ -161,7 +161,7 @@ func listEvaluatedKeys(t *transaction) [][]byte {
 	for _, condition := range t.request.Conditions {
 		keys = append(keys, condition.Key)
 	}
-	for mutation := range t.claim.Mutations.All() {
+	for mutation := range kv.Mutations(t.request.Mutations).All() {
 		if mutation.Kind == kv.Add {
 			keys = append(keys, mutation.Key)
 		}

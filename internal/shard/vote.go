@@ -48,7 +48,7 @@ func (l *primaryLeader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 	t := l.transactions.recycled.Take()
 	*t = transaction{id: id, fingerprint: fingerprint, request: request, coordinator: from, claim: newClaim(request)}
 	if l.isRecordingDeletions() {
-		t.claim.Mutations = l.addTombstones(request)
+		t.claim.Mutations = l.addTombstones(request, t.claim.ReadKeys)
 	}
 	l.transactions.byID.Put(id, t)
 	l.epochs.recordActivity()
@@ -76,17 +76,19 @@ func (l *primaryLeader) isRecordingDeletions() bool {
 	return l.site.isRecordingDeletions || l.site.GetMode().GetTimeline() != l.mode.Timeline
 }
 
-// addTombstones returns the mutations of request, followed by the tombstones of its deletions.
-func (l *primaryLeader) addTombstones(request *wire.Prepare) kv.Mutations {
+// addTombstones returns the mutations of request, followed by the tombstones of its deletions, and by the marks of readKeys and its read ranges.
+func (l *primaryLeader) addTombstones(request *wire.Prepare, readKeys [][]byte) kv.Mutations {
 	mutations := kv.Mutations(request.Mutations).WithTombstones()
 	if !l.site.Allows(version.V5) && l.site.GetMode().GetTimeline() == l.mode.Timeline {
 		return mutations
 	}
-	var deleted []kv.Range
-	for _, keyRange := range request.ReadRanges[max(len(request.ReadRanges)-int(request.DeletedRangeCount), 0):] {
-		deleted = append(deleted, toRange(keyRange))
+	var ranges []kv.Range
+	for _, keyRange := range request.ReadRanges {
+		ranges = append(ranges, toRange(keyRange))
 	}
-	return mutations.WithRangeTombstones(deleted, l.shard, len(l.site.Shards))
+	scannedCount, shardCount := max(len(ranges)-int(request.DeletedRangeCount), 0), len(l.site.Shards)
+	mutations = mutations.WithRangeTombstones(ranges[scannedCount:], l.shard, shardCount)
+	return mutations.WithReadMarks(readKeys, ranges[:scannedCount], l.shard, shardCount)
 }
 
 func newClaim(request *wire.Prepare) locks.Claim {

@@ -9,7 +9,7 @@
 **Fix.** A primary that has lost nothing exports every commit that its standby does. So lost batches and chunks record whether a standby has exported them, and a primary's chunk replaces the standby's, never the reverse.
 Entries with a chunk from only the standby are a history of their own. Even blind puts of the two need a review, because their timestamps may have been issued twice. A purge keeps that bit in the mark. It needs deployment version 5.
 
-**Open.** Entries that are merged at version 4 lack that bit, and count as one history after the finalization (`unfinalized-merge-mixes-histories`, found by an independent tester (a model), on the order of entries).
+**Version 4.** Entries that are merged at version 4 lack that bit, so [they need their IDs](unfinalized-merge-mixes-histories.md).
 
 **Rejected.** Lowering the fork after every promotion would send each lost insert to a review.
 

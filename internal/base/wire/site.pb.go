@@ -490,7 +490,7 @@ type Timeline struct {
 	KeepsAllCommits bool `protobuf:"varint,301,opt,name=keeps_all_commits,json=keepsAllCommits,proto3" json:"keeps_all_commits,omitempty"`
 	// Set if an automatic failover began it. The parent's primary then rejoins by itself. From deployment version 4.
 	AutoFailover *plimsollv1.AutoFailover `protobuf:"bytes,320,opt,name=auto_failover,json=autoFailover,proto3" json:"auto_failover,omitempty"`
-	// It began at deployment version 5 or later. Deleted ranges then leave tombstones too, and a row marks the end of the recording.
+	// It began at deployment version 5 or later. Deleted ranges then leave tombstones too, reads leave marks, and a row marks the end of the recording.
 	HasRangeTombstones bool `protobuf:"varint,540,opt,name=has_range_tombstones,json=hasRangeTombstones,proto3" json:"has_range_tombstones,omitempty"`
 	// Its epochs are at or above this one. Zero if a binary below version 5 has started it.
 	FirstEpoch uint64 `protobuf:"varint,541,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`

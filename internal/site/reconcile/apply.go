@@ -87,8 +87,10 @@ func checkKeys(entry *pb.LostTransaction, states []keyState, request *pb.SettleL
 }
 
 // checkApply returns why request must not apply entry, or nil. states starts with one element per mutation.
-func (log Log) checkApply(entry *pb.LostTransaction, states []keyState, request *pb.SettleLostTransactionsRequest) error {
-	return cmp.Or(checkKeys(entry, states, request), log.checkReads(entry, request), checkInserts(entry, states, request))
+func (log Log) checkApply(entry *pb.LostTransaction, states []keyState, marks readMarks, request *pb.SettleLostTransactionsRequest) error {
+	return cmp.Or(
+		checkKeys(entry, states, request), log.checkReads(entry, request), checkInserts(entry, states, request), log.checkUnread(entry, states, marks, request),
+	)
 }
 
 // planApply adds entry's mutations to commit, with their receipts and with

@@ -60,8 +60,8 @@ type keyState struct {
 	fork, highestFork uint64
 	// hasTombstones means that every deletion since the fork raises the tombstone's version.
 	hasTombstones bool
-	// hasRangeTombstones means that ranges have left tombstones too.
-	hasRangeTombstones bool
+	// hasReadMarks means that every read since the fork has left a mark, and every deleted range a tombstone.
+	hasReadMarks bool
 	// tombstoneStart is the lowest fork since which that holds, or zero if there is none.
 	tombstoneStart uint64
 }
@@ -172,12 +172,13 @@ func (log Log) readTombstoneCoverage(ctx context.Context, entries []*pb.LostTran
 		tombstoneStart = min(cmp.Or(tombstoneStart, timeline.ForkTimestamp), timeline.ForkTimestamp)
 	}
 	for _, entry := range entries {
-		timelineIndex := slices.IndexFunc(recording, func(timeline *wire.Timeline) bool { return timeline.ForkTimestamp == entry.ForkTimestamp })
+		hasTombstones := slices.ContainsFunc(recording, func(timeline *wire.Timeline) bool { return timeline.ForkTimestamp == entry.ForkTimestamp })
+		hasReadMarks := slices.ContainsFunc(recording, func(timeline *wire.Timeline) bool { return marksReadsAfter(timeline, entry) })
 		for index, mutation := range entry.Mutations {
 			state := &states[index]
 			state.isInLostRange = state.row.version == 0 && log.lostRanges.coversKey(entry, mutation.Key, log.ShardCount)
 			state.fork, state.highestFork, state.tombstoneStart = entry.ForkTimestamp, max(highestFork, entry.ForkTimestamp), tombstoneStart
-			state.hasTombstones, state.hasRangeTombstones = timelineIndex >= 0, timelineIndex >= 0 && recording[timelineIndex].HasRangeTombstones
+			state.hasTombstones, state.hasReadMarks = hasTombstones, hasReadMarks
 		}
 		states = states[len(entry.Mutations):]
 	}

@@ -16,7 +16,12 @@ import (
 // previewEntries is settleEntries for a dry run.
 func (p *settlePass) previewEntries(ctx context.Context, entries []*pb.LostTransaction) error {
 	isOmitted := func(entry *pb.LostTransaction) bool { return !p.isSelected(entry) }
-	states, err := p.log.readKeyStates(ctx, slices.DeleteFunc(slices.Clone(entries), isOmitted)...)
+	selected := slices.DeleteFunc(slices.Clone(entries), isOmitted)
+	marks, err := p.log.fetchReadMarks(ctx, p.request, selected...)
+	if err != nil {
+		return err
+	}
+	states, err := p.log.readKeyStates(ctx, selected...)
 	if err != nil {
 		return err
 	}
@@ -31,7 +36,7 @@ func (p *settlePass) previewEntries(ctx context.Context, entries []*pb.LostTrans
 		result, state := &p.results[p.resultIndexes[entry.Id]], entry.State
 		if p.admitEntry(entry) && p.isApplying() {
 			p.previewedValues.updateStates(entry, states)
-			if *result = p.log.checkApply(entry, states, p.request); *result == nil {
+			if *result = p.log.checkApply(entry, states, marks, p.request); *result == nil {
 				*result = p.previewedValues.applyEntry(entry, states)
 			}
 		}

@@ -143,15 +143,20 @@ func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, 
 		_, err := log.commit(ctx, commit)
 		return err
 	}
+	marks, err := log.fetchReadMarks(ctx, request, entry)
+	if err != nil {
+		return err
+	}
 	states, err := log.readKeyStates(ctx, entry)
 	if err != nil {
 		return err
 	}
-	if refusal := log.checkApply(entry, states, request); refusal != nil {
+	if refusal := log.checkApply(entry, states, marks, request); refusal != nil {
 		// Another request may have applied this entry and its successors.
 		return cmp.Or(log.requireNoMark(ctx, mark), refusal)
 	}
 	planApply(commit, entry, states, request, isContended)
+	marks.requireUnchanged(commit)
 	if !mayOverwrite(entry, request) {
 		log.requireNoNewRangeTombstones(commit, entry, states)
 	}

@@ -9,7 +9,8 @@ import (
 )
 
 // An entry is unaffected if its transaction provably would do now what it did, and nobody has done that since.
-// This file has the part of the proof that needs the rows, and settledwrites.go the part that needs the earlier entries.
+// This file has the part of the proof that needs the rows, readmarks.go the part that needs
+// the reads of clients, and settledwrites.go the part that needs the earlier entries.
 
 // requiresUnaffected reports whether request names entries that nobody has reviewed.
 func requiresUnaffected(request *pb.SettleLostTransactionsRequest) bool {
@@ -51,15 +52,11 @@ func skipsInserts(request *pb.SettleLostTransactionsRequest) bool {
 }
 
 // checkInserts returns an error if entry creates a row and request does not permit that. A repeat under other keys
-// leaves no trace on an absent key. states starts with one element per mutation.
+// leaves no trace unless it reads the absent key. states starts with one element per mutation.
 func checkInserts(entry *pb.LostTransaction, states []keyState, request *pb.SettleLostTransactionsRequest) error {
 	for index, mutation := range entry.Mutations {
-		switch state := states[index]; {
-		case state.exists || mutation.Kind == pb.Mutation_DELETE || !requiresUnaffected(request):
-		case skipsInserts(request):
+		if skipsInserts(request) && !states[index].exists && mutation.Kind != pb.Mutation_DELETE {
 			return fmt.Errorf("the entry creates key %q, and its client may have repeated it under other keys; dismiss it, or pass its ID or --include-inserts", mutation.Key)
-		case !state.hasRangeTombstones && !mayOverwrite(entry, request):
-			return newReviewError("key %q is absent, and the fork or a later timeline precedes deployment version 5, which records deleted ranges", mutation.Key)
 		}
 	}
 	return nil

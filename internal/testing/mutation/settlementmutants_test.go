@@ -10,6 +10,26 @@ var settlementMutants = []mutant{
 		replacement: `return false`,
 	},
 	{
+		name: "P8 settlement: a read leaves no mark", test: "TestReadsLeaveMarksWhileDeletionsAreRecorded",
+		original:    `return mutations.WithReadMarks(readKeys, ranges[:scannedCount], l.shard, shardCount)`,
+		replacement: `return mutations`,
+	},
+	{
+		name: "P8 settlement: apply --all ignores read marks", test: "TestEntryWhoseKeyWasReadNeedsItsID",
+		original:    `if marks.versions[mark] > entry.ForkTimestamp {`,
+		replacement: `if marks.versions[mark] > entry.ForkTimestamp && false {`,
+	},
+	{
+		name: "P8 settlement: an apply ignores a concurrent read", test: "TestReadDuringApplyIsNoticed",
+		original:    `marks.requireUnchanged(commit)`,
+		replacement: ``,
+	},
+	{
+		name: "P8 settlement: apply --all trusts a fork without read marks", test: "TestEntryNeedsItsIDIfReadsWereNotRecorded",
+		original:    `if !states[index].hasReadMarks {`,
+		replacement: `if !states[index].hasReadMarks && false {`,
+	},
+	{
 		name: "P8 settlement: a range delete leaves no tombstone", test: "TestApplyOfLostRangeDeleteKeepsLaterWrites",
 		original:    `prepares[shards.FindIndex(shard)].DeletedRangeCount++`,
 		replacement: `_ = shard`,

@@ -200,9 +200,36 @@ func (s *simulation) findChangedKeys(final finalState) map[string]bool {
 	return isChanged
 }
 
+// findReadKeys returns the keys of the entries of final on which a commit on its timeline has depended. isMarked also has those that only share a range's mark.
+func (s *simulation) findReadKeys(final finalState) (isRead, isMarked map[string]bool) {
+	isRead, isMarked = map[string]bool{}, map[string]bool{}
+	var ranges []kv.Range
+	for _, t := range s.history.transactionOrder {
+		if t.timeline != final.timeline || t.commitTimestamp == 0 {
+			continue
+		}
+		for _, key := range listReadKeys(t.request) {
+			isRead[string(key)] = true
+		}
+		for _, keys := range t.request.ReadRanges {
+			ranges = append(ranges, kv.Range{Start: keys.Start, End: keys.End})
+		}
+	}
+	shardCount := len(s.monitor.siteStates[east].Shards)
+	for _, entry := range s.decodeEntries(final) {
+		for _, mutation := range entry.Mutations {
+			key, shard, marks := string(mutation.Key), kv.ShardOfKey(mutation.Key, shardCount), kv.ListReadMarks(mutation.Key, shardCount)
+			isRead[key] = isRead[key] || slices.ContainsFunc(ranges, func(keys kv.Range) bool { return keys.Contains(mutation.Key) })
+			isMarked[key] = isRead[key] || slices.ContainsFunc(ranges, func(keys kv.Range) bool { return slices.Contains(marks, kv.NewRangeReadMark(keys, shard, shardCount)) })
+		}
+	}
+	return isRead, isMarked
+}
+
 // checkEntryStates fails if an entry was applied that had to be skipped. It returns an error if one is pending without a reason.
 func (s *simulation) checkEntryStates(after finalState, request *pb.SettleLostTransactionsRequest) (err error) {
 	isChanged := s.findChangedKeys(after)
+	isRead, isMarked := s.findReadKeys(after)
 	var skipped []*pb.Mutation
 	isBlocked := func(mutation *pb.Mutation) bool {
 		return slices.ContainsFunc(skipped, func(earlier *pb.Mutation) bool {
@@ -224,9 +251,12 @@ func (s *simulation) checkEntryStates(after finalState, request *pb.SettleLostTr
 		mayRepeatEntry := request.OnlyUnaffected && slices.ContainsFunc(entry.Mutations, func(mutation *pb.Mutation) bool {
 			return cmp.Or(firstTimelines[string(mutation.Key)], entry.Timeline) != entry.Timeline
 		})
+		dependsOn := func(keys map[string]bool) bool {
+			return request.OnlyUnaffected && !mayOverwrite && slices.ContainsFunc(entry.Mutations, func(mutation *pb.Mutation) bool { return keys[string(mutation.Key)] })
+		}
 		switch {
 		case entry.State == pb.LostTransaction_PENDING:
-			if entry.Complete && !hasUnknownReads && !mayRepeatEntry && !slices.ContainsFunc(entry.Mutations, mayBeRefused) {
+			if entry.Complete && !hasUnknownReads && !mayRepeatEntry && !dependsOn(isMarked) && !slices.ContainsFunc(entry.Mutations, mayBeRefused) {
 				err = fmt.Errorf("the entry {%v} is pending, although no client has changed its keys", entry)
 			}
 			skipped = append(skipped, entry.Mutations...)
@@ -237,6 +267,8 @@ func (s *simulation) checkEntryStates(after finalState, request *pb.SettleLostTr
 			s.fail("P8 apply", "the entry {%v} has overwritten or repeated a client's write", entry)
 		case hasUnknownReads || mayRepeatEntry && !isIdempotent:
 			s.fail("P8 apply", "the entry {%v} was applied, although it may be a repeat or its reads may not hold", entry)
+		case dependsOn(isRead):
+			s.fail("P8 apply", "the entry {%v} was applied, although a commit since the fork has read one of its keys", entry)
 		default:
 			for _, mutation := range entry.Mutations {
 				firstTimelines[string(mutation.Key)] = cmp.Or(firstTimelines[string(mutation.Key)], entry.Timeline)

@@ -160,12 +160,17 @@ func (s *simulation) checkExportedMutations(t *transaction, entry *pb.LostTransa
 	}
 }
 
-func readsUnwrittenKey(request *pb.CommitRequest) bool {
+// listReadKeys returns the keys of the reads and conditions of request.
+func listReadKeys(request *pb.CommitRequest) [][]byte {
 	keys := slices.Clone(request.ReadKeys)
 	for _, condition := range request.Conditions {
 		keys = append(keys, condition.Key)
 	}
-	return len(request.ReadRanges) > 0 || slices.ContainsFunc(keys, func(key []byte) bool {
+	return keys
+}
+
+func readsUnwrittenKey(request *pb.CommitRequest) bool {
+	return len(request.ReadRanges) > 0 || slices.ContainsFunc(listReadKeys(request), func(key []byte) bool {
 		return !slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return bytes.Equal(mutation.Key, key) })
 	})
 }

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A failover loses a debit of an existing row. Its client repeats it on another account, on the condition that the first is still undebited.
 # `apply --all` must not debit a second time. With CONTROL=1, the repeat also writes the row of its condition.
-# expected-failure: has debited card/1, although card/2 was debited
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 extra_statements=()
 ! is_control_run || extra_statements=('put card/1 1000')

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # All nodes run the new binary at deployment version 4. The primary is reverted unnoticed, and books berths that only the standby has as booked. After a failover,
 # a failback before the merge, and the rejoin, the upgrade is finalized. `apply --all` must not apply both bookings. CONTROL=1 finalizes before the revert.
-# expected-failure: berths are booked twice
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$(dirname "$0")/../lib/disk_snapshots.sh" || exit 2
 source "$(dirname "$0")/../lib/upgrade.sh" || exit 2
