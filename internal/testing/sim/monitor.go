@@ -103,9 +103,7 @@ func countEpochsUpTo(epochs []issuedEpoch, epoch kv.Epoch) int {
 
 func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 	s.checkVersion(from, message)
-	if prepare, isPrepare := message.(*wire.Prepare); isPrepare {
-		s.observePrepare(to, prepare)
-	}
+	s.observePrepare(from, to, message)
 	s.observeStart(from, to, message)
 	switch message := message.(type) {
 	case *wire.QuorumRecoveryOrder, *wire.QuorumRecoveryTerm:

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -69,44 +68,6 @@ func (s *simulation) checkUnknownOutcome(entry *pb.LostTransaction) {
 	if entry.Complete || !slices.ContainsFunc(entry.MissingShards, s.isDestroyed) && !s.mayHaveUncertainVote(entry) {
 		s.fail("P8 export", "the entry {%v} has an unknown outcome, and the destroyed shards are %v", entry, s.faults.destroyedShards)
 	}
-}
-
-type shardReplica struct {
-	machine *machine
-	shard   uint32
-}
-
-type observedPrepare struct {
-	id   kv.TxnID
-	time time.Duration
-}
-
-// uncommittedTail bounds the times of the prepares whose votes a surviving follower can have without their commit index.
-type uncommittedTail struct{ start, end time.Duration }
-
-func (s *simulation) observePrepare(to *machine, prepare *wire.Prepare) {
-	if prepares, recipient := s.faults.preparesByReplica, (shardReplica{to, prepare.Shard}); prepares != nil {
-		prepares[recipient] = append(prepares[recipient], observedPrepare{prepare.TxnID(), s.now})
-	}
-}
-
-// mayHaveUncertainVote reports whether entry has all of its parts, of which the survivor of `node recover`
-// can have voted on one itself, or can have received one without its commit index.
-func (s *simulation) mayHaveUncertainVote(entry *pb.LostTransaction) bool {
-	if loss := s.faults.historyLoss; loss == nil || !loss.isRecovery || len(entry.MissingShards) > 0 {
-		return false
-	}
-	id, _ := kv.DecodeTxnID(entry.TransactionId)
-	for recipient, prepares := range s.faults.preparesByReplica {
-		tail, isLostLeader := s.faults.uncommittedTailsByLeader[recipient]
-		for _, prepare := range prepares {
-			isInTail := isLostLeader && tail.start <= prepare.time && prepare.time <= tail.end
-			if prepare.id == id && (isInTail || slices.Contains(s.faults.survivingLeaders, recipient)) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // lacksDestroyedPart reports whether a destroyed shard explains why entry is incomplete. The

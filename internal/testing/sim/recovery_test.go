@@ -70,9 +70,9 @@ func (s *simulation) retainLogs(site string, retainsLog bool) {
 }
 
 func (s *simulation) loseMajority(p *process) {
-	// maxCommitIndexDelay bounds the time from a prepare until a follower has stored that its vote is committed, which it does with the next
-	// close record. The prepare, both appends and an acknowledgement cross the network, and each append can wait for a running sync.
-	maxCommitIndexDelay := timing.ActiveCloseInterval + timing.TickInterval + 4*s.scenario.siteLatency + 4*s.scenario.syncLatency
+	// maxCommitIndexDelay bounds the time from the append of a vote until a follower has stored that it is committed, which it does with the next
+	// close record. Both appends and an acknowledgement cross the network, and each append can wait for a running sync.
+	maxCommitIndexDelay := timing.ActiveCloseInterval + timing.TickInterval + 3*s.scenario.siteLatency + 4*s.scenario.syncLatency
 	s.faults.preparesByReplica, s.faults.uncommittedTailsByLeader = map[shardReplica][]observedPrepare{}, map[shardReplica]uncommittedTail{}
 	leadersByShard, stopRecording := s.recordLeaders()
 	s.retainLogs(west, s.drawChance(0.7))
