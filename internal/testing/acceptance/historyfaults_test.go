@@ -60,6 +60,7 @@ func (r *run) recoverPrimary() {
 	r.waitForCommits()
 	start := r.getTime()
 	r.requireNoError(r.cluster.Wipe(lost...))
+	survivorLog := r.copyLog(nodes[2])
 	r.requireNoError(r.runCommand(nil, "node", "recover", "--lost", fmt.Sprintf("%d,%d", lost[0], lost[1]), "--force"))
 	status, err := r.fetchSiteStatus(r.primary)
 	r.requireNoError(err)
@@ -68,14 +69,15 @@ func (r *run) recoverPrimary() {
 	r.history.Forks = append(r.history.Forks, history.Fork{
 		Interval: history.Interval{Start: start, End: r.getTime()}, IsForced: true,
 		Timeline: result.Timeline, Parent: history.Position{Timeline: r.timeline, Timestamp: result.ForkTimestamp},
-		LossWindow: &history.Interval{Start: time.UnixMilli(result.LossWindow.StartUnixMs).Sub(r.startTime), End: history.OpenEnd},
+		LossWindow:       &history.Interval{Start: time.UnixMilli(result.LossWindow.StartUnixMs).Sub(r.startTime), End: history.OpenEnd},
+		UncommittedVotes: r.listUncommittedVotes(survivorLog),
 	})
 	r.recoveredTimelines, r.timeline = append(r.recoveredTimelines, r.timeline), result.Timeline
 	r.startNodes(lost...)
 }
 
 // isUndecidedAfterRecovery reports whether entry has only some prepares of a transaction that `node recover` or `rejoin --lost` has interrupted.
-// Such an entry cannot be applied. It stands for an acknowledged commit only if that has directly preceded the fault, and is whole.
+// Such an entry cannot be applied. It stands for an acknowledged commit only if the survivor's log lacked the proof of that commit.
 func (r *run) isUndecidedAfterRecovery(entry exportedEntry, timeline history.TimelineID) bool {
 	return entry.OutcomeUnknown && !entry.Complete && slices.Contains(r.recoveredTimelines, timeline)
 }

@@ -92,6 +92,39 @@ func TestLostMajorityKeepsAcknowledgedCommit(t *testing.T) {
 	}))
 }
 
+// The survivor has the commit, but only the two lost disks had its commit index. See journal/bugs/acceptance-drops-undecided-entry.md.
+func TestAcknowledgedCommitWithoutCommitIndexHasCompleteEntry(t *testing.T) {
+	t.Parallel()
+	knownissue.RequireFailure(t, "^P8 export at .*has only an entry with an unknown outcome", checkScriptAlone(Options{standbyShapes: []siteShape{{}}}, func(s *simulation, p *process) {
+		replicas, key := s.listReplicasOfFirstShard(), s.findKeyOfFirstShard(paddingPrefix)
+		survivor, hasVote := replicas[2], false
+		replicas[1].crash(true)
+		stopDropping := s.dropMessages(func(_, to *machine, message wire.Message) bool {
+			raft, isRaft := message.(*wire.Raft)
+			if !isRaft || to != survivor || raft.Shard != 0 {
+				return false
+			}
+			isDropped := hasVote
+			hasVote = hasVote || len(s.listAppendedVotes(raft)) > 0
+			return isDropped
+		})
+		s.requirePut(p, replicas[0], key)
+		order, survivors := s.wipeMachines(replicas[:2])
+		stopDropping()
+		s.recordHistoryLoss(&historyLoss{survivor: east})
+		s.runRecovery(p, survivors, order)
+		s.startLostNodes(order)
+		final := s.readConvergedState(p)
+		switch entries := s.listEntriesOfKeys(final, key); {
+		case final.hasRow(key) || slices.ContainsFunc(entries, (*pb.LostTransaction).GetComplete):
+		case len(entries) == 1 && entries[0].OutcomeUnknown:
+			s.fail("P8 export", "the acknowledged row %q has only an entry with an unknown outcome", key)
+		default:
+			s.fail("P8 export", "the acknowledged row %q has the entries %v", key, entries)
+		}
+	}))
+}
+
 // The only survivor does not know that its prepare is committed, so the live rows could be those of another transaction. See journal/undecided-prepares.md.
 func TestUncertainPrepareOfLiveTransactionHasNoEntry(t *testing.T) {
 	t.Parallel()

@@ -215,10 +215,15 @@ var doctoredHistories = []struct {
 	{"promotion drops a visible commit", BoundedLoss, "was then promoted", func(h *History) { h.Forks[0].Parent.Timestamp = 15 }},
 
 	{"entry is missing", Reconciliation, "has no entry", func(h *History) { h.LostEntries = nil }},
-	{"entry of an old commit is undecided", Reconciliation, "has an unknown outcome", func(h *History) { h.LostEntries, h.UndecidedEntries = nil, h.LostEntries }},
+	{"entry of a proven commit is undecided", Reconciliation, "has an unknown outcome", func(h *History) {
+		h.LostEntries, h.UndecidedEntries, h.Forks[1].Start = nil, h.LostEntries, h.getOperation("lost").End
+	}},
+	{"entry of an old commit is undecided", Reconciliation, "still lacked its commit index", func(h *History) {
+		h.LostEntries, h.UndecidedEntries, h.Forks[1].UncommittedVotes = nil, h.LostEntries, []string{"lost"}
+	}},
 	{"undecided entry lacks a write", Reconciliation, "its undecided entry has", func(h *History) {
 		h.LostEntries, h.UndecidedEntries, h.Forks[1].Start = nil, h.LostEntries, h.getOperation("lost").End
-		h.UndecidedEntries[0].Mutations = h.UndecidedEntries[0].Mutations[1:]
+		h.UndecidedEntries[0].Mutations, h.Forks[1].UncommittedVotes = h.UndecidedEntries[0].Mutations[1:], []string{"lost"}
 	}},
 	{"undecided entry is applied", Reconciliation, "has been applied", func(h *History) { h.UndecidedEntries = h.LostEntries }},
 	{"entry lacks a shard", Reconciliation, "only one is exported", func(h *History) {

@@ -184,6 +184,8 @@ type Fork struct {
 	IsLimitLifted bool
 	// LossWindow is nil if the command reported that nothing is lost.
 	LossWindow *Interval
+	// UncommittedVotes has the IDs of the transactions with a vote above a commit index in the log of the survivor of `node recover`.
+	UncommittedVotes []string
 }
 
 // Probe is a strict read of all contended keys, begun while a majority of every

@@ -125,19 +125,21 @@ func (c *checker) checkAcknowledgedCommit(committed commit, found evidence) {
 // maxCommitIndexDelay bounds how long a follower's log can hold an acknowledged commit without its leader's proof of that.
 const maxCommitIndexDelay = time.Second
 
-// checkUndecidedEntry takes an acknowledged commit above a fork. If its leader was destroyed right after the acknowledgment,
-// the survivor has all of its writes, but cannot know that they were committed.
+// checkUndecidedEntry takes an acknowledged commit above a fork. Its outcome may be unknown only if the
+// survivor's disk had a vote of it above the commit index, which is also the state after an abort by the lost replicas.
 func (c *checker) checkUndecidedEntry(committed commit) {
 	operation := committed.operation
 	index := slices.IndexFunc(c.UndecidedEntries, func(entry LostEntry) bool { return entry.TransactionID == operation.TransactionID })
-	isRecent := slices.ContainsFunc(c.Forks, func(fork Fork) bool {
-		return fork.Parent.Timeline == committed.Timeline && operation.End >= fork.Start-maxCommitIndexDelay
+	forkIndex := slices.IndexFunc(c.Forks, func(fork Fork) bool {
+		return fork.Parent.Timeline == committed.Timeline && slices.Contains(fork.UncommittedVotes, operation.TransactionID)
 	})
 	switch {
 	case index < 0:
 		c.addViolation(Reconciliation, "%v was acknowledged at %v, above a fork, and has no entry", operation, committed.Position)
-	case !isRecent:
-		c.addViolation(Reconciliation, "%v was acknowledged over %v before its fork, and its entry has an unknown outcome", operation, maxCommitIndexDelay)
+	case forkIndex < 0:
+		c.addViolation(Reconciliation, "the entry of %v has an unknown outcome, although no survivor had a vote of it above the commit index", operation)
+	case operation.End < c.Forks[forkIndex].Start-maxCommitIndexDelay:
+		c.addViolation(Reconciliation, "%v was acknowledged over %v before its fork, and the survivor still lacked its commit index", operation, maxCommitIndexDelay)
 	case !slices.Equal(sortMutations(c.UndecidedEntries[index].Mutations), sortMutations(committed.attempt.Mutations)):
 		c.addViolation(Reconciliation, "%v wrote %.40v, and its undecided entry has %.40v", operation, committed.attempt.Mutations, c.UndecidedEntries[index].Mutations)
 	}
