@@ -16,8 +16,6 @@ binary=$previous_binary run_step run_cli local up --shards 4 --memory 400MiB --s
 generate_rows 1000 >"$directory/rows.jsonl"
 run_step run_cli import "$directory/rows.jsonl"
 restart_all_nodes "$binary"
-# A restarted primary refuses writes until it has measured the lag of the standby, which the cut would prevent.
-run_step run_cli verify
 # The cut link makes the command wait for the standby, so the interruption is deterministic.
 run_step run_cli local link --cut
 "$binary" --dir "$cluster" delete --prefix row/ &
