@@ -49,7 +49,8 @@ type ChangeBatch struct {
 	Resolved Timestamp
 	// ResolvedTime is a lower bound on the Time of all later transactions.
 	ResolvedTime time.Time
-	// Timeline is the one on which the timestamps of this batch were issued.
+	// Timeline is the one on which the timestamps of this batch were issued. After restored disks, the new one
+	// also has the kept commits of the last moments before the restore, so match a Result by its transaction ID.
 	Timeline TimelineID
 	// Token resumes the feed after this batch.
 	Token ResumeToken

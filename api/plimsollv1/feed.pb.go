@@ -284,6 +284,7 @@ type WatchResponse struct {
 	// No later transaction of the stream has a lower wall_time.
 	ResolvedWallTime int64 `protobuf:"varint,3,opt,name=resolved_wall_time,json=resolvedWallTime,proto3" json:"resolved_wall_time,omitempty"`
 	// The timeline on which the timestamps of this response were issued. No response spans a fork.
+	// After restored disks, the new timeline also has the kept commits of the last moments before the restore.
 	Timeline uint64 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// Resumes after this response. To resume after one of its transactions,
 	// replace the last 24 bytes by that transaction's big-endian timestamp and its id. If its
