@@ -3,6 +3,8 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [A continuous backup reported a restorable time although its log did not continue its base](backup-keeps-base-without-log.md)
+- [After a restore, the feed names the new timeline for the last kept commits](feed-relabels-kept-commits.md)
 - [A paused node of a replaced primary answers at an earlier read point](paused-node-reads-lost-row.md)
 - [A replaced primary acknowledged a repeat that joined a running commit](repeat-joins-commit-after-fence.md)
 - [An empty standby node granted leases for its predecessor](empty-node-beside-copy-grants-leases.md)

@@ -180,7 +180,8 @@ func (a *Archive) Refresh(ctx context.Context) error {
 	return a.Refresh(ctx)
 }
 
-// FindLogEnd returns the last segment that continues base without a gap or a missing segment. It is zero if the log does not reach base.
+// FindLogEnd returns the last segment that continues base without a gap or a missing segment. It is zero if the log does not reach base,
+// or if its segment after base is not the one that base was stored for.
 func (a *Archive) FindLogEnd(ctx context.Context, base *Snapshot) (changelog.Header, error) {
 	start := base.LogStart
 	if start.Sequence < a.listStart {
@@ -200,6 +201,11 @@ func (a *Archive) FindLogEnd(ctx context.Context, base *Snapshot) (changelog.Hea
 	index := slices.IndexFunc(a.runs, func(run changelog.Run) bool { return run.Contains(start.Sequence) })
 	if index < 0 {
 		return changelog.Header{}, nil
+	}
+	if err := a.Log.CheckBaseLink(ctx, base.getLogLink()); errors.Is(err, changelog.ErrBrokenBaseLink) {
+		return changelog.Header{}, nil
+	} else if err != nil && !changelog.IsDamage(err) {
+		return changelog.Header{}, err
 	}
 	last, err := a.Log.FindChainEnd(ctx, start.Chain, changelog.Run{First: start.Sequence, Last: a.runs[index].Last}, a.Last)
 	if last.End.Timestamp < base.Timestamp {

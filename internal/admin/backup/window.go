@@ -96,17 +96,12 @@ func (a *Archive) FindState(ctx context.Context, point changelog.Point) (*State,
 	if len(covering) > 1 && point.Time.IsZero() {
 		return nil, fmt.Errorf("%s is ambiguous, because the histories of the periods %s have each issued it: pass a time", point, formatWindows(covering))
 	}
-	var linkErr error
 	if len(covering) > 0 {
 		window := covering[len(covering)-1]
 		// The history before a gap may have issued timestamps above the end of its log.
 		followsGap := window.last.Chain != windows[0].last.Chain
 		for _, base := range slices.Backward(window.bases) {
 			state, err := a.findStateAfter(ctx, base, point)
-			if errors.Is(err, changelog.ErrBrokenBaseLink) {
-				linkErr = err
-				continue
-			}
 			if state != nil && err == nil && point.Time.IsZero() {
 				err = state.checkTimestamp(ctx, window, followsGap || hasRepeatedTimestamps(windows))
 			}
@@ -114,9 +109,6 @@ func (a *Archive) FindState(ctx context.Context, point changelog.Point) (*State,
 				return state, err
 			}
 		}
-	}
-	if linkErr != nil {
-		return nil, linkErr
 	}
 	return nil, errors.Join(fmt.Errorf("%s does not cover %s: it covers %s", a.store, point, formatWindows(windows)), a.joinBaseErrors(0))
 }
@@ -209,10 +201,6 @@ func (a *Archive) findStateAfter(ctx context.Context, base *Snapshot, point chan
 		return nil, err
 	}
 	position, sequence, err := a.Log.Resolve(ctx, base.LogStart.Sequence, last.Sequence, point)
-	if err == nil && sequence == base.LogStart.Sequence {
-		// Only the link shows that point is not before this segment.
-		err = a.Log.CheckBaseLink(ctx, base.getLogLink())
-	}
 	return a.newState(base, position, sequence), err
 }
 

@@ -68,8 +68,9 @@ func loadStatus(ctx context.Context, archive *backup.Archive, options Options) (
 		return nil, err
 	}
 	s.recordBase(base)
-	if last.Sequence < archive.GetLastSequence() && archive.Last.Chain == base.LogStart.Chain {
-		s.reportGap(last, fmt.Errorf("a segment above %d is missing or damaged", max(last.Sequence, base.LogStart.Sequence-1)))
+	// A log that has lost its end can start another chain with the number of the base's.
+	if last.Sequence == 0 || last.Sequence < archive.GetLastSequence() && archive.Last.Chain == base.LogStart.Chain {
+		s.reportGap(last, fmt.Errorf("a segment above %d is missing, damaged or does not continue the newest base", max(last.Sequence, base.LogStart.Sequence-1)))
 		s.baseChain = 0
 	}
 	s.metrics.restorableTime.Set(0)
