@@ -18,6 +18,7 @@ var (
 	firstSeed    = flag.Uint64("first-seed", 1, "seed of the first run")
 	duration     = flag.Duration("duration", 2*time.Minute, "time after which a run starts no more faults")
 	rate         = flag.Float64("rate", 1000, "operations per second that a run offers")
+	coversFaults = flag.Bool("every-fault", false, "divide the selected faults among the runs, which inject their shares first")
 	faultPattern = flag.String("faults", "", "regular expression that selects the faults by name")
 )
 
@@ -109,21 +110,22 @@ var randomFaults = []struct {
 	{"switchover-in-outage", 1, (*run).switchOverDuringOutage},
 }
 
-// listSelectedFaults repeats each fault that -faults matches by its weight.
-func listSelectedFaults(t *testing.T) (selected []func(*run)) {
+// listSelectedFaults returns the faults that -faults matches, once each and repeated by their weights.
+func listSelectedFaults(t *testing.T) (selected, weighted []func(*run)) {
 	pattern, err := regexp.Compile(*faultPattern)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, fault := range randomFaults {
 		if pattern.MatchString(fault.name) {
-			selected = append(selected, slices.Repeat([]func(*run){fault.inject}, fault.weight)...)
+			selected = append(selected, fault.inject)
+			weighted = append(weighted, slices.Repeat([]func(*run){fault.inject}, fault.weight)...)
 		}
 	}
 	if len(selected) == 0 {
 		t.Fatalf("-faults %q matches no fault", *faultPattern)
 	}
-	return selected
+	return selected, weighted
 }
 
 // TestPromisesUnderRandomFaults lets each seed choose a deployment and a sequence of
@@ -132,10 +134,14 @@ func TestPromisesUnderRandomFaults(t *testing.T) {
 	if *seedCount == 0 {
 		t.Skip("needs -seeds N")
 	}
-	selected := listSelectedFaults(t)
+	selected, weighted := listSelectedFaults(t)
 	runSeeds(t, chooseCluster, func(r *run) {
+		for index := int(r.options.seed - *firstSeed); *coversFaults && index < len(selected); index += *seedCount {
+			selected[index](r)
+			r.waitForRecovery()
+		}
 		for r.getTime() < *duration {
-			selected[r.random.IntN(len(selected))](r)
+			weighted[r.random.IntN(len(weighted))](r)
 			r.waitForRecovery()
 		}
 	})

@@ -103,6 +103,10 @@ func (r *run) tryChangingPrimary(start time.Duration, arguments ...string) error
 	if err := r.runCommand(&result, arguments...); err != nil {
 		return err
 	}
+	// Without a witness or the override, only a lag limit that is in force lets the standby decide.
+	if result.LossWindow.Bound == "OPEN_ENDED" && !r.hasWitness && !slices.Contains(arguments, "--allow-unreported-loss") {
+		r.t.Errorf("%v has reported a loss window without an end: %+v", arguments, result)
+	}
 	return r.recordFork(start, arguments[0], result)
 }
 
