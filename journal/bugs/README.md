@@ -3,6 +3,8 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [`restore --to timestamp:N` succeeded without commit N of an abandoned timeline](restore-timestamp-of-abandoned-timeline.md)
+- [`restore --dry-run` passed although the oldest base had lost its manifest](dry-run-ignores-oldest-manifest.md)
 - [A continuous backup reported a restorable time although its log did not continue its base](backup-keeps-base-without-log.md)
 - [After a restore, the feed names the new timeline for the last kept commits](feed-relabels-kept-commits.md)
 - [A paused node of a replaced primary answers at an earlier read point](paused-node-reads-lost-row.md)

@@ -75,8 +75,7 @@ func OpenArchive(ctx context.Context, store objectstore.Store) (*Archive, error)
 	return a, cmp.Or(ctx.Err(), a.Refresh(ctx))
 }
 
-// classifyBaseWithoutManifest records a base as unfinished if it has the marker, and as unreadable if it has only
-// data files. Below the oldest complete base, those are the remainder of a removal.
+// classifyBaseWithoutManifest records a base as unfinished if it has the marker, and as unreadable if it has only data files.
 func (a *Archive) classifyBaseWithoutManifest(ctx context.Context, sequence uint64) error {
 	directory, hasDataFile := a.getBaseDirectory(sequence), false
 	for entry, err := range directory.List(ctx, "") {
@@ -90,11 +89,11 @@ func (a *Archive) classifyBaseWithoutManifest(ctx context.Context, sequence uint
 		}
 		hasDataFile = hasDataFile || strings.HasPrefix(entry.Name, "shard-")
 	}
-	if !hasDataFile || len(a.Bases) == 0 {
+	if !hasDataFile {
 		return nil
 	}
-	// 148423d writes neither the marker nor a digest, so its base is unfinished or unreadable, and counts as absent.
-	if previous, err := a.Log.ReadHeader(ctx, sequence-1); err != nil || previous.PreviousDigest != "" {
+	// 148423d writes neither the marker nor a segment interval, so its base is unfinished or unreadable, and counts as absent.
+	if previous, err := a.Log.ReadHeader(ctx, sequence-1); err != nil || previous.SegmentInterval != 0 {
 		a.UnreadableBases = append(a.UnreadableBases, UnreadableBase{sequence, fmt.Errorf("%s is missing", directory.Join(manifestName))})
 	}
 	return nil

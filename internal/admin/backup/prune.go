@@ -87,8 +87,11 @@ func (a *Archive) Prune(ctx context.Context, last changelog.Header, retention ti
 	return errors.Join(checkErr, a.Log.DeleteBefore(ctx, retainedSequence))
 }
 
-// removeBase removes the manifest first and the marker last, so that the next Prune finishes an interrupted removal.
+// removeBase marks the base as unfinished, so that an interrupted removal is not taken for damage. It removes the
+// manifest first and the marker last, so that the next Prune finishes that removal.
 func removeBase(ctx context.Context, directory objectstore.Store) error {
+	// The marker may exist already, and a full store must not prevent the removal.
+	_ = directory.Create(ctx, unfinishedMarkerName, []byte(unfinishedMarkerText))
 	if err := directory.Delete(ctx, manifestName); err != nil {
 		return err
 	}

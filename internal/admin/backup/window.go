@@ -11,7 +11,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // Window is a period to any point of which a backup can be restored.
@@ -123,7 +122,8 @@ func hasRepeatedTimestamps(windows []Window) bool {
 	return false
 }
 
-// checkTimestamp calls checkNamesCommit if the state's timestamp isAmbiguous, or lies where a promotion may have lost commits.
+// checkTimestamp calls checkNamesCommit if the state's timestamp isAmbiguous, or lies in the first segment of a timeline.
+// That segment spans the timestamps of the commits that the promotion has lost, and those of abandoned timelines.
 func (s *State) checkTimestamp(ctx context.Context, window Window, isAmbiguous bool) error {
 	if !isAmbiguous && s.Span.Last > 1 {
 		// The state does not need that segment if its base follows it.
@@ -131,9 +131,7 @@ func (s *State) checkTimestamp(ctx context.Context, window Window, isAmbiguous b
 		if err != nil {
 			return err
 		}
-		end, timestamp := previous.End, s.Position.Timestamp
-		isAmbiguous = previous.Sequence != 0 && end.Timeline != s.Position.Timeline && timestamp > end.Timestamp &&
-			kv.Timestamp(timestamp).Epoch() < kv.Timestamp(end.Timestamp).Epoch()+kv.TimelineEpochGap
+		isAmbiguous = previous.Sequence != 0 && previous.End.Timeline != s.Position.Timeline && s.Position.Timestamp > previous.End.Timestamp
 	}
 	if !isAmbiguous {
 		return nil

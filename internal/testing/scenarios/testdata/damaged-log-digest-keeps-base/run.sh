@@ -15,7 +15,7 @@ open(sys.argv[1], "wb").write(data)
 PYTHON
 }
 
-run_step run_cli local up --shards 2 --primary-nodes 1 --no-standby --memory 400MiB
+run_step run_cli local up --shards 2 --primary-nodes 1 --standby-nodes 1 --memory 400MiB
 run_step run_cli put shipment/1 booked
 start_backup
 wait_until run_cli restore "$location" --list
