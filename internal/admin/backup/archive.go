@@ -92,8 +92,8 @@ func (a *Archive) classifyBaseWithoutManifest(ctx context.Context, sequence uint
 	if !hasDataFile {
 		return nil
 	}
-	// 148423d writes neither the marker nor a segment interval, so its base is unfinished or unreadable, and counts as absent.
-	if previous, err := a.Log.ReadHeader(ctx, sequence-1); err != nil || previous.SegmentInterval != 0 {
+	// 148423d writes no marker, digest or segment interval, so its base is unfinished or unreadable, and counts as absent.
+	if previous, err := a.Log.ReadHeader(ctx, sequence-1); err != nil || previous.PreviousDigest != "" || previous.SegmentInterval != 0 {
 		a.UnreadableBases = append(a.UnreadableBases, UnreadableBase{sequence, fmt.Errorf("%s is missing", directory.Join(manifestName))})
 	}
 	return nil
