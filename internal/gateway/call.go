@@ -218,7 +218,7 @@ func (g *Gateway) startAdmittedCall(call *Call) {
 // describeWait names what call is waiting for, for its timeout error.
 func (g *Gateway) describeWait(call *Call) string {
 	switch call.waitLink.getList() {
-	case &g.timestamps.epochWaiters:
+	case &g.timestamps.epochWaiters, &g.lease.fetchWaiters:
 		return "the sequencer"
 	case &g.timestamps.cutWaiters:
 		return "the primary that raises the standby's cut to the read point"

@@ -30,8 +30,6 @@ type commitOperation struct {
 	isEarly bool
 	// isExpired means that the call only resolves the transaction, and sends no prepare.
 	isExpired bool
-	// hasJoined means that the call waits for another call's transaction, whose votes may precede its arrival.
-	hasJoined bool
 	// readOnlyShards are those on which the request depends on keys that its caller cannot write.
 	readOnlyShards planning.ShardSet
 	// prepares is parallel to transaction.participants.
@@ -76,7 +74,6 @@ func (commit *commitOperation) resume(s *services, call *Call) {
 		call.response.Commit = &commit.result
 		s.calls.finishCall(call, nil)
 	case running != nil:
-		commit.hasJoined = true
 		running.addWaiter(call)
 	case commit.hasID && s.epochs.isIDExpired(t.id):
 		// The request may repeat one that committed, so only the participants can refuse it.
@@ -156,8 +153,8 @@ func (commit *commitOperation) handleOutcome(s *services, call *Call, result out
 	switch {
 	case result.commitTimestamp != 0:
 		commit.result.CommitTimestamp = uint64(result.commitTimestamp)
-		if (commit.hasJoined || result.isFromQuery || result.isRepeated && !call.isAnswered) && call.fetch == 0 {
-			// A fenced shard answers queries and a deposed leader repeats votes, so the commit may be an earlier call's. See refuseCallsAfterFence.
+		if result.isFromQuery && call.fetch == 0 {
+			// A fenced shard answers queries, so the commit may be an earlier call's. See refuseCallsAfterFence.
 			s.timestamps.awaitFreshEpoch(call)
 			return
 		}

@@ -145,7 +145,6 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction 
 		return nil
 	}
 	t.hasUncheckedVote = t.hasUncheckedVote || vote.IsUnchecked
-	t.hasNewVote = t.hasNewVote || !vote.IsRepeated && vote.State != wire.TxnState_TXN_STATE_UNKNOWN
 	switch vote.State {
 	case wire.TxnState_TXN_STATE_COMMITTED:
 		p.state = vote.State
@@ -253,7 +252,6 @@ func (c *coordinator) handleMissingVote(from kv.NodeID, t *transaction, p *parti
 
 // decide sends the decision to the participants that may be undecided, and finishes t.
 func (c *coordinator) decide(t *transaction, result outcome) {
-	result.isRepeated = result.commitTimestamp != 0 && !t.hasNewVote
 	if result.isFromQuery = t.phase == phaseQuerying; result.isFromQuery {
 		c.stats.ResolutionCount.Add(1)
 	} else {

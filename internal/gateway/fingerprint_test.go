@@ -22,8 +22,6 @@ func TestRequestsWithOneIDAreSeparateTransactions(t *testing.T) {
 	h.deliverVote(firstKey, 0, prepared, 9)
 	h.deliverVote(firstKey, 1, prepared, 9)
 	requireEqual(t, "commit timestamp", firstResult.GetCommit().GetCommitTimestamp(), 9)
-	h.requirePending(repeatedResult)
-	h.answerEpochFetch()
 	requireEqual(t, "commit timestamp of the repeated request", repeatedResult.GetCommit().GetCommitTimestamp(), 9)
 	h.requirePending(secondResult)
 	takeMessages[*wire.Decide](h, 2)

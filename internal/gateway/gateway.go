@@ -13,7 +13,8 @@
 //     makes the gateway ask for an abort record, or report an unknown outcome (C1).
 //   - A commit is acknowledged only while the standby's lag is within the limit,
 //     or if the standby has confirmed it.
-//   - While the lag limit is in force, a call that can observe the present state starts only if it arrived under a read lease.
+//   - While the lag limit is in force, a call that can observe the present state starts only if it arrived under a read lease,
+//     and within timing.MaxFetchAge of a fetch that showed no fence.
 //   - Every submitted call gets exactly one response.
 //
 // Routing and admission affect only progress: any message may be lost, repeated

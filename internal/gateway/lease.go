@@ -17,14 +17,20 @@ const leaseWaitTickCount = int(timing.LeaseWaitTimeout / timing.TickInterval)
 //
 // The lease lasts one lag limit, or less with a witness, from the sending of a fetch whose epoch an arbiter has since seen in a request that it
 // granted. It is compared with a call's arrival and not with its response, so no pause after the check can make it wrong.
+//
+// A promotion waits only timing.LeaseMargin for a site that has fenced itself, although some of its nodes may have missed the fence.
+// So a call also needs a recent fetch that the sequencer has answered without a fence.
 type readLease struct {
 	isRequired bool
 	// grants measures the age of grantedEpoch, and has the lease's duration as its limit.
 	grants       lagMeter
 	grantedEpoch uint64
+	// fetchExpiry is timing.MaxFetchAge after the sending of the last fetch that showed no fence.
+	fetchExpiry time.Duration
 	// missingTickCount counts the consecutive ticks without a lease at which the sequencer was reachable.
 	missingTickCount int
-	waiters          list[Call]
+	// These calls wait for a grant, or for a later fetchExpiry.
+	waiters, fetchWaiters list[Call]
 }
 
 // reset forgets the grants of a timeline.
@@ -57,6 +63,14 @@ func (l *readLease) permits(call *Call) bool {
 	return call.arrivalTime < l.getExpiry() || !call.needsLease()
 }
 
+// getFetchExpiry returns the first arrival time at which the site may have been fenced for timing.MaxFetchAge.
+func (l *readLease) getFetchExpiry() time.Duration {
+	if !l.isRequired {
+		return math.MaxInt64
+	}
+	return l.fetchExpiry
+}
+
 // isRequestedAfter reports whether the lease, if one is required, is from a request that was sent after instant.
 func (l *readLease) isRequestedAfter(instant time.Duration) bool {
 	return !l.isRequired || l.grants.isMeasured && l.grants.samples[0].time > instant
@@ -85,14 +99,14 @@ func (call *Call) needsLease() bool {
 	}
 }
 
-// startUnderLease starts call, queues it for the next grant, or refuses it.
+// startUnderLease starts call, queues it for the next grant or fetch, or refuses it.
 func (g *Gateway) startUnderLease(call *Call) {
 	_, isCommit := call.operation.(*commitOperation)
 	switch {
 	case call.finalError != nil:
 		g.finishWithFinalError(call, call.finalError)
 	case g.lease.permits(call):
-		g.startOperation(call)
+		g.startAfterRecentFetch(call)
 	case isCommit && !g.admission.isLagAdmissible() && (g.admission.lag.isMeasured || g.lease.isLost()):
 		g.stats.LagRefusalCount.Add(1)
 		g.calls.finishCall(call, g.admission.newLagError())
@@ -103,16 +117,35 @@ func (g *Gateway) startUnderLease(call *Call) {
 	}
 }
 
-// resumeLeaseWaiters checks the site again, because its role may have changed during the wait.
+func (g *Gateway) startAfterRecentFetch(call *Call) {
+	if call.arrivalTime < g.lease.getFetchExpiry() || !call.needsLease() {
+		g.startOperation(call)
+		return
+	}
+	g.epochs.requestFetch()
+	g.lease.fetchWaiters.pushBack(&call.waitLink, call)
+}
+
+// resumeUnderLease checks the site again, because its role may have changed during the wait.
+func (g *Gateway) resumeUnderLease(call *Call) {
+	if err := g.checkSite(call); err != nil {
+		g.calls.finishCall(call, err)
+	} else {
+		g.startUnderLease(call)
+	}
+}
+
 func (g *Gateway) resumeLeaseWaiters() {
-	g.lease.waiters.drain(func(call *Call) {
-		if err := g.checkSite(call); err != nil {
-			g.calls.finishCall(call, err)
-		} else {
-			g.startUnderLease(call)
-		}
-	})
+	g.lease.waiters.drain(g.resumeUnderLease)
 	g.resumeProofWaiters()
+}
+
+// resumeFetchWaiters follows each served fetch, which was sent at sendTime.
+func (g *Gateway) resumeFetchWaiters(sendTime time.Duration) {
+	if !g.epochs.isSequencerFenced {
+		g.lease.fetchExpiry = sendTime + timing.MaxFetchAge
+	}
+	g.lease.fetchWaiters.drain(g.resumeUnderLease)
 }
 
 // updateLeaseRequirement follows a new wire.SiteState.
@@ -139,22 +172,16 @@ func (g *Gateway) updateLeaseRequirement() {
 }
 
 // getBypassExpiry returns the first arrival time at which a read needs an epoch fetch for its lease. Only
-// a fetch shows that this gateway has missed the return of the lag limit, or the enrollment of a witness.
+// a fetch shows that this gateway has missed a fence, the return of the lag limit, or the enrollment of a witness.
 func (g *Gateway) getBypassExpiry() time.Duration {
-	if g.site.GetArbiterRecord() != nil && !g.site.HasShortLease() {
-		return min(g.lease.getExpiry(), g.lastFetch.time+timing.WitnessLeaseDuration)
-	}
-	return min(g.lease.getExpiry(), g.admission.getExemptionEnd())
+	return min(g.lease.getExpiry(), g.lease.getFetchExpiry(), g.admission.getExemptionEnd())
 }
 
 // refuseCallsAfterFence follows an epoch of a fenced sequencer, and refuses the calls that need a fetch above previouslyServed.
-//
-// The other site does not wait for the lease of a drained fence. If this gateway learned of the
-// fence late, such a call may have arrived after that site's first commit, and may need no shard that would refuse it.
 func (g *Gateway) refuseCallsAfterFence(previouslyServed fetchNumber) {
 	err := newError(pb.Error_WRONG_SITE, "site %q has been fenced", g.site.Site)
 	g.abandonMatchingCalls(err, func(call *Call) bool {
-		return call.fetch > previouslyServed && (call.needsLease() || call.finalError != nil)
+		return call.waitLink.getList() == &g.lease.fetchWaiters || call.fetch > previouslyServed && (call.needsLease() || call.finalError != nil)
 	})
 }
 

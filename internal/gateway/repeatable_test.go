@@ -135,7 +135,7 @@ func TestRepeatIsAcknowledgedOnlyWithinLagLimit(t *testing.T) {
 	h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "the standby's lag is")
 }
 
-// The other site does not wait for the lease of a drained fence, of which this gateway has not learned yet.
+// This gateway has not learned of the fence yet.
 func TestRepeatIsNotAcknowledgedAfterFence(t *testing.T) {
 	for _, idAge := range []time.Duration{0, 2 * timing.TransactionIDLifetime} {
 		h := newHarness(t)
@@ -154,33 +154,4 @@ func TestRepeatIsNotAcknowledgedAfterFence(t *testing.T) {
 		h.answerEpochFetch()
 		h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "has been fenced")
 	}
-}
-
-// A leader that was paused during the fence repeats its vote without a majority.
-func TestRepeatedVoteIsNotAcknowledgedAfterFence(t *testing.T) {
-	h := newHarness(t)
-	key, request := h.newRepeatableCommit()
-	request.Commit.ReadPoint.Timestamp, request.Commit.ReadKeys = uint64(h.epoch.Timestamp()), [][]byte{findKey(0)}
-	key.fingerprint = planning.ComputeFingerprint(request.Commit)
-	h.isSequencerFenced = true
-	result := h.submit(request)
-	vote := newVote(key, 0, committed, 9)
-	vote.IsRepeated = true
-	h.deliver(2, vote)
-	h.answerEpochFetch()
-	h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "has been fenced")
-}
-
-// The vote was replicated before the fence, and reaches a paused gateway after a repeat that was sent after the fence.
-func TestJoinedRepeatIsNotAcknowledgedAfterFence(t *testing.T) {
-	h := newHarness(t)
-	key, request := h.newRepeatableCommit()
-	request.Commit.ReadPoint.Timestamp, request.Commit.ReadKeys = uint64(h.epoch.Timestamp()), [][]byte{findKey(0)}
-	key.fingerprint = planning.ComputeFingerprint(request.Commit)
-	h.submit(request.CloneVT())
-	h.isSequencerFenced = true
-	result := h.submit(request)
-	h.deliver(2, newVote(key, 0, committed, 9))
-	h.answerEpochFetch()
-	h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "has been fenced")
 }

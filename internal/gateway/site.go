@@ -132,6 +132,7 @@ func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
 	g.epochs.announceResult(sample.epoch)
 	g.coordinator.sendLatePrepares(g.epochs.served, sample.epoch)
 	g.timestamps.resumeEpochWaiters(sample.epoch)
+	g.resumeFetchWaiters(sample.time)
 	g.resumeProofWaiters()
 	if wasExemptionOver || isFirstMeasurement {
 		g.resumeLagWaiters()

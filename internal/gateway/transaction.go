@@ -57,8 +57,6 @@ type transaction struct {
 	refusalTimestamp kv.Timestamp
 	// hasUncheckedVote is passed on with the decision (H8).
 	hasUncheckedVote bool
-	// hasNewVote means that a majority has replicated some vote since it was requested, so that shard was not fenced then (P4).
-	hasNewVote bool
 	// charge is nil unless this is a resolution that a client has caused.
 	charge *abortRecordCharge
 }
@@ -83,8 +81,6 @@ type outcome struct {
 	isIDInUse bool
 	// isFromQuery means that the transaction was decided in phaseQuerying.
 	isFromQuery bool
-	// isRepeated means that the transaction has committed without a new vote.
-	isRepeated bool
 	// uncheckedFailure has caused the abort. Whether it is the commit's result depends on the other shards (C9).
 	uncheckedFailure *valueFailure
 }

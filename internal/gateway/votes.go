@@ -17,7 +17,7 @@ import (
 // That call stays in flight, and counts as load, until the outcome.
 func (g *Gateway) maybeReportVotes(t *transaction) {
 	call := t.voteCall
-	if call == nil || call.isFinished || !t.hasNewVote && call.fetch == 0 {
+	if call == nil || call.isFinished {
 		return
 	}
 	var highestVote kv.Timestamp

@@ -80,7 +80,6 @@ func (l *primaryLeader) repeatVote(node kv.NodeID, id kv.TxnID, fingerprint kv.F
 		vote.Timestamp = uint64(l.maxTimestamp)
 	}
 	vote.IsUnchecked = vote.IsUnchecked || l.mayHaveUncheckedOutcome(id)
-	vote.IsRepeated = true
 	l.env.Send(node, vote)
 }
 

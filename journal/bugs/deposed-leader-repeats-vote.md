@@ -6,10 +6,8 @@
 
 **Cause.** A [fenced shard](fenced-shard-repeats-vote.md) refuses a repeated prepare. A deposed leader does not know of the fence, and answered from its applied state without a majority.
 
-**Fix.** Such a vote is marked as repeated. A gateway that has only repeated votes fetches an epoch, which shows the fence, before it acknowledges.
+**First fix.** Such a vote was marked as repeated, and a gateway that had only repeated votes fetched an epoch. That missed a repeat that [joins a running transaction](repeat-joins-commit-after-fence.md).
 
-**Cost.** One field, which 4ec7aff2 ignores, and one epoch fetch for a repeated commit that has needed none.
+**Fix.** [Every call needs a recent fetch](paused-node-reads-lost-row.md), so the mark is deleted.
 
-**What remains.** See the repeat that [joins a running transaction](repeat-joins-commit-after-fence.md).
-
-**Tests.** `TestRepeatedVoteIsNotAcknowledgedAfterFence` in `gateway` with its mutant, and `TestFencedShardRefusesRepeatedPrepare` in `shard`.
+**Test.** `TestVoteFromBeforeMissedFenceAcknowledgesNoRepeat` in `gateway`, with its mutant.

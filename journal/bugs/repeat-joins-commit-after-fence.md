@@ -6,10 +6,9 @@
 
 **Cause.** A promotion does not wait for the lease of a drained fence, so a call needs an epoch or a vote from after its arrival. The repeat joined the first call's transaction, whose vote [counted as new](deposed-leader-repeats-vote.md) although it was older than the repeat.
 
-**Fix.** A call that has joined a transaction fetches an epoch before it acknowledges, unless it has fetched one already. The exemption from the lease wait remains, and causes [an open bug](paused-node-reads-lost-row.md).
+**First fix.** A call that had joined a transaction fetched an epoch before it acknowledged. A shard's leader had the same flaw for another gateway's prepare that joins a vote in replication.
+Marking that vote as repeated made three simulator tests fail, for unknown reasons: `TestPromotionAfterRecoveryKeepsNothingThatWasExported` and `TestRecoveryBesideWitness` broke P8 on seed 6, and `TestForcedRemovalEndsStalledEvacuation` failed in its setup on seed 1.
 
-**Cost.** One epoch fetch for such a call.
+**Fix.** [Every call needs a recent fetch](paused-node-reads-lost-row.md), and the promotion waits for that to expire. The age of a vote then does not matter, so the first fix is deleted.
 
-**What remains.** By reading, a shard's leader has the same flaw for another gateway's prepare that joins a vote in replication. Setting `is_repeated` for the inquirers in `ObserveStatus` closes it, but three simulator tests then failed, so that change is left out. `TestPromotionAfterRecoveryKeepsNothingThatWasExported` and `TestRecoveryBesideWitness` broke P8 on seed 6, and `TestForcedRemovalEndsStalledEvacuation` failed in its setup on seed 1. The causes are unknown.
-
-**Tests.** `TestJoinedRepeatIsNotAcknowledgedAfterFence` in `gateway`, with its mutant. `TestVoteForJoinedPrepareIsRepeated` in `shard` is an expected failure.
+**Test.** `TestVoteFromBeforeMissedFenceAcknowledgesNoRepeat` in `gateway`, with its mutant. It replaces the tests of the marks.

@@ -12,10 +12,12 @@ const (
 	// LeaseWaitTimeout is how long calls wait for a missing lease, as after a start, a pause or an election in the standby.
 	LeaseWaitTimeout = 2 * time.Second
 	// LeaseMargin is what a promotion waits beyond a lease and the drift of the clocks. It covers the time
-	// by which an actor's clock reading precedes its event, and LeaseExemptionLifetime.
+	// by which an actor's clock reading precedes its event, LeaseExemptionLifetime and MaxFetchAge.
 	LeaseMargin = 500 * time.Millisecond
 	// LeaseExemptionLifetime is how long the calls that follow an epoch fetch may rely on its sequencer's lifted lag limit.
 	LeaseExemptionLifetime = 250 * time.Millisecond
+	// MaxFetchAge is how long the calls that follow an epoch fetch may rely on its sequencer having no fence.
+	MaxFetchAge = 250 * time.Millisecond
 )
 
 // ComputeMaxLeaseWait returns how long after a grant a promotion refuses writes, if the primary has lagLimit.
@@ -29,5 +31,6 @@ const (
 	_ = nonNegative(min(MinLagLimit, WitnessLeaseDuration) - 4*(LeaseRequestInterval+IdleFetchInterval))
 	_ = nonNegative(GatewayCallTimeout - 2*LeaseWaitTimeout)
 	_ = nonNegative(LeaseMargin - LeaseExemptionLifetime)
-	_ = nonNegative(LeaseExemptionLifetime - 2*IdleFetchInterval)
+	_ = nonNegative(LeaseMargin - 2*MaxFetchAge)
+	_ = nonNegative(min(LeaseExemptionLifetime, MaxFetchAge) - 2*IdleFetchInterval)
 )

@@ -1508,9 +1508,7 @@ type Vote struct {
 	// With a failed condition, the number of conditions on key that precede it. With a failed Add, that of mutations.
 	KeyOccurrence uint32 `protobuf:"varint,50,opt,name=key_occurrence,json=keyOccurrence,proto3" json:"key_occurrence,omitempty"`
 	// The shard may have been rolled back, and its standby has not shown otherwise yet (H8). Earlier releases do not send it.
-	IsUnchecked bool `protobuf:"varint,60,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
-	// The vote is from the applied state, so its sender may have been deposed. Earlier releases do not send it.
-	IsRepeated    bool `protobuf:"varint,61,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	IsUnchecked   bool `protobuf:"varint,60,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1625,13 +1623,6 @@ func (x *Vote) GetKeyOccurrence() uint32 {
 func (x *Vote) GetIsUnchecked() bool {
 	if x != nil {
 		return x.IsUnchecked
-	}
-	return false
-}
-
-func (x *Vote) GetIsRepeated() bool {
-	if x != nil {
-		return x.IsRepeated
 	}
 	return false
 }
@@ -2256,7 +2247,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x03 \x01(\x06R\x05idLow\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12 \n" +
-	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\"\xa3\x03\n" +
+	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\"\x88\x03\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -2270,9 +2261,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\tis_urgent\x18\n" +
 	" \x01(\bR\bisUrgent\x12%\n" +
 	"\x0ekey_occurrence\x182 \x01(\rR\rkeyOccurrence\x12!\n" +
-	"\fis_unchecked\x18< \x01(\bR\visUnchecked\x12\x1f\n" +
-	"\vis_repeated\x18= \x01(\bR\n" +
-	"isRepeated\"\xab\x02\n" +
+	"\fis_unchecked\x18< \x01(\bR\visUncheckedJ\x04\b=\x10>\"\xab\x02\n" +
 	"\x06Decide\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +

@@ -449,7 +449,6 @@ func (m *Vote) CloneVT() *Vote {
 	r.IsUrgent = m.IsUrgent
 	r.KeyOccurrence = m.KeyOccurrence
 	r.IsUnchecked = m.IsUnchecked
-	r.IsRepeated = m.IsRepeated
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1837,18 +1836,6 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsRepeated {
-		i--
-		if m.IsRepeated {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe8
-	}
 	if m.IsUnchecked {
 		i--
 		if m.IsUnchecked {
@@ -2886,9 +2873,6 @@ func (m *Vote) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyOccurrence))
 	}
 	if m.IsUnchecked {
-		n += 3
-	}
-	if m.IsRepeated {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6165,26 +6149,6 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnchecked = bool(v != 0)
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRepeated", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRepeated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10205,26 +10169,6 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUnchecked = bool(v != 0)
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRepeated", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRepeated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

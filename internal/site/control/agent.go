@@ -321,7 +321,7 @@ func (a *Agent) adoptState(state *wire.SiteState) {
 	if state.Mode.Timeline != previous.Mode.Timeline {
 		a.progress = &wire.SiteProgress{Timeline: state.Mode.Timeline}
 	}
-	if state.Mode.Timeline != previous.Mode.Timeline || previous.LeaseWaitMs == 0 {
+	if state.Mode.Timeline != previous.Mode.Timeline || state.LeaseWaitMs != previous.LeaseWaitMs {
 		a.leaseTimes.waitStart = a.env.Now()
 	}
 	a.recordImpliedGrant(previous)

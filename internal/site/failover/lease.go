@@ -11,6 +11,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
 )
 
+// fencedSiteWait bounds the wait for a site whose shards have stopped serving. A node that has missed that starts calls for timing.MaxFetchAge.
+const fencedSiteWait = timing.LeaseMargin
+
 // MayGrantLease reports whether a promotion that follows state would wait for a lease that answers request.
 func MayGrantLease(state *wire.SiteState, request *wire.LeaseRequest) bool {
 	t := &transition{state: state}
@@ -55,10 +58,14 @@ func (t *transition) computeLeaseWait() time.Duration {
 	// A fenced primary has granted leases only after a handover, or as the standby that its restored disks have forgotten.
 	mayHaveGranted := t.getRole().IsStandby() || t.state.Fence.GetCause() == wire.Fence_HANDOVER ||
 		t.state.Remote.GetRole() == wire.Role_ROLE_PRIMARY || replaced != nil && replaced.PrimarySite != t.state.Site
-	if !mayHaveGranted || t.hasRemoteStoppedServing() || t.findRemoteFence() != nil {
+	if !mayHaveGranted {
 		return 0
 	}
-	return max(timing.ComputeMaxLeaseWait(t.findLeaseDuration(t.state.Remote.GetLagLimit(), replaced))-t.findLastGrantAge(replaced), 0)
+	wait := max(timing.ComputeMaxLeaseWait(t.findLeaseDuration(t.state.Remote.GetLagLimit(), replaced))-t.findLastGrantAge(replaced), 0)
+	if t.hasRemoteStoppedServing() || t.findRemoteFence() != nil {
+		return min(wait, fencedSiteWait)
+	}
+	return wait
 }
 
 // findLeaseDuration returns the longest lease of a primary with limit and record.
@@ -112,7 +119,7 @@ func (t *transition) getRemainingLeaseWait() time.Duration {
 	return time.Duration(t.state.LeaseWaitMs)*time.Millisecond - t.LeaseWaitTime
 }
 
-// advanceLeaseWait ends the wait when the lease has expired, or the other site has fenced itself.
+// advanceLeaseWait ends the wait when the lease has expired, and shortens it when the other site has fenced itself.
 func (t *transition) advanceLeaseWait() {
 	if t.state.LeaseWaitMs == 0 {
 		return
@@ -122,9 +129,13 @@ func (t *transition) advanceLeaseWait() {
 	replaced := t.getReplacedRecord()
 	isLeaseHolder := replaced == nil || arbiter.NamesInstance(replaced, t.state.Remote.GetInstanceId())
 	hasRemoteStopped := isLeaseHolder && (t.hasRemoteStoppedServing() || relation == same && t.state.Remote.Role.IsStandby())
-	// After a recovery, the holder of the lease is in this site.
-	if t.getRemainingLeaseWait() <= 0 || hasRemoteStopped && !t.isOnRecoveryTimeline() {
+	switch remaining := t.getRemainingLeaseWait(); {
+	case remaining <= 0:
 		t.edit().LeaseWaitMs = 0
+	case t.isOnRecoveryTimeline():
+		// The holder of the lease is in this site.
+	case hasRemoteStopped && remaining > fencedSiteWait:
+		t.edit().LeaseWaitMs, t.LeaseWaitTime = uint64(fencedSiteWait.Milliseconds()), 0
 	}
 }
 

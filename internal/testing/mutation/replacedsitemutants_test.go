@@ -11,18 +11,38 @@ var replacedSiteMutants = []mutant{
 	},
 	{
 		name: "P4 a repeat is acknowledged after a missed fence", test: "TestRepeatIsNotAcknowledgedAfterFence",
-		original:    `!call.isAnswered) && call.fetch == 0`,
-		replacement: `!call.isAnswered) && false`,
+		original:    `result.isFromQuery && call.fetch == 0`,
+		replacement: `result.isFromQuery && false`,
 	},
 	{
-		name: "P4 a deposed leader's repeated vote is acknowledged", test: "TestRepeatedVoteIsNotAcknowledgedAfterFence",
-		original:    `t.hasNewVote || !vote.IsRepeated &&`,
-		replacement: `t.hasNewVote ||`,
+		name: "P4 a call starts without a recent fetch", test: "TestVoteFromBeforeMissedFenceAcknowledgesNoRepeat",
+		original:    `call.arrivalTime < g.lease.getFetchExpiry() ||`,
+		replacement: `true ||`,
 	},
 	{
-		name: "P4 a repeat that joins a transaction is acknowledged after a missed fence", test: "TestJoinedRepeatIsNotAcknowledgedAfterFence",
-		original:    `commit.hasJoined = true`,
-		replacement: `commit.hasJoined = false`,
+		name: "P4 the bypass stays open without a recent fetch", test: "TestCallAtEarlierReadPointIsRefusedAfterMissedFence",
+		original:    `g.lease.getFetchExpiry(), g.admission.getExemptionEnd())`,
+		replacement: `g.admission.getExemptionEnd())`,
+	},
+	{
+		name: "P4 the fetch of a fenced sequencer counts as recent", test: "TestCallAtEarlierReadPointIsRefusedAfterMissedFence",
+		original:    `if !g.epochs.isSequencerFenced {`,
+		replacement: `if true {`,
+	},
+	{
+		name: "P4 a fetch counts as recent from its response", test: "TestFetchFromBeforeMissedFenceStartsNoCall",
+		original:    `g.resumeFetchWaiters(sample.time)`,
+		replacement: `g.resumeFetchWaiters(g.env.Now())`,
+	},
+	{
+		name: "P4 a promotion waits for no node of a fenced site", test: "TestPromotionWaitsForNodesThatMissedTheFence",
+		original:    `return min(wait, fencedSiteWait)`,
+		replacement: `return 0`,
+	},
+	{
+		name: "P4 a late fence ends the wait at once", test: "TestLateFenceLeavesWaitForNodesThatMissedIt",
+		original:    `= uint64(fencedSiteWait.Milliseconds()), 0`,
+		replacement: `= 0, 0`,
 	},
 	{
 		name: "P4 a fenced shard answers a repeated prepare", test: "TestFencedShardRefusesRepeatedPrepare",
