@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -55,4 +58,35 @@ func TestLogStopsGrowingWhileWatermarkIsHeldBack(t *testing.T) {
 	c.waitUntil("the watermark is current", time.Second, func() bool {
 		return kv.Timestamp(c.primary.progress.Watermark) > decisionTimestamp
 	})
+}
+
+// The shard cannot checkpoint, and closes timestamps for a running procedure or for the commits of other shards.
+func TestIdleShardDropsOnlyWallTimesThatDateNoCommit(t *testing.T) {
+	for _, hasOtherCommits := range []bool{false, true} {
+		c := newCluster(t, 1)
+		start := c.commit(newPut("key", "1"))
+		c.isCutFrozen = true
+		c.updateSite(c.primary, func(state *wire.SiteState) { state.SiteProcedure = &pb.Procedure{State: pb.Procedure_RUNNING} })
+		for range 200 {
+			if c.advance(time.Second); hasOtherCommits {
+				c.primary.progress.LastCommit = c.primary.progress.Watermark
+			}
+		}
+		var wallTimes []int64
+		for after, end := uint64(start), c.primary.progress.Watermark; after < end; {
+			c.send(c.waitForLeader(c.primary), &wire.FetchChanges{FeedId: 1, Timeline: firstTimeline, After: after, UpTo: end})
+			reply := take[*wire.Changes](c)
+			require.Equal(t, wire.Changes_FOUND, reply.GetStatus())
+			after, wallTimes = reply.UpTo, append(wallTimes, reply.SampleWallTimes...)
+		}
+		var longestGap time.Duration
+		for index := 1; index < len(wallTimes); index++ {
+			longestGap = max(longestGap, time.Duration(wallTimes[index]-wallTimes[index-1]))
+		}
+		if hasOtherCommits {
+			require.Less(t, longestGap, time.Second)
+		} else {
+			require.InDelta(t, 2048, len(wallTimes), 64)
+		}
+	}
 }

@@ -269,6 +269,8 @@ func (w *Worker) runMaintenance() {
 		if !w.site.isProcessUnchecked() {
 			r.checkedTimestamp = r.state.Applied()
 		}
+		progress := r.getProgress()
+		r.state.DiscardIdleWallTimes(kv.Timestamp(progress.GetLastCommit()), kv.Timestamp(progress.GetWatermark()))
 		if r.leader != nil {
 			r.leader.maybeRaiseGCThreshold(&r.history)
 			r.leader.maybeAdoptFormation()

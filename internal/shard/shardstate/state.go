@@ -267,8 +267,7 @@ func (s *State) storeCommit(commit kv.Commit) Status {
 func (s *State) applyClose(closed wallTimeSample) {
 	s.incarnations = s.incarnations.RecordClose(closed.timestamp)
 	if s.mode.Role.IsPrimary() && closed.timestamp > s.closed {
-		s.closed = closed.timestamp
-		s.addCloseSample(closed)
+		s.closed, s.wallTimes = closed.timestamp, append(s.wallTimes, closed)
 	}
 }
 

@@ -210,10 +210,11 @@ func TestIdleShardKeepsBoundedWallTimes(t *testing.T) {
 	closeEpochs(1, 10)
 	first := commitAfter(10)
 	closeEpochs(11, 5000)
+	state.DiscardIdleWallTimes(first, kv.Epoch(5000).Timestamp())
 	second := commitAfter(5000)
 	closeEpochs(5001, 5010)
 	// Both commits have exact times. The samples in the middle of the idle period are gone.
-	for timestamp, expected := range map[kv.Timestamp][2]int64{first: {10, 11}, second: {5000, 5001}, kv.Epoch(3000).Timestamp(): {1033, 5000}} {
+	for timestamp, expected := range map[kv.Timestamp][2]int64{first: {10, 11}, second: {5000, 5001}, kv.Epoch(3000).Timestamp(): {1034, 3976}} {
 		if times := [2]int64{state.GetEarliestWallTime(timestamp), state.GetWallTime(timestamp)}; times != expected {
 			t.Errorf("timestamp %v lies between the wall times %v, expected %v", timestamp, times, expected)
 		}

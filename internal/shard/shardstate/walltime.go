@@ -19,21 +19,16 @@ type wallTimeSample struct {
 	isInterpolated bool
 }
 
-// maxIdleSampleCount bounds the samples after a primary's last commit or vote. They
-// would otherwise grow for as long as an outage keeps the shard from checkpointing.
-const maxIdleSampleCount = 1024
+// idleMarginSampleCount samples stay at each end of a time without commits. A feed dates a commit by the samples around it, which differing clocks can reorder.
+const idleMarginSampleCount = 1024
 
-// addCloseSample replaces the newest sample if the shard has long been idle. No
-// commit is near that sample, so the replicas still agree on the times of all commits.
-func (s *State) addCloseSample(closed wallTimeSample) {
-	lastActivity := s.lastCommit
-	if count := len(s.prepares.queue); count > 0 {
-		lastActivity = max(lastActivity, s.prepares.queue[count-1].Timestamp)
+// DiscardIdleWallTimes drops the samples that date no commit. They would otherwise grow for as long as an outage keeps the shard from checkpointing.
+// A feed dates each commit by the samples of all shards, so no shard of the site may have one in (siteLastCommit, watermark].
+func (s *State) DiscardIdleWallTimes(siteLastCommit, watermark kv.Timestamp) {
+	first := s.findWallTimeIndex(max(siteLastCommit, s.lastCommit)) + idleMarginSampleCount
+	if end := s.findWallTimeIndex(watermark) - idleMarginSampleCount; s.mode.Role.IsPrimary() && first < end {
+		s.wallTimes = slices.Delete(s.wallTimes, first, end)
 	}
-	if count := len(s.wallTimes); count > maxIdleSampleCount && s.wallTimes[count-maxIdleSampleCount].timestamp > lastActivity {
-		s.wallTimes = s.wallTimes[:count-1]
-	}
-	s.wallTimes = append(s.wallTimes, closed)
 }
 
 // wallTimeIndex maps timestamps to the primary's wall times.
