@@ -23,6 +23,16 @@ func GetLastContinuation(history []*Timeline) *Continuation {
 	return nil
 }
 
+// FindLastRestore returns the ID of the current timeline's newest continuation that records what a restore has kept, or zero.
+func (state *SiteState) FindLastRestore() uint64 {
+	for _, continuation := range slices.Backward(state.Timelines[len(state.Timelines)-1].Continuations) {
+		if continuation.KeptTimestamp != nil {
+			return continuation.Id
+		}
+	}
+	return 0
+}
+
 // GetClientTimeline returns the ID of the current timeline as clients see it. state may be nil.
 func (state *SiteState) GetClientTimeline() uint64 {
 	return cmp.Or(GetLastContinuation(state.GetTimelines()).GetId(), state.GetMode().GetTimeline())

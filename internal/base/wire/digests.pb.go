@@ -99,7 +99,9 @@ type DigestVector struct {
 	// The lowest position of any shard's change stream.
 	Timestamp uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// By shard: the commit digest at the position of its stream.
-	Digests       []uint64 `protobuf:"fixed64,3,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	Digests []uint64 `protobuf:"fixed64,3,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	// From deployment version 5: the timeline's last Continuation with a kept_timestamp, or zero. Only a standby that has entered it uses the vector.
+	Continuation  uint64 `protobuf:"fixed64,4,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,13 @@ func (x *DigestVector) GetDigests() []uint64 {
 	return nil
 }
 
+func (x *DigestVector) GetContinuation() uint64 {
+	if x != nil {
+		return x.Continuation
+	}
+	return 0
+}
+
 var File_internal_base_wire_digests_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_digests_proto_rawDesc = "" +
@@ -166,11 +175,12 @@ const file_internal_base_wire_digests_proto_rawDesc = "" +
 	"\n" +
 	"timestamps\x18\x03 \x03(\x06R\n" +
 	"timestamps\x12\x18\n" +
-	"\adigests\x18\x04 \x03(\x06R\adigests\"b\n" +
+	"\adigests\x18\x04 \x03(\x06R\adigests\"\x86\x01\n" +
 	"\fDigestVector\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x18\n" +
-	"\adigests\x18\x03 \x03(\x06R\adigestsB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
+	"\adigests\x18\x03 \x03(\x06R\adigests\x12\"\n" +
+	"\fcontinuation\x18\x04 \x01(\x06R\fcontinuationB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_digests_proto_rawDescOnce sync.Once

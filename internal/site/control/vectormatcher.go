@@ -94,7 +94,9 @@ func hasPosition(report *wire.ShardReport, positions []streamPosition, expected 
 }
 
 func (l *leader) receiveDigestVector(vector *wire.DigestVector) {
-	if isStandby(l.state) && vector.Timeline == l.state.Mode.Timeline && len(vector.Digests) == len(l.monitor.table) {
+	// Restored shards close the timestamps of lost commits anew. A cut above those would pass for their confirmation under the earlier timeline.
+	isRestoreKnown := vector.Continuation == 0 || slices.Contains(l.state.ListClientTimelines(), vector.Continuation)
+	if isStandby(l.state) && isRestoreKnown && vector.Timeline == l.state.Mode.Timeline && len(vector.Digests) == len(l.monitor.table) {
 		l.monitor.matcher.addVector(vector)
 		l.isStale = true
 	}

@@ -47,7 +47,7 @@ func (s *vectorSource) setPosition(shard kv.ShardID, position streamPosition, is
 }
 
 // takeDueVector returns the next vector to send, or nil. With mayRepeat, its timestamp need not have risen.
-func (s *vectorSource) takeDueVector(now time.Duration, mayRepeat bool) *wire.DigestVector {
+func (s *vectorSource) takeDueVector(now time.Duration, continuation uint64, mayRepeat bool) *wire.DigestVector {
 	interval := max(timing.CrossSiteHeartbeatInterval, time.Duration(len(s.positions))*vectorIntervalPerShard)
 	if !s.hasNewPosition || now-s.lastSend < interval || now-s.lastBuild < evaluationInterval {
 		return nil
@@ -61,7 +61,7 @@ func (s *vectorSource) takeDueVector(now time.Duration, mayRepeat bool) *wire.Di
 	if lowest == 0 || lowest <= s.last.timestamp && !isRepeatDue {
 		return nil
 	}
-	vector := &wire.DigestVector{Timeline: s.timeline, Timestamp: uint64(lowest), Digests: make([]uint64, len(s.positions))}
+	vector := &wire.DigestVector{Timeline: s.timeline, Continuation: continuation, Timestamp: uint64(lowest), Digests: make([]uint64, len(s.positions))}
 	for shard, position := range s.positions {
 		vector.Digests[shard] = position.digest
 	}
@@ -85,7 +85,7 @@ func (l *leader) maybeSendDigestVector() {
 		return
 	}
 	now := l.env.Now()
-	if vector := l.monitor.vectors.takeDueVector(now, l.link.getSilence(now) < timing.LinkTimeout); vector != nil {
+	if vector := l.monitor.vectors.takeDueVector(now, l.state.FindLastRestore(), l.link.getSilence(now) < timing.LinkTimeout); vector != nil {
 		for _, node := range l.state.Remote.GetControl().GetNodes() {
 			l.env.Send(kv.NodeID(node), vector)
 		}
