@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 func TestPrimaryResumesAfterFailedPromotionReplacedItsSwitchover(t *testing.T) {
@@ -21,4 +24,16 @@ func TestPrimaryResumesAfterFailedPromotionReplacedItsSwitchover(t *testing.T) {
 	east.runBoth(time.Second)
 	east.requireRole(primaryRole)
 	west.requireRole(standbyRole)
+}
+
+// The promotion reports an empty loss window for as long as the record does not end it too.
+func TestWithdrawnHandoverKeepsFenceOfPromotion(t *testing.T) {
+	east, _ := newSites(t)
+	east.start(pb.ProcedureKind_SWITCHOVER)
+	fence := east.state.Fence
+	fence.Cause, fence.PromotionId = wire.Fence_HANDOVER, 7
+	east.state.Arbitration = &wire.Arbitration{Record: &wire.ArbiterRecord{CancelledHandover: fence.Id}}
+	next := &transition{Observation: east.observe(), state: east.state}
+	next.maybeWithdrawHandover(fence.Id)
+	require.Equal(t, wire.Fence_PROMOTION, next.state.Fence.GetCause())
 }

@@ -114,12 +114,8 @@ func (t *transition) advanceHandover() {
 		}
 	case fence.Cause == wire.Fence_HANDOVER && t.state.Remote.DeclinedHandover >= fence.Id:
 		t.finishProcedure(pb.Procedure_FAILED, "the standby could not take over within %v; site %q has resumed writes", timing.SwitchoverTimeout, t.state.Site)
-		if fence.PromotionId != 0 {
-			t.fence(wire.Fence_PROMOTION)
-			return
-		}
-		t.setRole(wire.Role_ROLE_PRIMARY)
-	case fence.Cause == wire.Fence_HANDOVER && fence.PromotionId == 0 && t.getRecord() != nil && arbiter.IsHolder(t.state):
+		t.endHandoverFence()
+	case fence.Cause == wire.Fence_HANDOVER && t.getRecord() != nil && arbiter.IsHolder(t.state):
 		t.maybeWithdrawHandover(fence.Id)
 	}
 }
@@ -128,9 +124,20 @@ func (t *transition) maybeWithdrawHandover(fenceID uint64) {
 	switch {
 	case t.getRecord().CancelledHandover == fenceID:
 		t.finishProcedure(pb.Procedure_FAILED, "the link or the other site failed during the handover; site %q has withdrawn it, and stays the primary", t.state.Site)
-		t.setRole(wire.Role_ROLE_PRIMARY)
+		t.endHandoverFence()
+	case t.state.Remote.PromotionId != 0 && !t.isPromotingStandbyLost():
+		// The promotion has its own deadlines, and relies on the offer for its loss window.
 	case !t.isLinkTwoWay() || t.ProcedureTime >= timing.HandoverTimeout:
 		t.requestChange(func(record *wire.ArbiterRecord) { record.CancelledHandover = fenceID })
+	}
+}
+
+// endHandoverFence keeps the site fenced if it has answered a promotion, until that has ended too.
+func (t *transition) endHandoverFence() {
+	if t.state.Fence.PromotionId != 0 {
+		t.fence(wire.Fence_PROMOTION)
+	} else {
+		t.setRole(wire.Role_ROLE_PRIMARY)
 	}
 }
 
