@@ -97,6 +97,9 @@ Otherwise the first acknowledgment of a shard that differs fences it, and until 
 A primary that has lifted its limit without a witness needs no lease, and serves until the sites meet.
 `TestResumedPrimaryServesAtMostItsRemainingLease` and its neighbors show this. They run one seed twice, and give the second run the standby's disks from the first.
 
+Three further ideas fail on the same two runs. The [recent fetch](bugs/paused-node-reads-lost-row.md) that each call needs is answered by the resumed sequencer. A shorter lease only shortens the stale period, because a snapshot can directly follow a grant.
+Comparing the wall clock with the monotonic one, or reading a hypervisor's generation ID, needs an input that the claim's runs lack: it would notice some resumes, and only after the host has updated it.
+
 Numbered lease grants would detect a resume even if no shard differs. Nothing is wrong in that case, and reordered grants would fence a healthy primary.
 
 **After `standby discard-archive`** a resume could go unnoticed. Let the standby have a `Put` of key K, and let the primary's tables have passed it and lack K.

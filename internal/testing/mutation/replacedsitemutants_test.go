@@ -81,8 +81,28 @@ var replacedSiteMutants = []mutant{
 	},
 	{
 		name: "P6 a replaced standby serves reads", test: "TestReplacedStandbyServesNoRead",
-		original:    `IsStandby() && state.Remote.GetDetachment() != nil`,
-		replacement: `IsStandby() && false`,
+		original:    `state.Remote.GetDetachment() != nil || state.hasLeftRecord()`,
+		replacement: `state.hasLeftRecord()`,
+	},
+	{
+		name: "A7 a replaced standby ignores the witness", test: "TestStandbyLearnsOfItsReplacementFromWitness",
+		original:    `nil || state.hasLeftRecord()`,
+		replacement: `nil`,
+	},
+	{
+		name: "C10 a standby's cut passes a restore that it does not know", test: "TestStandbyServesNoLostMinTimestampBeforeContinuation",
+		original:    `isRestoreKnown := vector.Continuation == 0 ||`,
+		replacement: `isRestoreKnown := true ||`,
+	},
+	{
+		name: "A9 a withdrawn handover ends the fence of a promotion", test: "TestWithdrawnHandoverKeepsFenceOfPromotion",
+		original:    `if t.state.Fence.PromotionId != 0 { t.fence(`,
+		replacement: `if false { t.fence(`,
+	},
+	{
+		name: "P11 an idle shard drops the times of other shards' commits", test: "TestIdleShardDropsOnlyWallTimesThatDateNoCommit",
+		original:    `max(siteLastCommit, s.lastCommit)`,
+		replacement: `s.lastCommit`,
 	},
 	{
 		name: "a forgotten procedure request runs again", test: "TestForgottenRequestDoesNotRunAgain",

@@ -93,3 +93,18 @@ func TestPromotionFailsOnceStandbyLearnsOfItsReplacement(t *testing.T) {
 		s.requireRefusedPromotion(p)
 	})
 }
+
+// West gets no detachment, so only the witness's record shows its replacement.
+func TestStandbyLearnsOfItsReplacementFromWitness(t *testing.T) {
+	runAttachScript(t, 3, func(s *simulation, p *process, _ func()) {
+		s.cutLocations(east, west)
+		p.sleep(5 * time.Second)
+		request := newFreshRead()
+		request.Get.ReadPoint.Standby = true
+		for _, m := range s.listMachines(west) {
+			if response := s.callOnce(p, m, request.CloneVT()); response.GetError().GetCode() != pb.Error_WRONG_SITE {
+				s.fail("A7 replaced standby", "node %d has answered {%v}, expected WRONG_SITE", m.settings.ID, response)
+			}
+		}
+	})
+}
