@@ -7,8 +7,11 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [`restore --dry-run` passed although the oldest base had lost its manifest](dry-run-ignores-oldest-manifest.md)
 - [A continuous backup reported a restorable time although its log did not continue its base](backup-keeps-base-without-log.md)
 - [After a restore, the feed names the new timeline for the last kept commits](feed-relabels-kept-commits.md)
-- [A paused node of a replaced primary answers at an earlier read point](paused-node-reads-lost-row.md)
+- [A paused node of a replaced primary answered at an earlier read point](paused-node-reads-lost-row.md)
 - [A replaced primary acknowledged a repeat that joined a running commit](repeat-joins-commit-after-fence.md)
+- [A standby served a lost `min_timestamp` just before a continuation](standby-confirms-lost-timestamp-before-continuation.md)
+- [A promotion during a handover left the primary fenced without a deadline](promotion-during-handover-keeps-fence.md)
+- [A replaced standby that hears of no replacement serves its frozen rows](isolated-replaced-standby-serves-reads.md)
 - [An empty standby node granted leases for its predecessor](empty-node-beside-copy-grants-leases.md)
 - [A copy from before a switchover revived a replaced primary](former-primary-copy-revives-primary.md)
 - [A standby node behind a forwarded link blocks promotions](forwarded-standby-never-promotable.md)
@@ -49,7 +52,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [One full node prevented the rebuild of a dead node's replicas](full-node-blocks-rebuild.md)
 - [Deletes could not free a full standby disk](full-standby-refuses-deletes.md)
 - [Each spelling of a token kept a session](header-variants-exceed-memory.md)
-- [Beside idle shards, the sites date a commit microseconds apart (open)](idle-shard-changes-commit-times.md)
+- [Beside idle shards, the sites dated a commit microseconds apart](idle-shard-changes-commit-times.md)
 - [`import` accepted some null and repeated fields](import-accepts-null-and-repeated-fields.md)
 - [Initialized machines voted for their site, which made two primaries or lost a confirmed commit](initialized-machines-vote-for-site.md)
 - [An interrupted `init --node` left a directory that blocked the first start](interrupted-init-blocks-first-start.md)
