@@ -23,12 +23,12 @@ run_step run_cli local wipe east
 for node in {4..6}; do run_step send_http_request $node /debug/faults --request PUT --data '{}'; done
 for node in 1 2 3; do rm -rf "$cluster/data/node-$node" && run_step cp -a "$directory/copy-$node" "$cluster/data/node-$node"; done
 run_step run_cli local restart east
-wait_until run_cli standby suspend
+run_step run_cli standby suspend
 for index in {1..6}; do wait_until run_cli txn "if-value berth/{$index} free" "put berth/{$index} second" "add bookings/{$index} 1"; done
 run_step run_cli local link --heal
 wait_until has_lost_history
-wait_until run_cli promote --force
-wait_until run_cli rejoin --site east
+run_step run_cli promote --force
+run_step run_cli rejoin --site east
 run_cli reconcile export | jq --compact-output '{timeline, commit_timestamp, mutations: [.mutations[].key]}'
 run_cli reconcile apply --all --include-inserts 2>&1 | tail -n 4 | cut -c1-300
 double_count=$(run_cli export --prefix bookings/ | grep --count '"2"')

@@ -18,15 +18,15 @@ for node in 1 2 3; do
 	if is_control_run; then run_step run_cli init --node $node; else rm -rf "$cluster/data/node-$node" && run_step cp -a "$directory/copy-$node" "$cluster/data/node-$node"; fi
 done
 run_step run_cli local restart east
-wait_until run_cli standby suspend
+run_step run_cli standby suspend
 wait_until run_cli txn 'if-absent invoice/1' 'put invoice/1 second'
 run_step run_cli put order/1 shipped
 run_step run_cli put order/2 shipped
 run_step run_cli local link --heal
 has_lost_history() { run_cli status | grep 'the primary has lost commits'; }
 wait_until has_lost_history
-wait_until run_cli promote --force
-wait_until run_cli rejoin --site east
+run_step run_cli promote --force
+run_step run_cli rejoin --site east
 run_cli reconcile export | jq --compact-output '{conditional, mutations}'
 run_cli reconcile apply --all --include-inserts 2>&1 | cut -c1-200
 run_cli export

@@ -15,7 +15,7 @@ run_step run_cli promote --force --allow-fewer-replicas
 is_control_run || run_step debit_account 1
 run_step run_cli local link --heal
 run_step run_cli local restart east
-wait_until run_cli rejoin --site east
+run_step run_cli rejoin --site east
 
 run_cli reconcile apply --all --include-inserts --output json >"$directory/apply.json"
 result="exit code $?, $(jq --raw-output '"\(.settled_count) applied, \(.failures | length) named"' "$directory/apply.json")"

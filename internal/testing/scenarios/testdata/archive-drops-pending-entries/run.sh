@@ -16,13 +16,13 @@ write_padding() {
 padding_count=0
 
 run_step run_cli local up --shards 1 --memory 512MiB --primary-nodes 1 --standby-nodes 1
-wait_until run_cli switchover
+run_step run_switchover
 wait_until run_cli put marker value
 wait_until has_value marker value --standby
 run_step run_cli local pause 1
 save_disks 1
 run_step run_cli local resume 1
-wait_until run_cli switchover
+run_step run_switchover
 wait_until run_cli status --check
 fail_over_and_rejoin 'put order/1 first'
 wait_until run_cli put second-marker value
@@ -32,15 +32,15 @@ sleep 3
 
 run_step run_cli local kill 1 2
 run_step run_cli local restart 2
-wait_until run_cli standby suspend --allow-unreported-loss
+run_step run_cli standby suspend --allow-unreported-loss
 wait_until run_cli put order/2 second
 is_control_run || write_padding
 run_step run_cli local link --cut
 revert_disks 1
 run_step run_cli local restart 1
-wait_until run_cli_in_site east promote --force --site east --allow-unreported-loss
+run_step run_cli_in_site east promote --force --site east --allow-unreported-loss
 run_step run_cli local link --heal
-cli_timeout_seconds=120 wait_until run_cli rejoin --site west
+cli_timeout_seconds=120 run_step run_cli rejoin --site west
 poll_until 8 has_entry || has_value order/1 first ||
 	report_failure "the acknowledged commit \"put order/1 first\" is neither in the data nor in the reconciliation log, although west had its pending entry"
 report_success "west exported the pending entry after $padding_count MB of writes"

@@ -23,10 +23,10 @@ if ! is_control_run; then
 fi
 
 run_step run_cli local kill east
-wait_until run_cli promote --force --allow-unreported-loss --allow-fewer-replicas
+run_step run_cli promote --force --allow-unreported-loss --allow-fewer-replicas
 run_step run_cli local link --heal
 run_step run_cli local restart east
-wait_until run_cli rejoin --site east
+run_step run_cli rejoin --site east
 run_cli reconcile export >"$directory/entries.jsonl" 2>"$directory/step.log" || report_setup_error "reconcile export failed"
 run_step jq --slurp --raw-output 'map(select(any(.mutations[]; .key // "" | startswith("order/"))) | "\(.complete):\(.mutations | length)") | join(" ")' "$directory/entries.jsonl"
 [ "$(get_last_line)" = true:4 ] || report_failure "the lost transaction has the entries (complete:mutations) $(get_last_line), expected true:4"

@@ -17,7 +17,7 @@ for order in before after; do
 	wait_until has_value replication-marker value --standby
 	run_step run_cli local link --cut
 	[ "$order" = before ] || is_control_run || wait_until is_suspended
-	wait_until run_cli promote --force
+	run_step run_cli promote --force
 	wait_until insert_key 4
 	# Without a witness, the old primary acknowledges writes for the lag limit of 10 s.
 	! is_control_run || sleep 11

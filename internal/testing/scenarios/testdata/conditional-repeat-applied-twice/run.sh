@@ -11,11 +11,11 @@ wait_until has_value marker value --standby
 run_step run_cli local link --cut
 run_step run_cli txn 'add card/1 -500'
 run_step run_cli local kill east
-wait_until run_cli promote --force --allow-unreported-loss
+run_step run_cli promote --force --allow-unreported-loss
 run_step run_cli txn 'if-value card/1 1000' 'add card/2 -500' "${extra_statements[@]}"
 run_step run_cli local link --heal
 run_step run_cli local restart east
-wait_until run_cli rejoin --site east
+run_step run_cli rejoin --site east
 run_cli reconcile apply --all
 has_value card/1 1000 || report_failure "apply --all has debited card/1, although card/2 was debited on the condition that card/1 was not"
 report_success "one card is debited"

@@ -33,7 +33,7 @@ fi
 poll_until 90 run_cli site set-replicas 2 --site east || report_setup_error "the site did not grow"
 
 run_step run_cli local kill east
-wait_until run_cli promote --force --allow-fewer-replicas --allow-unreported-loss
+run_step run_cli promote --force --allow-fewer-replicas --allow-unreported-loss
 run_step run_cli local link --heal
 run_step run_cli local restart east
 poll_until 120 run_cli rejoin --site east || report_setup_error "rejoin failed"

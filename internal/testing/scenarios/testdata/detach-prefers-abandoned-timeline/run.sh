@@ -6,19 +6,19 @@ source "$(dirname "$0")/../lib/detach.sh" || exit 2
 has_status_text() { run_cli status | grep -q "$1"; }
 run_step run_cli local up --shards 4 --memory 384MiB --standby-replicas 3
 run_step run_cli put order/1 accepted
-wait_until run_cli promote --force
+run_step run_cli promote --force
 wait_until has_status_text 'a later history'
 run_step run_cli put order/west west
 run_step run_cli local kill west
 wait_until has_status_text 'has been silent'
-wait_until run_cli promote --force --site east --allow-unreported-loss
+run_step run_cli promote --force --site east --allow-unreported-loss
 run_step run_cli put order/east east
 run_step run_cli local restart west
 wait_until has_status_text 'both sites started a timeline'
 site=east kept=west node=1
 sleep 2
 run_step run_cli local kill $node
-wait_until run_cli rejoin --site $site
+run_step run_cli rejoin --site $site
 wait_until run_cli put order/2 confirmed
 wait_until has_value order/2 confirmed --standby
 if is_control_run; then

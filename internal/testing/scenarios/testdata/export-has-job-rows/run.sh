@@ -12,7 +12,7 @@ for node_id in 1 2; do
 	run_step run_cli local restart $node_id
 	wait_until run_cli status --check
 done
-! is_control_run || wait_until run_cli upgrade finalize
+! is_control_run || run_step run_cli upgrade finalize
 run_step mkfifo "$directory/pipe"
 "$binary" --dir "$cluster" import - <"$directory/pipe" 2>/dev/null &
 background_pid=$!

@@ -14,14 +14,14 @@ request=$(send_http_request 1 /v1/KeyValue/Begin --data '{}' |
 	jq --compact-output '{transaction_id, read_point: {timeline: .read_point.timeline}, mutations: [{kind: "PUT", key: "YQ==", value: "YQ=="}]}')
 run_step send_http_request 1 /v1/KeyValue/Commit --fail --data "$request"
 run_step run_cli local kill east
-wait_until run_cli promote --force --allow-unreported-loss --site west
+run_step run_cli promote --force --allow-unreported-loss --site west
 wait_until has_final_answer 2
 get_last_line | grep -q '"permanent":true' || report_setup_error "the failover has not lost the commit"
 primary_node=2
 if ! is_control_run; then
 	run_step run_cli local kill west
 	run_step run_cli local restart east
-	wait_until run_cli standby suspend --allow-unreported-loss
+	run_step run_cli standby suspend --allow-unreported-loss
 	primary_node=1
 fi
 wait_until has_final_answer "$primary_node"

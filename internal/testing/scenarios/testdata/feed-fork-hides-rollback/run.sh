@@ -28,7 +28,7 @@ poll_until 60 has_passed_timestamp "$lost_timestamp" || report_setup_error "the 
 wait_until has_value replication-marker "$lost_timestamp" --standby
 if ! is_control_run; then
 	run_step run_cli local kill east
-	wait_until run_cli promote --force
+	run_step run_cli promote --force
 fi
 wait_until has_value invoice/2 kept
 ! has_value invoice/1 lost || report_setup_error "the rollback has kept invoice/1"

@@ -18,7 +18,7 @@ if ! is_control_run; then
 fi
 witness_pid=$(run_cli local list --output json | jq --exit-status .witness.pid) || report_setup_error "the witness has no pid"
 run_step kill -STOP "$witness_pid"
-wait_until run_cli upgrade finalize --force
+run_step run_cli upgrade finalize --force
 run_step kill -CONT "$witness_pid"
 wait_until is_site_matching west '.deployment_version >= 5'
 # A new process must dial the witness with the new version.

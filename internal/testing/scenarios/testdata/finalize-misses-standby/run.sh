@@ -21,7 +21,7 @@ is_control_run || run_step run_cli local link --cut
 run_cli upgrade finalize >"$directory/step.log" 2>&1 || report_success "finalize does not succeed without the standby: $(get_last_line)"
 ! is_control_run || { sleep 3; run_step run_cli local link --cut; }
 run_step run_cli local kill east
-wait_until run_cli promote --force
+run_step run_cli promote --force
 seq --format 'put order/%g accepted' 32 >"$directory/statements"
 run_step run_cli txn --timeout 60s <"$directory/statements"
 site_summary=$(run_cli status --output json | jq --compact-output '.sites[] | select(.site == "west") | {deployment_version, replica_count}')

@@ -3,7 +3,7 @@
 # The copy starts with --restored beside east, which must stay stopped.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/replacement.sh" || exit 2
-switch_over() { wait_until run_cli switchover --allow-fewer-replicas; wait_until_healthy; }
+switch_over() { run_step run_switchover --allow-fewer-replicas; wait_until_healthy; }
 
 start_cluster 1 2 2
 switch_over

@@ -34,7 +34,7 @@ else
 	poll_until 200 fill_archive || report_setup_error "the archive is not full"
 fi
 run_step run_cli local kill east
-wait_until run_cli promote --force --allow-unreported-loss
+run_step run_cli promote --force --allow-unreported-loss
 echo "before the rejoin: $(describe_disk)"
 run_step run_cli local link --heal
 run_step run_cli local restart east

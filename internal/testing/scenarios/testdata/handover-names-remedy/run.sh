@@ -24,6 +24,6 @@ fi
 check_step "no site accepts writes" poll_until 20 run_cli put --timeout 2s order/2 accepted
 check_step "the commit from before the switchover is lost" has_value order/1 accepted
 run_step run_cli local link --reset
-is_control_run || wait_until run_cli rejoin --site east
+is_control_run || run_step run_cli rejoin --site east
 check_step "the sites differ" poll_until 20 run_cli verify
 report_success "west accepts writes, and has every commit"

@@ -19,7 +19,7 @@ if ! run_cli import "$directory/rows.jsonl" >"$directory/step.log" 2>&1; then
 fi
 
 run_step run_cli local kill east
-wait_until run_cli promote --force
+run_step run_cli promote --force
 wait_until run_cli scan row/
 row_count=$(grep --count ^row/ "$directory/step.log")
 [ "$row_count" = 100 ] || report_failure "import succeeded, and the promoted standby has $row_count of its 100 rows"

@@ -23,7 +23,7 @@ run_step run_cli local link --cut
 cli_timeout_seconds=10 run_cli import "$directory/rows.jsonl" >"$directory/step.log" 2>&1 || report_success "the import waited for the standby"
 summary=$(get_last_line)
 run_step run_cli local kill east
-wait_until run_cli promote --force --allow-fewer-replicas
+run_step run_cli promote --force --allow-fewer-replicas
 wait_until has_value marker value
 row_count=$(run_cli export --prefix row/ 2>/dev/null | wc -l)
 [ "$row_count" = 100 ] || report_failure "with the lag limit in force, import printed \"$summary\" and exited with 0, but the promoted site has $row_count of those rows"

@@ -23,8 +23,8 @@ run_step run_cli txn --timeout 60s <"$directory/statements"
 wait_until run_cli verify
 copy_disks 4 5
 if ! is_control_run; then
-	wait_until run_cli switchover
-	wait_until run_cli switchover
+	run_step run_switchover
+	run_step run_switchover
 fi
 wait_until run_cli put marker value
 wait_until has_value marker value --standby

@@ -21,8 +21,8 @@ run_step run_cli local kill east
 wait_until start_promotion
 run_step run_cli local link --heal
 run_step run_cli local restart east
-wait_until run_cli promote --force --site west
-wait_until run_cli rejoin --site east
+run_step run_cli promote --force --site west
+run_step run_cli rejoin --site east
 run_step get_pending_count
 [ "$(get_last_line)" = 2 ] || report_setup_error "pending_count is not 2"
 check_step "apply failed for entries of $key_count keys" run_cli reconcile apply --all --include-inserts

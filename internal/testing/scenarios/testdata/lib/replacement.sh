@@ -75,7 +75,7 @@ promote_node() { run_cli_on_node "$1" promote --force --site west --allow-fewer-
 # fail_over_behind_partition NODE promotes west through NODE, and waits until east has stopped.
 fail_over_behind_partition() {
 	cut_link
-	poll_until 40 promote_node "$1" || report_setup_error "west was not promoted"
+	run_step promote_node "$1"
 	wait_until is_stopped 1
 }
 # lose_commit_behind_partition promotes node 2 without a commit of lost/1 that node 1 has acknowledged. It sets lost_request and lost_timestamp.
@@ -90,7 +90,7 @@ lose_commit_behind_partition() {
 # suspend_behind_partition lets east continue with the witness.
 suspend_behind_partition() {
 	cut_link
-	wait_until run_cli_on_node 1 standby suspend
+	run_step run_cli_on_node 1 standby suspend
 	wait_until write_value 1 suspended
 }
 

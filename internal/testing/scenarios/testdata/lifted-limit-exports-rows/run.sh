@@ -17,10 +17,10 @@ if ! is_control_run; then
 fi
 
 run_step run_cli local kill east
-wait_until run_cli promote --force --allow-unreported-loss
+run_step run_cli promote --force --allow-unreported-loss
 run_step run_cli local link --heal
 run_step run_cli local restart east
-wait_until run_cli rejoin --site east
+run_step run_cli rejoin --site east
 run_cli reconcile export >"$directory/entries.jsonl" 2>"$directory/step.log" || report_setup_error "reconcile export failed"
 run_step jq --slurp --raw-output 'map(select(any(.mutations[]; .key // "" | startswith("order/")))) | "\(length) \(map(select(.complete | not)) | length)"' "$directory/entries.jsonl"
 read -r entry_count incomplete_count <"$directory/step.log"

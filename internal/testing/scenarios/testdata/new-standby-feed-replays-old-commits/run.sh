@@ -9,7 +9,7 @@ wait_until run_cli put start-marker value
 wait_until has_value start-marker value --standby
 if ! is_control_run; then
 	run_step run_cli local link --cut
-	wait_until run_cli standby suspend --allow-unreported-loss
+	run_step run_cli standby suspend --allow-unreported-loss
 fi
 run_step run_cli put order/old value
 sleep 10

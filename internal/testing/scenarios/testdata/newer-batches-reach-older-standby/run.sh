@@ -14,7 +14,7 @@ run_step run_cli put marker value
 wait_until has_value marker value --standby
 run_step run_cli standby suspend
 run_step run_cli local kill west
-is_control_run || wait_until run_cli upgrade finalize --force
+is_control_run || run_step run_cli upgrade finalize --force
 binary=$previous_binary run_step run_cli local restart west
 run_step run_cli local restart 4
 compressible_value=$(head -c 20000 /dev/zero | tr '\0' x)

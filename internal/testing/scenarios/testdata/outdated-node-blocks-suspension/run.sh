@@ -9,7 +9,7 @@ run_step run_cli local up --memory 512MiB --shards 4 --standby-replicas 3
 run_step run_cli put order/1 accepted
 wait_until run_cli status --check
 run_step run_cli local kill 3
-wait_until run_cli switchover --site east
+run_step run_switchover --site east
 run_step run_cli local kill 1 2
 is_control_run || run_step run_cli local restart 3
 wait_until are_reads_refused

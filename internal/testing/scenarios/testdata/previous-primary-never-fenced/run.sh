@@ -10,7 +10,7 @@ run_step run_previous_cli standby suspend
 upgrade_nodes 4 5 6
 run_step run_cli local kill east
 check_step "the promotion before the finalization fails" poll_until 20 run_cli promote --force --allow-unreported-loss
-wait_until run_cli upgrade finalize --force
+run_step run_cli upgrade finalize --force
 wait_until run_cli put order/1 cancelled
 
 if is_control_run; then run_cli local restart east; else run_previous_cli local restart east; fi >"$directory/step.log" 2>&1

@@ -9,8 +9,8 @@ cli_timeout_seconds=60
 start_previous_cluster
 upgrade_nodes 1 2 3
 run_step run_cli local link --cut
-wait_until run_cli standby suspend
-is_control_run || wait_until run_cli upgrade finalize --force
+run_step run_cli standby suspend
+is_control_run || run_step run_cli upgrade finalize --force
 run_step run_cli local link --heal
 check_step "the sites do not decide the promotion although the link works" poll_until 30 run_cli promote --force --site west
 wait_until send_http_request 4 /v1/keys/order/1 --fail --request PUT --data cancelled

@@ -10,7 +10,7 @@ run_step run_cli local up --memory 512MiB --shards 3
 run_step run_cli put replication-marker value
 wait_until has_value replication-marker value --standby
 run_step run_cli local kill east
-wait_until run_cli promote --force
+run_step run_cli promote --force
 ! is_control_run || run_step run_cli site set-replicas 3 --site west
 # The keys cover all shards. A site may refuse writes until it has grown.
 seq --format 'put order/%g accepted' 32 >"$directory/statements"

@@ -9,7 +9,7 @@ set_west_faults() { run_step send_http_request 2 /debug/faults --fail --request 
 run_step run_cli local up --shards 2 --memory 256MiB --primary-nodes 1 --standby-nodes 1 --fault-controls
 # A pending entry makes the deployment record deletions.
 fail_over_and_rejoin 'put other value'
-wait_until run_cli switchover --site west
+run_step run_switchover --site west
 run_step run_cli local kill east
 save_disks 1
 run_step run_cli local restart east
@@ -24,14 +24,15 @@ run_step run_cli local kill east
 revert_disks 1
 "$binary" --dir "$cluster" start --node 1 --restored >"$directory/restored.log" 2>&1 &
 background_pid=$!
-wait_until run_cli_on_node 1 standby suspend --allow-unreported-loss
+wait_until run_cli_on_node 1 status
+run_step run_cli_on_node 1 standby suspend --allow-unreported-loss
 if is_control_run; then wait_until run_cli delete shipment/7/event-{1..6}; else wait_until run_cli txn 'delete-prefix shipment/7/'; fi
 kill -KILL "$background_pid"; wait "$background_pid" 2>/dev/null; background_pid=
-wait_until run_cli promote --force --allow-unreported-loss --site west
+run_step run_cli promote --force --allow-unreported-loss --site west
 set_west_faults '{}'
 run_step run_cli local link --heal
 cli_timeout_seconds=10 run_cli local restart east
-wait_until run_cli rejoin --site east
+run_step run_cli rejoin --site east
 # The search for range deletes must not depend on the entry of the earlier fork.
 wait_until run_cli reconcile dismiss "$(run_cli reconcile list | awk '/put other/ { print $1 }')"
 run_cli reconcile list

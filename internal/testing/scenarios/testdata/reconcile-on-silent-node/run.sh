@@ -16,8 +16,8 @@ run_step run_cli local link --cut
 run_step put_positions
 wait_until start_promotion
 run_step run_cli local link --heal
-wait_until run_cli promote --force --site west
-wait_until run_cli rejoin --site east
+run_step run_cli promote --force --site west
+run_step run_cli rejoin --site east
 
 "$binary" --endpoints "$(get_address 5 client_address)" reconcile apply --all --include-inserts >"$directory/apply.log" 2>&1 &
 background_pid=$!

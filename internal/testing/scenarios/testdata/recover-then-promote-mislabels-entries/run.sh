@@ -21,9 +21,9 @@ grep --quiet 'has not reported its cut.*promote --force' "$directory/step.log" |
 run_step run_cli promote --force --site west
 promoted_timeline=$(get_timeline west)
 run_step run_cli local link --heal
-wait_until run_cli node recover --lost 1,2 --force
+run_step run_cli node recover --lost 1,2 --force
 run_step run_cli local restart 1 2
-wait_until run_cli rejoin --site east
+run_step run_cli rejoin --site east
 run_cli reconcile export >"$directory/entries.jsonl"
 [ -s "$directory/entries.jsonl" ] || report_setup_error "the reconciliation log is empty"
 wrong_count=$(jq --slurp --arg timeline "$promoted_timeline" 'map(select(.timeline == $timeline)) | length' "$directory/entries.jsonl")

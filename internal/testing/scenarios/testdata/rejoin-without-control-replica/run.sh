@@ -13,7 +13,7 @@ run_step run_cli local link --cut
 for index in $(seq 12); do run_step run_cli put "order/$index" accepted; done
 run_step run_cli local kill east
 run_step run_cli local wipe ${lost_ids//,/ }
-wait_until run_cli promote --force --site west
+run_step run_cli promote --force --site west
 run_step run_cli local link --heal
 run_step run_cli local restart east
 sleep 3

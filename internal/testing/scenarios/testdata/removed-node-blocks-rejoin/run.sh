@@ -25,7 +25,7 @@ run_step run_cli put order/2 accepted
 run_step run_cli local kill 3
 run_step run_cli local link --heal
 is_control_run || wait_until eval 'run_cli status | grep "the primary has lost commits"'
-wait_until run_cli promote --force --site west
+run_step run_cli promote --force --site west
 ! has_value order/2 accepted 2>/dev/null || report_setup_error "the failover has not lost order/2"
 if ! is_control_run; then
 	sleep 2

@@ -23,7 +23,7 @@ run_cli --endpoints "$(get_address 1 client_address),$(get_address 5 client_addr
 send_unix_ms=$(date +%s%3N)
 run_step run_cli put order/1 accepted
 run_step run_cli local kill east 5
-wait_until run_cli promote --force --allow-fewer-replicas --output json
+run_step run_cli promote --force --allow-fewer-replicas --output json
 promotion=$(grep '^{' "$directory/step.log")
 [ "$(jq --raw-output .loss_window.bound <<<"$promotion")" != OPEN_ENDED ] || report_success "the window is open-ended"
 run_step has_value replication-marker value

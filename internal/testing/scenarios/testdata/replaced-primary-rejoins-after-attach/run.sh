@@ -19,7 +19,7 @@ run_step run_cli put order/2 accepted
 run_step run_cli local kill 1 2
 run_step run_cli local link --heal
 run_step run_cli local restart 2
-wait_until run_cli promote --force --allow-unreported-loss
+run_step run_cli promote --force --allow-unreported-loss
 if ! is_control_run; then
 	awk -v RS= -v ORS='\n\n' '!/\nid = 1\n/' "$cluster/plimsoll.toml" | grep -v '^joins_later' |
 		sed -e 's/"east"/"north"/' -e 's/^role = "primary"/role = "standby"/;t' -e 's/^role = "standby"/role = "primary"/' >"$new_config"

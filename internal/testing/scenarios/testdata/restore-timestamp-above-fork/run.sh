@@ -18,7 +18,7 @@ run_step put_row shipment/1 shipped
 timestamp=$(get_last_line)
 ! is_control_run || wait_until has_value shipment/1 shipped --standby
 run_step run_cli local kill east
-wait_until run_cli promote --force --allow-fewer-replicas
+run_step run_cli promote --force --allow-fewer-replicas
 run_step put_row shipment/2 booked
 wait_until is_timestamp_covered "$(get_last_line)"
 

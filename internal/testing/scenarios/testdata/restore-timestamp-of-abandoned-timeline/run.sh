@@ -17,7 +17,7 @@ wait_for_backup
 stop_backup
 if ! is_control_run; then
 	run_step run_cli local kill east
-	wait_until run_cli promote --force --site west
+	run_step run_cli promote --force --site west
 	run_step run_cli local restart east
 	wait_until is_east_fenced
 fi
@@ -25,7 +25,7 @@ run_step put_row shipment/1 shipped
 timestamp=$(get_last_line)
 if ! is_control_run; then
 	run_step run_cli local kill west
-	wait_until run_cli promote --force --site east --allow-unreported-loss
+	run_step run_cli promote --force --site east --allow-unreported-loss
 fi
 run_step put_row shipment/2 booked
 start_backup

@@ -16,10 +16,10 @@ copy_primary() {
 run_step run_cli local up --shards 4 --memory 300MiB --primary-nodes 1 --standby-nodes 1
 run_step run_cli put order/1 accepted
 wait_until has_value order/1 accepted --standby
-wait_until run_cli switchover
+run_step run_switchover
 wait_until run_cli put marker value
 is_control_run || copy_primary
-wait_until run_cli switchover
+run_step run_switchover
 
 # `local add` only reserves the ports of node 3. The new file has that node in place of node 2.
 run_step run_cli local add west

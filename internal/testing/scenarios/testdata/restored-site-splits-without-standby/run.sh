@@ -21,7 +21,7 @@ standby_flag=--no-standby
 # Shard 0 is on the nodes 1, 2 and 3.
 run_step run_cli local up --memory 512MiB --shards 5 --primary-nodes 5 "$standby_flag"
 if "$has_standby"; then
-	wait_until run_cli standby suspend
+	run_step run_cli standby suspend
 	run_step run_cli local kill west
 fi
 is_control_run || copy_disks 1 2 3

@@ -30,7 +30,7 @@ done
 run_cli local restart 1 2 3 >/dev/null 2>&1
 sleep 5
 # Without a witness, the originals of restored voters could still serve under the suspension. They are stopped, so the override is true.
-wait_until run_cli promote --force --allow-fewer-replicas --allow-unreported-loss --site west
+run_step run_cli promote --force --allow-fewer-replicas --allow-unreported-loss --site west
 wait_until run_cli put order new-primary
 
 poll_until 20 is_east_fenced || report_failure "east has not fenced itself 20 s after the promotion, although the link works"

@@ -18,7 +18,7 @@ restore_disks() {
 start_without_standby() {
 	run_step run_cli local link --cut
 	run_step run_cli local restart east
-	wait_until run_cli standby suspend --allow-unreported-loss
+	run_step run_cli standby suspend --allow-unreported-loss
 	wait_until run_cli put start-marker value
 }
 
@@ -33,7 +33,7 @@ is_control_run || restore_disks
 start_without_standby
 run_step run_cli local link --heal
 wait_until has_value start-marker value --standby
-wait_until run_cli standby resume
+run_step run_cli standby resume
 wait_until run_cli status --check
 
 repeated_request=$(build_add_request account/1) && resolved_request=$(build_add_request account/2) || report_setup_error "Begin failed"
@@ -60,8 +60,8 @@ echo "Resolve: $resolve_response"
 run_step run_cli local link --heal
 has_diverged() { run_cli status --output json | grep diverged_history; }
 wait_until has_diverged
-wait_until run_cli promote --force --site west --allow-fewer-replicas
-wait_until run_cli rejoin --site east
+run_step run_cli promote --force --site west --allow-fewer-replicas
+run_step run_cli rejoin --site east
 run_step run_cli get account/1
 run_step run_cli get account/2
 run_step run_cli reconcile export

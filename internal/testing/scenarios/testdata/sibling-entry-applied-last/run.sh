@@ -20,11 +20,11 @@ wait_until has_status_text 'a later history'
 [ "$abandoned" != west ] || put_abandoned_rows
 run_step run_cli local kill west
 wait_until has_status_text 'has been silent'
-wait_until run_cli promote --force --site east --allow-unreported-loss
+run_step run_cli promote --force --site east --allow-unreported-loss
 [ "$abandoned" != east ] || put_abandoned_rows
 run_step run_cli local restart west
 wait_until has_status_text 'both sites started a timeline'
-wait_until run_cli rejoin --site "$abandoned"
+run_step run_cli rejoin --site "$abandoned"
 [ "${APPLY_FIRST:-0}" != 1 ] || run_step run_cli reconcile apply --overwrite "$(get_entry_id first)"
 
 run_step run_cli put second-marker value
@@ -32,10 +32,10 @@ wait_until has_value second-marker value --standby
 run_step run_cli local link --cut
 run_step run_cli put order/1 second
 run_step run_cli local kill "$kept"
-wait_until run_cli promote --force
+run_step run_cli promote --force
 run_step run_cli local link --heal
 run_step run_cli local restart "$kept"
-wait_until run_cli rejoin --site "$kept"
+run_step run_cli rejoin --site "$kept"
 
 run_cli reconcile list
 if [ "${APPLY_FIRST:-0}" = 1 ]; then

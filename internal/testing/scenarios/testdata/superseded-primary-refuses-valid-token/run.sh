@@ -9,7 +9,7 @@ is_control_run || run_step run_cli standby suspend
 run_step run_cli put replication-marker value
 wait_until has_value replication-marker value --standby
 run_step run_cli local link --cut
-wait_until run_cli_in_site west promote --force --allow-unreported-loss
+run_step run_cli_in_site west promote --force --allow-unreported-loss
 wait_until send_http_request 2 /v1/keys/order/1 --fail --request PUT --data-binary accepted
 start_probe
 wait_for_probe_exit

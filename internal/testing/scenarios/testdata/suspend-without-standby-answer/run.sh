@@ -22,7 +22,7 @@ fi
 run_step run_cli put order/1 accepted
 run_step run_cli local kill east
 ! run_cli promote --force --allow-fewer-replicas >"$directory/step.log" 2>&1 || report_failure "the promotion succeeded without the override"
-wait_until run_cli promote --force --allow-unreported-loss --allow-fewer-replicas --output json
+run_step run_cli promote --force --allow-unreported-loss --allow-fewer-replicas --output json
 bound=$(grep '^{' "$directory/step.log" | jq --raw-output .loss_window.bound)
 [ "$bound" = OPEN_ENDED ] || report_failure "the window has the bound $bound"
 report_success "the window is open-ended"

@@ -15,7 +15,7 @@ send_unix_ms=$(date +%s%3N)
 run_step run_cli put order/1 accepted
 run_step run_cli local kill east
 ! run_cli promote --force --allow-fewer-replicas >"$directory/step.log" 2>&1 || report_failure "the promotion succeeded without the override"
-wait_until run_cli promote --force --allow-unreported-loss --allow-fewer-replicas --output json
+run_step run_cli promote --force --allow-unreported-loss --allow-fewer-replicas --output json
 promotion=$(grep '^{' "$directory/step.log")
 [ "$(jq --raw-output .loss_window.bound <<<"$promotion")" != OPEN_ENDED ] || report_success "the window is open-ended"
 run_step jq --exit-status --raw-output .loss_window.end_unix_ms <<<"$promotion"

@@ -23,7 +23,7 @@ stop_backup
 kill_sites
 revert_disks 1 2
 start_sites
-is_control_run || wait_until run_cli switchover
+is_control_run || run_step run_switchover
 restart_time=$(get_time)
 start_backup
 poll_until 60 has_state_after "$restart_time" || report_setup_error "the backup has no state after $restart_time"

@@ -35,7 +35,7 @@ poll_until 90 is_start_expired || report_setup_error "the log still has its star
 for node in 2 3 4; do run_step run_cli local restart "$node"; done
 sleep 2
 
-is_control_run || wait_until run_cli switchover --allow-fewer-replicas
+is_control_run || run_step run_switchover --allow-fewer-replicas
 run_step run_cli local restart 1
 poll_until 20 is_commit_kept || report_failure "the commit that only node 1 had is neither live nor exported: $(grep -ho 'deleting a replica.*' "$cluster"/logs/*1.log)"
 report_success "the commit is live or exported"

@@ -14,7 +14,7 @@ run_step run_cli local kill east
 run_cli promote --force >"$directory/step.log" 2>&1
 wait_until is_write_held
 run_step run_cli local restart east
-wait_until run_cli rejoin --site east
+run_step run_cli rejoin --site east
 # One replica is the default of a standby, so a newly attached one has it too.
 is_control_run || run_step run_cli site set-replicas 1 --site east
 wait_until is_write_held

@@ -6,7 +6,7 @@ is_low_on_disk_space() { run_cli status | grep 'too little disk space on node 1'
 run_step run_cli local up --memory 256MiB --shards 2 --primary-nodes 1 --standby-nodes 1
 run_step run_cli put order/1 accepted
 if is_control_run; then
-	wait_until run_cli switchover --site east
+	run_step run_switchover --site east
 else
 	# Only the primary restarts with the new value.
 	run_step sed -i 's/^min_free_disk = .*/min_free_disk = "1000TiB"/' "$cluster/plimsoll.toml"

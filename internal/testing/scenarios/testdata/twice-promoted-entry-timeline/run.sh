@@ -14,17 +14,17 @@ run_step run_cli put invoice/7 due
 expected_timeline=$(run_cli status --output json | jq --raw-output '.sites[] | select(.site == "west") | .timeline')
 run_step run_cli local kill west
 wait_until has_status_text 'has been silent'
-wait_until run_cli promote --force --site east --allow-unreported-loss
+run_step run_cli promote --force --site east --allow-unreported-loss
 run_step run_cli local restart west
 wait_until has_two_fenced_sites
 if ! is_control_run; then
 	run_step run_cli local kill east
 	wait_until has_status_text 'has been silent'
-	wait_until run_cli promote --force --site west --allow-unreported-loss
+	run_step run_cli promote --force --site west --allow-unreported-loss
 	run_step run_cli local restart east
 	wait_until has_status_text 'Site east: fenced'
 fi
-wait_until run_cli rejoin --site west
+run_step run_cli rejoin --site west
 actual_timeline=$(run_cli reconcile export 2>/dev/null | jq --raw-output .timeline)
 [[ $expected_timeline =~ ^[0-9a-f]{16}$ ]] || expected_timeline=$(printf %016x "$expected_timeline")
 [ "$actual_timeline" = "$expected_timeline" ] || report_failure "the entry names timeline $actual_timeline, but the commit was acknowledged on $expected_timeline"

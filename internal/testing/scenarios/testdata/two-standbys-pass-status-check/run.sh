@@ -10,7 +10,7 @@ run_step run_cli local up --memory 512MiB --shards 3 --standby-replicas 3
 run_step run_cli put order/1 accepted
 wait_until run_cli verify
 is_control_run || run_step run_cli local kill 4
-wait_until run_cli switchover
+run_step run_switchover
 wait_until run_cli put order/2 accepted
 wait_until has_value order/2 accepted --standby
 ! is_control_run || wait_until run_cli verify

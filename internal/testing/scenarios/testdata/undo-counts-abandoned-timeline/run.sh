@@ -29,10 +29,10 @@ wait_for_backup
 stop_backup
 run_step run_cli local kill west
 wait_until has_status_text 'has been silent'
-wait_until run_cli promote --force --site east --allow-unreported-loss
+run_step run_cli promote --force --site east --allow-unreported-loss
 run_step run_cli local restart west
 wait_until has_status_text 'both sites started a timeline'
-wait_until run_cli rejoin --site west
+run_step run_cli rejoin --site west
 ! has_value "$key" abandoned || report_setup_error "the timeline of west was not abandoned"
 wait_for_new_base
 

@@ -34,7 +34,7 @@ poll_until 60 has_passed_timestamp "$deletion_timestamp" || report_setup_error "
 wait_until has_value replication-marker "$deletion_timestamp" --standby
 if ! is_control_run; then
 	run_step run_cli local kill east
-	wait_until run_cli promote --force
+	run_step run_cli promote --force
 fi
 wait_for_new_base
 if ! run_cli undo --without-standby "$location" --prefix invoice/ --from "timestamp:$deletion_timestamp" --to "timestamp:$deletion_timestamp" >"$directory/step.log" 2>&1; then

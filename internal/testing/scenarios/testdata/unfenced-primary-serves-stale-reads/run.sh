@@ -10,7 +10,7 @@ run_step run_cli local up --memory 512MiB --shards 4
 run_step run_cli put order/1 accepted
 wait_until has_value order/1 accepted --standby
 run_step run_cli local link --cut
-wait_until run_cli promote --force
+run_step run_cli promote --force
 wait_until send_http_request 4 /v1/keys/order/1 --fail --request PUT --data-binary cancelled
 if is_control_run; then
 	run_step run_cli local link --heal

@@ -8,7 +8,7 @@ has_status_text() { run_cli status | grep "$1"; }
 set_west_faults() { run_step send_http_request 2 /debug/faults --fail --request PUT --data "$1"; }
 book_berths() { for index in {1..6}; do wait_until run_cli txn "if-value berth/{$index} free" "put berth/{$index} $1" "add bookings/{$index} 1"; done; }
 
-finalize_upgrade() { wait_until run_cli upgrade finalize; sleep 2; }
+finalize_upgrade() { run_step run_cli upgrade finalize; sleep 2; }
 run_step run_previous_cli local up --memory 256MiB --shards 2 --primary-nodes 1 --standby-nodes 1 --witness --fault-controls
 run_step run_cli local restart east west witness
 wait_until run_cli put marker first
@@ -48,16 +48,16 @@ run_step run_cli import --without-standby "$directory/rows.jsonl"
 book_berths second
 run_step run_cli local link --heal --between east,west,witness
 wait_until has_status_text 'the primary has lost commits'
-wait_until run_cli promote --force --site west
+run_step run_cli promote --force --site west
 set_west_faults '{}'
 run_step run_cli local link --bandwidth 400KB --from east
 cli_timeout_seconds=5 run_cli rejoin --site east
 run_step has_status_text 'batches of lost commits'
 run_step run_cli local kill west
-wait_until run_cli promote --force --allow-unreported-loss --site east
+run_step run_cli promote --force --allow-unreported-loss --site east
 run_step run_cli local link --reset
 run_step run_cli local restart west
-wait_until run_cli rejoin --site west
+run_step run_cli rejoin --site west
 run_step run_cli reconcile list
 is_control_run || finalize_upgrade
 run_cli reconcile apply --all 2>&1 | grep -v 'keys that it does not write' | cut -c1-300

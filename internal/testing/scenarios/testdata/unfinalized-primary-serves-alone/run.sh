@@ -7,11 +7,11 @@ cli_timeout_seconds=60
 
 start_previous_cluster
 upgrade_nodes 4 5 6 1 2 3
-wait_until run_cli standby suspend
-! is_control_run || wait_until run_cli upgrade finalize
+run_step run_cli standby suspend
+! is_control_run || run_step run_cli upgrade finalize
 run_step run_cli local kill east
 check_step "the promotion before the finalization fails" poll_until 20 run_cli promote --force --allow-unreported-loss
-wait_until run_cli upgrade finalize --force
+run_step run_cli upgrade finalize --force
 wait_until run_cli put order/1 cancelled
 
 run_step run_cli local link --cut

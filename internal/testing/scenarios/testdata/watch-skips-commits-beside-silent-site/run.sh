@@ -9,7 +9,7 @@ has_printed_end() { run_cli put order/end value && grep order/end "$directory/fe
 run_step run_cli local up --shards 2 --primary-nodes 3 --standby-nodes 1 --memory 512MiB
 wait_until run_cli put start-marker value
 if is_control_run; then run_step run_cli local kill west; else run_step run_cli local pause west; fi
-wait_until run_cli standby suspend --allow-unreported-loss
+run_step run_cli standby suspend --allow-unreported-loss
 wait_until run_cli put start-marker value
 
 "$binary" --dir "$cluster" watch --prefix order/ >"$directory/feed.jsonl" 2>"$directory/watch.log" &

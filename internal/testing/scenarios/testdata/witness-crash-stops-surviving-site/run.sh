@@ -6,7 +6,7 @@ source "$(dirname "$0")/../lib/common.sh" || exit 2
 run_step run_cli local up --memory 256MiB --shards 4 --witness
 wait_until run_cli status --check
 run_step run_cli local kill west
-wait_until run_cli standby suspend
+run_step run_cli standby suspend
 run_step run_cli put order/1 accepted
 is_control_run || run_step run_cli local kill witness
 run_step run_cli local restart witness
