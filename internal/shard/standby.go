@@ -61,7 +61,9 @@ func (r *replica) receiveStreamAck(from kv.NodeID, ack *wire.StreamAck) {
 	if ack.IsPassive && r.primary != nil {
 		r.primary.receiveStreamAck(from, ack)
 	}
-	if ack.IsPassive || r.subscription.IsSuperseded(ack, r.env.Now()) {
+	// An unchecked process starts no outage log, so only the former subscriber can answer its challenge (O3).
+	answersForLog := r.site.isProcessUnchecked() && r.subscription.ReachesEmptyLog(ack)
+	if ack.IsPassive || r.subscription.IsSuperseded(ack, r.env.Now()) && !answersForLog {
 		return
 	}
 	r.subscription.Record(from, ack, r.env.Now())

@@ -1,9 +1,13 @@
-# A standby node behind a forwarded link blocks promotions
+# A standby node behind a forwarded link blocked promotions
 
 **Found by** an independent tester (a model), on fixes to the links.
 
-**Symptom.** Each primary node loses its link to a different node of a one-copy standby. Writes continue with little lag, but `switchover` and `promote --force` are refused while the primary runs, and `status` advises removing a healthy node.
+**Symptom.** Each primary node lost its link to a different node of a one-copy standby. Writes continued with little lag, but `switchover` and `promote --force` were refused while the primary ran, and `status` advised removing a healthy node.
 
-**Cause.** By reading: a standby node counts only a direct reply of the primary's control leader as contact. Its shards therefore get outage logs, which end only when it has contact again.
+**Cause.** A standby node counted only a direct reply of the primary's control leader as contact. Its shards therefore got outage logs, which end only when it has contact again.
 
-**Open.** No fix has been tried. The scenario `forwarded-standby-never-promotable` is an expected failure.
+**Fix.** The probe that sets up a [route](three-cross-site-links-stop-writes.md) counts as contact too. A primary's node sends it only through a peer that gets the standby node's replies, so it proves both directions.
+
+**Cost.** A standby node that loses the primary altogether keeps its contact for up to 1 s longer, if such a route led to it. In a standby with three replicas, a node behind a route keeps its leaderships.
+
+**Tests.** The scenario `forwarded-standby-never-promotable`, and `TestStandbyBehindRoutesNeedsNoOutageLog`.

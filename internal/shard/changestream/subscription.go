@@ -32,6 +32,11 @@ func (s *Subscription) IsSuperseded(ack *wire.StreamAck, now time.Duration) bool
 		now-s.receivedAt < timing.StreamAckTimeout
 }
 
+// ReachesEmptyLog reports whether the live subscriber is an outage log without a batch, and ack has received up to its start.
+func (s *Subscription) ReachesEmptyLog(ack *wire.StreamAck) bool {
+	return s.ack.GetStartsOutageLog() && ack.Received >= s.ack.Received
+}
+
 // TakeCopy returns the recorded acknowledgment for the followers, or nil if they got one recently.
 func (s *Subscription) TakeCopy(now time.Duration) *wire.StreamAck {
 	if now < s.nextCopy {

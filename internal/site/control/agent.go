@@ -248,6 +248,7 @@ func (a *Agent) Tick() {
 	if a.detector.Tick() {
 		a.sendHeartbeats(false)
 		a.maybeProbeStandbyNodes()
+		a.maybeRouteToPrimary()
 	}
 	a.publishLiveness()
 	a.host.Tick()

@@ -32,6 +32,8 @@ type link struct {
 	unknownSiteHeardAt time.Duration
 	// nextLinkProbe is the earliest time of this node's next wire.LinkProbe.
 	nextLinkProbe time.Duration
+	// nextRouteRenewal is the earliest time at which a standby's node renews its routes to the primary.
+	nextRouteRenewal time.Duration
 }
 
 type crossSiteHeartbeatSchedule struct {

@@ -9,7 +9,7 @@ import (
 )
 
 // checkContact follows a heartbeat from the other site's control leader. That proves only one direction, and a node
-// that cannot send must drain too. So only the reply to a probe counts as contact.
+// that cannot send must drain too. So only the reply to a probe, or a route, counts as contact.
 func (a *Agent) checkContact(leader kv.NodeID) {
 	if now := a.env.Now(); now >= a.link.nextLinkProbe && a.state.Mode.Role.IsStandby() {
 		// Half of the interval skips none of the heartbeats that a node outside the control group gets.
@@ -28,16 +28,37 @@ func (a *Agent) maybeProbeStandbyNodes() {
 	a.link.nextLinkProbe = now + timing.CrossSiteProbeInterval/2
 	for _, node := range a.state.ListRemoteNodes() {
 		a.env.Send(node, &wire.LinkProbe{})
-		if intermediate, forwarded := a.detector.ForwardLinkProbe(node); forwarded != nil {
-			a.env.Send(intermediate, forwarded)
-		}
+		a.maybeForwardLinkProbe(node)
+	}
+}
+
+// maybeRouteToPrimary connects a node of a one-copy standby that has lost the primary through one of its peers.
+// No other node can answer a challenge for its replicas (O3).
+func (a *Agent) maybeRouteToPrimary() {
+	now := a.env.Now()
+	if now < a.link.nextRouteRenewal || !a.detector.HasLostOtherSite() || !isStandby(a.state) || a.state.GetEffectiveReplicaCount() != 1 {
+		return
+	}
+	a.link.nextRouteRenewal = now + timing.CrossSiteProbeInterval/2
+	for _, node := range a.state.ListRemoteNodes() {
+		a.detector.RenewRouteToPrimary(node)
+		a.maybeForwardLinkProbe(node)
+	}
+}
+
+func (a *Agent) maybeForwardLinkProbe(node kv.NodeID) {
+	if intermediate, forwarded := a.detector.ForwardLinkProbe(node); forwarded != nil {
+		a.env.Send(intermediate, forwarded)
 	}
 }
 
 func (a *Agent) receiveLinkProbe(from kv.NodeID, probe *wire.LinkProbe) {
 	if intermediate := kv.NodeID(probe.Intermediate); intermediate != 0 {
 		if remoteNodes := a.state.ListRemoteNodes(); slices.Contains(remoteNodes, from) && slices.Contains(remoteNodes, intermediate) {
-			a.detector.RecordReverseRoute(from, intermediate)
+			// A primary's node selects only an intermediate that gets this node's replies, so the probe proves both directions.
+			if a.detector.RecordReverseRoute(from, intermediate); isStandby(a.state) {
+				a.detector.RecordOtherSite()
+			}
 		}
 		return
 	}

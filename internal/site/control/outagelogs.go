@@ -108,7 +108,7 @@ func (m *shardMonitor) updateBlockedReplicas(cut uint64) (blockedCount int) {
 	for shard := range m.table {
 		entry, outage := &m.table[shard], &m.outages[shard]
 		needsRefill := entry.GetBaseStale() || entry.GetRefill() != wire.Refill_REFILL_NONE && entry.ResolvedTimestamp < cut
-		if leader := entry.getLeader(m.detector, now); needsRefill || leader == 0 || m.hasLostOtherSite(leader) {
+		if leader := entry.getLeader(m.detector, now); needsRefill || leader == 0 || m.needsLogForLink(leader) {
 			outage.blockedSince, blockedCount = cmp.Or(outage.blockedSince, now), blockedCount+1
 		} else {
 			outage.blockedSince = 0
@@ -117,12 +117,25 @@ func (m *shardMonitor) updateBlockedReplicas(cut uint64) (blockedCount int) {
 	return blockedCount
 }
 
+// needsLogForLink reports whether node has lost the primary. Its route through a peer shares one connection among
+// all shards, so it takes the stream only during a challenge, which a new log could not answer (O3).
+func (m *shardMonitor) needsLogForLink(node kv.NodeID) bool {
+	return m.hasLostOtherSite(node) && (!m.hasPrimaryChallenge() || !m.state.Allows(version.V5))
+}
+
+func (n *nodeView) hasPrimaryChallenge() bool {
+	return n.link.heartbeat.GetProgress().GetHistoryChallenge() != 0
+}
+
 // hasCaughtUp reports whether the replica of shard has cut, has compared it with the logs (O2), and can take the stream again.
 func (m *shardMonitor) hasCaughtUp(shard kv.ShardID, cut uint64) bool {
 	entry := &m.table[shard]
 	leader := entry.getLeader(m.detector, m.env.Now())
 	isHost := slices.Contains(m.state.Shards[shard].ListPossibleHosts(), uint32(leader))
-	return entry.GetTimeline() == m.state.Mode.Timeline && entry.CheckedTimestamp >= cut && isHost && !m.hasLostOtherSite(leader)
+	// A log that has begun answers the challenge itself, and may have later commits than the replica.
+	isLogEmpty := m.outages[shard].report != nil && m.isOutageLogAwaitingCheck(shard)
+	hasLink := !m.hasLostOtherSite(leader) || isLogEmpty && !m.needsLogForLink(leader)
+	return entry.GetTimeline() == m.state.Mode.Timeline && entry.CheckedTimestamp >= cut && isHost && hasLink
 }
 
 func (m *shardMonitor) needsNewOutageLog(shard kv.ShardID) bool {
@@ -145,7 +158,7 @@ func (m *shardMonitor) needsNewOutageLog(shard kv.ShardID) bool {
 // isOutageLogAwaitingCheck reports whether the open log of shard is empty, and the primary has an unanswered challenge (O3).
 func (m *shardMonitor) isOutageLogAwaitingCheck(shard kv.ShardID) bool {
 	open := m.state.FindOpenOutageLog(shard)
-	return open != nil && m.loggedTable[shard].GetResolvedTimestamp() <= open.Start && m.link.heartbeat.GetProgress().GetHistoryChallenge() != 0
+	return open != nil && m.loggedTable[shard].GetResolvedTimestamp() <= open.Start && m.hasPrimaryChallenge()
 }
 
 // outageLogHolder is a node that can take a log.

@@ -12,8 +12,9 @@ import (
 
 // Draining helps only if some voter of each shard reaches the whole standby. So a primary's node also routes its messages
 // for a standby node that it does not reach through a peer that does. A forwarded wire.LinkProbe sets up the reverse route.
+// A standby's node that reaches no node of the primary does the same in the other direction.
 
-// crossSiteRoute leads to a node of the other site through a node of the primary. Times are on the detector's clock.
+// crossSiteRoute leads to a node of the other site through a node of either site. Times are on the detector's clock.
 type crossSiteRoute struct {
 	intermediate kv.NodeID
 	// The route is used from startTime until endTime.
@@ -46,6 +47,14 @@ func (d *Detector) updateCrossSiteRoutes() {
 	}
 }
 
+// RenewRouteToPrimary routes the messages for node through the first peer that has better contact with the other site, if one has.
+func (d *Detector) RenewRouteToPrimary(node kv.NodeID) {
+	index := slices.IndexFunc(d.peers, func(p *peer) bool { return d.hasBetterContact(p) && !d.needsIntermediate(p) })
+	if index >= 0 && d.isAtVersion5 {
+		d.crossSiteRoutes[node] = crossSiteRoute{intermediate: d.peers[index].node, endTime: d.clock + timing.OtherSiteTimeout}
+	}
+}
+
 // listForwardedStandbyNodes iterates over the destinations whose route this node has selected and uses, in ascending order.
 func (d *Detector) listForwardedStandbyNodes(yield func(uint32) bool) {
 	for _, node := range slices.Sorted(maps.Keys(d.crossSiteRoutes)) {
@@ -55,7 +64,7 @@ func (d *Detector) listForwardedStandbyNodes(yield func(uint32) bool) {
 	}
 }
 
-// ForwardLinkProbe returns the probe that gives node, a member of the standby, the reverse of its route. forwarded is nil if it has none.
+// ForwardLinkProbe returns the probe that gives node, a member of the other site, the reverse of its route. forwarded is nil if it has none.
 func (d *Detector) ForwardLinkProbe(node kv.NodeID) (intermediate kv.NodeID, forwarded *wire.Forwarded) {
 	if intermediate = d.routes[node]; !d.IsPeer(intermediate) {
 		return 0, nil

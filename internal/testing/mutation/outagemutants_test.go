@@ -76,8 +76,28 @@ var outageMutants = []mutant{
 	},
 	{
 		name: "P6 a node without a link keeps its streams", test: "TestWritesOutlastStandbyFault",
-		original:    `leader == 0 || m.hasLostOtherSite(leader) {`,
+		original:    `leader == 0 || m.needsLogForLink(leader) {`,
 		replacement: `leader == 0 {`,
+	},
+	{
+		name: "P6 a route to the primary is no contact", test: "TestStandbyBehindRoutesNeedsNoOutageLog",
+		original:    `a.detector.RecordReverseRoute(from, intermediate); isStandby(a.state)`,
+		replacement: `a.detector.RecordReverseRoute(from, intermediate); false`,
+	},
+	{
+		name: "O3 a node without a link has no route", test: "TestWritesOutlastStandbyFaultAtRestartOfBothSites",
+		original:    `a.detector.RenewRouteToPrimary(node)`,
+		replacement: ``,
+	},
+	{
+		name: "O3 a node without a link is logged during a challenge", test: "TestWritesOutlastStandbyFaultAtPrimaryRestart",
+		original:    `(!m.hasPrimaryChallenge() || !m.state.Allows(version.V5))`,
+		replacement: `true`,
+	},
+	{
+		name: "O3 an empty log supersedes the replica before a challenge", test: "TestWritesOutlastStandbyFaultAtPrimaryRestart",
+		original:    `r.site.isProcessUnchecked() && r.subscription.ReachesEmptyLog(ack)`,
+		replacement: `false`,
 	},
 	{
 		name: "P6 a running replica without rows gets no outage log", test: "TestWritesOutlastStandbyFault",

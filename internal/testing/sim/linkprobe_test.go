@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -43,5 +45,19 @@ func TestWritesSurviveAnyFailedConnectionBetweenSites(t *testing.T) {
 				p.sleep(5 * time.Second)
 			}
 		}
+	})
+}
+
+// Each node of the primary loses a different node of the standby, so one of those hears the control leader only through a route.
+func TestStandbyBehindRoutesNeedsNoOutageLog(t *testing.T) {
+	runOutageScript(t, Options{standbyShapes: []siteShape{{3, 1}}}, func(o standbyOutage) {
+		getIndex := func(m *machine) int { return slices.Index(o.listMachines(m.settings.Site), m) % 3 }
+		o.faults.undos = append(o.faults.undos, o.dropMessages(func(from, to *machine, message wire.Message) bool {
+			return isBetweenSites(from, to, message) && getIndex(from) == getIndex(to)
+		}))
+		if o.process.sleep(10 * time.Second); len(o.getState().OutageLogs) > 0 {
+			o.fail(promotableCutCheck, "the standby has the outage logs %v, expected none beside working routes", o.getState().OutageLogs)
+		}
+		o.requireProcedure(o.process, o.listMachines(east)[0], pb.ProcedureKind_SWITCHOVER)
 	})
 }

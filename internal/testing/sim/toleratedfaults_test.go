@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 const writeProgressCheck = "P6 writes beside a standby fault"
@@ -42,6 +43,8 @@ var toleratedFaults = []toleratedFault{
 		})
 	}},
 }
+
+var stoppedNodeFaults, runningNodeFaults = toleratedFaults[:2], toleratedFaults[2:]
 
 // requireCommitsForLagLimits requires an acknowledged write and a later cut in each of three lag limits. The first follows the elections.
 func (o standbyOutage) requireCommitsForLagLimits() {
@@ -87,12 +90,20 @@ func TestWritesOutlastStandbyFault(t *testing.T) {
 	runToleratedFaults(t, toleratedFaults, func(_ standbyOutage, inject func()) { inject() })
 }
 
-// listFaultsWithLastingLogs omits the node that has only lost the primary. Its log begins late, and ends while the primary is down (O3).
-func listFaultsWithLastingLogs() []toleratedFault {
-	return slices.DeleteFunc(slices.Clone(toleratedFaults), func(fault toleratedFault) bool { return fault.name == "no link to the primary" })
+// restartPrimary restarts one node of the primary or all of them, within 700 ms.
+func (o standbyOutage) restartPrimary() {
+	o.process.sleep(o.drawDuration(0, 700*time.Millisecond))
+	machines := o.listMachines(east)
+	restartAfter(o.process, o.drawDuration(0, time.Second), machines[:drawElement(o.simulation, 1, len(machines), len(machines))]...)
 }
 
-// waitForOutageLogs returns once the logs have a cut. A primary that starts earlier waits for the failed node (O3).
+// restartBothSites restarts all nodes but the failed one, so no process remembers its replicas' history.
+func (o standbyOutage) restartBothSites() {
+	others := slices.DeleteFunc(o.listMachines(west), func(m *machine) bool { return m == o.failed })
+	restartAfter(o.process, o.drawDuration(0, time.Second), append(others, o.listMachines(east)...)...)
+}
+
+// waitForOutageLogs returns once the logs have a cut.
 func (o standbyOutage) waitForOutageLogs() {
 	o.getHolder()
 	o.waitForCondition(o.process, "a cut in the outage logs", func() bool {
@@ -102,7 +113,7 @@ func (o standbyOutage) waitForOutageLogs() {
 }
 
 func TestWritesOutlastStandbyFaultAtRestartOfOnePrimaryNode(t *testing.T) {
-	runToleratedFaults(t, listFaultsWithLastingLogs(), func(o standbyOutage, inject func()) {
+	runToleratedFaults(t, toleratedFaults, func(o standbyOutage, inject func()) {
 		inject()
 		o.process.sleep(o.drawDuration(0, 700*time.Millisecond))
 		restartAfter(o.process, o.drawDuration(0, time.Second), o.listMachines(east)[0])
@@ -110,21 +121,49 @@ func TestWritesOutlastStandbyFaultAtRestartOfOnePrimaryNode(t *testing.T) {
 }
 
 func TestWritesOutlastStandbyFaultAtPrimaryRestart(t *testing.T) {
-	runToleratedFaults(t, listFaultsWithLastingLogs(), func(o standbyOutage, inject func()) {
+	runToleratedFaults(t, runningNodeFaults, func(o standbyOutage, inject func()) {
 		inject()
-		o.waitForOutageLogs()
-		o.process.sleep(o.drawDuration(0, 700*time.Millisecond))
-		machines := o.listMachines(east)
-		restartAfter(o.process, o.drawDuration(0, time.Second), machines[:drawElement(o.simulation, 1, len(machines), len(machines))]...)
+		o.restartPrimary()
 	})
 }
 
 func TestWritesOutlastStandbyFaultAtRestartOfBothSites(t *testing.T) {
-	runToleratedFaults(t, listFaultsWithLastingLogs(), func(o standbyOutage, inject func()) {
+	runToleratedFaults(t, runningNodeFaults, func(o standbyOutage, inject func()) {
+		inject()
+		o.restartBothSites()
+	})
+}
+
+// These are the remaining cases of the two tests above. Only the stopped node could show that the primary's disks were not reverted (O3).
+func TestWritesOutlastStoppedStandbyNodeAtPrimaryRestart(t *testing.T) {
+	t.Parallel()
+	for _, fault := range stoppedNodeFaults {
+		for _, restart := range []func(standbyOutage){standbyOutage.restartPrimary, standbyOutage.restartBothSites} {
+			knownissue.RequireFailure(t, "^"+writeProgressCheck+".*ROLE_STANDBY and the outage logs .id", checkSeeds(func(seed uint64) error {
+				return checkScriptAlone(Options{Seed: seed, standbyShapes: outageShapes}, func(s *simulation, p *process) {
+					o := s.newStandbyOutage(p)
+					fault.inject(o)
+					restart(o)
+					o.requireCommitsForLagLimits()
+				})
+			}))
+		}
+	}
+}
+
+func TestOutageLogsOutlastPrimaryRestart(t *testing.T) {
+	runToleratedFaults(t, toleratedFaults, func(o standbyOutage, inject func()) {
 		inject()
 		o.waitForOutageLogs()
-		others := slices.DeleteFunc(o.listMachines(west), func(m *machine) bool { return m == o.failed })
-		restartAfter(o.process, o.drawDuration(0, time.Second), append(others, o.listMachines(east)...)...)
+		o.restartPrimary()
+	})
+}
+
+func TestOutageLogsOutlastRestartOfBothSites(t *testing.T) {
+	runToleratedFaults(t, toleratedFaults, func(o standbyOutage, inject func()) {
+		inject()
+		o.waitForOutageLogs()
+		o.restartBothSites()
 	})
 }
 
@@ -141,9 +180,7 @@ func TestWritesOutlastStandbyFaultAtSwitchover(t *testing.T) {
 }
 
 // recoverPrimary wipes two replicas of shard 0 while the link is down, so that the survivor needs no commit from the standby.
-func (o standbyOutage) recoverPrimary() { o.recoverPrimaryWithHook(func() {}) }
-
-func (o standbyOutage) recoverPrimaryWithHook(beforeLostNodesStart func()) {
+func (o standbyOutage) recoverPrimary() {
 	o.faults.clientsPausedUntil = math.MaxInt64
 	heal := o.dropMessages(isBetweenSites)
 	o.process.sleep(time.Second)
@@ -152,7 +189,6 @@ func (o standbyOutage) recoverPrimaryWithHook(beforeLostNodesStart func()) {
 	o.recordHistoryLoss(&historyLoss{survivor: east})
 	heal()
 	o.requireRecovery(o.process, survivors, order)
-	beforeLostNodesStart()
 	o.startLostNodes(order)
 	o.faults.clientsPausedUntil = 0
 }
@@ -173,7 +209,7 @@ func TestWritesOutlastStandbyFaultAfterRecovery(t *testing.T) {
 			p.sleep(o.drawDuration(0, 3*o.scenario.linkLatency))
 			inject()
 		})
-		o.recoverPrimaryWithHook(o.waitForOutageLogs)
+		o.recoverPrimary()
 	})
 }
 

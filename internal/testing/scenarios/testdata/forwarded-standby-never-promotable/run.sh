@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Each primary node loses its link to a different node of a one-replica standby. The routes work and the lag stays low,
 # so a switchover or a promotion should succeed. With CONTROL=1, only node 1 loses a link.
-# expected-failure: the switchover is refused 28 s after the cuts
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 run_step run_cli local up --shards 12 --memory 400MiB --fault-controls --witness

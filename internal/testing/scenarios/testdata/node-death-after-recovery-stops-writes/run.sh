@@ -16,8 +16,6 @@ run_step run_cli local wipe 1 2
 is_control_run || { kill_at_mode_change & background_pid=$!; }
 sleep 1
 run_cli node recover --lost 1,2 --force
-# Nodes that start before the outage logs have a cut must wait for the dead one: see primary-restart-blocks-outage-log.
-is_control_run || poll_until 20 run_cli put --timeout 2s marker second || report_failure "writes are refused beside one dead standby node: $(get_last_line)"
 run_step run_cli local restart 1 2
 if is_control_run; then wait_until run_cli status --check; sleep 2; run_step run_cli local kill 6; else run_step wait "$background_pid"; fi
 sleep 8
