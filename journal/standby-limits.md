@@ -9,7 +9,6 @@ The promises allow the primary to refuse writes when the standby lags, and cover
 | Writes stop if the standby has no control majority, its outage logs are full, or it has fewer than three nodes and loses one. So they do beside a running node whose disk has stalled. | Nothing could record the commits or the cut, or the replica is merely slow. Refusing writes is the promised remedy. |
 | Under a lifted limit, the cut stands still once the primary has discarded the commits after it. | An operator has given up the bound, and the old cut stays promotable. |
 | `node recover` refuses without the answer of the standby's control leader, without the replica or the log that has a survivor's missing commits, or if tables have passed the cut. | The primary has lost a majority. Continuing would drop confirmed commits or split transactions. An outage log has those commits, but serving them from there is not built. |
-| After a switchover or recovery that a dead standby node has missed, the standby follows a further timeline only once that node has returned or its shards are refilled. | It takes a lost majority of the primary during the same outage. The replica would otherwise skip the logs between the two forks. `standby suspend` resumes the writes. |
 | The standby cannot be promoted during its first copy, or until a shard without valid rows is refilled. A refill starts over after a restart of the primary, or 5 minutes without the link. | The site has no whole copy yet. The promise of an incremental catch-up is about a replica that has its rows, and that one still fetches only what has changed. |
 | A standby that is catching up stays at its cut while a primary shard has no leader. | A later cut would need that shard's commits. |
 | At a round trip of 3 s between the sites, the cut stops after a restart. | On open connections it advanced with a lag of 3.1 s. A new one has 1 s to connect and 3 s for its handshake, so that it does not outwait the end of a partition. The sites are 60 ms apart by requirement, and writes are refused at the limit. |

@@ -102,7 +102,9 @@ func (l *leader) maybeProposeMode() {
 	if isPromotion && l.site.isMember() && l.raft.RaiseTerm(mode.Version) {
 		return
 	}
-	if isFork && mode.Version > l.mode.Version+1 {
+	if skipped := l.findSkippedMode(l.mode); skipped != nil {
+		l.mode = skipped
+	} else if isFork && mode.Version > l.mode.Version+1 {
 		l.mode = l.getModeBeforeFence()
 	} else {
 		l.mode = l.site.GetModeAfter(l.mode.Timeline)

@@ -34,22 +34,20 @@ func (s *localShard) listOutageLogs() []*wire.OutageLog {
 	if len(s.site.OutageLogs) == 0 {
 		return nil
 	}
-	former, current := s.site.SplitOutageLogs(s.shard)
-	switch timeline := s.state.Mode().Timeline; {
-	case timeline == s.site.Mode.Timeline:
-		return current
-	case len(former) > 0 && timeline == former[0].FormerTimeline:
-		return former
+	if timeline := s.state.Mode().Timeline; timeline != s.site.Mode.Timeline {
+		logs, _ := s.site.ListFormerOutageLogs(s.shard, timeline)
+		return logs
 	}
-	return nil
+	_, current := s.site.SplitOutageLogs(s.shard)
+	return current
 }
 
 // getFormerProgress returns nil unless the replica is on a timeline that the site has left with outage logs of the shard (O6).
 // The result has the last cut of that timeline. No fork is below it, so checkpoints may reach it.
 func (s *localShard) getFormerProgress() *wire.SiteProgress {
-	former, current := s.site.SplitOutageLogs(s.shard)
-	if timeline := s.state.Mode().Timeline; len(former) > 0 && timeline == former[0].FormerTimeline {
-		return &wire.SiteProgress{Timeline: timeline, Cut: current[0].Start, Watermark: current[0].Start}
+	timeline := s.state.Mode().Timeline
+	if logs, end := s.site.ListFormerOutageLogs(s.shard, timeline); len(logs) > 0 {
+		return &wire.SiteProgress{Timeline: timeline, Cut: end, Watermark: end}
 	}
 	return nil
 }
@@ -65,6 +63,20 @@ func (s *localShard) getModeBeforeFence() *wire.Mode {
 		mode.Version, mode.Role = mode.Version-1, wire.Role_ROLE_STANDBY
 	}
 	return mode
+}
+
+// findSkippedMode returns a Mode of the first timeline between that of current and the site's that has outage logs of the shard, or nil (O7).
+func (s *localShard) findSkippedMode(current *wire.Mode) *wire.Mode {
+	descendants, isAncestor := wire.ListDescendants(s.site.Timelines, current.Timeline)
+	former, _ := s.site.SplitOutageLogs(s.shard)
+	for _, log := range former {
+		later, _ := wire.ListDescendants(s.site.Timelines, log.FormerTimeline)
+		if skippedCount := len(descendants) - len(later); isAncestor && skippedCount > 0 {
+			fork := wire.FindLowestFork(descendants[:skippedCount])
+			return &wire.Mode{Version: current.Version + 1, Role: wire.Role_ROLE_STANDBY, Timeline: log.FormerTimeline, ForkTimestamp: uint64(fork)}
+		}
+	}
+	return nil
 }
 
 // needsUnfenceForOutageLogs reports whether the replica has missed the end of its fence, after which the site has logged its shard (O7).

@@ -15,7 +15,7 @@ Now the control leader drops the logs of a fenced site, and the old timeline's l
 
 **Rejected.** A refusal would leave both sites down. Lifting the lag limit would allow an unbounded loss without consent. Dropping the old logs would destroy the standby's only copy of confirmed commits.
 
-**Limit.** A replica can miss [only one timeline](../standby-limits.md) this way. At first it [skipped the logs between two forks](second-fork-drops-outage-logs.md).
+A replica could miss [only one timeline](second-fork-stops-writes.md) this way. At first it [skipped the logs between two forks](second-fork-drops-outage-logs.md).
 
 **Tests.** `TestWritesOutlastStandbyFaultBeforeRecovery`, `TestReturningReplicaReadsOutageLogsOfBothTimelines`, `TestEvacuationOutlastsRecovery`, `TestCutBesideOutageLogsPassesForkInOneStep`,
 and the scenario `recover-during-standby-outage-stops-primary`.

@@ -19,7 +19,7 @@ its process has followed the group, its disk is not suspect, and the primary rep
 **After a restart of the primary,** which forgets the cut, its replicated record of the standby takes that role from deployment version 5. It confirms no cut of a re-formed control group before it has recorded that group.
 So the other voter has not continued alone if that record is the survivor's own state (`TestRemovalFromTwoNodesAfterPrimaryRestartKeepsStalledCut`, `TestSurvivorOfTwoNodesRequiresCutOfTheOther`).
 
-**After a restart of the survivor,** the site must still reach the primary's watermark. Its disk may have been reverted, and only the dead node could tell. The primary's cut does not replace that,
-because standby feeds may have delivered a later one. That is open: `TestRemovalFromTwoNodesAfterSurvivorRestartKeepsStalledCut` is an expected failure.
+**After a restart of the survivor,** a re-formed site must still reach the primary's watermark. Its disk may have been reverted, and only the dead node could tell. The primary's cut does not replace that,
+because standby feeds may have delivered a later one. So [an unforced removal is refused](control-recovery-ends-cut.md).
 
 **Test.** `TestRemovalFromTwoNodesKeepsStalledCut`, `TestRemovalWithoutOutageLogsKeepsStalledCut`, `TestRemovalWithoutOutageLogsRefillsAtCut` and `TestForcedRemovalWithoutOutageLogsGivesUpStalledCut`.

@@ -14,6 +14,6 @@ A promotion does not start beside outage logs, and the fence of a takeover goes 
 
 **Cost.** One more record in such a replica's log. No format changes.
 
-**Limit.** The standby still [waits for that node](../standby-limits.md) at the second fork (`TestWritesOutlastStandbyFaultBeforeTwoRecoveries`, an expected failure).
+The standby still [waited for that node](second-fork-stops-writes.md) at the second fork.
 
-**Tests.** `TestReplicaReadsOutageLogsBetweenTwoRecoveries`, `TestReplicaReadsOutageLogsBetweenSwitchoverAndRecovery` and `TestFencedReplicaReadsLaterOutageLogs`. No test re-forms a shard during the fence.
+**Tests.** `TestReplicaReadsOutageLogsDuringSecondFence`, `TestReplicaReadsOutageLogsBetweenTwoRecoveries`, `TestReplicaReadsOutageLogsBetweenSwitchoverAndRecovery` and `TestFencedReplicaReadsLaterOutageLogs`. No test re-forms a shard during the fence.

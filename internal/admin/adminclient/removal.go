@@ -185,6 +185,9 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 	}
 	isLogging := slices.ContainsFunc(selectSurvivors(replies, silentNodes), hasRoomInOutageLogs)
 	if !isLogging {
+		if err := checkCutSurvivesRemoval(ctx, config, selectSurvivors(replies, silentNodes), silentNodes, request); err != nil {
+			return err
+		}
 		procedure, err := RunProcedure(ctx, config, replies[index].Status.Site, suspension, nil)
 		if err != nil {
 			return err
@@ -213,6 +216,21 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 	}
 	order := &plimsollv1.ReformGroupsRequest{LostNodes: silentNodes, PrecedesRemoval: !request.Force, AllowUnreportedLoss: request.AllowUnreportedLoss}
 	return RecoverQuorums(ctx, config, order, time.Time{}, func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
+}
+
+// checkCutSurvivesRemoval returns a survivor's refusal to re-form the control group without silentNodes, before the lag limit is lifted.
+func checkCutSurvivesRemoval(ctx context.Context, config client.Config, survivors []Reply, silentNodes []uint32, request *plimsollv1.ProcedureRequest) error {
+	if request.Force {
+		return nil
+	}
+	// The suspension checks the override. A dry run without EndsStartWait ends no wait.
+	plan := &plimsollv1.ReformGroupsRequest{LostNodes: silentNodes, DryRun: true, PrecedesRemoval: true, AllowUnreportedLoss: true}
+	for _, survivor := range survivors {
+		if _, err := SendQuorumRecoveryOrder(ctx, config, survivor.Endpoint, plan); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // hasRoomInOutageLogs reports whether the standby of reply follows without its dead nodes.

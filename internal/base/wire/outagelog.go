@@ -37,11 +37,24 @@ func (state *SiteState) ListOutageLogs(shard kv.ShardID) []*OutageLog {
 	return logs[:sort.Search(len(logs), func(index int) bool { return logs[index].Shard > uint32(shard) })]
 }
 
-// SplitOutageLogs divides the result of ListOutageLogs into the logs of the former and of the current timeline.
+// SplitOutageLogs divides the result of ListOutageLogs into the logs of former timelines and of the current one.
 func (state *SiteState) SplitOutageLogs(shard kv.ShardID) (former, current []*OutageLog) {
 	logs := state.ListOutageLogs(shard)
 	formerCount := sort.Search(len(logs), func(index int) bool { return logs[index].FormerTimeline == 0 })
 	return logs[:formerCount], logs[formerCount:]
+}
+
+// ListFormerOutageLogs returns the logs of shard on a timeline that the site has left, and the last cut of that timeline if it has any.
+func (state *SiteState) ListFormerOutageLogs(shard kv.ShardID, timeline uint64) (logs []*OutageLog, end uint64) {
+	logs = state.ListOutageLogs(shard)
+	firstIndex := slices.IndexFunc(logs, func(log *OutageLog) bool { return log.FormerTimeline == timeline })
+	if firstIndex < 0 || timeline == 0 {
+		return nil, 0
+	}
+	// The last log is of the current timeline.
+	logs = logs[firstIndex:]
+	count := slices.IndexFunc(logs, func(log *OutageLog) bool { return log.FormerTimeline != timeline })
+	return logs[:count], logs[count].Start
 }
 
 // FindOpenOutageLog returns the log that receives the change stream of shard, or nil.

@@ -55,3 +55,15 @@ func (a *Agent) knowsConfirmedCut() bool {
 	isPrimaryCutKnown := (primaryCut != 0 || isStateRecorded) && a.link.getSilence(a.env.Now()) < timing.LinkTimeout
 	return isPrimaryCutKnown && primaryCut <= max(a.progress.Cut, group.machine.Cut) && a.state.MembershipTarget == nil && group.replica.HasEveryCommittedEntry()
 }
+
+// wouldRecoveryEndCut reports whether a standby could be promoted once its silent nodes return, but not after this node has re-formed the control group (O5).
+func (a *Agent) wouldRecoveryEndCut() bool {
+	cut, group := a.progress.Cut, a.lifecycle.group
+	if group != nil {
+		if group.replica.IsSuspect() || a.knowsConfirmedCut() {
+			return false
+		}
+		cut = max(cut, group.machine.Cut)
+	}
+	return cut != 0 && cut >= a.state.RequiredCut && !a.state.HasRecoveredControlGroup
+}

@@ -28,6 +28,8 @@ type lifecycle struct {
 	nextRequest time.Duration
 	// orderExpiry is when an operator's order to recover the group ends.
 	orderExpiry time.Duration
+	// mustKeepCut means that the order precedes a removal without --force.
+	mustKeepCut bool
 	// restartGrant gives a site without any disk its first state version.
 	restartGrant multiraft.TermGrant
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -9,7 +10,7 @@ import (
 )
 
 // A standby follows a new timeline without the replicas that are down or catching up. Their outage logs end at the old cut, where
-// those of the new timeline begin. A replica reads the former before its fork, and the latter after it (O6).
+// those of the new timeline begin. A replica reads the former before its fork, and the latter after it (O6). That repeats for each timeline that it misses (O7).
 
 // mayDeferPendingForks reports whether every shard that has not applied the fenced Mode can fork later.
 func (l *leader) mayDeferPendingForks() bool {
@@ -21,8 +22,8 @@ func (l *leader) mayDeferPendingForks() bool {
 	for index := range m.table {
 		shard := kv.ShardID(index)
 		isDown := slices.ContainsFunc(state.Shards[shard].ListPossibleHosts(), func(node uint32) bool { return l.detector.IsDead(kv.NodeID(node)) })
-		// A replica that is still on an earlier timeline would skip the logs of this one.
-		if !m.table[shard].HasApplied(state.Mode) && (!isDown && state.FindOpenOutageLog(shard) == nil || m.isLoggedSinceFork(shard)) {
+		logCount := len(state.ListOutageLogs(shard))
+		if !m.table[shard].HasApplied(state.Mode) && (!isDown && logCount == 0 || logCount >= maxOutageLogCount) {
 			return false
 		}
 	}
@@ -40,7 +41,7 @@ func (l *leader) continueOutageLogs(next *wire.SiteState) (logs []*wire.OutageLo
 		var former []*wire.OutageLog
 		for _, log := range l.state.ListOutageLogs(shard) {
 			log = log.CloneVT()
-			log.FormerTimeline, former = l.state.Mode.Timeline, append(former, log)
+			log.FormerTimeline, former = cmp.Or(log.FormerTimeline, l.state.Mode.Timeline), append(former, log)
 		}
 		logs = append(logs, l.appendOutageLog(former, shard, open.Holder, l.group.machine.Cut)...)
 	}

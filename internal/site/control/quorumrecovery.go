@@ -87,7 +87,12 @@ func (a *Agent) planRecovery(lostNodes []uint32) *pb.ReformGroupsResponse {
 // the state, so an empty replica will do. A standby needs no order: it has
 // issued no epochs, and its cut follows from its shards.
 func (a *Agent) maybeRecoverQuorum() {
-	isAllowed := isStandby(a.state) || a.env.Now() < a.lifecycle.orderExpiry
+	hasOrder := a.env.Now() < a.lifecycle.orderExpiry
+	if hasOrder && a.lifecycle.mustKeepCut && a.wouldRecoveryEndCut() {
+		// The primary's evidence has ended since the order was accepted.
+		return
+	}
+	isAllowed := isStandby(a.state) || hasOrder
 	if a.lifecycle.group == nil || !a.lifecycle.group.replica.ShouldRecoverQuorum(isAllowed) {
 		return
 	}
@@ -96,7 +101,7 @@ func (a *Agent) maybeRecoverQuorum() {
 	record := &wire.ControlRecord{FormatVersion: formatVersion, RecoversQuorum: true, State: a.state, ModeVersion: a.state.Mode.Version, MinStateVersion: replica.GetQuorumRecoveryTerm()}
 	// A standby needs the mark without an order too: a refill can end at the primary's checkpoint, below the cut that the lost disks have confirmed.
 	record.MarksRecovery = !a.knowsConfirmedCut()
-	if a.env.Now() < a.lifecycle.orderExpiry {
+	if hasOrder {
 		record.GivenUpNodes = a.listGivenUpNodes()
 	}
 	if a.state.Mode.Role.IsPrimary() {

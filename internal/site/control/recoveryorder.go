@@ -2,6 +2,7 @@ package control
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -23,7 +24,7 @@ func (a *Agent) startRecoveryOrder(request *pb.ReformGroupsRequest) {
 	declaredNodes := slices.Concat(request.LostNodes, request.ActiveLostNodes)
 	a.givenUpNodes, a.givenUpNodesExpiry = append(placement.Subtract(a.givenUpNodes, declaredNodes), declaredNodes...), a.lifecycle.orderExpiry
 	order := &wire.QuorumRecoveryOrder{LostNodes: lostNodes, IsNew: a.recordRecoveryRequest(request.RequestId)}
-	if request.PrecedesRemoval && isStandby(a.state) {
+	if a.lifecycle.mustKeepCut = request.PrecedesRemoval && isStandby(a.state); a.lifecycle.mustKeepCut {
 		a.host.Receive(a.config.Self, order)
 	} else {
 		a.env.Send(a.config.Self, order)
@@ -55,10 +56,24 @@ func (n *nodeView) listGivenUpNodes() (nodes []uint32) {
 
 func (a *Agent) checkRecovery(request *pb.ReformGroupsRequest, plan *pb.ReformGroupsResponse) error {
 	if isStandby(a.state) {
+		if request.PrecedesRemoval && a.needsControlRecovery(request.LostNodes) && a.wouldRecoveryEndCut() {
+			return fmt.Errorf("site %q cannot prove its confirmed cut without the nodes %v, so it could not be promoted until it has caught up with the primary: "+
+				"start them and repeat the command, or pass --force to give that cut up", a.state.Site, request.LostNodes)
+		}
 		isSilent := func(node kv.NodeID) bool { return !a.detector.HasAnswered(node) }
 		return failover.CheckStandbyRecoveryOrder(a.state, isSilent, request.AllowUnreportedLoss)
 	}
 	return a.checkPrimaryRecovery(request, plan)
+}
+
+// needsControlRecovery reports whether this node would re-form the control group without lostNodes.
+func (a *Agent) needsControlRecovery(lostNodes []uint32) bool {
+	if a.lifecycle.group == nil {
+		return len(placement.Subtract(a.state.Control.Nodes, lostNodes)) == 0
+	}
+	voters := a.lifecycle.group.replica.AppliedPosition().Voters
+	survivors := slices.DeleteFunc(slices.Clone(voters), func(voter uint64) bool { return slices.Contains(lostNodes, uint32(kv.NodeOfReplica(voter))) })
+	return len(survivors) <= len(voters)/2
 }
 
 // checkPrimaryRecovery refuses an order that would re-form groups of a primary which could not serve afterwards.

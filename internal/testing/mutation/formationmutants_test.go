@@ -94,4 +94,14 @@ var formationMutants = []mutant{
 		original:    `l.outage.damagedLogID = log.Id`,
 		replacement: ``,
 	},
+	{
+		name: "O5 an unforced removal ends a cut that its nodes could prove", test: "TestRemovalFromTwoNodesAfterSurvivorRestartKeepsStalledCut",
+		original:    `return cut != 0 && cut >= a.state.RequiredCut && !a.state.HasRecoveredControlGroup`,
+		replacement: `return cut != 0 && false`,
+	},
+	{
+		name: "O5 an accepted order outlasts the proof of the cut", test: "TestRemovalFromTwoNodesAtPrimaryLossKeepsCut",
+		original:    `hasOrder && a.lifecycle.mustKeepCut && a.wouldRecoveryEndCut()`,
+		replacement: `false`,
+	},
 }

@@ -8,9 +8,9 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // With 7 shards, the second node leads the control group after the first, and another one gets shard 0. Only messages between nodes can be dropped.
@@ -330,16 +330,52 @@ func TestRemovalFromTwoNodesAfterPrimaryRestartKeepsStalledCut(t *testing.T) {
 	})
 }
 
+// requireRefusalThatKeepsCut sends the order of an unforced removal of the dead nodes, and then loses the primary.
+func (o standbyOutage) requireRefusalThatKeepsCut(deadMachines ...*machine) {
+	order, isRefused := &pb.ReformGroupsRequest{PrecedesRemoval: true, AllowUnreportedLoss: true}, false
+	for _, m := range deadMachines {
+		order.LostNodes = append(order.LostNodes, uint32(m.settings.ID))
+	}
+	o.process.sleep(5 * time.Second)
+	o.sendRecoveryOrder(o.listMachines(west), order, func(_ *machine, err error) { isRefused = strings.Contains(err.Error(), "--force") })
+	o.process.sleep(8 * time.Second)
+	if o.requirePromotionWithoutPrimary(o.process); !isRefused {
+		o.fail("removal", "the order was accepted, expected a refusal that names --force")
+	}
+}
+
 func TestRemovalFromTwoNodesAfterSurvivorRestartKeepsStalledCut(t *testing.T) {
-	t.Parallel()
-	knownissue.RequireFailure(t, promotableCutCheck+".*must reach", checkScript(twoNodeStandbyOptions, func(s *simulation, p *process) {
-		p.sleep(3 * time.Second)
-		o := s.newStandbyOutage(p)
-		s.checkpointAboveCut(p, func() { o.crashUntilPrimaryLoss(o.failed) })
-		restartAfter(p, time.Second, slices.DeleteFunc(s.listMachines(west), func(m *machine) bool { return m == o.failed })...)
-		p.sleep(3 * time.Second)
-		o.requirePromotionAfterControlRecovery()
-	}))
+	runOutageScript(t, twoNodeStandbyOptions, func(o standbyOutage) {
+		o.checkpointAboveCut(o.process, func() { o.crashUntilPrimaryLoss(o.failed) })
+		restartAfter(o.process, time.Second, slices.DeleteFunc(o.listMachines(west), func(m *machine) bool { return m == o.failed })...)
+		o.requireRefusalThatKeepsCut(o.failed)
+	})
+}
+
+// The order arrives just before the link counts as silent.
+func TestRemovalFromTwoNodesAtPrimaryLossKeepsCut(t *testing.T) {
+	runOutageScript(t, twoNodeStandbyOptions, func(o standbyOutage) {
+		o.crashUntilPrimaryLoss(o.failed)
+		o.process.sleep(3 * time.Second)
+		o.faults.undos = append(o.faults.undos, o.dropMessages(isBetweenSites))
+		o.process.sleep(timing.LinkTimeout - o.drawDuration(100*time.Millisecond, 400*time.Millisecond))
+		order := &pb.ReformGroupsRequest{LostNodes: []uint32{uint32(o.failed.settings.ID)}, PrecedesRemoval: true, AllowUnreportedLoss: true}
+		o.sendRecoveryOrder(o.listMachines(west), order, func(*machine, error) {})
+		o.process.sleep(5 * time.Second)
+		o.requirePromotionWithoutPrimary(o.process)
+	})
+}
+
+func TestRemovalOfControlMajorityKeepsStalledCut(t *testing.T) {
+	runOutageScript(t, Options{standbyShapes: []siteShape{{3, 1}}, shardCount: 3}, func(o standbyOutage) {
+		deadMachines := o.listMachines(west)[:2]
+		o.checkpointAboveCut(o.process, func() {
+			for _, m := range deadMachines {
+				o.crashUntilPrimaryLoss(m)
+			}
+		})
+		o.requireRefusalThatKeepsCut(deadMachines...)
+	})
 }
 
 // Each node is given up in turn. The primary restarts in between, and forgets the cuts that the first survivor has confirmed.
@@ -348,7 +384,7 @@ func TestSurvivorOfTwoNodesRequiresCutOfTheOther(t *testing.T) {
 		first, second := o.listMachines(west)[0], o.listMachines(west)[1]
 		giveUp := func(lost, survivor *machine) {
 			o.process.sleep(3 * time.Second)
-			o.orderRecovery([]*machine{survivor}, &pb.ReformGroupsRequest{LostNodes: []uint32{uint32(lost.settings.ID)}, PrecedesRemoval: true})
+			o.orderRecovery([]*machine{survivor}, &pb.ReformGroupsRequest{LostNodes: []uint32{uint32(lost.settings.ID)}, PrecedesRemoval: survivor == first})
 			o.process.sleep(3 * time.Second)
 		}
 		heal := o.dropMessages(func(from, to *machine, _ wire.Message) bool { return from == second || to == second })

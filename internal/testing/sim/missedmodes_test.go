@@ -7,7 +7,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // recoverAfterLoggedCommit recovers the primary once the cut has passed a commit that only an outage log has.
@@ -27,6 +26,38 @@ func TestReplicaReadsOutageLogsBetweenTwoRecoveries(t *testing.T) {
 		o.process.sleep(4 * time.Second)
 		o.recoverPrimary()
 		o.recoverAfterLoggedCommit()
+		o.requirePromotionWithoutPrimary(o.process)
+	})
+}
+
+// The other replicas' reports are lost, so the standby stays in the fence of the second recovery.
+func TestReplicaReadsOutageLogsDuringSecondFence(t *testing.T) {
+	runOutageScript(t, Options{standbyShapes: []siteShape{{3, 1}}, shardCount: 3}, func(o standbyOutage) {
+		o.crashUntilPrimaryLoss(o.failed)
+		o.process.sleep(4 * time.Second)
+		o.recoverPrimary()
+		isFenced := func() bool { return o.getState().Mode.Role == wire.Role_ROLE_FENCED_STANDBY }
+		o.waitForCondition(o.process, "the standby's fork", func() bool { return len(o.getState().Timelines) == 2 })
+		o.faults.undos = append(o.faults.undos, o.dropMessages(func(from, _ *machine, message wire.Message) bool {
+			return from.settings.Site == west && isFenced() && isMessageOfType[*wire.NodeReports](message)
+		}))
+		if o.recoverAfterLoggedCommit(); !isFenced() {
+			o.fail("setup", "the standby has left its fence")
+		}
+		o.faults.undos = append(o.faults.undos, o.dropMessages(isBetweenSites))
+		o.failed.start()
+		o.process.sleep(3 * time.Second)
+		o.requirePromotionWithoutPrimary(o.process)
+	})
+}
+
+func TestReplicaReadsOutageLogsOfThreeTimelines(t *testing.T) {
+	runOutageScript(t, Options{}, func(o standbyOutage) {
+		o.crashUntilPrimaryLoss(o.failed)
+		o.recoverAfterLoggedCommit()
+		o.recoverAfterLoggedCommit()
+		o.requirePut(o.process, o.machines[0], o.findKeyOfFirstShard(paddingPrefix))
+		o.requireMovingCut()
 		o.requirePromotionWithoutPrimary(o.process)
 	})
 }
@@ -60,13 +91,10 @@ func TestFencedReplicaReadsLaterOutageLogs(t *testing.T) {
 }
 
 func TestWritesOutlastStandbyFaultBeforeTwoRecoveries(t *testing.T) {
-	t.Parallel()
-	knownissue.RequireFailure(t, "^"+writeProgressCheck+".*ROLE_FENCED_STANDBY", checkScriptAlone(Options{standbyShapes: []siteShape{{3, 1}}}, func(s *simulation, p *process) {
-		o := s.newStandbyOutage(p)
-		o.crashUntilPrimaryLoss(o.failed)
+	runToleratedFaults(t, toleratedFaults[:3], func(o standbyOutage, inject func()) {
+		inject()
 		o.process.sleep(4 * time.Second)
 		o.recoverPrimary()
 		o.recoverAfterLoggedCommit()
-		o.requireCommitsForLagLimits()
-	}))
+	})
 }
