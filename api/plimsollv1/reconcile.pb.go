@@ -119,8 +119,10 @@ type LostTransaction struct {
 	FollowsLostHistory bool `protobuf:"varint,26,opt,name=follows_lost_history,json=followsLostHistory,proto3" json:"follows_lost_history,omitempty"`
 	// Only the standby has exported a part of the transaction, so the entries that its primary exports may not have seen it. From deployment version 5.
 	OnlyFromStandby bool `protobuf:"varint,27,opt,name=only_from_standby,json=onlyFromStandby,proto3" json:"only_from_standby,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Each earlier lost write on the transaction's shards is known to have an entry. From deployment version 5.
+	FollowsNoGap  bool `protobuf:"varint,28,opt,name=follows_no_gap,json=followsNoGap,proto3" json:"follows_no_gap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostTransaction) Reset() {
@@ -289,6 +291,13 @@ func (x *LostTransaction) GetFollowsLostHistory() bool {
 func (x *LostTransaction) GetOnlyFromStandby() bool {
 	if x != nil {
 		return x.OnlyFromStandby
+	}
+	return false
+}
+
+func (x *LostTransaction) GetFollowsNoGap() bool {
+	if x != nil {
+		return x.FollowsNoGap
 	}
 	return false
 }
@@ -1153,7 +1162,7 @@ var File_api_plimsollv1_reconcile_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\n" +
-	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xf0\x06\n" +
+	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\x96\a\n" +
 	"\x0fLostTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x12\x1a\n" +
@@ -1176,7 +1185,8 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\x11settled_timestamp\x18\x18 \x01(\x04R\x10settledTimestamp\x12\x16\n" +
 	"\x06purged\x18\x19 \x01(\bR\x06purged\x120\n" +
 	"\x14follows_lost_history\x18\x1a \x01(\bR\x12followsLostHistory\x12*\n" +
-	"\x11only_from_standby\x18\x1b \x01(\bR\x0fonlyFromStandby\"G\n" +
+	"\x11only_from_standby\x18\x1b \x01(\bR\x0fonlyFromStandby\x12$\n" +
+	"\x0efollows_no_gap\x18\x1c \x01(\bR\ffollowsNoGap\"G\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\v\n" +

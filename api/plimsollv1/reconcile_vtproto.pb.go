@@ -41,6 +41,7 @@ func (m *LostTransaction) CloneVT() *LostTransaction {
 	r.Purged = m.Purged
 	r.FollowsLostHistory = m.FollowsLostHistory
 	r.OnlyFromStandby = m.OnlyFromStandby
+	r.FollowsNoGap = m.FollowsNoGap
 	if rhs := m.TransactionId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -411,6 +412,18 @@ func (m *LostTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowsNoGap {
+		i--
+		if m.FollowsNoGap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.OnlyFromStandby {
 		i--
@@ -1457,6 +1470,9 @@ func (m *LostTransaction) SizeVT() (n int) {
 	if m.OnlyFromStandby {
 		n += 3
 	}
+	if m.FollowsNoGap {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2278,6 +2294,26 @@ func (m *LostTransaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyFromStandby = bool(v != 0)
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsNoGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsNoGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4540,6 +4576,26 @@ func (m *LostTransaction) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnlyFromStandby = bool(v != 0)
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsNoGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsNoGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

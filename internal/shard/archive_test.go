@@ -134,6 +134,27 @@ func TestArchiveWithLateStartIsExportedWithRows(t *testing.T) {
 	require.Len(t, keys, 5+archivedRowCount)
 }
 
+func TestExportSaysWhetherCommitFollowsGap(t *testing.T) {
+	slowtest.Require(t)
+	t.Parallel()
+	for _, hasArchive := range []bool{true, false} {
+		c, _ := writeWithoutStandby(t, hasArchive)
+		c.setArchiveDiscarded(false)
+		timestamp := c.commit(newAdd("counter", kv.UnboundedOperand(1)))
+		c.advance(12 * time.Minute)
+		c.truncateLogs()
+		c.promoteStandby()
+		var flags []bool
+		c.visitLostBatches(func(lost *wire.LostBatch) {
+			if len(c.listDependencies(lost, timestamp)) > 0 {
+				flags = append(flags, lost.FollowsNoGap)
+			}
+		})
+		// After a gap, the key's row follows its commit.
+		require.Equal(t, map[bool][]bool{true: {true}, false: {false, false}}[hasArchive], flags)
+	}
+}
+
 // listDependencies returns the dependency of each commit in lost that has timestamp.
 func (c *testCluster) listDependencies(lost *wire.LostBatch, timestamp kv.Timestamp) (dependencies []kv.Dependency) {
 	commits, err := lost.Batch.DecodeCommits()

@@ -143,7 +143,7 @@ func (rows *lostRows) startCommitPageJob(sequence uint64) {
 		// The empty batch carries the sequence of a page without commits.
 		page := []*wire.LostBatch{rows.newBatch(sequence, nil)}
 		for _, lost := range selected {
-			lost.Sequence, page = sequence, append(page, lost)
+			lost.Sequence, lost.FollowsNoGap, page = sequence, rows.commits.IsGapFree(), append(page, lost)
 		}
 		if !hasMore {
 			if gap := rows.commits.DescribeGap(); gap != nil {

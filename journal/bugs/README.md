@@ -20,7 +20,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A replica that returns during a second fork skips its outage logs](second-fork-drops-outage-logs.md)
 - [A standby that was low on disk space stopped puts in spite of `auto_suspend_delay`](standby-low-disk-defeats-auto-suspension.md)
 - [A suspension ended while the standby's lack of disk space still refused puts](standby-low-disk-ends-suspension.md)
-- [The acceptance suite reported an acknowledged commit without an entry after `node recover`](acceptance-drops-undecided-entry.md)
+- [After `node recover`, an acknowledged commit has an entry with an unknown outcome](acceptance-drops-undecided-entry.md)
 - [After a pause of the primary, a feed that started at a time dated a commit seconds later, and repeated it](adjacent-windows-repeat-commit.md)
 - [Floods of ordinary requests exceeded the memory budget, or stopped another caller](any-request-exceeds-memory.md)
 - [Refusals after the authentication had no audit record](audit-omits-refusals.md)
@@ -197,6 +197,10 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A refill beside an outage log ended the cut](refill-beside-outage-log-ends-cut.md)
 - [`node remove` took an outage log along](removal-takes-outage-log-along.md)
 - [`apply --all` applied a transaction that its client had repeated under other keys](repeat-under-other-keys.md)
+- [`apply --all` applied a debit that its client had repeated on the condition that it was lost](conditional-repeat-applied-twice.md)
+- [`apply --all` applies a transaction whose repeat shares no key with it](blind-repeat-applied-twice.md)
+- [`apply --all` mixed two histories that were merged before `upgrade finalize`](unfinalized-merge-mixes-histories.md)
+- [The simulator rejected an unknown outcome of a vote that had waited for a lock](uncommitted-tail-measured-from-prepare.md)
 - [A replaced primary acknowledged a repeated commit](replaced-primary-acknowledges-repeat.md)
 - [`restore` accepted a deployment with pending entries of its own](restore-merges-reconciliation-logs.md)
 - [`restore --to` loaded commits from after its time](restore-passes-requested-time.md)

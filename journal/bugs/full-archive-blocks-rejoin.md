@@ -10,6 +10,6 @@
 
 **Rejected.** A lower limit for the archive, because the new primary's own writes have no bound. Deleting every exported archive at once, because a restarted export needs it.
 
-**Cost.** Only on such a full disk: a replica that repeats the export adds incomplete entries beside the whole ones, and until the refill is installed, only the new primary has those transactions whole.
+**Cost.** Only on such a full disk: a replica that repeats the export adds rows [until the log is summarized](rows-repeat-exported-commits.md), and until the refill is installed, only the new primary has those transactions whole.
 
 **Tests.** Scenario `full-archive-blocks-rejoin`. `shard`: `TestExportedArchiveIsDeletedIfRowDiffNeedsItsSpace`.

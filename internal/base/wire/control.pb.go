@@ -1990,7 +1990,9 @@ type LostChunk struct {
 	// From deployment version 5: LostBatch.from_standby. A primary's copy of the row replaces this one, and never the reverse.
 	FromStandby bool `protobuf:"varint,15,opt,name=from_standby,json=fromStandby,proto3" json:"from_standby,omitempty"`
 	// With timeline_abandoned: the first_epoch of the last timeline that both histories share, if the fork precedes it. 4ec7aff2 ignores it.
-	ParentEpoch   uint64 `protobuf:"varint,16,opt,name=parent_epoch,json=parentEpoch,proto3" json:"parent_epoch,omitempty"`
+	ParentEpoch uint64 `protobuf:"varint,16,opt,name=parent_epoch,json=parentEpoch,proto3" json:"parent_epoch,omitempty"`
+	// From deployment version 5: each earlier lost write of the shard was merged before this part, in its transaction or as a row.
+	FollowsNoGap  bool `protobuf:"varint,17,opt,name=follows_no_gap,json=followsNoGap,proto3" json:"follows_no_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2135,6 +2137,13 @@ func (x *LostChunk) GetParentEpoch() uint64 {
 		return x.ParentEpoch
 	}
 	return 0
+}
+
+func (x *LostChunk) GetFollowsNoGap() bool {
+	if x != nil {
+		return x.FollowsNoGap
+	}
+	return false
 }
 
 // ApplyReceipt is a system row that every `reconcile apply` to one key writes, on the condition of the row's version.
@@ -2532,7 +2541,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
 	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\x12W\n" +
 	"\x13finished_tombstones\x18\x03 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\x12finishedTombstones\x12#\n" +
-	"\rpending_count\x18( \x01(\x04R\fpendingCount\"\xce\x04\n" +
+	"\rpending_count\x18( \x01(\x04R\fpendingCount\"\xf4\x04\n" +
 	"\tLostChunk\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12%\n" +
@@ -2551,7 +2560,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\tuncertain\x18\r \x01(\bR\tuncertain\x12!\n" +
 	"\floss_refuted\x18\x0e \x01(\bR\vlossRefuted\x12!\n" +
 	"\ffrom_standby\x18\x0f \x01(\bR\vfromStandby\x12!\n" +
-	"\fparent_epoch\x18\x10 \x01(\x04R\vparentEpoch\"\xc7\x02\n" +
+	"\fparent_epoch\x18\x10 \x01(\x04R\vparentEpoch\x12$\n" +
+	"\x0efollows_no_gap\x18\x11 \x01(\bR\ffollowsNoGap\"\xc7\x02\n" +
 	"\fApplyReceipt\x12%\n" +
 	"\x0eclient_version\x18\x01 \x01(\x04R\rclientVersion\x124\n" +
 	"\x16client_version_unknown\x18\x02 \x01(\bR\x14clientVersionUnknown\x121\n" +

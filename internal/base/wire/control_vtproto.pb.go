@@ -619,6 +619,7 @@ func (m *LostChunk) CloneVT() *LostChunk {
 	r.LossRefuted = m.LossRefuted
 	r.FromStandby = m.FromStandby
 	r.ParentEpoch = m.ParentEpoch
+	r.FollowsNoGap = m.FollowsNoGap
 	if rhs := m.Participants; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2664,6 +2665,18 @@ func (m *LostChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FollowsNoGap {
+		i--
+		if m.FollowsNoGap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.ParentEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParentEpoch))
 		i--
@@ -3751,6 +3764,9 @@ func (m *LostChunk) SizeVT() (n int) {
 	}
 	if m.ParentEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ParentEpoch))
+	}
+	if m.FollowsNoGap {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8899,6 +8915,26 @@ func (m *LostChunk) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsNoGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsNoGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14420,6 +14456,26 @@ func (m *LostChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsNoGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsNoGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -511,7 +511,9 @@ type LostBatch struct {
 	// From deployment version 4: a later Rollback has found that the commits' history equals the kept one only up to this timestamp.
 	CommonTimestamp *uint64 `protobuf:"varint,103,opt,name=common_timestamp,json=commonTimestamp,proto3,oneof" json:"common_timestamp,omitempty"`
 	// A standby has received the commits, so their primary may have lost them unnoticed. Used from deployment version 5.
-	FromStandby   bool `protobuf:"varint,104,opt,name=from_standby,json=fromStandby,proto3" json:"from_standby,omitempty"`
+	FromStandby bool `protobuf:"varint,104,opt,name=from_standby,json=fromStandby,proto3" json:"from_standby,omitempty"`
+	// In a stale base's pages: this batch and the earlier ones have every commit of the shard since the fork. Used from deployment version 5.
+	FollowsNoGap  bool `protobuf:"varint,105,opt,name=follows_no_gap,json=followsNoGap,proto3" json:"follows_no_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +607,13 @@ func (x *LostBatch) GetCommonTimestamp() uint64 {
 func (x *LostBatch) GetFromStandby() bool {
 	if x != nil {
 		return x.FromStandby
+	}
+	return false
+}
+
+func (x *LostBatch) GetFollowsNoGap() bool {
+	if x != nil {
+		return x.FollowsNoGap
 	}
 	return false
 }
@@ -973,7 +982,7 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\x11is_disk_space_low\x18\xe1\x03 \x01(\bR\x0eisDiskSpaceLowJ\x04\bf\x10g\">\n" +
 	"\vLastCommits\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x19\n" +
-	"\bhash_sum\x18\x02 \x01(\x06R\ahashSum\"\xfb\x02\n" +
+	"\bhash_sum\x18\x02 \x01(\x06R\ahashSum\"\xa1\x03\n" +
 	"\tLostBatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x120\n" +
@@ -983,7 +992,8 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\x06origin\x18e \x01(\v2\x16.plimsoll.wire.HistoryR\x06origin\x12\x1c\n" +
 	"\tuncertain\x18f \x01(\bR\tuncertain\x12.\n" +
 	"\x10common_timestamp\x18g \x01(\x04H\x00R\x0fcommonTimestamp\x88\x01\x01\x12!\n" +
-	"\ffrom_standby\x18h \x01(\bR\vfromStandbyB\x13\n" +
+	"\ffrom_standby\x18h \x01(\bR\vfromStandby\x12$\n" +
+	"\x0efollows_no_gap\x18i \x01(\bR\ffollowsNoGapB\x13\n" +
 	"\x11_common_timestamp\"\x87\x02\n" +
 	"\tFetchLost\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +

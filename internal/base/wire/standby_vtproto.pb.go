@@ -142,6 +142,7 @@ func (m *LostBatch) CloneVT() *LostBatch {
 	r.Origin = m.Origin.CloneVT()
 	r.Uncertain = m.Uncertain
 	r.FromStandby = m.FromStandby
+	r.FollowsNoGap = m.FollowsNoGap
 	if rhs := m.CommonTimestamp; rhs != nil {
 		tmpVal := *rhs
 		r.CommonTimestamp = &tmpVal
@@ -740,6 +741,18 @@ func (m *LostBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FollowsNoGap {
+		i--
+		if m.FollowsNoGap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.FromStandby {
 		i--
 		if m.FromStandby {
@@ -1299,6 +1312,9 @@ func (m *LostBatch) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CommonTimestamp))
 	}
 	if m.FromStandby {
+		n += 3
+	}
+	if m.FollowsNoGap {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2785,6 +2801,26 @@ func (m *LostBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FromStandby = bool(v != 0)
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsNoGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsNoGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4801,6 +4837,26 @@ func (m *LostBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FromStandby = bool(v != 0)
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsNoGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsNoGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,6 +29,8 @@ type LostReader struct {
 	// replay is nil unless the log has further commits. logIndex is the last entry that it has applied.
 	replay   *shardstate.ForkReplay
 	logIndex uint64
+	// isUnordered means that the pages of the log start above the fork, and so can precede earlier ones of the archive.
+	isUnordered bool
 	// gap is nil unless some commits are in neither source.
 	gap error
 	// suffix is nil unless the end of the last gap is known.
@@ -42,6 +44,9 @@ func NewLostReader(fork *shardstate.PassedFork, store *storage.Store, log Log, s
 
 // DescribeGap returns why the pages lack some commits, or nil if they have all. It is final after the last page.
 func (r *LostReader) DescribeGap() error { return r.gap }
+
+// IsGapFree reports whether the pages so far have every commit from the fork to their end.
+func (r *LostReader) IsGapFree() bool { return r.gap == nil && !r.isUnordered }
 
 // ReadPage returns the next batches, which may be none, and whether there is another page. It blocks.
 func (r *LostReader) ReadPage() (batches []*wire.ChangeBatch, more bool, err error) {
@@ -94,6 +99,7 @@ func (r *LostReader) start() error {
 	start := archiveStart
 	if replay, point := r.fork.NewReplay(r.log.GetFirstIndex(), archiveStart, r.scratch); replay != nil {
 		r.replay, r.logIndex, start = replay, point.LogIndex, kv.Timestamp(point.Timestamp)
+		r.isUnordered = start > r.fork.Timestamp
 	}
 	if start <= gapStart {
 		// The archive has every commit before the log's start.

@@ -255,10 +255,10 @@ func (c *Collector) decodeBatches(s *source, batches []*wire.LostBatch) {
 	var checks []*keptVoteCheck
 	var err error
 	shard, isRemote, timelines, abandoned := s.Shard, s.Remote, c.state.Timelines, s.AbandonedTimelines
-	recordsExporters := c.state.Allows(version.V5)
+	recordsExporters, isBaseStale := c.state.Allows(version.V5), s.BaseStale
 	s.sequence, s.batchCount, s.isBusy = batches[len(batches)-1].Sequence, uint32(len(batches)), true
 	c.env.Go(func() {
-		converted := batches
+		converted := markGapFreeBatches(batches, isBaseStale)
 		if !recordsExporters {
 			converted = clearExporters(converted)
 		}

@@ -165,6 +165,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	entry.OrderGroup = computeOrderGroup(chunks, entry.CommitTimestamp)
 	entry.FollowsLostHistory = slices.ContainsFunc(chunks, func(chunk *wire.LostChunk) bool { return mayFollowLostHistory(chunk, entry.CommitTimestamp) })
 	entry.OnlyFromStandby = entry.Purged && entry.OnlyFromStandby || slices.ContainsFunc(chunks, (*wire.LostChunk).GetFromStandby)
+	entry.FollowsNoGap = len(chunks) > 0 && !slices.ContainsFunc(chunks, func(chunk *wire.LostChunk) bool { return !chunk.FollowsNoGap })
 	entry.OutcomeUnknown = entry.OutcomeUnknown && !entry.Complete
 	entry.Conditional = combineDependencies(dependencies, entry.Complete)
 	// The progress row of a job is written, but is not among the entry's keys.

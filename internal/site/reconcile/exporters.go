@@ -17,13 +17,13 @@ func isStandbyChunk(key, value []byte) bool {
 	return err == nil && chunk.FromStandby
 }
 
-// clearExporters returns batches without LostBatch.FromStandby, for a deployment whose nodes may not know it.
+// clearExporters returns batches without LostBatch.FromStandby and FollowsNoGap, for a deployment whose nodes may not know them.
 func clearExporters(batches []*wire.LostBatch) []*wire.LostBatch {
 	cleared := slices.Clone(batches)
 	for index, lost := range batches {
-		if lost.FromStandby {
+		if lost.FromStandby || lost.FollowsNoGap {
 			cleared[index] = lost.CloneVT()
-			cleared[index].FromStandby = false
+			cleared[index].FromStandby, cleared[index].FollowsNoGap = false, false
 		}
 	}
 	return cleared

@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -11,8 +10,8 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 func (s *memorySite) listAllEntries() (entries []*pb.LostTransaction) {
@@ -75,16 +74,23 @@ func TestRowThatRepeatsTransactionIsNoEntry(t *testing.T) {
 	require.ElementsMatch(t, []string{put, deletion, add, otherKey, afterAdd, laterPut}, ids)
 }
 
-// The export has restarted without its archive, so the log has every Add that the row's value includes.
+// An export that restarts without its archive repeats each Add as a row. That row must stay if it may include Adds that the log lacks.
 func TestRowThatRepeatsExportedAddIsNoEntry(t *testing.T) {
-	s := newMemorySite(t)
-	s.mergeWrite(110, "add c 1")
-	s.mergeRow(110, "put c 1")
-	summary, err := s.log.Summarize(t.Context())
-	require.NoError(t, err)
-	var failure error
-	if summary.PendingCount != 1 {
-		failure = fmt.Errorf("the transaction has %d entries, expected 1", summary.PendingCount)
+	for name, test := range map[string]struct {
+		export        bookingExport
+		expectedCount uint64
+	}{
+		"from the whole archive": {bookingExport{version: version.V5, isBaseStale: true, followsNoGap: true}, 2},
+		"from memory":            {bookingExport{version: version.V5}, 2},
+		"after a gap":            {bookingExport{version: version.V5, isBaseStale: true}, 3},
+		"from the standby":       {bookingExport{version: version.V5, isFromStandby: true}, 3},
+		"at version 4":           {bookingExport{version: version.V4, isBaseStale: true, followsNoGap: true}, 3},
+	} {
+		s := newMemorySite(t)
+		s.collectBookings(test.export, 110, 120)
+		s.mergeRow(120, "put bookings 2")
+		summary, err := s.log.Summarize(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, test.expectedCount, summary.PendingCount, name)
 	}
-	knownissue.RequireFailure(t, "has 2 entries", failure)
 }

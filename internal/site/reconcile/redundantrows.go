@@ -9,12 +9,26 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // A shard that has lost its archive exports each key's last change as an entry of its own. The log may have that change in its
 // transaction too: from the standby, or from an earlier attempt of the export. Both then have one timestamp, so they are adjacent.
 
-// redundantRowFinder finds the pending row entries that only repeat a transaction's put or deletion, among consecutive entries of the log.
+// markGapFreeBatches returns batches with LostBatch.FollowsNoGap as the log stores it. A shard serves the batches from its memory only once
+// its base has been exported. Those of a standby or a diverged replica may be from another history than the rows, so they prove nothing.
+func markGapFreeBatches(batches []*wire.LostBatch, isBaseStale bool) []*wire.LostBatch {
+	marked := slices.Clone(batches)
+	for index, lost := range batches {
+		if isGapFree := (lost.FollowsNoGap || !isBaseStale) && !lost.FromStandby && !lost.Diverged; isGapFree != lost.FollowsNoGap {
+			marked[index] = lost.CloneVT()
+			marked[index].FollowsNoGap = isGapFree
+		}
+	}
+	return marked
+}
+
+// redundantRowFinder finds the pending row entries that only repeat a transaction's write, among consecutive entries of the log.
 type redundantRowFinder struct {
 	// rows and transactions are the entries whose IDs have timestamp.
 	timestamp          kv.Timestamp
@@ -48,16 +62,18 @@ func (f *redundantRowFinder) finishTimestamp() {
 			timeline uint64
 			key      string
 		}
-		writes := map[origin]*pb.Mutation{}
+		writes, isSumExported := map[origin]*pb.Mutation{}, map[origin]bool{}
 		for _, entry := range f.transactions {
 			for _, mutation := range entry.Mutations {
-				writes[origin{entry.Timeline, string(mutation.Key)}] = mutation
+				source := origin{entry.Timeline, string(mutation.Key)}
+				// After a gap, the row's value may include Adds that the log lacks.
+				writes[source], isSumExported[source] = mutation, isSumExported[source] || isAdd(mutation) && entry.FollowsNoGap
 			}
 		}
 		for _, row := range f.rows {
-			// The row after an Add is not redundant, because its value may include Adds that the log lacks.
 			change := row.Mutations[0]
-			if write := writes[origin{row.Timeline, string(change.Key)}]; write != nil && write.Kind == change.Kind && bytes.Equal(write.Value, change.Value) {
+			source := origin{row.Timeline, string(change.Key)}
+			if write := writes[source]; isSumExported[source] || write != nil && write.Kind == change.Kind && bytes.Equal(write.Value, change.Value) {
 				id, _ := parseEntryID(row.Id)
 				f.redundant = append(f.redundant, id)
 			}

@@ -17,7 +17,8 @@ type bookingExport struct {
 	isRemote, isFromStandby bool
 	version                 version.Deployment
 	// isBlind replaces the conditional Adds by unconditional puts.
-	isBlind bool
+	isBlind                   bool
+	isBaseStale, followsNoGap bool
 }
 
 // collectBookings merges the batch, which has a booking at each of timestamps, and returns the last entry's ID.
@@ -35,8 +36,8 @@ func (s *memorySite) collectBookings(export bookingExport, timestamps ...kv.Time
 	collector := NewCollector(env, 1, nil)
 	collector.state = &wire.SiteState{DeploymentVersion: uint32(export.version), Timelines: s.timelines}
 	// The collector has no sources, so it commits nothing.
-	fetched := &source{LostSource: &wire.LostSource{Remote: export.isRemote}}
-	collector.decodeBatches(fetched, []*wire.LostBatch{{Sequence: 1, ForkTimestamp: firstFork, FromStandby: export.isFromStandby, Batch: &wire.ChangeBatch{
+	fetched := &source{LostSource: &wire.LostSource{Remote: export.isRemote, BaseStale: export.isBaseStale}}
+	collector.decodeBatches(fetched, []*wire.LostBatch{{Sequence: 1, ForkTimestamp: firstFork, FromStandby: export.isFromStandby, FollowsNoGap: export.followsNoGap, Batch: &wire.ChangeBatch{
 		Timeline: 1, After: firstFork, UpTo: uint64(timestamps[len(timestamps)-1]), Commits: new(wire.Scratch).Compress(nil, commits),
 	}}})
 	env.Flush(collector)

@@ -10,6 +10,16 @@ var settlementMutants = []mutant{
 		replacement: `return false`,
 	},
 	{
+		name: "P8 settlement: a row with the Adds of a gap is deleted", test: "TestRowThatRepeatsExportedAddIsNoEntry",
+		original:    `isAdd(mutation) && entry.FollowsNoGap`,
+		replacement: `isAdd(mutation)`,
+	},
+	{
+		name: "P8 settlement: an export hides its gap", test: "TestExportSaysWhetherCommitFollowsGap",
+		original:    `return r.gap == nil && !r.isUnordered`,
+		replacement: `return true`,
+	},
+	{
 		name: "P8 settlement: a read leaves no mark", test: "TestReadsLeaveMarksWhileDeletionsAreRecorded",
 		original:    `return mutations.WithReadMarks(readKeys, ranges[:scannedCount], l.shard, shardCount)`,
 		replacement: `return mutations`,
