@@ -179,6 +179,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [The log showed a live commit as dismissed and purged](live-commit-shown-as-dismissed.md)
 - [A new feed skipped its first commits](new-feed-skips-commits.md)
 - [A replaced primary reported an outcome as permanently unknown](old-primary-reports-permanent.md)
+- [A failback reports a commit whose outcome was called permanently unknown](failback-contradicts-permanent.md)
 - [One damaged file made every state of a continuous backup unrestorable](one-damaged-file-blocks-backup.md)
 - [An outage log counted the bytes of a failed sync as durable](outage-log-trusts-failed-sync.md)
 - [One team could abort another's transactions](predictable-transaction-ids.md)

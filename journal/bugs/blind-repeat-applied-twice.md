@@ -1,6 +1,6 @@
 # `apply --all` applies a transaction whose repeat shares no key with it
 
-**Found by** an independent tester (a model), on reconciliation. **Open.**
+**Found** as the remainder of [the rule for inserts](repeat-under-other-keys.md). **Open.**
 
 **Symptom.** A failover loses `add card/1 -500`. The client sends `add card/2 -500`, without a condition. `apply --all` then debits `card/1` too.
 

@@ -1,6 +1,6 @@
 # `apply --all` applied a debit that its client had repeated on the condition that it was lost
 
-**Found by** an independent tester (a model), on reconciliation.
+**Found by** an independent tester (a model), as a case of [repeats under other keys](repeat-under-other-keys.md) that can be recognized.
 
 **Symptom.** A failover lost `add card/1 -500`. The client sent `if-value card/1 1000; add card/2 -500`. `apply --all` then debited `card/1` too.
 

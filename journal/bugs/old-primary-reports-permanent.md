@@ -10,8 +10,7 @@
 
 **Cost.** These errors take up to a lease interval of 100 ms and an arbiter's round trip longer.
 
-**What remains.** The replaced site has the outcomes of its lost commits, and a later failback to it makes them live again (`failback-contradicts-permanent`). The current primary cannot know
-whether that will happen. It could only withhold `permanent` until the rejoin, which may never come, so that every interrupted commit would wait for its deadline. Or the replaced site could hide an outcome that it knows, which would hide a live commit.
-[The contradiction during the lease wait](permanent-during-lease-wait.md) needed neither.
+**What remains.** The replaced site has the outcomes of its lost commits, and a later failback to it [makes them live again](failback-contradicts-permanent.md).
+[The contradiction during the lease wait](permanent-during-lease-wait.md) is fixed.
 
 **Tests.** `sim`: `TestReplacedPrimaryUnderLeaseGivesNoFinalError`, and `checkFinalError` in every run. `gateway`: `TestFinalErrorNeedsGrantAfterArrival`.
