@@ -204,6 +204,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [The simulator rejected an unknown outcome of a vote that had waited for a lock](uncommitted-tail-measured-from-prepare.md)
 - [A replaced primary acknowledged a repeated commit](replaced-primary-acknowledges-repeat.md)
 - [`restore` accepted a deployment with pending entries of its own](restore-merges-reconciliation-logs.md)
+- [After a restore, an entry counted as applied although its writes were gone](restore-keeps-applied-mark.md)
 - [`restore --to` loaded commits from after its time](restore-passes-requested-time.md)
 - [A second evacuation waited for the first node](second-evacuation-awaits-first-node.md)
 - [`reconcile show` returned one transaction as two incomplete entries](show-lists-transaction-twice.md)

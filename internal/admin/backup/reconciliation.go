@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
@@ -91,9 +92,10 @@ func (s *State) checkReconciliationLog(ctx context.Context, db *client.Client) e
 	})
 }
 
-// requireNoPendingEntry refuses a target whose own lost transactions could be applied to the restored rows. It accepts the
-// steps of jobs, which need a review, because a failover can lose an earlier attempt of the restore together with its definition.
-func requireNoPendingEntry(txn *client.Txn) error {
+// requireOnlyDismissedEntries refuses a target whose own lost transactions could be applied to the restored rows, or count as applied
+// although those rows lack their writes. It accepts the pending steps of jobs, which need a review,
+// because a failover can lose an earlier attempt of the restore together with its definition.
+func requireOnlyDismissedEntries(txn *client.Txn) error {
 	keys := reconcile.KeyRange()
 	rows := func(yield func(*pb.Row, error) bool) {
 		for row, err := range txn.Scan(client.Range{Start: keys.Start, End: keys.End}) {
@@ -106,8 +108,8 @@ func requireNoPendingEntry(txn *client.Txn) error {
 		if err != nil {
 			return err
 		}
-		if entry.State == pb.LostTransaction_PENDING && !entry.FromJob {
-			return fmt.Errorf("the deployment is not empty (its reconciliation log has the pending entry %s): restore into a new deployment", entry.Id)
+		if entry.State == pb.LostTransaction_APPLIED || entry.State == pb.LostTransaction_PENDING && !entry.FromJob {
+			return fmt.Errorf("the deployment is not empty (its reconciliation log has the %s entry %s): restore into a new deployment", strings.ToLower(entry.State.String()), entry.Id)
 		}
 	}
 	return nil
