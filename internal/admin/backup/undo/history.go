@@ -32,11 +32,14 @@ func (w *window) findLaterSpans(ctx context.Context, db *client.Client, last cha
 			span.UpTo = end.LostAbove
 		}
 		w.laterSpans = append(w.laterSpans, span)
-		span = changelog.Span{First: last.Sequence + 1, UpTo: math.MaxUint64}
-		next, err := w.archive.Log.ReadHeader(ctx, span.First)
+		// The damaged segments that have ended a chain are a part of its gap.
+		next, err := w.archive.Log.FindFirstReadable(ctx, []changelog.Run{{First: last.Sequence + 1, Last: w.archive.Last.Sequence}}, 0)
 		if err != nil {
 			return err
+		} else if next.Sequence == 0 {
+			return fmt.Errorf("%s has no readable segment above %d", w.archive.Log.Store, last.Sequence)
 		}
+		span = changelog.Span{First: next.Sequence, UpTo: math.MaxUint64}
 		if last, err = w.archive.Log.FindChainEnd(ctx, next.Chain, changelog.Run{First: span.First, Last: w.archive.Last.Sequence}, w.archive.Last); err != nil {
 			return err
 		}

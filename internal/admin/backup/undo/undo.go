@@ -128,7 +128,11 @@ func openWindow(ctx context.Context, db *client.Client, store objectstore.Store,
 	}
 	w := &window{archive: archive, before: before, span: before.Span}
 	w.span.First, w.span.Last, w.span.After, w.span.UpTo = before.Span.Last, sequence, before.Position.Timestamp, end.Timestamp
-	return w, w.findLaterSpans(ctx, db, last, options.IgnoresGaps)
+	if err = w.findLaterSpans(ctx, db, last, options.IgnoresGaps); err == nil && options.To.Time.IsZero() {
+		// The timestamp may be that of a lost commit which the log has never had.
+		_, err = archive.FindState(ctx, options.To)
+	}
+	return w, err
 }
 
 // waitUntilCurrent returns once the log has every commit so far.
