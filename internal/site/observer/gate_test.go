@@ -34,10 +34,11 @@ type testNode struct {
 }
 
 type testCluster struct {
-	t            *testing.T
-	nodes        map[kv.NodeID]*testNode
-	processCount uint64
-	stateVersion uint64
+	t                 *testing.T
+	nodes             map[kv.NodeID]*testNode
+	processCount      uint64
+	stateVersion      uint64
+	deploymentVersion version.Deployment
 	// cutLinks has both directions of a link that loses all messages.
 	cutLinks map[[2]kv.NodeID]bool
 }
@@ -59,9 +60,26 @@ func listIDs(first, last kv.NodeID) (ids []kv.NodeID) {
 }
 
 func newCluster(t *testing.T, ids ...kv.NodeID) *testCluster {
-	c := &testCluster{t: t, nodes: map[kv.NodeID]*testNode{}, stateVersion: 1}
+	return newClusterAtVersion(t, version.Latest, ids)
+}
+
+func newClusterAtVersion(t *testing.T, deploymentVersion version.Deployment, ids []kv.NodeID) *testCluster {
+	c := &testCluster{t: t, nodes: map[kv.NodeID]*testNode{}, stateVersion: 1, deploymentVersion: deploymentVersion}
 	c.setMembers(ids...)
 	return c
+}
+
+// runAtEachVersion gives test a new cluster of the nodes ids at each supported deployment version.
+func runAtEachVersion(t *testing.T, ids []kv.NodeID, test func(*testing.T, *testCluster)) {
+	for deploymentVersion := version.Oldest; deploymentVersion <= version.Latest; deploymentVersion++ {
+		t.Run(fmt.Sprint("version ", deploymentVersion), func(t *testing.T) { test(t, newClusterAtVersion(t, deploymentVersion, ids)) })
+	}
+}
+
+func (c *testCluster) newState(self kv.NodeID, stateVersion uint64, ids []kv.NodeID) *wire.SiteState {
+	state := newState(self, stateVersion, ids)
+	state.DeploymentVersion = uint32(c.deploymentVersion)
+	return state
 }
 
 // setMembers starts the new nodes, and gives the running ones the next state.
@@ -69,11 +87,11 @@ func (c *testCluster) setMembers(ids ...kv.NodeID) {
 	c.stateVersion++
 	for _, id := range ids {
 		if c.nodes[id] == nil {
-			c.nodes[id] = &testNode{id: id, log: memlog.New(), state: newState(id, 1, ids)}
+			c.nodes[id] = &testNode{id: id, log: memlog.New(), state: c.newState(id, 1, ids)}
 			c.start(id)
 		}
 		if n := c.nodes[id]; n.gate != nil {
-			n.state = newState(id, c.stateVersion, ids)
+			n.state = c.newState(id, c.stateVersion, ids)
 			n.gate.Receive(id, n.state)
 		}
 	}
@@ -212,51 +230,55 @@ func TestQuorumOfRestart(t *testing.T) {
 		"one node, other site with one death": {ids{1, 200, 201}, ids{200}, ids{1}, running},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, test.members...)
-			c.crash(test.dead...)
-			c.start(test.restarted...)
-			c.requireOutcome(test.expected, test.restarted...)
+			runAtEachVersion(t, test.members, func(t *testing.T, c *testCluster) {
+				c.crash(test.dead...)
+				c.start(test.restarted...)
+				c.requireOutcome(test.expected, test.restarted...)
+			})
 		})
 	}
 }
 
 func TestUnsyncedWritesAreNoRevert(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.nodes[1].isDiskStalled = true
-	c.write(1, 10)
-	c.advance(time.Second)
-	c.start(1)
-	c.nodes[1].isDiskStalled = false
-	c.requireOutcome(running, 1)
+	runAtEachVersion(t, []kv.NodeID{1, 2, 3}, func(t *testing.T, c *testCluster) {
+		c.nodes[1].isDiskStalled = true
+		c.write(1, 10)
+		c.advance(time.Second)
+		c.start(1)
+		c.nodes[1].isDiskStalled = false
+		c.requireOutcome(running, 1)
+	})
 }
 
 func TestSecondRestartHidesNoRevert(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	revert := c.saveDisk(1)
-	c.write(1, 1)
-	c.advance(2 * timing.StampSyncInterval)
-	c.crash(2, 3)
-	revert()
-	c.start(1)
-	c.write(1, 100)
-	c.requireOutcome(waiting, 1)
-	c.start(1, 2, 3)
-	c.requireOutcome(reverted, 1)
+	runAtEachVersion(t, []kv.NodeID{1, 2, 3}, func(t *testing.T, c *testCluster) {
+		revert := c.saveDisk(1)
+		c.write(1, 1)
+		c.advance(2 * timing.StampSyncInterval)
+		c.crash(2, 3)
+		revert()
+		c.start(1)
+		c.write(1, 100)
+		c.requireOutcome(waiting, 1)
+		c.start(1, 2, 3)
+		c.requireOutcome(reverted, 1)
+	})
 }
 
 func TestNodeRunsOnlyOnceItsStartIsDurableOnObservers(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	revert := c.saveDisk(1)
-	c.nodes[3].isDiskStalled = true
-	c.start(1)
-	c.requireOutcome(waiting, 1)
-	for c.nodes[3].isDiskStalled = false; !c.nodes[1].gate.IsOpen(); {
-		c.advance(timing.TickInterval)
-	}
-	c.crash(2)
-	revert()
-	c.start(1, 3)
-	c.requireOutcome(reverted, 1)
+	runAtEachVersion(t, []kv.NodeID{1, 2, 3}, func(t *testing.T, c *testCluster) {
+		revert := c.saveDisk(1)
+		c.nodes[3].isDiskStalled = true
+		c.start(1)
+		c.requireOutcome(waiting, 1)
+		for c.nodes[3].isDiskStalled = false; !c.nodes[1].gate.IsOpen(); {
+			c.advance(timing.TickInterval)
+		}
+		c.crash(2)
+		revert()
+		c.start(1, 3)
+		c.requireOutcome(reverted, 1)
+	})
 }
 
 func TestReplacedDiskOutranksItsPredecessor(t *testing.T) {
@@ -268,74 +290,80 @@ func TestReplacedDiskOutranksItsPredecessor(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, 2, 3)
-			c.start(1)
-			c.write(1, 100)
-			c.advance(time.Second)
-			revert := c.saveDisk(1)
-			replace(c.nodes[1])
-			for range 2 {
+			runAtEachVersion(t, []kv.NodeID{1, 2, 3}, func(t *testing.T, c *testCluster) {
 				c.start(1)
-				c.requireOutcome(running, 1)
-			}
-			revert()
-			c.start(1)
-			c.requireOutcome(reverted, 1)
+				c.write(1, 100)
+				c.advance(time.Second)
+				revert := c.saveDisk(1)
+				replace(c.nodes[1])
+				for range 2 {
+					c.start(1)
+					c.requireOutcome(running, 1)
+				}
+				revert()
+				c.start(1)
+				c.requireOutcome(reverted, 1)
+			})
 		})
 	}
 }
 
 func TestObserverWithoutStampAbstains(t *testing.T) {
-	c := newCluster(t, 1, 2, 3, 4)
-	c.crash(1, 4)
-	c.nodes[3].wipeDisk()
-	c.start(3, 1)
-	c.requireOutcome(waiting, 1)
-	c.start(4)
-	c.requireOutcome(running, 1, 4)
+	runAtEachVersion(t, []kv.NodeID{1, 2, 3, 4}, func(t *testing.T, c *testCluster) {
+		c.crash(1, 4)
+		c.nodes[3].wipeDisk()
+		c.start(3, 1)
+		c.requireOutcome(waiting, 1)
+		c.start(4)
+		c.requireOutcome(running, 1, 4)
+	})
 }
 
 func TestProcessThatResumesFromMemoryStops(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	n := c.nodes[1]
-	log, stamp := n.log.Clone(), n.gate.stamp
-	c.write(1, 100)
-	c.advance(time.Second)
-	n.log, n.gate.log, n.gate.table.log, n.gate.stamp = log, log, log, stamp
-	c.requireOutcome(reverted, 1)
+	runAtEachVersion(t, []kv.NodeID{1, 2, 3}, func(t *testing.T, c *testCluster) {
+		n := c.nodes[1]
+		log, stamp := n.log.Clone(), n.gate.stamp
+		c.write(1, 100)
+		c.advance(time.Second)
+		n.log, n.gate.log, n.gate.table.log, n.gate.stamp = log, log, log, stamp
+		c.requireOutcome(reverted, 1)
+	})
 }
 
 func TestRevertPastGrowthIsNoticedByEarlierObservers(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	revert := c.saveDisk(1)
-	c.setMembers(listIDs(1, 40)...)
-	require.Subset(t, c.nodes[1].gate.observers.local, []kv.NodeID{2, 3})
-	c.crash(listIDs(4, 40)...)
-	revert()
-	c.start(1)
-	c.requireOutcome(reverted, 1)
+	runAtEachVersion(t, []kv.NodeID{1, 2, 3}, func(t *testing.T, c *testCluster) {
+		revert := c.saveDisk(1)
+		c.setMembers(listIDs(1, 40)...)
+		require.Subset(t, c.nodes[1].gate.observers.local, []kv.NodeID{2, 3})
+		c.crash(listIDs(4, 40)...)
+		revert()
+		c.start(1)
+		c.requireOutcome(reverted, 1)
+	})
 }
 
 func TestNodeWhoseObserversWereRemovedLearnsOfNewOnes(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.crash(1, 2, 3)
-	c.setMembers(1, 4, 5)
-	c.start(1)
-	c.requireOutcome(running, 1)
-	require.Equal(t, c.stateVersion, c.nodes[1].gate.state.Version)
+	runAtEachVersion(t, []kv.NodeID{1, 2, 3}, func(t *testing.T, c *testCluster) {
+		c.crash(1, 2, 3)
+		c.setMembers(1, 4, 5)
+		c.start(1)
+		c.requireOutcome(running, 1)
+		require.Equal(t, c.stateVersion, c.nodes[1].gate.state.Version)
+	})
 }
 
 func TestOverrideReachesOnlyNodesThatWereWaiting(t *testing.T) {
-	c := newCluster(t, 1, 2, 3, 200)
-	c.crash(3, 200)
-	c.start(1, 2)
-	c.requireOutcome(waiting, 1, 2)
-	c.nodes[1].gate.Override()
-	c.requireOutcome(running, 1, 2)
-	c.start(2)
-	c.requireOutcome(waiting, 2)
-	c.nodes[2].gate.GiveUpNodes([]uint32{3})
-	c.requireOutcome(running, 2)
+	runAtEachVersion(t, []kv.NodeID{1, 2, 3, 200}, func(t *testing.T, c *testCluster) {
+		c.crash(3, 200)
+		c.start(1, 2)
+		c.requireOutcome(waiting, 1, 2)
+		c.nodes[1].gate.Override()
+		c.requireOutcome(running, 1, 2)
+		c.start(2)
+		c.requireOutcome(waiting, 2)
+		c.nodes[2].gate.GiveUpNodes([]uint32{3})
+		c.requireOutcome(running, 2)
+	})
 }
 
 func TestObserversOfLargeSiteAreBoundedAndSpread(t *testing.T) {
@@ -354,25 +382,27 @@ func TestObserversOfLargeSiteAreBoundedAndSpread(t *testing.T) {
 }
 
 func TestIdleNodesWriteNothing(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	position := c.nodes[1].log.GetStats().Position
-	c.advance(10 * time.Second)
-	require.Equal(t, position, c.nodes[1].log.GetStats().Position)
+	runAtEachVersion(t, []kv.NodeID{1, 2, 3}, func(t *testing.T, c *testCluster) {
+		position := c.nodes[1].log.GetStats().Position
+		c.advance(10 * time.Second)
+		require.Equal(t, position, c.nodes[1].log.GetStats().Position)
+	})
 }
 
 func TestSnapshotFromBeforeVersion4IsNoticed(t *testing.T) {
-	c := newCluster(t, 1, 2, 3)
-	c.setMembers(1, 2, 3)
-	n := c.nodes[1]
-	n.wipeDisk()
-	n.state.Version, n.state.DeploymentVersion = c.stateVersion-1, uint32(version.V3)
-	revert := c.saveDisk(1)
-	c.crash(2, 3)
-	revert()
-	c.start(1)
-	c.requireOutcome(waiting, 1)
-	c.start(2)
-	c.requireOutcome(reverted, 1)
+	runAtEachVersion(t, []kv.NodeID{1, 2, 3}, func(t *testing.T, c *testCluster) {
+		c.setMembers(1, 2, 3)
+		n := c.nodes[1]
+		n.wipeDisk()
+		n.state.Version, n.state.DeploymentVersion = c.stateVersion-1, uint32(version.V3)
+		revert := c.saveDisk(1)
+		c.crash(2, 3)
+		revert()
+		c.start(1)
+		c.requireOutcome(waiting, 1)
+		c.start(2)
+		c.requireOutcome(reverted, 1)
+	})
 }
 
 // A site that restarts from empty disks has stored no version at first, and sends that state to a node that it has not added.
@@ -393,30 +423,32 @@ func TestSpareBelowVersion4AnswersWithoutHeartbeat(t *testing.T) {
 }
 
 func TestEmptyExternalObserverDoesNotReplaceSilentOne(t *testing.T) {
-	c := newCluster(t, 1, 2, 3, 200, 201)
-	c.crash(1, 2, 3, 200)
-	c.nodes[201].wipeDisk()
-	c.start(201, 1, 2, 3)
-	c.requireOutcome(waiting, 1, 2, 3)
-	c.start(200)
-	c.requireOutcome(running, 1, 2, 3)
+	runAtEachVersion(t, []kv.NodeID{1, 2, 3, 200, 201}, func(t *testing.T, c *testCluster) {
+		c.crash(1, 2, 3, 200)
+		c.nodes[201].wipeDisk()
+		c.start(201, 1, 2, 3)
+		c.requireOutcome(waiting, 1, 2, 3)
+		c.start(200)
+		c.requireOutcome(running, 1, 2, 3)
+	})
 }
 
 func TestLastExternalAnswerCounts(t *testing.T) {
-	c := newCluster(t, 1, 2, 3, 200, 201)
-	c.crash(3, 200)
-	revert := c.saveDisk(1)
-	c.write(1, 10)
-	c.advance(2 * timing.StampSyncInterval)
-	c.crash(2, 201)
-	revert()
-	c.start(1, 3, 200)
-	c.advance(timing.ObserverReplyTimeout / 2)
-	n := c.nodes[1]
-	require.False(t, n.gate.IsOpen(), "only observers that were down have answered")
+	runAtEachVersion(t, []kv.NodeID{1, 2, 3, 200, 201}, func(t *testing.T, c *testCluster) {
+		c.crash(3, 200)
+		revert := c.saveDisk(1)
+		c.write(1, 10)
+		c.advance(2 * timing.StampSyncInterval)
+		c.crash(2, 201)
+		revert()
+		c.start(1, 3, 200)
+		c.advance(timing.ObserverReplyTimeout / 2)
+		n := c.nodes[1]
+		require.False(t, n.gate.IsOpen(), "only observers that were down have answered")
 
-	c.requireOutcome(running, 1)
-	c.start(201)
-	c.nodes[201].gate.Receive(1, &wire.ObserverRequest{Step: wire.ObserverRequest_QUERY, Nonce: n.gate.nonce})
-	c.requireOutcome(reverted, 1)
+		c.requireOutcome(running, 1)
+		c.start(201)
+		c.nodes[201].gate.Receive(1, &wire.ObserverRequest{Step: wire.ObserverRequest_QUERY, Nonce: n.gate.nonce})
+		c.requireOutcome(reverted, 1)
+	})
 }
