@@ -18,10 +18,7 @@ The tester also found two regressions of the earlier fixes. A standby with one r
 **Cost.** Two fields, at deployment version 5. Without a voting witness, a restored standby stops its primary until `standby suspend --allow-unreported-loss`.
 A promotion beside a restored primary waits out the lease. It needs the witness or, without one, a limit that the original has confirmed, or the override.
 
-**Open.** A restored primary serves once the standby has checked it, so a copy that lacks no commit of that standby serves beside its original: `checked-primary-copy-serves`.
-To close that, every restored primary would need a new claim, and so the witness or the override.
-Another independent tester (a model) has shown that for copies of any age beside a current node (`old-copies-serve-beside-survivor`).
-It also found that a restored control majority loses the vote even if its originals could not be promoted alone (`restored-standby-minority-stops-primary`). Neither has had an attempt at a fix.
+Two gaps remained, and have their own files: [a restored primary's originals](restored-primary-serves-beside-originals.md), whose fix removed that exception, and [a restored minority](restored-standby-minority-stops-primary.md).
 
 **Tests.** Scenarios `initialized-standby-majority-revives-primary`, `initialized-control-group-adopts-instance`, `initialized-primary-control-group-votes`,
 `restored-standby-copies-revive-primary` and `restored-primary-copies-vote`. `sim`: `TestStandbyOnReplacedDisksHasNoVote` and `TestRestoredPrimaryAloneDecidesNoPromotion`, with mutants.

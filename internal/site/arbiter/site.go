@@ -18,7 +18,7 @@ func GetVote(site *wire.Arbitration) *wire.ArbiterVote {
 	if site == nil {
 		return nil
 	}
-	return &wire.ArbiterVote{Record: site.Record, Proposal: site.Proposal, ClaimId: site.ClaimId}
+	return &wire.ArbiterVote{Record: site.Record, Proposal: site.Proposal, ClaimId: site.ClaimId, ExclusiveClaimId: site.ExclusiveClaimId, Succession: site.Succession}
 }
 
 // NewSuccessor returns the record of site with change. Its generation follows that of any pending
@@ -50,7 +50,8 @@ func AreSitesArbiters(state *wire.SiteState) bool {
 // ReplaceInstance makes state that of a new instance. The claim and the proposal stay with the old one, which may still be running.
 func ReplaceInstance(state *wire.SiteState, instanceID uint64) {
 	if state.InstanceId = instanceID; state.Arbitration != nil {
-		state.Arbitration.ClaimId, state.Arbitration.Proposal = 0, nil
+		site := state.Arbitration
+		site.ClaimId, site.Proposal, site.RestoreClaim, site.Succession = 0, nil, nil, nil
 	}
 }
 

@@ -71,7 +71,8 @@ func (n *nodeView) needsNewInstance(state *wire.SiteState) bool {
 
 // hasCopiedVote returns the value for state.HasCopiedVote.
 func (n *nodeView) hasCopiedVote(state *wire.SiteState) bool {
-	isPending := state.Fence != nil || isStandby(state) && !arbiter.AreSitesArbiters(state)
+	isPending := state.Fence != nil || isStandby(state) && !arbiter.AreSitesArbiters(state) ||
+		!isStandby(state) && n.restore.CountRestoredShards(state) > 0 && !failover.IsRestoreWaived(state.WaivedProcessIds, n.restore.ListRestoredProcessIDs())
 	return n.hasRestoredGroup(state) || state.HasCopiedVote && isPending
 }
 
@@ -82,7 +83,7 @@ func (l *leader) mayUseVote() bool {
 
 // maybeProposeVoteChange does not wait for another cause of a new state.
 func (l *leader) maybeProposeVoteChange() {
-	isOutdated := l.needsNewInstance(l.state) || l.state.HasCopiedVote && !l.hasCopiedVote(l.state)
+	isOutdated := l.needsNewInstance(l.state) || l.state.HasCopiedVote && !l.hasCopiedVote(l.state) || l.hasNeededNodeFollowed()
 	if isOutdated && !l.isProposingState {
 		l.proposeState(l.state.CloneSuccessor())
 	}
@@ -92,7 +93,12 @@ func (l *leader) maybeProposeVoteChange() {
 func (l *leader) recordRestoredVote(next *wire.SiteState) {
 	if l.needsNewInstance(next) {
 		arbiter.ReplaceInstance(next, l.env.Random()|1)
-		next.InstanceProcessIds = l.restore.ListRestoredProcessIDs()
+		next.InstanceProcessIds, l.neededNodeDeadline = l.restore.ListRestoredProcessIDs(), 0
+		if node := l.findNeededNode(); node != 0 {
+			next.Arbitration.Succession = &wire.Succession{PredecessorId: l.state.InstanceId, SummaryVersion: l.state.SummaryVersion, NeededNode: uint32(node)}
+		}
+	} else if l.hasNeededNodeFollowed() {
+		next.Arbitration.Succession.NeededNode = 0
 	}
 	next.HasCopiedVote = l.hasCopiedVote(next)
 }

@@ -66,6 +66,11 @@ type leader struct {
 	// announcementID has been the site's wire.Suspension.AnnouncementId since announcementSeenAt.
 	announcementID     uint64
 	announcementSeenAt time.Duration
+	// neededNodeDeadline ends the wait of awaitsNeededNode. It is zero before that wait.
+	neededNodeDeadline time.Duration
+	// revokedClaimID has been the result of failover.GetRevokedClaimID since revocationSeenAt.
+	revokedClaimID   uint64
+	revocationSeenAt time.Duration
 
 	refillMeter   refillMeter
 	rebuildMeter  rebuildMeter
@@ -213,7 +218,7 @@ func (l *leader) updateProgress() {
 		l.monitor.adoptStandbyProgress(progress)
 		l.monitor.limitToMatchedCuts(progress)
 	}
-	if l.adoptProgress(progress, l.monitor.hasCheckedProcesses()) {
+	if l.adoptProgress(progress, l.mayClearProcesses()) {
 		l.updates.hasUnsentChanges, l.crossSiteHeartbeats.hasUnsentChanges = true, l.state.Mode.Role.IsStandby()
 	}
 	l.lag.update(kv.Timestamp(l.progress.VisibleCut), l.sequencer.GetNextEpoch(), l.env.Now())
@@ -226,6 +231,9 @@ func (l *leader) observe() failover.Observation {
 	}
 	if id := l.state.Suspension.GetAnnouncementId(); id != l.announcementID {
 		l.announcementID, l.announcementSeenAt = id, now
+	}
+	if id := failover.GetRevokedClaimID(l.state); id != l.revokedClaimID {
+		l.revokedClaimID, l.revocationSeenAt = id, now
 	}
 	remote, remoteMembers := l.link.getCurrentSummary(l.state, now)
 	return failover.Observation{
@@ -242,7 +250,7 @@ func (l *leader) observe() failover.Observation {
 		Nodes: l.nodes, IsBehind: l.link.heartbeat.GetStandbyBehind(), StandbyStallTime: l.standbyStall.update(l.progress, l.monitor.shards.IsStandbyDiskSpaceLow, now),
 		Lag: l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.getLagLimit(),
 		ProcedureTime: now - l.procedureSeenAt, LeadershipTime: now - l.startedAt,
-		LeadershipID: l.view.continuity.getID(l.env), AnnouncementTime: now - l.announcementSeenAt,
+		LeadershipID: l.view.continuity.getID(l.env), AnnouncementTime: now - l.announcementSeenAt, RevocationTime: now - l.revocationSeenAt,
 		Arbiters: l.observeArbiters(), LeaseGrantAge: l.getLeaseGrantAge(), LeaseWaitTime: now - l.leaseTimes.waitStart,
 		NextEpoch: l.sequencer.GetNextEpoch(), EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),
 		WallTime: l.env.WallTime(), Random: l.env.Random, FinishedTombstones: l.merges.getFinishedTombstones(),
@@ -251,7 +259,7 @@ func (l *leader) observe() failover.Observation {
 
 // proposeState replicates next, which may be nil.
 func (l *leader) proposeState(next *wire.SiteState) {
-	if next == nil || l.isUnvouched {
+	if next == nil || l.isUnvouched || l.awaitsNeededNode() {
 		return
 	}
 	if next.InstanceId == 0 {

@@ -126,9 +126,11 @@ func (a *Agent) isNeededForPromotion() bool {
 }
 
 func (n *nodeView) hasOnlyReplica(node kv.NodeID) bool {
-	return slices.ContainsFunc(n.state.Shards, func(shard *wire.Placement) bool {
-		return len(shard.Nodes) == 1 && shard.Nodes[0] == uint32(node) && len(shard.PreviousVoters) == 0
-	})
+	return slices.ContainsFunc(n.state.Shards, func(shard *wire.Placement) bool { return isOnlyReplicaOn(shard, node) })
+}
+
+func isOnlyReplicaOn(shard *wire.Placement, node kv.NodeID) bool {
+	return len(shard.Nodes) == 1 && shard.Nodes[0] == uint32(node) && len(shard.PreviousVoters) == 0
 }
 
 func (l *leader) sendConfirmedGrants() {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -17,6 +18,7 @@ import (
 func (a *Agent) GetStatus() *pb.SiteStatus {
 	state := a.state
 	status, isCurrent := a.getLeaderStatus()
+	restoreReason := cmp.Or(status.FenceReason, wire.UncheckedRestoreReason)
 	status.Site, status.Role, status.Timeline = state.Site, state.Mode.Role.ToSiteRole(), state.GetClientTimeline()
 	status.NodeId, status.ControlLeader = uint32(a.config.Self), uint32(a.getControlLeader())
 	status.ReplicaCount, status.Watermark, status.FenceReason = state.ReplicaCount, a.progress.Watermark, failover.DescribeFence(state)
@@ -33,7 +35,7 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 		status.Available, status.FenceReason = false, wire.AwaitingStandbyReason
 	}
 	if a.restore.GetStatus().IsUnchecked && state.Mode.Role == wire.Role_ROLE_PRIMARY {
-		status.Available, status.FenceReason = false, fmt.Sprintf("node %d refuses clients: %s", a.config.Self, wire.UncheckedRestoreReason)
+		status.Available, status.FenceReason = false, fmt.Sprintf("node %d refuses clients: %s", a.config.Self, restoreReason)
 	}
 	if !a.hasState {
 		status.Role, status.FenceReason = pb.SiteRole_SITE_ROLE_UNSPECIFIED, "the node has an empty disk and has not heard from its site"
@@ -170,6 +172,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 	status.Standby.NodesWithoutAutoSuspension = listNodesWithoutAutoSuspension(l.nodes.Live)
 	status.RereplicationObstacle, status.DifferingSettings = l.membership.GetRereplicationObstacle(), l.listDifferingSettings()
 	status.PromotionObstacle = failover.DescribePromotionObstacle(l.state, l.observe())
+	status.FenceReason = failover.DescribeRestoreClaim(l.state, l.observe())
 	status.Standby.LacksVote = failover.IsStandbyWithoutVote(l.state, l.observe())
 	status.Standby.UnpromotableMs = l.measureUnpromotableMs(status.PromotionObstacle)
 	status.RedundancyWait = failover.DescribeRedundancyWait(l.state, l.observe())

@@ -64,6 +64,7 @@ func (t *transition) advanceArbitration() {
 	if record := arbiter.FindDecision(t.state.Arbitration, vote); record != nil && !t.state.IsOtherSiteDetached && !t.isRecordOfNewPrimary(record) {
 		t.adoptRecord(record)
 	}
+	t.fenceForRestoreClaim(previous)
 	t.advanceContinuity()
 	t.maybeEndOutdatedPromotion(previous)
 }
@@ -151,7 +152,7 @@ func (t *transition) newClaim(parentTimeline uint64, liftsLimit bool) arbiter.Ch
 		record.Term, record.ClaimId = max(record.Term, uint64(len(state.Timelines)))+1, claimID
 		record.PrimarySite, record.ParentTimeline, record.IsLimitLifted = state.Site, parentTimeline, liftsLimit
 		record.PrimaryInstanceId, record.StandbyInstanceId = state.InstanceId, state.Attachment.GetInstanceId()
-		record.CancelledHandover, record.EndedPromotionId, record.Witness = 0, 0, state.Witness
+		record.CancelledHandover, record.EndedPromotionId, record.OriginalClaimId, record.Witness = 0, 0, 0, state.Witness
 		if state.Fence.GetCause() == wire.Fence_HANDOVER {
 			// The other site may still have the offer, and would take over from this claim without a lease wait.
 			record.CancelledHandover = state.Fence.Id
@@ -165,6 +166,9 @@ func (t *transition) adoptRecord(record *wire.ArbiterRecord) {
 		// A primary that was fenced when it was migrated has created no record. It needs
 		// a claim ID that a reinstatement can name. No record has that ID yet, so it permits nothing.
 		site.ClaimId = t.drawClaimID()
+	}
+	if t.inheritsClaim(record) {
+		site.ClaimId = record.ClaimId
 	}
 	arbiter.Adopt(site, record)
 	t.edit().Witness = t.getRecord().Witness
@@ -282,7 +286,7 @@ func (t *transition) maybeReclaimRecord() {
 // maintainRecord records the return of the limit and a new standby, and enrolls each process of the witness.
 func (t *transition) maintainRecord() {
 	t.maybeCreateRecord()
-	if t.getRecord() == nil || t.getRole() != wire.Role_ROLE_PRIMARY || t.isChanged {
+	if t.getRecord() == nil || t.getRole() != wire.Role_ROLE_PRIMARY || t.isChanged || t.mayHaveRunningOriginals() {
 		return
 	}
 	if t.mayEnrollSealedWitness() {
@@ -290,7 +294,7 @@ func (t *transition) maintainRecord() {
 		return
 	}
 	if t.lacksArbiterForNewStandby() {
-		t.maybeAdmitRestoredStandby()
+		t.maybeAdmitSuccessor()
 		// A proposal would stay pending, and the record's standby would accept its own replacement if it returned.
 		return
 	}
@@ -316,14 +320,6 @@ func (t *transition) maintainRecord() {
 
 func (t *transition) lacksArbiterForNewStandby() bool {
 	return !arbiter.AreSitesArbiters(t.state) && !t.isWitnessVoting() && !t.isPrimaryAlone()
-}
-
-// maybeAdmitRestoredStandby completes the restore of a whole deployment, which leaves no arbiter that could vote. A silent witness may still have its vote.
-func (t *transition) maybeAdmitRestoredStandby() {
-	mayWitnessVote := t.getRecord().HasEnrolledWitness() && t.Arbiters.Witness == nil
-	if t.state.HasCopiedVote && t.Remote.GetHasCopiedVote() && t.Remote.Role.IsStandby() && !mayWitnessVote && t.getRecord().PrimaryInstanceId == t.state.InstanceId {
-		t.adoptRecord(arbiter.NewSuccessor(t.state.Arbitration, func(record *wire.ArbiterRecord) { record.StandbyInstanceId = t.Remote.InstanceId }))
-	}
 }
 
 // hasUnusedClaim reports whether the arbiters have decided that this site starts a timeline, and it has not yet.

@@ -33,7 +33,7 @@ func (t *transition) maybeSuspendAutomatically() {
 	delay := t.Nodes.AutoSuspendDelay
 	isDue := MaySuspendAutomatically(t.state) && delay != 0 && t.StandbyStallTime >= delay && !t.hasStandbyCaughtUp()
 	switch {
-	case !isDue || t.Cut == 0 && !t.isTakingOver():
+	case !isDue || t.Cut == 0 && !t.isTakingOver() || t.mayHaveRunningOriginals():
 	case t.isAuthorized(recordLiftedLimit):
 		cause := "made no progress"
 		if t.Shards.IsStandbyDiskSpaceLow {

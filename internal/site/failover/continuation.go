@@ -59,8 +59,7 @@ func (t *transition) advanceContinuation() {
 		t.adoptContinuations()
 		return
 	}
-	hasCommonHistory := t.requireLink() == nil && t.Shards.Histories.IsCommon() && t.Shards.Restore.IsWhole()
-	if !hasCommonHistory || t.hasLostHistory() {
+	if !t.hasCommonHistory() || t.mayHaveRunningOriginals() {
 		return
 	}
 	if AwaitsContinuation(t.state, t.Shards, t.Nodes.RestoredProcessIDs) {
@@ -71,6 +70,11 @@ func (t *transition) advanceContinuation() {
 		t.editCurrentTimeline()
 		wire.GetLastContinuation(t.state.Timelines).IsConfirmed = true
 	}
+}
+
+// hasCommonHistory reports whether the standby answers, and has found nothing that this primary lacks.
+func (t *transition) hasCommonHistory() bool {
+	return t.requireLink() == nil && t.Shards.Histories.IsCommon() && t.Shards.Restore.IsWhole() && !t.hasLostHistory()
 }
 
 // adoptContinuations leaves a standby with another history on its own timeline, and so does a primary that has lost continuations.

@@ -162,6 +162,8 @@ type Observation struct {
 	LeadershipID uint64
 	// AnnouncementTime is how long this leader has seen the current wire.Suspension.AnnouncementId.
 	AnnouncementTime time.Duration
+	// RevocationTime is how long this leader has seen the current wire.RestoreClaim as revoked.
+	RevocationTime time.Duration
 	// LeaseGrantAge is a lower bound on the time since this site granted a read lease, once all shards have reported a fenced Mode.
 	LeaseGrantAge time.Duration
 	// LeaseWaitTime is how long this node has known wire.SiteState.LeaseWaitMs.
@@ -194,6 +196,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	t.advanceArbitration()
 	t.advanceOverride()
 	t.advanceSuspension()
+	t.maybeConfirmRestoreClaim()
 	t.recordDrainedFence()
 	t.recordRedundancy()
 	t.advanceLeaseWait()
@@ -216,6 +219,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 		}
 	}
 	t.obeyRecord()
+	t.advanceRestoreClaim()
 	t.advanceLimit()
 	t.advanceLagLimit()
 	t.advanceAutoSuspension()
@@ -257,6 +261,9 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 		return nil, nil, err
 	}
 	if err := t.requireAttachment(request.Kind); err != nil {
+		return nil, nil, err
+	}
+	if err := t.requireExclusiveClaim(request); err != nil {
 		return nil, nil, err
 	}
 	var start func(*pb.ProcedureRequest) (*pb.Procedure, error)
@@ -415,6 +422,7 @@ func newSuccess(format string, arguments ...any) *pb.Procedure {
 // recordRemote replicates the other site's summary and members.
 func (t *transition) recordRemote() {
 	if t.Remote != nil && !isSameSummary(t.Remote, t.state.Remote) {
+		t.maybeRecordFormerSummary()
 		t.edit().Remote = t.Remote
 	}
 	t.recordInstance()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -62,7 +63,7 @@ func (t *transition) requireCompleteCut() error {
 	case t.state.Fence.GetHasRecoveredShards():
 		// findRecoveryFork decides.
 		return nil
-	case t.Shards.RestoredCount > 0:
+	case t.Shards.RestoredCount > 0 && !t.hasLatestSurvivingCommits():
 		cause = fmt.Sprintf("%d of its %d shards are on copied or restored disks and may lack confirmed commits", t.Shards.RestoredCount, len(t.state.Shards))
 	case t.getRole().IsPrimary():
 		return nil
@@ -74,4 +75,21 @@ func (t *transition) requireCompleteCut() error {
 		return nil
 	}
 	return fmt.Errorf("site %q has no complete cut: %s, which needs the other site. If that is lost, %s", t.state.Site, cause, DetachAdvice)
+}
+
+// hasLatestSurvivingCommits reports whether this standby's primary has lost commits that the standby has, and has none above its cut.
+// That primary never checks restored disks, and only their originals can have later confirmed commits.
+func (t *transition) hasLatestSurvivingCommits() bool {
+	fence := t.state.Remote.GetFence()
+	return t.getRole().IsStandby() && t.requireLink() == nil && HasPrimaryLostHistory(t.state) &&
+		fence.Drained && kv.Timestamp(fence.LastCommitTimestamp) <= t.Shards.ResolvedTimestamp
+}
+
+// requireStoppedOriginals needs the override for the promotion of a standby on unchecked disks.
+func (t *transition) requireStoppedOriginals(allowsUnreportedLoss bool) error {
+	if !t.getRole().IsStandby() || t.Shards.RestoredCount == 0 || allowsUnreportedLoss {
+		return nil
+	}
+	return OverrideError{error: fmt.Errorf("site %q is on restored disks, and the machines that they were copied from may have later confirmed commits; %s",
+		t.state.Site, wire.OverrideAdvice)}
 }

@@ -33,7 +33,7 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 	if err != nil {
 		return nil, err
 	}
-	if err := t.requireArbiters(request); err != nil {
+	if err := cmp.Or(t.requireStoppedOriginals(request.AllowUnreportedLoss), t.requireArbiters(request)); err != nil {
 		return nil, err
 	}
 	procedure := t.beginProcedure(pb.ProcedureKind_PROMOTE, "")
@@ -143,7 +143,8 @@ func (t *transition) failPromotion(err error) {
 }
 
 func (t *transition) completePromotion() {
-	if err := cmp.Or(t.requireCompleteCut(), t.requireRevocableLeases(t.state.SiteProcedure.AllowsUnreportedLoss), t.recheckAutomaticPromotion()); err != nil {
+	isOverridden := t.state.SiteProcedure.AllowsUnreportedLoss
+	if err := cmp.Or(t.requireCompleteCut(), t.requireStoppedOriginals(isOverridden), t.requireRevocableLeases(isOverridden), t.recheckAutomaticPromotion()); err != nil {
 		t.failPromotion(err)
 		return
 	}
@@ -213,7 +214,7 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.Shards.EarliestWallTime).Add(-wallTimeMargin).UnixMilli()}
 	relation, _ := t.compareWithRemote()
 	switch fence := t.findRemoteFence(); {
-	case t.mayRemoteHaveLiftedLimit(), t.isRemoteSummaryOutdated():
+	case t.mayRemoteHaveLiftedLimit(), t.isRemoteSummaryOutdated(), t.Shards.RestoredCount > 0:
 	case t.mayRemoteHaveSecondMajority() && t.getRecord().HasEnrolledWitness():
 		// That majority can lift its limit through the witness, of which the summary says nothing.
 	case fence != nil && kv.Timestamp(fence.LastCommitTimestamp) <= t.Shards.ResolvedTimestamp:

@@ -108,7 +108,7 @@ func isRecoveryFence(state *wire.SiteState) bool {
 // mayHaveSecondMajority reports whether nodes that a recovery has given up may be serving. An answer does not
 // rule that out for the control group's lost voters, because an empty, initialized or restored machine answers under its predecessor's ID.
 func (t *transition) mayHaveSecondMajority() bool {
-	return (t.RecoveryOrder.HasSilentMajority || t.state.Fence.GetHasRecoveredControlGroup()) && t.state.Fence.FollowsRecovery()
+	return (t.RecoveryOrder.HasSilentMajority || t.state.Fence.GetHasRecoveredControlGroup() || t.mayHaveRunningOriginals()) && t.state.Fence.FollowsRecovery()
 }
 
 // mayRemoteHaveSecondMajority is mayHaveSecondMajority as a standby sees it. The vote of such a site does not bind its other nodes.

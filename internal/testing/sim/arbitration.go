@@ -20,6 +20,7 @@ type arbitrationMonitor struct {
 	votes []recordVote
 	// isAdmissionBlocked means that the operator of maybeAdmitNewStandby is running, or that a script takes that part.
 	isAdmissionBlocked bool
+	lostVotes          lostVoteEvidence
 }
 
 type recordVote struct {
@@ -102,6 +103,7 @@ func (s *simulation) checkArbitration(state *wire.SiteState) {
 		s.observeVote(state.Site, proposal)
 	}
 	s.observeOverrideEffect(state)
+	s.observeVoteHolders(state)
 	s.maybeAdmitNewStandby(state)
 	if record == nil || state.Mode.Role != wire.Role_ROLE_PRIMARY {
 		return

@@ -31,7 +31,10 @@ func checkRepeatAfterStart(standby siteShape, isDiscontinuity bool, start func(*
 			s.stopPrimary(p, false)
 		}
 		start(s, p, machines, backups)
-		healLink()
+		if healLink(); isDiscontinuity && s.hasStandby() {
+			// Restored disks wait out the lease of their originals (A10).
+			p.sleep(s.scenario.deployment.LagLimit.Duration)
+		}
 		s.requirePut(p, machines[0], formatKey(paddingPrefix, 1))
 		p.sleep(time.Second)
 		for _, site := range s.scenario.deployment.Sites {

@@ -47,7 +47,7 @@ func (l diskLoss) replaceDisk() {
 	m, s := l.machine, l.machine.sim
 	m.logger.Info("replacing the disk", "kind", l.kind)
 	s.counts["disk "+l.kind]++
-	m.hasLostDisk = true
+	m.hasLostDisk, m.hasUnrepairedDisk = true, true
 	m.crash(s.drawChance(0.5))
 	switch l.kind {
 	case diskWiped:
@@ -142,6 +142,7 @@ func (s *simulation) injectLateDiskLosses(p *process) {
 			s.monitor.timelines[mode.Timeline].wasUnprotected = true
 		}
 		s.counts["disk loss after a repair"]++
+		s.recordRepair(loss.machine.settings.Site)
 		loss.replaceDisk()
 		// Once the peers have noticed the crash, the status must show the damage until it is repaired.
 		downTime := drawElement(s, 0, crashDetectionTime)

@@ -149,7 +149,7 @@ func (s *simulation) rollBackMajority(_ *process, machines []*machine, backups [
 
 func (s *simulation) reinitializeSite(_ *process, machines []*machine, _ []*disk) {
 	for _, m := range machines {
-		m.disk, m.hasLostDisk = newDisk(m), true
+		m.disk, m.hasLostDisk, m.hasUnrepairedDisk = newDisk(m), true, true
 		m.disk.appendDurably(node.Bootstrap(m.settings.ID, m.initialState))
 		m.start()
 	}

@@ -31,6 +31,8 @@ type machine struct {
 	// retainsLog stands for a log_retention that is never reached.
 	retainsLog  bool
 	hasLostDisk bool
+	// hasUnrepairedDisk is hasLostDisk since the site was last seen with all of its replicas.
+	hasUnrepairedDisk bool
 	// hasLogGap has the shards of which the machine has lacked a replica, or has fetched rows instead of commits.
 	hasLogGap map[uint32]bool
 	// Faults add to these. batchDelay is the wait of each batch of a worker for a core.

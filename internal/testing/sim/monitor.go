@@ -117,6 +117,7 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 		s.observeSiteState(from, message)
 	case *wire.ArbiterReply:
 		s.observeVote(witnessLocation, message.Record)
+		s.observeWitnessSession(from, message.Session)
 	case *wire.Heartbeat:
 		s.observeHeartbeatContact(from, message)
 	case *wire.EpochResponse:
@@ -124,6 +125,7 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 	case *wire.SiteProgress:
 		state := s.monitor.nodeStates[from.settings.ID]
 		if t := s.monitor.timelines[message.Timeline]; t != nil && state.GetMode().GetRole().IsStandby() {
+			s.observeCut(getOtherSite(state.Site), t, kv.Timestamp(message.Cut))
 			t.cut, t.visibleCut = max(t.cut, kv.Timestamp(message.Cut)), max(t.visibleCut, kv.Timestamp(message.VisibleCut))
 			s.checkConfirmedCut(t)
 		}

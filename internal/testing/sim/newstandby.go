@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -25,7 +26,8 @@ func (s *simulation) isRemoteArbiterRunning(site string) bool {
 	recordedID := findRecordedRemoteInstance(s.monitor.siteStates[site])
 	return slices.ContainsFunc(s.machines, func(m *machine) bool {
 		state := s.monitor.nodeStates[m.settings.ID]
-		isNewStandby := recordedID != 0 && state.GetInstanceId() != 0 && state.InstanceId != recordedID && state.Mode.Role.IsStandby()
+		isNewStandby := recordedID != 0 && state.GetInstanceId() != 0 && state.InstanceId != recordedID && state.Mode.Role.IsStandby() &&
+			s.hasLostMostControlDisks(m.settings.Site)
 		return m.settings.Site == getOtherSite(site) && m.instance != nil && !isNewStandby
 	})
 }
@@ -35,40 +37,63 @@ func hasUnrecordedStandby(state *wire.SiteState) bool {
 	return recordedID != 0 && attachedID != 0 && attachedID != recordedID && state.Mode.Role == wire.Role_ROLE_PRIMARY
 }
 
-// maybeAdmitNewStandby starts an operator who follows the advice of `status` for a standby that has lost all of its disks.
-// The override is always true, so it suspends no check, and a primary that distrusts its real standby fails the run.
+// maybeAdmitNewStandby starts an operator who follows the advice of `status` for a site that has lost its vote, if the manual requires the override.
+// Any other stop fails a check of progress.
 func (s *simulation) maybeAdmitNewStandby(state *wire.SiteState) {
 	monitor, site := &s.monitor.arbitration, state.Site
-	if monitor.isAdmissionBlocked || !hasUnrecordedStandby(state) {
+	lacksVote := func(state *wire.SiteState) bool {
+		return hasUnrecordedStandby(state) || state.HasCopiedVote && state.Mode.Role == wire.Role_ROLE_PRIMARY
+	}
+	if monitor.isAdmissionBlocked || !lacksVote(state) {
 		return
 	}
 	monitor.isAdmissionBlocked = true
 	s.startProcess(func(p *process) {
-		isAdvised := func(m *machine) bool {
-			return m.instance != nil && m.instance.node.Agent.GetStatus().GetStandby().GetLacksVote()
-		}
 		hasSuspended := false
 		for p.sleep(time.Second); s.monitor.siteStates[site].Mode.Role == wire.Role_ROLE_PRIMARY; p.sleep(time.Second) {
 			state := s.monitor.siteStates[site]
-			if hasSuspended && state.LimitState == wire.LimitState_LIMIT_SUSPENDED && !hasUnrecordedStandby(state) {
+			if hasSuspended && state.LimitState == wire.LimitState_LIMIT_SUSPENDED && !lacksVote(state) {
 				s.startProcedure(site, &pb.ProcedureRequest{Kind: pb.ProcedureKind_RESUME_STANDBY})
-			} else if !hasUnrecordedStandby(state) {
+			} else if !lacksVote(state) {
 				break
-			} else if slices.ContainsFunc(s.listMachines(site), isAdvised) && s.isRemoteStopped(site) {
+			} else if s.maybeOverrideLostVote(state) {
 				hasSuspended = true
-				s.suspendWithTrueOverride(site)
 			}
 		}
 		monitor.isAdmissionBlocked = false
 	})
 }
 
-// suspendWithTrueOverride stops any witness first. Its next process has no vote, so it may start at once.
-func (s *simulation) suspendWithTrueOverride(site string) {
-	if s.witness != nil && s.witness.instance != nil {
-		s.witness.crash(true)
-		defer s.witness.start()
+// maybeOverrideLostVote reports whether it has requested a suspension of the primary with state.
+func (s *simulation) maybeOverrideLostVote(state *wire.SiteState) bool {
+	site := state.Site
+	isAdvised := func(advises func(*pb.SiteStatus) bool) bool {
+		return slices.ContainsFunc(s.listMachines(site), func(m *machine) bool { return m.instance != nil && advises(m.instance.node.Agent.GetStatus()) })
 	}
-	s.counts["override for a new standby"]++
+	namesOverride := func(status *pb.SiteStatus) bool {
+		return strings.Contains(status.FenceReason, wire.FormatOverrideCommand("standby suspend"))
+	}
+	switch {
+	case state.HasCopiedVote && s.faults.healTime != 0 && s.needsOverrideForRestoredPrimary(state) && isAdvised(namesOverride):
+		// Every arbiter answers.
+		s.counts["override for a restored primary"]++
+	case !hasUnrecordedStandby(state) || !isAdvised(func(status *pb.SiteStatus) bool { return status.GetStandby().GetLacksVote() }):
+		return false
+	case !s.hasLostMostControlDisks(getOtherSite(site)):
+		s.fail("needless override", "site %s gives its standby no vote, although most of its control nodes have their disks", site)
+	case s.mayWitnessVote(state) || !s.isRemoteStopped(site):
+		return false
+	default:
+		s.counts["override for a new standby"]++
+		if s.witness != nil && s.witness.instance != nil {
+			// The next process has no vote either, so it may start at once.
+			s.witness.crash(true)
+			defer s.witness.start()
+		}
+	}
+	// The statement is true, so the override suspends no check.
+	falseOverrideSites := s.monitor.arbitration.falseOverrideSites
 	s.startProcedure(site, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true})
+	s.monitor.arbitration.falseOverrideSites = falseOverrideSites
+	return true
 }

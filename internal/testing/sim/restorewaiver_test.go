@@ -61,7 +61,13 @@ func TestRestoredDisksWithLiftedLimitServeOnlyAfterNewSuspension(t *testing.T) {
 				}
 				s.requireSuccess(p, s.listMachines(west)[0], s.newSuspensionRecord())
 				request.RecordedAnnouncementId, request.ExpectedInstanceId = refusal.GetAnnouncementId(), refusal.GetOtherInstanceId()
-				if s.runRequest(p, m, request); !s.isReadServed(p, m, key) {
+				if s.runRequest(p, m, request); deploymentVersion >= version.V5 {
+					if s.isReadServed(p, m, key) {
+						s.fail("A10 restored primary", "a relayed vote lets the copies serve, although the standby may grant leases to their originals")
+					}
+					s.requireDecision(p, east, addOverride(request))
+				}
+				if !s.isReadServed(p, m, key) {
 					s.fail("progress of reads", "a suspension after the restore has not waived its check")
 				}
 			})

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/admin/health"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 func TestSuspendedStandbyMayStopWhileWitnessIsDown(t *testing.T) {
@@ -85,7 +88,7 @@ func (w *witnessMachine) stopInOrder(p *process) {
 
 // The two sites have decided a promotion while the witness was cut off, and the restored disks have lost that vote.
 func TestRestoredPrimaryDecidesNothingWithWitnessAlone(t *testing.T) {
-	runArbiterScript(t, true, func(s *simulation, p *process) {
+	script := func(s *simulation, p *process) {
 		machines, first := s.listMachines(east), s.monitor.timelineOrder[0]
 		backups := s.copyDisks(p, machines, false)
 		s.cutLocations(west, witnessLocation)
@@ -100,5 +103,11 @@ func TestRestoredPrimaryDecidesNothingWithWitnessAlone(t *testing.T) {
 		p.sleep(5 * time.Second)
 		s.requireOverrideRefusal(p, east, newSuspension())
 		s.requireNoService(p, east)
+	}
+	runAtEachVersion(t, func(t *testing.T, deploymentVersion version.Deployment) {
+		for seed, shape := range leaseShapes {
+			options := Options{Seed: uint64(seed), hasWitness: true, initialBinaryVersion: deploymentVersion, standbyShapes: []siteShape{shape}}
+			require.NoError(t, checkScriptAlone(options, script), "standby shape %v", shape)
+		}
 	})
 }

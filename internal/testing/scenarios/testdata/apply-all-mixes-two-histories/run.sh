@@ -23,7 +23,7 @@ run_step run_cli local wipe east
 for node in {4..6}; do run_step send_http_request $node /debug/faults --request PUT --data '{}'; done
 for node in 1 2 3; do rm -rf "$cluster/data/node-$node" && run_step cp -a "$directory/copy-$node" "$cluster/data/node-$node"; done
 run_step run_cli local restart east
-run_step run_cli standby suspend
+run_step run_cli standby suspend --allow-unreported-loss
 for index in {1..6}; do wait_until run_cli txn "if-value berth/{$index} free" "put berth/{$index} second" "add bookings/{$index} 1"; done
 run_step run_cli local link --heal
 wait_until has_lost_history

@@ -18,7 +18,7 @@ for node in 1 2 3; do
 	if is_control_run; then run_step run_cli init --node $node; else rm -rf "$cluster/data/node-$node" && run_step cp -a "$directory/copy-$node" "$cluster/data/node-$node"; fi
 done
 run_step run_cli local restart east
-run_step run_cli standby suspend
+run_step run_cli standby suspend --allow-unreported-loss
 wait_until run_cli txn 'if-absent invoice/1' 'put invoice/1 second'
 run_step run_cli put order/1 shipped
 run_step run_cli put order/2 shipped

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A partition separates east and the witness from west. East's disk is then copied, and east continues with the witness.
 # The copy starts with --restored beside west, which knows no later commit. It must not serve beside its original.
-# expected-failure: the copy and its original both acknowledge writes
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/replacement.sh" || exit 2
 

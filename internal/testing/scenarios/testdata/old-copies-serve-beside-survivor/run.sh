@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Two of east's three disks are copied, and the standby then confirms a commit that the copies lack. These two nodes continue with the witness behind a partition.
 # The copies start with --restored beside east's third node and west, and must accept no write. CONTROL=1 starts no copies.
-# expected-failure: both acknowledge writes without an override
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/replacement.sh" || exit 2
 

@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// copyStoppedSite stops site. restore starts it from copies that lack no commit, and whose originals it cannot tell from running ones.
+func (s *simulation) copyStoppedSite(p *process, site string) (restore func()) {
+	s.monitor.arbitration.isAdmissionBlocked = true
+	s.stopWholeSite(site)
+	p.sleep(time.Second)
+	return saveDisks(s.listMembers(site)...)
+}
+
+// requireServiceAfterLease returns once east serves under a new claim, and requires that it serves nothing for lease after west has adopted that.
+func (s *simulation) requireServiceAfterLease(p *process, originalClaimID uint64, lease time.Duration) {
+	s.waitForCondition(p, "the claim of the copies", func() bool { return s.monitor.siteStates[west].GetArbiterRecord().ClaimId != originalClaimID })
+	claimTime := s.now
+	s.waitForCondition(p, "a read", func() bool { return s.callOnce(p, s.listMachines(east)[0], newFreshRead()).GetGet() != nil })
+	if s.now-claimTime < lease {
+		s.fail("P4 stale read", "the copies answer a read %v after their claim, and their originals may have a lease of %v", s.now-claimTime, lease)
+	}
+	s.requireService(p, east)
+}
+
+func TestRestoredPrimaryWaitsOutLeaseOfOriginals(t *testing.T) {
+	runArbiterScript(t, false, func(s *simulation, p *process) {
+		claimID := s.monitor.siteStates[east].Arbitration.ClaimId
+		s.copyStoppedSite(p, east)()
+		s.requireServiceAfterLease(p, claimID, s.scenario.deployment.LagLimit.Duration)
+	})
+}
+
+func TestRestoredPrimaryAwaitsWitness(t *testing.T) {
+	runArbiterScript(t, true, func(s *simulation, p *process) {
+		claimID := s.monitor.siteStates[east].Arbitration.ClaimId
+		healEast, _ := s.cutLocations(east, witnessLocation), s.cutLocations(west, witnessLocation)
+		s.copyStoppedSite(p, east)()
+		p.sleep(s.getLeaseExpiryTime() + 5*time.Second)
+		s.requireNoService(p, east)
+		s.requireOverrideRefusal(p, east, newSuspension())
+		for _, kind := range []pb.ProcedureKind{pb.ProcedureKind_SWITCHOVER, pb.ProcedureKind_REMOVE_WITNESS} {
+			if procedure := s.runExactRequest(p, s.listMachines(east)[0], &pb.ProcedureRequest{Kind: kind, Force: true}); procedure.GetState() != pb.Procedure_FAILED {
+				s.fail("arbiter's consent", "the copies have run {%v}, expected a refusal", procedure)
+			}
+		}
+		if s.monitor.siteStates[west].GetArbiterRecord().ClaimId != claimID {
+			s.fail("availability", "copies that cannot serve have deposed their originals")
+		}
+		healEast()
+		s.requireServiceAfterLease(p, claimID, min(timing.WitnessLeaseDuration, s.scenario.deployment.LagLimit.Duration))
+	})
+}
+
+// In each case, the originals may serve without any arbiter that the copies reach.
+func TestRestoredPrimaryNeedsOverrideWithoutEveryArbiter(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasWitness bool
+		// prepare runs before east stops, and inject before its copies start.
+		prepare, inject func(*simulation, *process)
+	}{
+		"lifted limit":                      {prepare: func(s *simulation, p *process) { s.requireDecision(p, east, newSuspension()) }},
+		"restarted standby":                 {inject: func(s *simulation, _ *process) { s.stopWholeSite(west)() }},
+		"restored standby":                  {inject: func(s *simulation, p *process) { s.copyStoppedSite(p, west)() }},
+		"restored standby beside a witness": {hasWitness: true, inject: func(s *simulation, p *process) { s.copyStoppedSite(p, west)() }},
+		"replaced witness": {hasWitness: true, inject: func(s *simulation, _ *process) {
+			s.witness.replaceDisk(nil)
+			s.witness.start()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runArbiterScript(t, test.hasWitness, func(s *simulation, p *process) {
+				if test.prepare != nil {
+					test.prepare(s, p)
+				}
+				restore := s.copyStoppedSite(p, east)
+				if test.inject != nil {
+					test.inject(s, p)
+				}
+				restore()
+				p.sleep(s.getLeaseExpiryTime() + 10*time.Second)
+				s.requireNoService(p, east)
+				s.requireOverrideRefusal(p, east, newSuspension())
+				s.requireDecision(p, east, addOverride(newSuspension()))
+				s.requireService(p, east)
+				s.requireDecision(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_RESUME_STANDBY})
+				s.waitForEast(p, "the lag limit", (*wire.SiteState).IsLimitEnforced)
+				p.sleep(s.getLeaseExpiryTime())
+				s.requireService(p, east)
+			})
+		})
+	}
+}
+
+// The first copies have stopped during their wait, so the second ones, which know only the originals' claim, lack no commit.
+func TestSecondCopyOfPrimaryDeposesFirst(t *testing.T) {
+	runArbiterScript(t, false, func(s *simulation, p *process) {
+		restoreFirst, restoreSecond := s.copyStoppedSite(p, east), saveDisks(s.listMembers(east)...)
+		restoreFirst()
+		s.waitForEast(p, "the first claim", func(state *wire.SiteState) bool { return state.GetArbiterRecord().OriginalClaimId != 0 })
+		claimID := s.monitor.siteStates[east].Arbitration.ClaimId
+		s.recordHistoryLoss(&historyLoss{survivor: east})
+		restoreSecond()
+		s.requireServiceAfterLease(p, claimID, s.scenario.deployment.LagLimit.Duration)
+	})
+}
+
+// The first two control nodes are restored. With one replica, their originals cannot be promoted without the third.
+func TestRestoredStandbyIsAdmittedOnlyBesideNeededNode(t *testing.T) {
+	for _, shape := range []siteShape{{3, 3}, {3, 1}} {
+		t.Run(fmt.Sprint(shape), func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, checkScriptAlone(Options{standbyShapes: []siteShape{shape}}, func(s *simulation, p *process) {
+				s.monitor.arbitration.isAdmissionBlocked, s.faults.hasLostStandbyData = true, true
+				instanceID := s.monitor.siteStates[west].InstanceId
+				saveDisks(s.listMembers(west)[:2]...)()
+				if p.sleep(s.getLeaseExpiryTime() + 5*time.Second); shape == (siteShape{3, 3}) {
+					s.requireNoService(p, east)
+					return
+				}
+				if s.requireService(p, east); s.monitor.siteStates[east].GetArbiterRecord().StandbyInstanceId == instanceID {
+					s.fail("A8 new instance", "the record still names the instance %x, whose control group may be granting leases", instanceID)
+				}
+			}))
+		})
+	}
+}
+
+// The copies learn of deployment version 5 only from the standby.
+func TestCopyFromVersion4AwaitsWitness(t *testing.T) {
+	t.Parallel()
+	options := Options{hasWitness: true, initialBinaryVersion: version.V4, standbyShapes: []siteShape{{1, 1}}}
+	require.NoError(t, checkScriptAlone(options, func(s *simulation, p *process) {
+		for _, m := range s.listBothSites() {
+			m.installLatestBinary()
+			p.sleep(2 * time.Second)
+		}
+		restore := s.copyStoppedSite(p, east)
+		s.requireDecision(p, west, &pb.ProcedureRequest{Kind: pb.ProcedureKind_FINALIZE_UPGRADE, Force: true})
+		s.cutLocations(east, witnessLocation)
+		restore()
+		p.sleep(s.getLeaseExpiryTime() + 5*time.Second)
+		s.requireNoService(p, east)
+		s.requireDecision(p, east, addOverride(newSuspension()))
+		s.requireService(p, east)
+	}))
+}
