@@ -10,6 +10,8 @@ Without that limit, none of 1,092 times differed.
 **Fix.** The limit bounded the memory of a shard that an outage keeps from checkpointing, but it asked only whether that shard was idle. A replica now drops only the records between the site's last commit and its watermark, and keeps 1,024 at each end.
 Those date no commit, so the replicas need not agree on them.
 
+On processes with `GOMAXPROCS=2`, 8 shards and 50 s of writes to one key at a time, 139 of 872 times differed between the sites before the fix, and none of 900 after it, in one run each. On 18 cores, none differed before it either.
+
 **Failed attempt.** With 512 at each end, a refill within an idle period widened the loss window, which `TestRefilledShardReportsWallTimesWithoutChangeBatch` showed.
 
 **Rejected on paper.** Dating a commit by its participants' records alone would not keep times in commit order.
