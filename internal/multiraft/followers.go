@@ -63,7 +63,7 @@ func (t *followerTracker) recordHeartbeat(now time.Duration, caughtUp []uint64) 
 	t.heartbeatCount++
 	var synchronized []synchronizedFollower
 	for _, id := range caughtUp {
-		if response := t.responses[id]; !response.isCurrent || t.heartbeatCount-response.heartbeatCount > maxUnansweredHeartbeats {
+		if !t.responses[id].isCurrent || t.isSilent(id) {
 			continue
 		}
 		follower := synchronizedFollower{id: id, since: now}
@@ -73,6 +73,10 @@ func (t *followerTracker) recordHeartbeat(now time.Duration, caughtUp []uint64) 
 		synchronized = append(synchronized, follower)
 	}
 	t.synchronized = synchronized
+}
+
+func (t *followerTracker) isSilent(follower uint64) bool {
+	return t.heartbeatCount-t.responses[follower].heartbeatCount > maxUnansweredHeartbeats
 }
 
 func (t *followerTracker) findSynchronized(follower uint64) int {

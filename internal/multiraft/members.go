@@ -51,6 +51,8 @@ type memberSet struct {
 	followers followerTracker
 	// applicant is a replica that has asked to join and is not a member yet.
 	applicant uint64
+	// replacedVoters are those whose nodes have asked to join as another replica.
+	replacedVoters []uint64
 	// sheddingTarget, unless it is zero, is offered the leadership to lower this node's load.
 	sheddingTarget uint64
 	shedReason     ShedReason
@@ -60,6 +62,7 @@ type memberSet struct {
 // startTerm is called when the replica wins an election.
 func (m *memberSet) startTerm() {
 	m.followers, m.applicant, m.sheddingTarget, m.announcement = newFollowerTracker(), 0, 0, announcement{}
+	m.replacedVoters = nil
 }
 
 func (m *memberSet) isVoter(replicaID uint64) bool {
@@ -87,10 +90,20 @@ func isMajority(voters []uint64, isCounted func(voter uint64) bool) bool {
 }
 
 func (m *memberSet) hasLiveQuorum() bool {
-	if len(m.site.Liveness.Dead) == 0 {
+	if len(m.site.Liveness.Dead) == 0 && len(m.replacedVoters) == 0 {
 		return len(m.applied.Voters) > 0
 	}
-	return isMajority(m.applied.Voters, func(voter uint64) bool { return !m.site.IsOnDeadNode(voter) })
+	return isMajority(m.applied.Voters, func(voter uint64) bool {
+		// A late request may be from the voter's predecessor, so a voter that answers still counts.
+		return !m.site.IsOnDeadNode(voter) && (!slices.Contains(m.replacedVoters, voter) || !m.followers.isSilent(voter))
+	})
+}
+
+// recordJoinRequest is called on a leader for a replica that is no member. A node has only one replica of a group.
+func (m *memberSet) recordJoinRequest(replicaID uint64) {
+	m.replacedVoters = slices.DeleteFunc(slices.Clone(m.applied.Voters), func(voter uint64) bool {
+		return voter == m.self || kv.NodeOfReplica(voter) != kv.NodeOfReplica(replicaID) && !slices.Contains(m.replacedVoters, voter)
+	})
 }
 
 func (m *memberSet) hasSynchronizedMajority() bool {

@@ -109,3 +109,16 @@ func TestSilentFollowerStopsBeingSynchronized(t *testing.T) {
 	m.followers.recordHeartbeat(time.Second, []uint64{replica2})
 	requireEqual(t, "hasSynchronizedMajority without a new response", m.hasSynchronizedMajority(), false)
 }
+
+func TestSilentVoterOfNodeThatAsksToJoinLeavesTheQuorum(t *testing.T) {
+	m := newLeadingMemberSet(1, 2, 3)
+	m.recordJoinRequest(kv.NewReplicaID(2, 2))
+	for range maxUnansweredHeartbeats {
+		m.followers.recordHeartbeat(0, nil)
+	}
+	requireEqual(t, "quorum beside one replaced voter", m.hasLiveQuorum(), true)
+	m.recordJoinRequest(kv.NewReplicaID(3, 2))
+	requireEqual(t, "quorum beside two replaced voters", m.hasLiveQuorum(), false)
+	m.synchronizeFollowers(0, replica3)
+	requireEqual(t, "quorum after a voter has answered", m.hasLiveQuorum(), true)
+}

@@ -87,7 +87,11 @@ func (j *joiner) maybeRequestJoin() {
 }
 
 func (r *Replica) receiveJoinRequest(request *wire.JoinRequest) {
-	if !r.IsLeading() || r.applied.HasMember(request.From) || len(r.members.placement) == 0 {
+	if !r.isRaftLeader() || r.applied.HasMember(request.From) {
+		return
+	}
+	r.members.recordJoinRequest(request.From)
+	if !r.IsLeading() || len(r.members.placement) == 0 {
 		return
 	}
 	isValid, effects := r.recovery.VerifyJoinRequest(new(r.getView()), request)

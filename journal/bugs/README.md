@@ -6,6 +6,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [`undo` accepted a window that ended at a lost commit](undo-accepts-unlogged-lost-commits.md)
 - [One damaged segment made every earlier window impossible to undo](undo-fails-behind-damaged-segment.md)
 - [`node recover` named no way out when a shard's only replica had returned empty](recover-ignores-emptied-only-replica.md)
+- [A leader whose voters had lost their disks led forever](leader-without-majority-looks-available.md)
 - [`restore --to timestamp:N` succeeded without commit N of an abandoned timeline](restore-timestamp-of-abandoned-timeline.md)
 - [`restore --dry-run` passed although the oldest base had lost its manifest](dry-run-ignores-oldest-manifest.md)
 - [A continuous backup reported a restorable time although its log did not continue its base](backup-keeps-base-without-log.md)
