@@ -67,7 +67,9 @@ type router struct {
 	self       kv.NodeID
 	routes     []route
 	placements []*wire.Placement
-	schedule   windowSchedule
+	// isPrimary means that only a possible host of a shard counts as its leader.
+	isPrimary bool
+	schedule  windowSchedule
 	// intermediates is the result of siteView.listIntermediates.
 	intermediates []kv.NodeID
 	// hasChanged is set when a route becomes active or inactive.
@@ -142,10 +144,27 @@ func (r *router) retransmitExpired() {
 	}
 }
 
+// setSite forgets each leader whose shard has left it.
+func (r *router) setSite(site *wire.SiteState) {
+	r.placements, r.isPrimary = site.Shards, site.GetMode().GetRole() == wire.Role_ROLE_PRIMARY
+	for shard := range r.routes {
+		if route := &r.routes[shard]; route.leader != 0 && r.mayLeadSecondMajority(kv.ShardID(shard), route.leader) {
+			r.invalidateRoute(kv.ShardID(shard), route.leader)
+			route.leader, route.term = 0, 0
+		}
+	}
+}
+
+// mayLeadSecondMajority reports whether shard has left node. A former majority that was rolled back elects a leader
+// with a higher term, which would answer reads without the later commits, and vote on their transactions.
+func (r *router) mayLeadSecondMajority(shard kv.ShardID, node kv.NodeID) bool {
+	return r.isPrimary && int(shard) < len(r.placements) && !isPossibleHost(r.placements[shard], node)
+}
+
 func (r *router) receiveLeaders(from kv.NodeID, leaders *wire.Leaders) {
 	now := r.env.Now()
 	for index, shard := range leaders.Shards[:min(len(leaders.Shards), len(leaders.Terms))] {
-		if int(shard) >= len(r.routes) {
+		if int(shard) >= len(r.routes) || r.mayLeadSecondMajority(kv.ShardID(shard), from) {
 			continue
 		}
 		route, term := &r.routes[shard], leaders.Terms[index]

@@ -18,7 +18,8 @@ const (
 
 func (g *Gateway) handleSiteState(site *wire.SiteState) {
 	previousTimeline, wasPrimary := g.getTimeline(), g.getRole().IsPrimary()
-	g.site, g.coordinator.site, g.router.placements = site, site, site.Shards
+	g.site, g.coordinator.site = site, site
+	g.router.setSite(site)
 	g.router.intermediates = g.listIntermediates()
 	previousClientTimeline := g.clientTimeline
 	g.clientTimelines, g.clientTimeline = site.ListClientTimelines(), site.GetClientTimeline()

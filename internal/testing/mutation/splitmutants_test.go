@@ -30,6 +30,16 @@ var splitMutants = []mutant{
 		replacement: `g.coordinator.recordPeerVersion(0)`,
 	},
 	{
+		name: "H8 a gateway follows the leader of a second majority", test: "TestSplitShardServesNoStaleRead",
+		original:    `|| r.mayLeadSecondMajority(kv.ShardID(shard), from)`,
+		replacement: ``,
+	},
+	{
+		name: "H8 a gateway keeps a leader whose shard has left it", test: "TestGatewayForgetsLeaderOutsidePlacement",
+		original:    `route.leader != 0 && r.mayLeadSecondMajority(kv.ShardID(shard), route.leader)`,
+		replacement: `false`,
+	},
+	{
 		name: "a control leader queries only its placement", test: "TestTwoMajoritiesInOneTermFenceTheSite",
 		original:    `if s.group != kv.ControlGroup || s.site.IsStandby {`,
 		replacement: `if true {`,

@@ -132,20 +132,25 @@ func (d *detachedSite) readState(p *process, earlier *pb.CommitRequest) {
 
 // checkDetachment detaches disks. It requires that the commits for which mustSurvive holds are live or
 // exported, and that a writable deployment has whole transactions and lacks none from before the reported loss.
-func (s *simulation) checkDetachment(disks []*disk, mustSurvive func(*transaction) bool) *detach.Plan {
+func (s *simulation) checkDetachment(disks []*disk, mustSurvive func(*transaction) bool) *detachedSite {
 	d := s.detachDisks(disks)
 	earlier := s.history.transactionOrder[slices.IndexFunc(s.history.transactionOrder, func(t *transaction) bool { return len(t.request.Mutations) > 0 })]
 	d.runProcess(func(p *process) { d.readState(p, earlier.request) })
-	live, exported := indexVersions(d.final), map[string]*pb.LostTransaction{}
-	for _, entry := range s.decodeEntries(d.final) {
-		for _, mutation := range entry.Mutations {
-			exported[string(mutation.Key)] = entry
-		}
-	}
+	live, exported := indexVersions(d.final), s.indexEntriesByKey(d.final)
 	for _, t := range s.history.transactionOrder {
 		s.checkDetachedOutcome(t, d.plan, live, exported, mustSurvive(t))
 	}
-	return d.plan
+	return d
+}
+
+func (s *simulation) indexEntriesByKey(final finalState) map[string]*pb.LostTransaction {
+	entries := map[string]*pb.LostTransaction{}
+	for _, entry := range s.decodeEntries(final) {
+		for _, mutation := range entry.Mutations {
+			entries[string(mutation.Key)] = entry
+		}
+	}
+	return entries
 }
 
 func (s *simulation) checkDetachedOutcome(t *transaction, plan *detach.Plan, live map[string]kv.Timestamp, exported map[string]*pb.LostTransaction, mustSurvive bool) {
@@ -212,11 +217,11 @@ func (s *simulation) copyAtDifferentTimes(p *process) (disks []*disk) {
 var detachKinds = []detachKind{
 	{"all disks of the primary", func(s *simulation, p *process) *detach.Plan {
 		s.runWithTransientFaults(p)
-		return s.checkDetachment(s.copyDisks(p, s.listMachines(east), false), isAnyTransaction)
+		return s.checkDetachment(s.copyDisks(p, s.listMachines(east), false), isAnyTransaction).plan
 	}, true, false},
 	{"some disks of the primary", func(s *simulation, p *process) *detach.Plan {
 		s.runWithTransientFaults(p)
-		plan := s.checkDetachment(s.drawSurvivors(p, east), isNoTransaction)
+		plan := s.checkDetachment(s.drawSurvivors(p, east), isNoTransaction).plan
 		// Only 4% of the draws give a read-only deployment, so every fourth seed also detaches the disks that lack shard 0.
 		machines := slices.DeleteFunc(s.listMembers(east), func(m *machine) bool {
 			_, hasReplica := m.disk.GetGroup(0)
@@ -225,17 +230,17 @@ var detachKinds = []detachKind{
 		if s.options.Seed%4 != 0 || len(machines) == 0 {
 			return plan
 		}
-		return s.checkDetachment(s.copyDisks(p, machines, false), isNoTransaction)
+		return s.checkDetachment(s.copyDisks(p, machines, false), isNoTransaction).plan
 	}, true, true},
 	{"all disks of the standby", func(s *simulation, p *process) *detach.Plan {
 		s.runWithCheckpoints(p)
 		cut := s.monitor.timelineOrder[0].cut
-		return s.checkDetachment(s.copyDisks(p, s.listMachines(west), false), func(t *transaction) bool { return t.commitTimestamp <= cut })
+		return s.checkDetachment(s.copyDisks(p, s.listMachines(west), false), func(t *transaction) bool { return t.commitTimestamp <= cut }).plan
 	}, true, false},
 	{"some disks of either site amid all faults", func(s *simulation, p *process) *detach.Plan {
 		s.scenario.faultTime += s.now
 		s.injectFaults(p)
-		return s.checkDetachment(s.drawSurvivors(p, s.drawSite()), isNoTransaction)
+		return s.checkDetachment(s.drawSurvivors(p, s.drawSite()), isNoTransaction).plan
 	}, true, true},
 	{"restored disks of different ages", func(s *simulation, p *process) *detach.Plan {
 		machines, backups := s.listMachines(east), s.copyAtDifferentTimes(p)
@@ -243,7 +248,7 @@ var detachKinds = []detachKind{
 		s.stopPrimary(p, false)
 		s.restoreSite(p, machines, backups)
 		p.sleep(s.drawDuration(0, 4*time.Second))
-		return s.checkDetachment(s.drawSurvivors(p, east), isNoTransaction)
+		return s.checkDetachment(s.drawSurvivors(p, east), isNoTransaction).plan
 	}, true, true},
 	{"shards that have continued from different ages", func(s *simulation, p *process) *detach.Plan {
 		machines := s.listMachines(east)
@@ -258,7 +263,7 @@ var detachKinds = []detachKind{
 		healLink()
 		s.requireFence(p)
 		p.sleep(time.Second)
-		return s.checkDetachment(s.copyDisks(p, machines, false), func(t *transaction) bool { return !loss.isEarlier(t) })
+		return s.checkDetachment(s.copyDisks(p, machines, false), func(t *transaction) bool { return !loss.isEarlier(t) }).plan
 	}, true, true},
 }
 

@@ -42,7 +42,7 @@ func (s *simulation) wipeMachines(machines []*machine) (order *pb.ReformGroupsRe
 		diskLoss{machine: m, kind: diskWiped}.replaceDisk()
 		order.LostNodes = append(order.LostNodes, uint32(m.settings.ID))
 	}
-	return order, slices.DeleteFunc(s.listMembers(east), func(m *machine) bool { return slices.Contains(machines, m) })
+	return order, s.listMembersExcept(machines)
 }
 
 func (s *simulation) startLostNodes(order *pb.ReformGroupsRequest) {
@@ -142,8 +142,7 @@ func (s *simulation) loseMajority(p *process) {
 	}
 	s.counts["refused recovery"]++
 	if !s.hasStandby() {
-		// Only `site detach`, which works on stopped nodes, continues from here.
-		panic(endOfScript)
+		s.finishWithDetachment(p, survivors)
 	}
 	s.faults.historyLoss.survivor = west
 	s.promoteSurvivor(p)
@@ -345,7 +344,7 @@ func TestRecoveryOfRunningMajorityLeavesOneHistory(t *testing.T) {
 		require.NoError(t, checkScriptAlone(Options{standbyShapes: []siteShape{test.standby}, hasWitness: test.hasWitness}, func(s *simulation, p *process) {
 			leader, followers := s.splitReplicasOfFirstShard()
 			lost, key := []*machine{leader, followers[0]}, s.findKeyOfFirstShard(paddingPrefix)
-			survivors := slices.DeleteFunc(s.listMembers(east), func(m *machine) bool { return slices.Contains(lost, m) })
+			survivors := s.listMembersExcept(lost)
 			s.dropMessages(func(from, to *machine, message wire.Message) bool {
 				_, isHeartbeat := message.(*wire.CrossSiteHeartbeat)
 				isWithinSite := from.settings.Site == to.settings.Site

@@ -24,6 +24,7 @@ func (s *simulation) splitSiteInOneTerm(p *process) {
 	s.faults.clientsPausedUntil = math.MaxInt64
 	indexes := s.random.Perm(3)
 	majority, backups, _ := s.moveShardOffReplicas(p, indexes[:2]...)
+	s.requirePut(p, s.machines[indexes[2]], s.findKeyOfFirstShard(paddingPrefix))
 	// The majorities share the third voter, only its node, or nothing.
 	switch third := s.machines[indexes[2]]; drawElement(s, "kept", "wiped", "moved") {
 	case "wiped":
@@ -68,7 +69,7 @@ func (s *simulation) splitSiteInOneTerm(p *process) {
 		}
 		return nil
 	})
-	panic(endOfScript)
+	s.finishWithDetachment(p, s.listMembersExcept(majority))
 }
 
 // electLeadersInOneTerm makes every Raft leader campaign in the same term. A leader among successors leaves that to another of them.

@@ -38,8 +38,7 @@ func (s *simulation) splitShard(p *process) {
 			s.fail("lost history", "node %d has deleted its replica of shard 0", m.settings.ID)
 		}
 	}
-	// Only `site detach`, which works on stopped nodes, continues a single site from here.
-	panic(endOfScript)
+	s.finishWithDetachment(p, s.listMembersExcept(majority))
 }
 
 // moveShardOffMajority crashes two nodes of shard 0 in turn, and waits for the moves. It returns them with their earlier disks and replica IDs.
@@ -90,7 +89,7 @@ func (s *simulation) waitForEast(p *process, event string, hasHappened func(*wir
 
 // checkReadOfSplitShard writes to the moved shard, and reads it through an intact node before the fence.
 // Until then only the messages between gateways, shard leaders and the sequencer pass between the majorities.
-func checkReadOfSplitShard() error {
+func checkReadOfSplitShard(diskKind string) error {
 	options := Options{hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{}}}
 	return checkScriptAlone(options, func(s *simulation, p *process) {
 		majority, backups, _ := s.moveShardOffMajority(p)
@@ -111,7 +110,7 @@ func checkReadOfSplitShard() error {
 			}
 			return isRolledBack != slices.Contains(majority, to)
 		})
-		startFromBackups(majority, diskReverted, backups)
+		startFromBackups(majority, diskKind, backups)
 		p.sleep(3 * time.Second)
 		isReconnecting = true
 		p.sleep(2 * time.Second)
@@ -124,8 +123,9 @@ func checkReadOfSplitShard() error {
 	})
 }
 
-// A gateway would follow a leader of the reverted majority, which would have the higher term.
+// A leader of the rolled-back majority has the higher term. Reverted nodes wait for their observers, and elect none.
 func TestSplitShardServesNoStaleRead(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkReadOfSplitShard())
+	require.NoError(t, checkReadOfSplitShard(diskReverted))
+	require.NoError(t, checkReadOfSplitShard(diskRolledBack))
 }

@@ -10,7 +10,7 @@ import (
 
 const repairPromotionCountName = "promotion during a repair"
 
-// checkConfirmedCut is the assertion of this sweep.
+// checkConfirmedCut checks the fork. The old primary then rejoins, and the history is replayed.
 func TestPromotionDuringStandbyRepairKeepsConfirmedCut(t *testing.T) {
 	options := Options{standbyShapes: []siteShape{{3, 3}, {3, 3}, {4, 3}, {1, 1}, {2, 1}, {3, 1}, {3, 1}}}
 	runSeeds(t, options, (*simulation).promoteDuringStandbyRepair, 16, repairPromotionCountName)
@@ -66,15 +66,13 @@ func (s *simulation) promoteDuringStandbyRepair(p *process) {
 		}
 		p.sleep(10 * time.Millisecond)
 	}
-	s.isolateSite(east)
-	for _, m := range s.listMembers(east) {
-		m.crash(true)
-	}
+	defer resumeBatches()
+	defer s.isolateSite(east)()
+	defer s.stopWholeSite(east)()
 	s.faults.hasChangedRoles = true
 	promotion := dryRun.CloneVT()
 	promotion.DryRun = false
 	if s.runExactRequest(p, standby[0], promotion).GetState() == pb.Procedure_SUCCEEDED {
 		s.counts[repairPromotionCountName]++
 	}
-	panic(endOfScript)
 }
