@@ -161,8 +161,11 @@ func (s *simulation) indexDivergedMarkers(final finalState) map[string]exportedM
 			if !isMarker(mutation.Key) {
 				continue
 			}
-			// A base with incomplete key lists may have deleted any row that only the primary has (P8). That exports no marker.
-			if isRow && entry.OutcomeUnknown && mutation.Kind == pb.Mutation_DELETE {
+			// No transaction deletes a marker, so such an entry exports none.
+			if isRow && mutation.Kind == pb.Mutation_DELETE {
+				if !entry.OutcomeUnknown || !s.mayHaveUnlistedDeletion(mutation.Key) {
+					s.fail("P8 export", "the entry {%v} deletes a marker, and no base with incomplete key lists explains that", entry)
+				}
 				s.counts["possible deletion of a marker"]++
 				continue
 			}

@@ -26,6 +26,7 @@ type monitor struct {
 	inDoubtSince map[requestKey]time.Duration
 	// sheddingOffers has the latest offer of each shard whose leadership has not returned.
 	sheddingOffers map[siteShard]*sheddingOffer
+	comparedBases  []comparedBase
 	arbitration    arbitrationMonitor
 	contact        contactMonitor
 }
@@ -141,6 +142,8 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 		}
 	case *wire.InDoubt:
 		s.observeInDoubt(requestKey{message.TxnID(), message.Fingerprint})
+	case *wire.DiffRequest:
+		s.observeComparison(from, message)
 	case *wire.DiffResponse:
 		to.hasLogGap[message.Shard] = true
 		if from.settings.Site == to.settings.Site {

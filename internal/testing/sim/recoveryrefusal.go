@@ -48,14 +48,5 @@ func (s *simulation) checkRecoveryRefusal(procedure *pb.Procedure) bool {
 
 // readBaseTimestamp returns the checkpoint timestamp of shard on the disk of m, or zero.
 func (s *simulation) readBaseTimestamp(m *machine, shard kv.ShardID) kv.Timestamp {
-	base, err := m.disk.engine.Clone().OpenBase(shard)
-	if err != nil {
-		s.fail("setup", "open the base of shard %d: %v", shard, err)
-	}
-	view, err := base.NewView()
-	if err != nil {
-		s.fail("setup", "read the base of shard %d: %v", shard, err)
-	}
-	defer view.Close()
-	return view.Timestamp()
+	return s.openBaseView(m, shard).Timestamp()
 }
