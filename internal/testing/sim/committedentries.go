@@ -8,12 +8,14 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal/memlog"
 )
 
-// committedLogs checks that no two quorums of one group commit different entries.
+// initialLogIndex is that of the empty snapshot from which a group starts.
+const initialLogIndex = 1
+
+// committedLogs checks that no two quorums of one group commit different entries. The committed
+// entries of a group form a tree, which may branch only where a fault has allowed that.
 type committedLogs struct {
-	// entries is indexed by log index. An entry that no disk has shown has no holders.
-	entries map[siteGroup][]committedEntry
-	// exemptSites have re-formed a group, or have had a revert that the failure model excludes.
-	exemptSites map[string]bool
+	entries map[entryPosition][]*committedEntry
+	forks   allowedForks
 }
 
 type siteGroup struct {
@@ -21,19 +23,22 @@ type siteGroup struct {
 	group kv.ShardID
 }
 
+type entryPosition struct {
+	siteGroup
+	index uint64
+}
+
 type committedEntry struct {
-	term    uint64
-	holders []*diskLineage
-	// isAbandoned means that all holders were lost when the group committed another entry at a lower index.
-	isAbandoned bool
+	term, previousTerm uint64
+	holders            []*diskLineage
 }
 
 // diskLineage identifies a disk across crashes, until it is replaced or reverted.
 type diskLineage struct {
 	node kv.NodeID
 	log  *memlog.Log
-	// checkedIndexes has the last checked commit index of each replica.
-	checkedIndexes map[groupReplica]uint64
+	// checkedLogs has the log of each replica at the last sync.
+	checkedLogs map[groupReplica]wal.GroupState
 }
 
 type groupReplica struct {
@@ -42,7 +47,7 @@ type groupReplica struct {
 }
 
 func newCommittedLogs() committedLogs {
-	return committedLogs{entries: map[siteGroup][]committedEntry{}, exemptSites: map[string]bool{}}
+	return committedLogs{entries: map[entryPosition][]*committedEntry{}, forks: newAllowedForks()}
 }
 
 func (s *simulation) isIntact(lineage *diskLineage) bool {
@@ -60,54 +65,73 @@ func (d *disk) passLineage(next *disk) *disk {
 
 // checkCommittedEntries follows a sync of the log of m.
 func (s *simulation) checkCommittedEntries(m *machine) {
-	if s.committed.exemptSites[m.settings.Site] {
-		return
-	}
 	// An old disk shows what its group had committed, which all other disks may have lost since.
 	isFirstSync := m.disk.lineage == nil || !s.isIntact(m.disk.lineage)
 	if d := m.disk; isFirstSync {
-		d.lineage = &diskLineage{node: m.settings.ID, log: d.Log, checkedIndexes: map[groupReplica]uint64{}}
+		d.lineage = &diskLineage{node: m.settings.ID, log: d.Log, checkedLogs: map[groupReplica]wal.GroupState{}}
 	}
 	for _, state := range m.disk.GetGroups() {
-		replica := groupReplica{state.Group, state.ReplicaID}
-		last := min(state.HardState.Commit, state.LastIndex)
-		for index := max(m.disk.lineage.checkedIndexes[replica]+1, state.FirstIndex); index <= last; index++ {
-			s.checkCommittedEntry(m, state, index, isFirstSync)
+		replica, lineage := groupReplica{state.Group, state.ReplicaID}, m.disk.lineage
+		previous, last := lineage.checkedLogs[replica], min(state.HardState.Commit, state.LastIndex)
+		// One sync can commit entries and release them. They are in the previous log, if that has the last of them.
+		released := state.FirstIndex - 1
+		hasReleased := released <= previous.LastIndex && findTerm(previous, released) == findTerm(state, released)
+		for index := min(previous.HardState.Commit, previous.LastIndex) + 1; index <= last; index++ {
+			if index > released || released == initialLogIndex {
+				s.checkCommittedEntry(m, state, index, isFirstSync)
+			} else if hasReleased && index >= previous.FirstIndex {
+				s.checkCommittedEntry(m, previous, index, isFirstSync)
+			}
 		}
-		m.disk.lineage.checkedIndexes[replica] = max(m.disk.lineage.checkedIndexes[replica], last)
+		state.Terms = slices.Clone(state.Terms)
+		lineage.checkedLogs[replica] = state
 	}
 }
 
-// checkCommittedEntry allows another entry at index only once every disk that had the first one as committed is lost.
-func (s *simulation) checkCommittedEntry(m *machine, state wal.GroupState, index uint64, isFirstSync bool) {
-	key, term := siteGroup{m.settings.Site, state.Group}, uint64(0)
+func findTerm(state wal.GroupState, index uint64) (term uint64) {
 	for _, run := range state.Terms {
 		if run.Index <= index {
 			term = run.Term
 		}
 	}
-	entries := s.committed.entries[key]
-	if missingCount := int(index) + 1 - len(entries); missingCount > 0 {
-		entries = append(entries, make([]committedEntry, missingCount)...)
-		s.committed.entries[key] = entries
+	return term
+}
+
+func (c *committedLogs) findEntry(position entryPosition, term uint64) *committedEntry {
+	for _, entry := range c.entries[position] {
+		if entry.term == term {
+			return entry
+		}
 	}
-	entry := &entries[index]
-	// A backup of an abandoned history can return before the group's log has grown to its length.
-	if isOfLostHistory := entry.isAbandoned || entry.term != term && len(entry.holders) > 0; isFirstSync && isOfLostHistory {
-		return
+	return nil
+}
+
+// checkCommittedEntry allows a new branch at index only at an allowed fork, or once every disk that had the other one as committed is lost.
+func (s *simulation) checkCommittedEntry(m *machine, state wal.GroupState, index uint64, isFirstSync bool) {
+	c, position, term := &s.committed, entryPosition{siteGroup{m.settings.Site, state.Group}, index}, findTerm(state, index)
+	entry := c.findEntry(position, term)
+	if entry == nil {
+		entry = &committedEntry{term: term, previousTerm: findTerm(state, index-1)}
+		c.entries[position] = append(c.entries[position], entry)
 	}
-	if entry.term != term {
-		if intact := slices.IndexFunc(entry.holders, s.isIntact); intact >= 0 {
+	for _, other := range c.entries[position] {
+		// Entries that follow different ones have branched at a lower index.
+		if other == entry || other.previousTerm != entry.previousTerm {
+			continue
+		}
+		if isFirstSync && !slices.ContainsFunc(entry.holders, s.isIntact) {
+			// The backup is of a history that has been lost.
+			return
+		}
+		intact := slices.IndexFunc(other.holders, s.isIntact)
+		if intact < 0 {
+			continue
+		}
+		if !c.forks.contains(position) {
 			s.fail("two quorums", "node %d has committed entry %d of group %d in term %d, and node %d in term %d",
-				m.settings.ID, index, state.Group, term, entry.holders[intact].node, entry.term)
+				m.settings.ID, index, state.Group, term, other.holders[intact].node, other.term)
 		}
-		if len(entry.holders) > 0 && !entry.isAbandoned {
-			for later := index + 1; later < uint64(len(entries)); later++ {
-				holders := entries[later].holders
-				entries[later].isAbandoned = len(holders) > 0 && !slices.ContainsFunc(holders, s.isIntact)
-			}
-		}
-		*entry = committedEntry{term: term}
+		s.counts["entry at an allowed fork of a log"]++
 	}
 	entry.holders = append(entry.holders, m.disk.lineage)
 }

@@ -47,6 +47,7 @@ func (d *disk) drawLatency() time.Duration {
 // Append implements wal.Log.
 func (d *disk) Append(batch wal.Batch, done func()) {
 	for _, update := range batch.Updates {
+		d.machine.sim.observeAppend(d, update)
 		for _, entry := range update.Entries {
 			d.queuedBytes += len(entry.Data)
 		}

@@ -59,7 +59,9 @@ func (l diskLoss) replaceDisk() {
 		m.disk = l.backup
 	case diskRolledBack:
 		l.backup.appendDurably(wal.Batch{Metadata: observer.MarkRestored()})
-		m.disk, s.committed.exemptSites[m.settings.Site] = l.backup, true
+		if m.disk = l.backup; !s.committed.forks.areAllNodesReachable {
+			s.allowForksAfterRevert(l.backup)
+		}
 	default:
 		m.disk = l.backup
 	}
@@ -114,7 +116,7 @@ func (s *simulation) loseStandbyData() bool {
 	if s.faults.hasChangedRoles || s.faults.hasChangedMembers[west] {
 		return s.deferDiskLoss(diskLoss{machine: s.drawMachine(s.drawSite()), kind: diskWiped})
 	}
-	s.faults.mayLackRedundancy[west], s.faults.hasLostStandbyData, s.monitor.timelineOrder[0].wasUnprotected = true, true, true
+	s.faults.mayLackRedundancy[west], s.faults.hasLostStandbyData = true, true
 	for range 1 + s.random.IntN(3) {
 		m := s.drawMachine(west)
 		diskLoss{machine: m, kind: diskWiped}.replaceDisk()
@@ -125,6 +127,7 @@ func (s *simulation) loseStandbyData() bool {
 
 // injectLateDiskLosses runs after all other faults are healed. Each loss restarts the recovery timeout.
 func (s *simulation) injectLateDiskLosses(p *process) {
+	s.committed.forks.areAllNodesReachable = true
 	for _, rollBack := range s.faults.rollbacks {
 		p.sleep(time.Second)
 		rollBack()
@@ -138,9 +141,6 @@ func (s *simulation) injectLateDiskLosses(p *process) {
 	}
 	for _, loss := range s.faults.deferredLosses {
 		s.waitUntil(p, "progress of repair", func() error { return s.checkRepaired(p, loss) })
-		if mode := s.monitor.siteStates[loss.machine.settings.Site].Mode; mode.Role.IsStandby() {
-			s.monitor.timelines[mode.Timeline].wasUnprotected = true
-		}
 		s.counts["disk loss after a repair"]++
 		s.recordRepair(loss.machine.settings.Site)
 		loss.replaceDisk()

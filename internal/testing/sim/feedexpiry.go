@@ -68,6 +68,6 @@ func (s *simulation) reportsPrimaryOutage(server *machine, shard uint32, unavail
 func (s *simulation) hasWholeHistory() bool {
 	return !slices.ContainsFunc(s.listMachines(east), func(m *machine) bool { return !m.retainsLog }) && s.faults.historyLoss == nil &&
 		s.counts["fault: disk loss"]+s.counts["fault: standby data loss"] == 0 && len(s.faults.hasChangedMembers) == 0 &&
-		!slices.ContainsFunc(s.monitor.timelineOrder, func(t *timeline) bool { return s.faults.hasChangedRoles && t.mayLoseCheckpointedCommits() }) &&
+		!slices.ContainsFunc(s.monitor.timelineOrder, func(t *timeline) bool { return s.faults.hasChangedRoles && t.wasLimitLifted }) &&
 		(!s.faults.hasChangedRoles || !slices.ContainsFunc(s.machines, func(m *machine) bool { return !m.retainsLog }))
 }

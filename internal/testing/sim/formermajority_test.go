@@ -92,7 +92,9 @@ func (s *simulation) resolveOnFormerMajority(p *process, reachesObserver bool, i
 		s.fail("P2 outcome", "a reverted node has denied the commit before the override")
 	}
 	// Without an observer, the override hides the revert as diskRolledBack does.
-	s.committed.exemptSites[east] = !reachesObserver
+	if !reachesObserver {
+		s.allowForksAfterRevert(backups...)
+	}
 	s.overrideStartWaits(east)
 	resolveOnMajority()
 }

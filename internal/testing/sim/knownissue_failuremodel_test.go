@@ -31,7 +31,7 @@ func checkUnnoticedRevert(seed uint64) error {
 		crashMachines(replicas...)
 		heal()
 		s.recordHistoryLoss(&historyLoss{survivor: east})
-		s.committed.exemptSites[east] = true
+		s.allowForksAfterRevert(backups...)
 		startFromBackups(replicas[1:], diskReverted, backups)
 		p.sleep(5 * time.Second)
 		replicas[0].start()

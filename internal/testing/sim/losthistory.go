@@ -286,8 +286,8 @@ func (s *simulation) repairHistory(p *process) {
 	s.runWithCheckpoints(p)
 }
 
-// waitUntilSoleAwaitedObserver returns once the faults have ended, and all of west waits for observer alone. That is
-// the manual's wait of a restarted site, if the other external observers have lost its stamps with their history.
+// waitUntilSoleAwaitedObserver returns once the faults have ended, and all of west waits for observer alone.
+// The failure model needs that wait only if no other external observer could vouch, so any other fails the run.
 func (s *simulation) waitUntilSoleAwaitedObserver(p *process, observer *machine) {
 	isUnblocked := func(m *machine) bool {
 		return m.instance == nil || !slices.ContainsFunc(m.instance.node.StartGate.ListWaitingNodes(), func(node *pb.WaitingNode) bool {
@@ -297,6 +297,12 @@ func (s *simulation) waitUntilSoleAwaitedObserver(p *process, observer *machine)
 	for s.now < s.scenario.faultTime || slices.ContainsFunc(s.listMachines(west), isUnblocked) {
 		p.sleep(5 * time.Second)
 	}
+	for _, m := range s.listMachines(west) {
+		if other := s.findExternalObserverWithStamp(m, observer); other != nil {
+			s.fail("P3 restart", "node %d waits for node %d, although node %d has its stamp", m.settings.ID, observer.settings.ID, other.settings.ID)
+		}
+	}
+	s.counts["wait for the only observer with a stamp"]++
 }
 
 // runWithCheckpoints lets the clients commit, sometimes for long enough that only rows remain of their transactions.

@@ -1,19 +1,14 @@
 package sim
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
-	"math"
 	"regexp"
 	"slices"
-	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
 // After a loss, one timeline has two histories with overlapping timestamps. Each is replayed by itself:
@@ -229,50 +224,6 @@ func (s *simulation) checkAmbiguousOutcome(t *transaction, final *timeline, live
 		s.counts["checked loss window"]++
 		s.checkLossWindow(t, s.monitor.timelines[fork.Id])
 	}
-}
-
-// hasRollbackRemovedParts is the failure model's case of a revert that no observer sees. Each part of t that is not live must
-// be on a shard whose majority was rolled back to logs without that part, and the final timeline must continue those logs.
-// A log may have the prepare only if the outcome is past its retention and garbage-collected, so that the lost commit record was its last copy.
-func (s *simulation) hasRollbackRemovedParts(t *transaction, live map[string]kv.Timestamp) bool {
-	loss := s.faults.historyLoss
-	if !loss.isEarlier(t) || !loss.isSecondHistoryKept() {
-		return false
-	}
-	isForgotten := loss.forgottenClocks[t.id]-t.submitClock >= timing.OutcomeRetention
-	for _, key := range listMarkers(t) {
-		version, isLive := live[key]
-		// Only a commit up to commonEnd can have left a log for the tables.
-		if isLive && version <= loss.commonEnd || !isLive && s.countRolledBackLogsWithout([]byte(key), isForgotten) <= safeReplicaCount/2 {
-			return false
-		}
-	}
-	s.counts["transaction that a hidden rollback has split"]++
-	return true
-}
-
-func (loss *historyLoss) recordForgottenOutcome(id kv.TxnID, clock time.Duration) {
-	loss.forgottenClocks[id] = cmp.Or(loss.forgottenClocks[id], clock)
-}
-
-// countRolledBackLogsWithout counts the rolled-back replicas of the shard of marker in which no entry contains it, or all of them with isForgotten.
-func (s *simulation) countRolledBackLogsWithout(marker []byte, isForgotten bool) (logCount int) {
-	shard := kv.ShardOfKey(marker, s.scenario.deployment.ShardCount)
-	for _, log := range s.faults.historyLoss.rolledBackLogs {
-		state, hasReplica := log.GetGroup(shard)
-		var entries []wal.Entry
-		if hasReplica && state.FirstIndex <= state.LastIndex {
-			var err error
-			if entries, err = log.ReadEntries(shard, state.FirstIndex, state.LastIndex, math.MaxInt); err != nil {
-				s.fail("setup", "read the rolled-back log of shard %d: %v", shard, err)
-			}
-		}
-		hasPrepare := slices.ContainsFunc(entries, func(entry wal.Entry) bool { return bytes.Contains(entry.Data, marker) })
-		if hasReplica && (!hasPrepare || isForgotten) {
-			logCount++
-		}
-	}
-	return logCount
 }
 
 // listCommittedParts returns the mutations of t whose markers are in versions, as one transaction for each commit timestamp.

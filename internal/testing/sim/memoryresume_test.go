@@ -232,7 +232,6 @@ func TestRefillWithoutDigestComparesAllRows(t *testing.T) {
 		passCheckpoints()
 		loss := diskLoss{m, diskRestored, m.disk.clone()}
 		passCheckpoints()
-		s.monitor.timelineOrder[0].wasUnprotected = true
 		loss.replaceDisk()
 		m.start()
 		s.waitForMessage(p, "a refill without the primary's digest", func(message wire.Message) bool {

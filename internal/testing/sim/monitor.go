@@ -49,9 +49,7 @@ type timeline struct {
 	// isSuperseded is set once a call has finished on a timeline that a switchover started from this one.
 	isSuperseded bool
 	// isReplaced is set once a write has been acknowledged on a descendant.
-	isReplaced bool
-	// wasUnprotected means that the standby lost confirmed data.
-	wasUnprotected                          bool
+	isReplaced                              bool
 	wasLimitLifted, wasLiftedWithoutArchive bool
 }
 
@@ -107,8 +105,10 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 	s.observePrepare(from, to, message)
 	s.observeStart(from, to, message)
 	switch message := message.(type) {
-	case *wire.QuorumRecoveryOrder, *wire.QuorumRecoveryTerm:
-		s.committed.exemptSites[to.settings.Site] = true
+	case *wire.QuorumRecoveryOrder:
+		s.committed.forks.orderedMachines[to] = true
+	case *wire.QuorumRecoveryTerm:
+		s.committed.forks.recordGrantedTerm(to.settings.Site, kv.ShardID(message.Shard), message.Term)
 	case *wire.Changes:
 		s.observeChanges(from, to, message)
 	case *wire.RecoveryChanges:

@@ -15,7 +15,6 @@ import (
 // wipeStandby returns once east has attached a new instance of west. East cannot tell whether the old one is destroyed or cut off.
 func (s *simulation) wipeStandby(p *process) {
 	s.monitor.arbitration.isAdmissionBlocked, s.faults.hasLostStandbyData = true, true
-	s.monitor.timelineOrder[0].wasUnprotected = true
 	instanceID := s.monitor.siteStates[west].InstanceId
 	for _, m := range s.listMembers(west) {
 		diskLoss{machine: m, kind: diskWiped}.replaceDisk()

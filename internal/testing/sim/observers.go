@@ -21,6 +21,8 @@ type startObservation struct {
 	localAnswers                []*machine
 	hasExternalAnswer, isActive bool
 	followsCleanStop            bool
+	// queriers and stampSenders are the nodes whose queries and vouched stamps have reached the process.
+	queriers, stampSenders []kv.NodeID
 }
 
 // observeStart checks that a node which asks its observers neither votes nor answers before most of them have replied.
@@ -85,6 +87,37 @@ func (start *startObservation) hasMajority(state *wire.SiteState) bool {
 		answerCount++
 	}
 	return 2*answerCount > observerCount || observerCount == 0 && len(state.ListRemoteNodes()) == 0
+}
+
+// recordRequest takes each message that reaches the process.
+func (start *startObservation) recordRequest(from kv.NodeID, message wire.Message) {
+	request, isRequest := message.(*wire.ObserverRequest)
+	if !isRequest || request.IsUnvouched {
+		return
+	}
+	senders := &start.stampSenders
+	if request.Step == wire.ObserverRequest_QUERY {
+		senders = &start.queriers
+	}
+	if !slices.Contains(*senders, from) {
+		*senders = append(*senders, from)
+	}
+}
+
+// findExternalObserverWithStamp returns an observer other than absent that waiting has queried outside
+// its site, and that has kept its disk or has received a stamp since its start. It returns nil if there is none.
+func (s *simulation) findExternalObserverWithStamp(waiting, absent *machine) *machine {
+	candidates := s.listMachines(getOtherSite(waiting.settings.Site))
+	if s.witness != nil {
+		candidates = append(candidates, s.witness.machine)
+	}
+	for _, m := range candidates {
+		if i, id := m.instance, waiting.settings.ID; m != absent && i != nil && slices.Contains(i.start.queriers, id) &&
+			(!m.hasLostDisk || slices.Contains(i.start.stampSenders, id)) {
+			return m
+		}
+	}
+	return nil
 }
 
 // overrideStartWaits is the effect of --allow-unreported-loss on the waiting nodes of site, without its other effects.

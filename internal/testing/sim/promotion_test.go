@@ -142,8 +142,6 @@ func TestLossWindowCoversCutThatWasLostByRestore(t *testing.T) {
 				p.sleep(pollInterval)
 			}
 			defer s.dropMessages(isBetweenSites)()
-			// The primary may have checkpointed the commits that the standby has confirmed and now loses.
-			s.monitor.timelineOrder[0].wasUnprotected = true
 			for _, loss := range losses {
 				loss.replaceDisk()
 			}

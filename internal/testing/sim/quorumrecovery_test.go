@@ -12,7 +12,6 @@ import (
 
 // wipeDisks restarts machines with empty disks.
 func (s *simulation) wipeDisks(machines ...*machine) {
-	s.monitor.timelineOrder[0].wasUnprotected = true
 	for _, m := range machines {
 		diskLoss{machine: m, kind: diskWiped}.replaceDisk()
 	}

@@ -83,9 +83,6 @@ func hasCommitArchive(state *wire.SiteState) bool {
 	return !state.IsArchiveDiscarded()
 }
 
-// mayLoseCheckpointedCommits reports whether a fork of t can be below a checkpoint, or below what a feed has delivered.
-func (t *timeline) mayLoseCheckpointedCommits() bool { return t.wasLimitLifted || t.wasUnprotected }
-
 // mayBeCheckpointed reports whether the lost commits of origin could reach a base without its archive. That needs a standby that
 // was reverted unnoticed, or a limit that was lifted without an archive: on origin, or on a descendant that kept them and was abandoned for final.
 func (s *simulation) mayBeCheckpointed(origin, final *timeline) bool {

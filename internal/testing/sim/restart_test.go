@@ -96,7 +96,7 @@ func TestRevertedSiteBehindCutLinkAnswersNothing(t *testing.T) {
 			p.sleep(time.Second)
 			heal := s.dropMessages(isBetweenSites)
 			s.recordHistoryLoss(&historyLoss{survivor: west})
-			s.committed.exemptSites[east] = true
+			s.allowForksAfterRevert(backups...)
 			startFromBackups(machines, diskReverted, backups)
 			p.sleep(3 * time.Second)
 			s.requireResolvedSite(east)

@@ -41,7 +41,6 @@ func (s *simulation) promoteDuringStandbyRepair(p *process) {
 		loss.replaceDisk()
 	}
 	line := s.monitor.timelineOrder[0]
-	line.wasUnprotected = true
 	// A slow link delivers the last confirmed commits late.
 	confirmedCut := uint64(line.cut)
 	resumeBatches := s.dropMessages(func(_, _ *machine, message wire.Message) bool {

@@ -90,7 +90,7 @@ func (w *witnessMachine) saveDisk() []byte { return w.stored }
 func (w *witnessMachine) replaceDisk(saved []byte) {
 	w.crash(true)
 	w.logger.Info("replacing the disk", "is_empty", saved == nil)
-	w.stored = saved
+	w.stored, w.hasLostDisk = saved, true
 }
 
 // cutLocations loses all messages between two of east, west and witnessLocation, until heal is called.

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
+)
+
+// allowedForks has the log indexes at which a second quorum may commit another entry. Each range is
+// the uncommitted tail of a log that continues without the knowledge of its group, and the index after it.
+type allowedForks struct {
+	ranges map[siteGroup][]indexRange
+	// orderedMachines have received an operator's order to recover their groups, and grantedTerms are those for a standby's groups.
+	orderedMachines map[*machine]bool
+	grantedTerms    map[siteGroup][]uint64
+	// areAllNodesReachable means that the other replicas must notice a rollback.
+	areAllNodesReachable bool
+}
+
+type indexRange struct{ first, last uint64 }
+
+func newAllowedForks() allowedForks {
+	return allowedForks{ranges: map[siteGroup][]indexRange{}, orderedMachines: map[*machine]bool{}, grantedTerms: map[siteGroup][]uint64{}}
+}
+
+func (f *allowedForks) contains(position entryPosition) bool {
+	return slices.ContainsFunc(f.ranges[position.siteGroup], func(r indexRange) bool { return r.first <= position.index && position.index <= r.last })
+}
+
+func (f *allowedForks) addTail(site string, state wal.GroupState) {
+	key := siteGroup{site, state.Group}
+	f.ranges[key] = append(f.ranges[key], indexRange{min(state.HardState.Commit, state.LastIndex) + 1, state.LastIndex + 1})
+}
+
+func (f *allowedForks) recordGrantedTerm(site string, group kv.ShardID, term uint64) {
+	if key := (siteGroup{site, group}); !slices.Contains(f.grantedTerms[key], term) {
+		f.grantedTerms[key] = append(f.grantedTerms[key], term)
+	}
+}
+
+// allowForksAfterRevert is the failure model's revert that no observer notices. It must precede the start on backups.
+func (s *simulation) allowForksAfterRevert(backups ...*disk) {
+	for _, backup := range backups {
+		for _, state := range backup.GetGroups() {
+			s.committed.forks.addTail(backup.machine.settings.Site, state)
+		}
+	}
+}
+
+// observeAppend must precede the append of update to d. A recovered group's survivor commits the first entry of a new term as it writes it.
+func (s *simulation) observeAppend(d *disk, update wal.Update) {
+	forks, hardState := &s.committed.forks, update.HardState
+	if hardState == nil || len(update.Entries) == 0 || hardState.Commit != update.Entries[len(update.Entries)-1].Index {
+		return
+	}
+	site := d.machine.settings.Site
+	isGranted := slices.ContainsFunc(forks.grantedTerms[siteGroup{site, update.Group}], func(term uint64) bool { return term <= hardState.Term })
+	state, hasReplica := d.GetGroup(update.Group)
+	if hasReplica && (isGranted || forks.orderedMachines[d.machine]) && hardState.Term > state.HardState.Term && update.Entries[0].Term == hardState.Term {
+		forks.addTail(site, state)
+	}
+}
