@@ -15,7 +15,7 @@ var proofMutants = []mutant{
 		replacement: `if true {`,
 	},
 	{
-		name: "H12 a digest vector matches any digests", test: "TestVectorMatchesOnlyIfEveryShardHasItsDigest",
+		name: "H12 a digest vector matches any digests", test: "TestForkSplitsNoTransactionOfResumedPrimary",
 		original:    `return isInLog && wire.AreDigestsEqual(position.digest, expected.digest)`,
 		replacement: `return isInLog`,
 	},

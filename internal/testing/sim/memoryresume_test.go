@@ -72,6 +72,29 @@ func (s *simulation) startStandbyAfter(p *process, delay time.Duration) {
 	}
 }
 
+// startStandbyWithLateVectors starts the standby once the resumed primary has passed the timestamps of the lost history.
+// It then delivers the digest vectors of that time, which only their digests keep the standby from matching.
+func (s *simulation) startStandbyWithLateVectors(p *process) {
+	var deliveries []func()
+	stopRecording := s.dropMessages(func(from, to *machine, message wire.Message) bool {
+		vector, isVector := message.(*wire.DigestVector)
+		if isVector {
+			vector = vector.CloneVT()
+			deliveries = append(deliveries, func() { s.transmitMessage(from, to, vector) })
+		}
+		return isVector
+	})
+	s.startStandbyAfter(p, overtakingDuration)
+	p.sleep(2 * time.Second)
+	if stopRecording(); len(deliveries) == 0 {
+		s.fail("setup", "the resumed primary has sent no digest vector")
+	}
+	for _, deliver := range deliveries {
+		deliver()
+	}
+	p.sleep(2 * time.Second)
+}
+
 // findFirstLostCommit returns the lowest timestamp of a write that only original has.
 func (s *simulation) findFirstLostCommit(original *simulation, isCandidate func(*transaction) bool) kv.Timestamp {
 	isKept := map[kv.TxnID]bool{}
@@ -124,8 +147,7 @@ func withholdShard1(s *simulation, p *process) {
 func TestCutSplitsNoTransactionOfResumedPrimary(t *testing.T) {
 	runMemoryResume(t, withholdShard1, func(s, original *simulation, p *process) {
 		allowAcks := s.dropAcksExceptOfShard1()
-		s.startStandbyAfter(p, overtakingDuration)
-		p.sleep(4 * time.Second)
+		s.startStandbyWithLateVectors(p)
 		if cut, lost := s.monitor.timelineOrder[0].cut, s.findFirstLostCommit(original, s.writesShard0); cut >= lost {
 			s.fail("P5 prefix", "the cut %v has the lost commit at %v on shard 0, and the resumed history on shard 1", cut, lost)
 		}
@@ -137,8 +159,7 @@ func TestCutSplitsNoTransactionOfResumedPrimary(t *testing.T) {
 func TestForkSplitsNoTransactionOfResumedPrimary(t *testing.T) {
 	runMemoryResume(t, withholdShard1, func(s, original *simulation, p *process) {
 		s.dropAcksExceptOfShard1()
-		s.startStandbyAfter(p, overtakingDuration)
-		p.sleep(4 * time.Second)
+		s.startStandbyWithLateVectors(p)
 		s.dropMessages(isBetweenSites)
 		p.sleep(2 * time.Second)
 		procedure := s.runProcedure(p, s.listMachines(west)[0], pb.ProcedureKind_PROMOTE)
@@ -154,8 +175,7 @@ func TestCutOfLostHistoryConfirmsNoCommitOfResumedPrimary(t *testing.T) {
 			_, isAck := message.(*wire.StreamAck)
 			return isAck
 		})
-		s.startStandbyAfter(p, overtakingDuration)
-		p.sleep(4 * time.Second)
+		s.startStandbyWithLateVectors(p)
 		lost := s.findFirstLostCommit(original, s.writesShard0)
 		if confirmed := kv.Timestamp(s.machines[0].instance.node.Agent.GetProgress().Cut); confirmed >= lost {
 			s.fail("P6 confirmation", "the confirmed cut %v includes the lost commit at %v", confirmed, lost)
