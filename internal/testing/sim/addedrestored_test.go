@@ -47,7 +47,7 @@ func TestAddedNodeDoesNotFormRestoredMajority(t *testing.T) {
 // The added node loses its disk while it is a learner. Two of the three voters of every shard have trusted disks throughout.
 func TestLearnerWipedBesideRestoredDiskKeepsSiteServing(t *testing.T) {
 	t.Parallel()
-	knownissue.RequireFailure(t, "P3 restart", checkSeeds(func(seed uint64) error {
+	knownissue.RequireFailure(t, "P3 restart", searchSeeds(func(seed uint64) error {
 		return checkScriptAlone(Options{Seed: seed, standbyShapes: []siteShape{{}}, shardCount: 4}, func(s *simulation, p *process) {
 			added := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.settings.Site == east && m.settings.JoinsLater })]
 			id := uint32(added.settings.ID)

@@ -275,26 +275,33 @@ func TestDetachedSites(t *testing.T) {
 			t.Parallel()
 			var mutex sync.Mutex
 			counts := map[bool]int{}
+			checkSeed := func(seed int) error {
+				return checkScript(Options{Seed: uint64(seed), standbyShapes: []siteShape{{1, 1}, {2, 1}, {3, 3}}}, func(s *simulation, p *process) {
+					p.sleep(2 * time.Second)
+					plan := kind.script(s, p)
+					mutex.Lock()
+					defer mutex.Unlock()
+					counts[plan.CutObstacle == ""]++
+					panic(endOfScript)
+				})
+			}
+			lacksResult := func() bool {
+				return kind.mayBeWritable && counts[true] == 0 || kind.mayBeReadOnly && counts[false] == 0
+			}
 			t.Cleanup(func() {
+				for seed := *detachSeedCount; seed < maxSeedCountFactor**detachSeedCount && lacksResult() && !root.Failed(); seed++ {
+					assert.NoError(t, checkSeed(seed), "seed %d", seed)
+				}
 				t.Logf("%d writable and %d read-only deployments", counts[true], counts[false])
 				assert.Equal(t, []bool{kind.mayBeWritable, kind.mayBeReadOnly}, []bool{counts[true] > 0, counts[false] > 0})
 			})
-			for seed := range uint64(*detachSeedCount) {
+			for seed := range *detachSeedCount {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					t.Parallel()
 					if root.Failed() && *maxFailures == 1 {
 						t.Skip("-max-failures is reached")
 					}
-					endOfScript := &Violation{}
-					err := checkScript(Options{Seed: seed, standbyShapes: []siteShape{{1, 1}, {2, 1}, {3, 3}}}, func(s *simulation, p *process) {
-						p.sleep(2 * time.Second)
-						plan := kind.script(s, p)
-						mutex.Lock()
-						defer mutex.Unlock()
-						counts[plan.CutObstacle == ""]++
-						panic(endOfScript)
-					})
-					require.ErrorIs(t, err, endOfScript)
+					require.NoError(t, checkSeed(seed))
 				})
 			}
 		})

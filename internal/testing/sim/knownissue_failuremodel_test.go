@@ -16,7 +16,7 @@ import (
 // but has crashed before it stored that its last entry is committed. See journal/observers.md.
 func TestUnnoticedRevertKeepsAcknowledgedCommit(t *testing.T) {
 	t.Parallel()
-	knownissue.RequireFailure(t, "^P8 export at .*neither live nor exported", checkSeeds(checkUnnoticedRevert))
+	knownissue.RequireFailure(t, "^P8 export at .*neither live nor exported", searchSeeds(checkUnnoticedRevert))
 }
 
 func checkUnnoticedRevert(seed uint64) error {
@@ -128,7 +128,7 @@ func TestAcknowledgedCommitWithoutCommitIndexHasCompleteEntry(t *testing.T) {
 // The only survivor does not know that its prepare is committed, so the live rows could be those of another transaction. See journal/undecided-prepares.md.
 func TestUncertainPrepareOfLiveTransactionHasNoEntry(t *testing.T) {
 	t.Parallel()
-	knownissue.RequireFailure(t, "^P8 export at .*the live rows .* have the entries", checkSeeds(func(seed uint64) error {
+	knownissue.RequireFailure(t, "^P8 export at .*the live rows .* have the entries", searchSeeds(func(seed uint64) error {
 		return checkExportOfLonePrepareAtSeed(seed, lonePrepare{})
 	}))
 }

@@ -30,8 +30,13 @@ func checkScriptAlone(options Options, script func(*simulation, *process)) error
 }
 
 // checkSeeds returns the first failure of check among the seeds 0 to 3, for a bug that does not show in every deployment.
-func checkSeeds(check func(seed uint64) error) (err error) {
-	for seed := uint64(0); seed < 4 && err == nil; seed++ {
+func checkSeeds(check func(seed uint64) error) error { return findFirstFailure(4, check) }
+
+// searchSeeds is checkSeeds for an expected failure. Any commit changes the schedules, and may hide the bug from the first seeds.
+func searchSeeds(check func(seed uint64) error) error { return findFirstFailure(64, check) }
+
+func findFirstFailure(seedCount uint64, check func(seed uint64) error) (err error) {
+	for seed := uint64(0); seed < seedCount && err == nil; seed++ {
 		err = check(seed)
 	}
 	return err

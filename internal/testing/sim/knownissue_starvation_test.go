@@ -59,14 +59,14 @@ func (s *simulation) crashCoordinatorOnStarvedNodes(p *process, batchDelay time.
 
 func TestStarvedNodesResolveTransactionInTime(t *testing.T) {
 	t.Parallel()
-	checkResolution := func(batchDelay time.Duration) error {
-		return checkSeeds(func(seed uint64) error {
+	checkResolution := func(batchDelay time.Duration) func(seed uint64) error {
+		return func(seed uint64) error {
 			options := Options{Seed: seed, hasLargePrimary: true, standbyShapes: []siteShape{{}}}
 			return checkScriptAlone(options, func(s *simulation, p *process) { s.crashCoordinatorOnStarvedNodes(p, batchDelay) })
-		})
+		}
 	}
-	require.NoError(t, checkResolution(0))
-	knownissue.RequireFailure(t, `^P3 in doubt at .*: transaction \w+ has been in doubt since`, checkResolution(500*time.Millisecond))
+	require.NoError(t, checkSeeds(checkResolution(0)))
+	knownissue.RequireFailure(t, `^P3 in doubt at .*: transaction \w+ has been in doubt since`, searchSeeds(checkResolution(500*time.Millisecond)))
 }
 
 // applyBesideLockOwners applies a lost transaction with --overwrite, while ownersPerRow clients lock and update each of its two rows.

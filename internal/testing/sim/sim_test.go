@@ -28,6 +28,9 @@ var (
 	messages      = flag.Bool("messages", false, "with -trace or -trace-scripts, also log every message")
 )
 
+// maxSeedCountFactor bounds a sweep that has not had a required event, in multiples of its default seeds.
+const maxSeedCountFactor = 8
+
 // TestMain runs only TestSeeds unless slow tests are enabled. The other sweeps and the scripts take 16 minutes of CPU time.
 func TestMain(m *testing.M) {
 	flag.Parse()
@@ -62,7 +65,7 @@ func TestOverloadedSites(t *testing.T) {
 }
 
 // runSeeds runs script on the seeds that the flags select, or else on defaultCount of them.
-// Each of requiredCounts must be above zero in some seed.
+// Each of requiredCounts must be above zero in some seed. The default seeds are followed by more while one is zero.
 func runSeeds(t *testing.T, options Options, script func(*simulation, *process), defaultCount int, requiredCounts ...string) {
 	if *tracedSeed != 0 {
 		output := bufio.NewWriter(os.Stdout)
@@ -80,7 +83,15 @@ func runSeeds(t *testing.T, options Options, script func(*simulation, *process),
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	totals := map[string]int{}
-	for seed := *firstSeed; seed < *firstSeed+uint64(count); seed++ {
+	// Every seed is checked, so a further one cannot hide a failure.
+	needsSeed := func(index int) bool {
+		if index < count || *seedCount != 0 || index >= maxSeedCountFactor*count {
+			return index < count
+		}
+		_ = group.Wait()
+		return totals["failed seed"] == 0 && slices.ContainsFunc(requiredCounts, func(name string) bool { return totals[name] == 0 })
+	}
+	for seed := *firstSeed; needsSeed(int(seed - *firstSeed)); seed++ {
 		group.Go(func() error {
 			mutex.Lock()
 			mustStop := totals["failed seed"] >= *maxFailures
