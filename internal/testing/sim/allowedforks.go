@@ -40,10 +40,15 @@ func (f *allowedForks) recordGrantedTerm(site string, group kv.ShardID, term uin
 }
 
 // allowForksAfterRevert is the failure model's revert that no observer notices. It must precede the start on backups.
+// Those can elect one of themselves, or an intact replica that lacks what they had acknowledged.
 func (s *simulation) allowForksAfterRevert(backups ...*disk) {
-	for _, backup := range backups {
-		for _, state := range backup.GetGroups() {
-			s.committed.forks.addTail(backup.machine.settings.Site, state)
+	site, disks := backups[0].machine.settings.Site, slices.Clone(backups)
+	for _, m := range s.listMachines(site) {
+		disks = append(disks, m.disk)
+	}
+	for _, d := range disks {
+		for _, state := range d.GetGroups() {
+			s.committed.forks.addTail(site, state)
 		}
 	}
 }

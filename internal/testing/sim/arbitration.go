@@ -14,7 +14,8 @@ const trueOverrideCountName = "true override"
 type arbitrationMonitor struct {
 	// falseOverrideSites have received AllowUnreportedLoss while its statement was false for a silent arbiter.
 	falseOverrideSites []string
-	// hasFalseOverride means that one of them has since decided a record alone. No other override suspends a check.
+	// hasFalseOverride means that one of them has since decided a record alone, and that the sites have not agreed since.
+	// No other override suspends a check.
 	hasFalseOverride bool
 	// votes has each record that an arbiter has told another one.
 	votes []recordVote
@@ -45,6 +46,7 @@ func (s *simulation) hasSecondVote(site string, record *wire.ArbiterRecord) bool
 
 // observeRequest sees every request of an operator.
 func (s *simulation) observeRequest(site string, request *pb.ProcedureRequest) {
+	s.observeLimitRequest(request)
 	switch sites := &s.monitor.arbitration.falseOverrideSites; {
 	case !request.AllowUnreportedLoss || request.DryRun:
 	case s.isOverrideTrue(site):
@@ -73,12 +75,24 @@ func (s *simulation) observeOverrideEffect(state *wire.SiteState) {
 	isDecidedAlone := isNew && !s.hasSecondVote(state.Site, record) && arbiter.Compare(record, remoteProposal) != 0
 	if isDecidedAlone && slices.Contains(monitor.falseOverrideSites, state.Site) {
 		monitor.hasFalseOverride = true
+		s.monitor.timelines[s.monitor.siteStates[state.Site].Mode.Timeline].hasFalseOverride = true
 	}
 }
 
-// mayLackConsent reports whether a site may have acted alone under a false override.
-func (s *simulation) mayLackConsent() bool {
-	return s.monitor.arbitration.hasFalseOverride
+// endFalseOverride follows a contact of a primary under its limit with its standby, both on the timeline timelineID.
+func (s *simulation) endFalseOverride(timelineID uint64) {
+	monitor, states := &s.monitor.arbitration, s.monitor.siteStates
+	if len(monitor.falseOverrideSites) == 0 || s.checkRequestsAnswered() != nil || wire.IsRunning(states[east].SiteProcedure) || wire.IsRunning(states[west].SiteProcedure) {
+		return
+	}
+	s.counts["agreement after a false override"]++
+	monitor.falseOverrideSites, monitor.hasFalseOverride, s.monitor.timelines[timelineID].hasFalseOverride = nil, false, false
+}
+
+// mayLackConsent reports whether a site may have acted alone under a false override on the timeline of state.
+func (s *simulation) mayLackConsent(state *wire.SiteState) bool {
+	line := s.monitor.timelines[state.GetMode().GetTimeline()]
+	return line != nil && line.hasFalseOverride
 }
 
 // addOverride returns a copy of request with AllowUnreportedLoss.

@@ -101,8 +101,7 @@ func (s *simulation) checkLossWindow(t *transaction, successor *timeline) {
 	hasClockJumped := s.faults.hasClockJumped[east] || s.faults.hasClockJumped[west] && len(t.timeline.lineage) > 1
 	if !isOutside && !hasClockJumped {
 		// A standby's false override leaves the primary a witness, through which that can lift its limit.
-		mayLiftThroughWitness := s.faults.hasOverriddenWitness && s.monitor.arbitration.hasFalseOverride
-		mayExceedLagLimit := t.wasLimitLifted && (mayLiftThroughWitness || s.faults.mayExceedLagLimit && s.mayLackConsent())
+		mayExceedLagLimit := t.wasLimitLifted && t.timeline.hasFalseOverride && (s.faults.hasOverriddenWitness || s.faults.mayExceedLagLimit)
 		isOutside = getUnixMilli(t.acknowledgeClock) < window.StartUnixMs ||
 			window.Bound == pb.LossWindow_FENCE && getUnixMilli(t.submitClock) > window.EndUnixMs ||
 			window.Bound == pb.LossWindow_LAG_LIMIT && !mayExceedLagLimit && getUnixMilli(t.acknowledgeClock) > window.EndUnixMs

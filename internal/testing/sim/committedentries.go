@@ -132,6 +132,7 @@ func (s *simulation) checkCommittedEntry(m *machine, state wal.GroupState, index
 				m.settings.ID, index, state.Group, term, other.holders[intact].node, other.term)
 		}
 		s.counts["entry at an allowed fork of a log"]++
+		s.faults.historyLoss.observeLogFork(position)
 	}
 	entry.holders = append(entry.holders, m.disk.lineage)
 }

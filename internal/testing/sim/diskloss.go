@@ -48,6 +48,7 @@ func (l diskLoss) replaceDisk() {
 	m.logger.Info("replacing the disk", "kind", l.kind)
 	s.counts["disk "+l.kind]++
 	m.hasLostDisk, m.hasUnrepairedDisk = true, true
+	s.recordReplacedDisk()
 	m.crash(s.drawChance(0.5))
 	switch l.kind {
 	case diskWiped:

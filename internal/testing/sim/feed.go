@@ -201,7 +201,8 @@ func (c *feedConsumer) recordFailure(m *machine, from origin, failure *pb.Error)
 	switch failure.GetCode() {
 	case pb.Error_HISTORY_DIVERGED:
 		s.counts[divergedFeedCountName]++
-		hasVoidLease := s.monitor.arbitration.hasFalseOverride && s.monitor.nodeStates[m.settings.ID].GetArbiterRecord().HasEnrolledWitness()
+		state := s.monitor.nodeStates[m.settings.ID]
+		hasVoidLease := s.mayLackConsent(state) && state.GetArbiterRecord().HasEnrolledWitness()
 		c.refusals, c.last = append(c.refusals, refusal{c.last, from, hasVoidLease}), nil
 	case pb.Error_HISTORY_EXPIRED:
 		s.counts[expiredFeedCountName]++

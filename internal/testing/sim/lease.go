@@ -15,7 +15,7 @@ func (s *simulation) isLeasePromised(m *machine) bool {
 	if isOfLostHistory {
 		state = nodeState
 	}
-	if s.monitor.arbitration.hasFalseOverride {
+	if s.mayLackConsent(nodeState) {
 		// A witness that the override has falsely declared stopped keeps granting leases.
 		return state.RequiresReadLease() && !state.GetArbiterRecord().HasEnrolledWitness()
 	}

@@ -29,7 +29,7 @@ type historyLoss struct {
 	pinnedPoints []*pb.ReadPoint
 	// shipped is nil unless the script has recorded the original history.
 	shipped *shippedHistory
-	// isStandbyPrefix means that the standby has no epoch from after the copy, and no fence has shown another difference.
+	// isStandbyPrefix means that the standby has no epoch that the primary has lost, and no fence has shown another difference.
 	// With hasShippedSinceCopy, it may have a timestamp that the copies had not resolved yet.
 	isStandbyPrefix, hasShippedSinceCopy bool
 	// commonEnd is a timestamp up to which both histories have the same commits.
@@ -65,6 +65,10 @@ type historyLoss struct {
 	endAbsence func()
 	// rolledBackLogs are the logs with which that majority has started.
 	rolledBackLogs []*memlog.Log
+	// copiedLogs are those of all backups.
+	copiedLogs []*memlog.Log
+	// undecidedShards have shipped epochs from after the copy, and lose them only if the rolled-back majority wins an election.
+	undecidedShards []kv.ShardID
 	// forgottenClocks has the clock at which a shard first reported a transaction's outcome as garbage-collected after the loss.
 	forgottenClocks map[kv.TxnID]time.Duration
 	// thirdInstance is the process of thirdNode, if that has kept running.
@@ -196,8 +200,17 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	loss := s.stopPrimary(p, hasThirdNode)
 	loss.shipped, loss.isStandbyPrefix = shipped, true
 	for shard, received := range shipped.received {
-		loss.isStandbyPrefix = loss.isStandbyPrefix && received.Epoch() <= epochAtCopy
+		switch {
+		case received.Epoch() <= epochAtCopy:
+		case hasThirdNode && s.hasReplicaOutsideRollback(shard):
+			loss.undecidedShards = append(loss.undecidedShards, kv.ShardID(shard))
+		default:
+			loss.isStandbyPrefix = false
+		}
 		loss.hasShippedSinceCopy = loss.hasShippedSinceCopy || received > shippedAtCopy[shard]
+	}
+	for _, backup := range backups {
+		loss.copiedLogs = append(loss.copiedLogs, backup.Clone())
 	}
 	if kind.name != reinitializationKindName && kind.name != recoveryKindName {
 		loss.commonEnd = cutAtCopy
@@ -354,7 +367,7 @@ func (s *simulation) continuesWithoutFence(p *process) bool {
 	for deadline := s.now + recoveryTimeout; !loss.isFenced && s.now < deadline && s.checkReplicas(east) != nil; {
 		p.sleep(pollInterval)
 	}
-	return !loss.isFenced
+	return !loss.isFenced && loss.isStandbyPrefix
 }
 
 func (s *simulation) requireFence(p *process) {

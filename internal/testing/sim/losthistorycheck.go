@@ -164,7 +164,7 @@ func (s *simulation) indexDivergedMarkers(final finalState) map[string]exportedM
 				s.counts["possible deletion of a marker"]++
 				continue
 			}
-			if _, isLive := live[string(mutation.Key)]; isLive && s.hasOnlyUncertainKeptVote(final, entry, mutation.Key) {
+			if _, isLive := live[string(mutation.Key)]; isLive && (s.hasOnlyUncertainKeptVote(final, entry, mutation.Key) || s.hasUncertainCopiedVote(entry, mutation.Key)) {
 				s.counts["live marker of an uncertain vote"]++
 				continue
 			}

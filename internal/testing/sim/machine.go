@@ -181,6 +181,7 @@ func (i *instance) maybePublishLoad() {
 func (i *instance) deliver(from kv.NodeID, message wire.Message) {
 	i.machine.sim.faults.historyLoss.recordAnnouncedVersion(i.machine, message)
 	i.start.recordRequest(from, message)
+	i.machine.sim.observeReceivedContact(i, message)
 	first, end := i.machine.assignment.Route(message)
 	for _, l := range i.loops[first:end] {
 		l.mailbox = append(l.mailbox, loopEvent{from: from, message: message})

@@ -29,6 +29,7 @@ type monitor struct {
 	comparedBases  []comparedBase
 	arbitration    arbitrationMonitor
 	contact        contactMonitor
+	siteContact    siteContactMonitor
 }
 
 // timeline is what the monitor and the history know about one timeline.
@@ -49,7 +50,9 @@ type timeline struct {
 	// isSuperseded is set once a call has finished on a timeline that a switchover started from this one.
 	isSuperseded bool
 	// isReplaced is set once a write has been acknowledged on a descendant.
-	isReplaced                              bool
+	isReplaced bool
+	// hasFalseOverride means that a site on this timeline has decided alone under a false override, and that the sites have not agreed on it since.
+	hasFalseOverride                        bool
 	wasLimitLifted, wasLiftedWithoutArchive bool
 }
 
@@ -74,6 +77,7 @@ func newMonitor() monitor {
 		siteStates: map[string]*wire.SiteState{}, nodeStates: map[kv.NodeID]*wire.SiteState{},
 		seenVersions: map[siteVersion]bool{}, sheddingOffers: map[siteShard]*sheddingOffer{},
 		timelines: map[uint64]*timeline{}, inDoubtSince: map[requestKey]time.Duration{}, contact: newContactMonitor(),
+		siteContact: newSiteContactMonitor(),
 	}
 }
 
@@ -104,6 +108,7 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 	s.checkVersion(from, message)
 	s.observePrepare(from, to, message)
 	s.observeStart(from, to, message)
+	s.observeSentContact(from, to, message)
 	switch message := message.(type) {
 	case *wire.QuorumRecoveryOrder:
 		s.committed.forks.orderedMachines[to] = true
@@ -162,6 +167,8 @@ func (s *simulation) observeSiteState(m *machine, state *wire.SiteState) {
 	if monitor.seenVersions[version] {
 		return
 	}
+	s.checkOpenLossWindow(state)
+	s.observeLimitChange(state)
 	s.checkArbitration(state)
 	// A restored disk may publish an old state that no node has published before.
 	if !s.hasNodeWithNewerState(state) {

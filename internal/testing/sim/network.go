@@ -108,12 +108,14 @@ func (s *simulation) transmitMessage(from, to *machine, message wire.Message) {
 			continue
 		}
 		if s.drawChance(rule.lossChance) {
+			s.recordDisturbance(from, message)
 			return
 		}
 		if s.drawChance(rule.duplicateChance) {
 			s.schedule(latency+s.drawDuration(0, rule.maxDelay), deliver)
 		}
 		if s.drawChance(rule.delayChance) {
+			s.recordDisturbance(from, message)
 			latency, isDelayed = latency+s.drawDuration(0, rule.maxDelay), true
 		}
 	}

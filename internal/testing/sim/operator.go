@@ -27,6 +27,9 @@ func (s *simulation) startProcedure(site string, request *pb.ProcedureRequest) b
 			i.pendingRequestCount--
 			checkPromotion(procedure)
 			i.machine.logger.Info("procedure reply", "procedure", procedure, "error", err)
+			if procedure.GetNeedsOverride() {
+				s.checkOverrideDemand(i.machine, procedure)
+			}
 			if procedure.GetAnnouncementId() == 0 && procedure.GetNeedsOverride() && s.drawChance(0.5) {
 				state := s.monitor.siteStates[site]
 				s.faults.mayExceedLagLimit = s.faults.mayExceedLagLimit || state.Mode.Role.IsPrimary()

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -51,21 +53,35 @@ func (s *simulation) countRolledBackLogsWithout(t *transaction, marker []byte, c
 	decision.AddDecision(t.id, commitTimestamp)
 	commitRecord := s.unpackRecords(decision.Finish(nil))
 	for _, log := range loss.rolledBackLogs {
-		records, hasReplica := s.readRecords(log, shard)
-		if hasReplica && !bytes.Contains(records, commitRecord) && (isForgotten || !bytes.Contains(records, marker)) {
+		records, hasReplica := s.readRecords(log, shard, 0)
+		if hasReplica && !bytes.Contains(records, commitRecord) && (isForgotten || !containsKey(records, marker)) {
 			logCount++
 		}
 	}
 	return logCount
 }
 
-// readRecords returns the concatenated records that log has of shard.
-func (s *simulation) readRecords(log *memlog.Log, shard kv.ShardID) (records []byte, hasReplica bool) {
+// hasUncertainCopiedVote reports whether entry claims no loss, and a copied log has the vote with marker above its commit index.
+// The original history may have committed that vote after the copy, so P8 allows the entry beside the live marker.
+func (s *simulation) hasUncertainCopiedVote(entry *pb.LostTransaction, marker []byte) bool {
+	shard := kv.ShardOfKey(marker, s.scenario.deployment.ShardCount)
+	return entry.OutcomeUnknown && !entry.Complete && slices.ContainsFunc(s.faults.historyLoss.copiedLogs, func(log *memlog.Log) bool {
+		state, _ := log.GetGroup(shard)
+		records, _ := s.readRecords(log, shard, state.HardState.Commit+1)
+		return containsKey(records, marker)
+	})
+}
+
+// containsKey matches the length of key too, because one marker can be a prefix of another.
+func containsKey(records, key []byte) bool { return bytes.Contains(records, kv.AppendField(nil, key)) }
+
+// readRecords returns the concatenated records that log has of shard, from firstIndex on.
+func (s *simulation) readRecords(log *memlog.Log, shard kv.ShardID, firstIndex uint64) (records []byte, hasReplica bool) {
 	state, hasReplica := log.GetGroup(shard)
 	var entries []wal.Entry
-	if hasReplica && state.FirstIndex <= state.LastIndex {
+	if firstIndex = max(firstIndex, state.FirstIndex); hasReplica && firstIndex <= state.LastIndex {
 		var err error
-		if entries, err = log.ReadEntries(shard, state.FirstIndex, state.LastIndex, math.MaxInt); err != nil {
+		if entries, err = log.ReadEntries(shard, firstIndex, state.LastIndex, math.MaxInt); err != nil {
 			s.fail("setup", "read the rolled-back log of shard %d: %v", shard, err)
 		}
 	}

@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -61,8 +60,9 @@ func (s *simulation) runProcedure(p *process, m *machine, kind pb.ProcedureKind)
 func (s *simulation) runRequest(p *process, m *machine, request *pb.ProcedureRequest) *pb.Procedure {
 	procedure := s.runExactRequest(p, m, request)
 	if s.isStandbyPromotionRefused(m.settings.Site, procedure) {
+		s.checkOverrideDemand(m, procedure)
 		if !s.mayPromotionNeedOverride(m.settings.Site) {
-			s.fail("procedure", "the promotion {%v} needs the override, although the limit is enforced and no arbiter has restarted", procedure)
+			s.fail("procedure", "the promotion {%v} needs the override, although the limit is enforced and no arbiter has restarted since the last contact", procedure)
 		}
 		return s.runExactRequest(p, m, addOverride(request))
 	}
@@ -74,9 +74,7 @@ func (s *simulation) mayPromotionNeedOverride(site string) bool {
 	if s.witness != nil {
 		return s.witness.instance == nil || s.witness.startCount > 1
 	}
-	hasRestarted := slices.ContainsFunc(s.listMachines(site), func(m *machine) bool { return m.startCount > 1 })
-	state := s.monitor.siteStates[site]
-	return hasRestarted || state.GetArbiterRecord().GetIsLimitLifted()
+	return s.monitor.siteContact.doubt != "" || !s.monitor.siteContact.sites[site].leader.isRunning()
 }
 
 // runExactRequest sends request to m, and returns its procedure once that has finished, or nil after a refusal.

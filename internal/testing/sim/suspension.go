@@ -16,6 +16,7 @@ func (s *simulation) recordSuspension(p *process, own *pb.SiteStatus, request *p
 		if i == nil || record.IsFinal() || s.drawChance(0.2) {
 			continue
 		}
+		s.observeLimitRequest(record.NewRequest(false))
 		var status *pb.SiteStatus
 		reply := awaitResult(p, clientTimeout, func(complete func(*pb.Procedure)) {
 			i.loops[actor.Agent].Post(func() {

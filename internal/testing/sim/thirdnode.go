@@ -9,11 +9,29 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal/memlog"
 )
 
 // isThirdNodeTerm reports whether the third node has sent response in its term from before the loss.
 func (loss *historyLoss) isThirdNodeTerm(response *wire.EpochResponse) bool {
 	return loss.thirdNode != nil && kv.NodeOfReplica(response.ReplicaId) == loss.thirdNode.settings.ID && response.Term == loss.sequencerTerm
+}
+
+// hasReplicaOutsideRollback reports whether shard has a replica on a node that rollBackMajority starts with its own disk.
+func (s *simulation) hasReplicaOutsideRollback(shard uint32) bool {
+	shards := s.monitor.siteStates[east].Shards
+	return len(placement.Subtract(shards[shard].Nodes, shards[0].Nodes)) > 0
+}
+
+// observeLogFork takes a position at which a group has committed a second entry.
+func (loss *historyLoss) observeLogFork(position entryPosition) {
+	if loss == nil || position.site != east || !slices.Contains(loss.undecidedShards, position.group) {
+		return
+	}
+	loss.isStandbyPrefix = loss.isStandbyPrefix && !slices.ContainsFunc(loss.rolledBackLogs, func(log *memlog.Log) bool {
+		state, _ := log.GetGroup(position.group)
+		return position.index <= state.LastIndex+1
+	})
 }
 
 // isolateMachine drops all messages between m and other nodes.
