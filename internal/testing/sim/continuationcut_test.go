@@ -20,7 +20,6 @@ func TestStandbyServesNoLostMinTimestampBeforeContinuation(t *testing.T) {
 		lost := s.callOnce(p, machines[0], newFreshRead()).GetGet().GetReadPoint()
 		crashMachines(machines...)
 		s.recordHistoryLoss(&historyLoss{survivor: east})
-		s.committed.exemptSites[east] = true
 		healSummaries := s.dropMessages(func(from, _ *machine, message wire.Message) bool {
 			heartbeat, _ := message.(*wire.CrossSiteHeartbeat)
 			return from.settings.Site == east && wire.FindRestoreLimit(heartbeat.GetSummary().GetTimelines(), lost.Timeline) != kv.MaxTimestamp
