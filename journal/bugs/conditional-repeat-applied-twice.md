@@ -26,4 +26,4 @@ A validated scan across all 4-byte prefixes marks every key of its shards.
 **Not covered.** A read outside the repeat's own transaction, and a failed condition, write nothing. Such a repeat is [blind](blind-repeat-applied-twice.md).
 
 **Tests.** The scenario `conditional-repeat-applied-twice`, which was an expected failure. `shard`: `TestReadsLeaveMarksWhileDeletionsAreRecorded`. `reconcile`: `readmarks_test.go`.
-The simulator's `checkEntryStates` requires that no applied entry has a key that a commit has read. Four mutants.
+The simulator's `checkEntryStates` requires that no applied entry has a key that a commit has read. Without the marks, 19 of 500 seeds of `TestReconciliationApply` fail that check. Four mutants.
