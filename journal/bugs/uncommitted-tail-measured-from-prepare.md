@@ -9,4 +9,4 @@ In seed 2145, the prepare was sent at 2.810 s and waited. The leader applied its
 
 **Fix.** The check measures from the first append that has the vote. Its bound is one message latency shorter, and a prepare without an append excuses nothing.
 
-**Tests.** Both seeds pass.
+**Tests.** Both seeds pass. So does seed 6 of both tests with [the patch that had made it fail](repeat-joins-commit-after-fence.md) the same check.
