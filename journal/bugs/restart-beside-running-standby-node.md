@@ -18,4 +18,4 @@ An unchecked process takes the acknowledgments of a former subscriber that has r
 **Cost.** The stream takes that route during a challenge and until the log opens. It always does in a standby without outage logs, where writes used to stop.
 
 **Tests.** `TestWritesOutlastStandbyFaultAtPrimaryRestart`, `TestWritesOutlastStandbyFaultAtRestartOfBothSites`, `TestWritesOutlastStandbyFaultAtRestartOfOnePrimaryNode` and `TestWritesOutlastStandbyFaultAfterRecovery`.
-They, and the scenario `node-death-after-recovery-stops-writes`, no longer wait for the logs.
+They, and the scenario `node-death-after-recovery-stops-writes`, no longer wait for the logs. `TestRunningReplicaAnswersChallengeForEmptyOutageLog` restarts the primary between a log's opening and its first batch.

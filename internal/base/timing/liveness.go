@@ -24,6 +24,8 @@ const (
 	MaxDataLag = 800 * time.Millisecond
 	// DataStallHoldTime is how long a link is not used after its data connection has stalled.
 	DataStallHoldTime = 4 * time.Second
+	// CrossSiteStallHoldTime is the same for a link to the standby. Each new attempt there holds the cut for CrossSiteAckTimeout.
+	CrossSiteStallHoldTime = time.Minute
 	// FirstContactTimeout is the time that a new peer gets to connect.
 	FirstContactTimeout = time.Second
 	// NodeFailureTimeout is how long a peer must be dead or draining until a promotion stops waiting for

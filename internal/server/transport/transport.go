@@ -55,7 +55,7 @@ type Handler interface {
 	// ReportConnectionLost is called when the current control connection from or
 	// to node ends, or when node refuses one. It must not block.
 	ReportConnectionLost(node kv.NodeID)
-	// ReportDataStall is called when a data connection to node, which is in this site, ends
+	// ReportDataStall is called when a data connection to node ends
 	// because what was sent on it stayed unacknowledged. It must not block.
 	ReportDataStall(node kv.NodeID)
 }
@@ -187,7 +187,7 @@ func (t *Transport) reportConnectionLost(node kv.NodeID, lane wire.Lane) {
 
 // maybeReportDataStall takes the error of a read or write on a connection with node. The kernel returns its timeout to only one of them.
 func (t *Transport) maybeReportDataStall(node kv.NodeID, lane wire.Lane, err error) {
-	if p := t.findPeer(node); p != nil && p.profile == &sameSiteProfile && lane == wire.DataLane && errors.Is(err, syscall.ETIMEDOUT) {
+	if lane == wire.DataLane && errors.Is(err, syscall.ETIMEDOUT) {
 		t.handler.ReportDataStall(node)
 	}
 }

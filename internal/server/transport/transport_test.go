@@ -155,9 +155,15 @@ func TestSenderAbandonsAConnectionThatMakesNoProgress(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("the operating system has no TCP_USER_TIMEOUT")
 	}
+	for _, crossSite := range []bool{false, true} {
+		t.Run(fmt.Sprintf("crossSite=%t", crossSite), func(t *testing.T) { checkStallIsReported(t, crossSite) })
+	}
+}
+
+func checkStallIsReported(t *testing.T, crossSite bool) {
 	listener := listenOnLoopback(t)
 	sender := startNode(t, newTestConfig(1))
-	sender.SetPeer(2, listener.Addr().String(), false)
+	sender.SetPeer(2, listener.Addr().String(), crossSite)
 	message := &wire.ChangeBatch{Commits: make([]byte, 1<<20)}
 	for range 32 {
 		sender.sendMessages(2, message)

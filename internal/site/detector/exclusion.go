@@ -91,7 +91,11 @@ func (d *Detector) recordSilence(p *peer) {
 // their own connection, so they pass an MTU black hole. A stall that a pause or a partition explains does not count.
 func (d *Detector) RecordDataStall(node kv.NodeID) {
 	p := d.findPeer(node)
-	if p == nil || d.clock >= p.direct.heardUntil {
+	if p == nil {
+		d.recordStandbyDataStall(node)
+		return
+	}
+	if d.clock >= p.direct.heardUntil {
 		return
 	}
 	if d.isExcluded(p) || !d.IsDead(node) && d.clock-p.exclusion.deadAt >= timing.SameSiteAckTimeout {

@@ -14,9 +14,9 @@ import (
 // leaders would hold the cut back until the whole primary refused writes, so it drains.
 type otherSiteContact struct {
 	heardUntil time.Duration
-	// standbyHeardUntil has the standby's nodes that have recently replied. reachableNodes lists them, and is never modified.
-	standbyHeardUntil map[uint32]time.Duration
-	reachableNodes    []uint32
+	// standbyLinks has the standby's nodes that have recently replied. reachableNodes lists those without a data stall, and is never modified.
+	standbyLinks   map[uint32]standbyLink
+	reachableNodes []uint32
 	// unsuspectedAt is the last time at which no peer had better contact.
 	unsuspectedAt time.Duration
 	isLostAlone   bool
@@ -24,6 +24,9 @@ type otherSiteContact struct {
 	probedAt, peerProbedAt time.Duration
 	wasProbed              bool
 }
+
+// standbyLink is a run of replies from a node of the standby. Times are on the detector's clock.
+type standbyLink struct{ heardSince, heardUntil, stallEndTime time.Duration }
 
 // RecordLinkProbe notes that a node of the other site has probed this node.
 func (d *Detector) RecordLinkProbe() { d.otherSite.probedAt, d.otherSite.wasProbed = d.clock, true }
@@ -53,18 +56,37 @@ func (d *Detector) RecordOtherSite() { d.otherSite.heardUntil = d.clock + timing
 
 // RecordStandbyNode notes that node, a member of the standby, has replied to this node.
 func (d *Detector) RecordStandbyNode(node kv.NodeID) {
-	if d.otherSite.standbyHeardUntil == nil {
-		d.otherSite.standbyHeardUntil = map[uint32]time.Duration{}
+	if d.otherSite.standbyLinks == nil {
+		d.otherSite.standbyLinks = map[uint32]standbyLink{}
 	}
-	d.otherSite.standbyHeardUntil[uint32(node)] = d.clock + timing.OtherSiteTimeout
+	link, exists := d.otherSite.standbyLinks[uint32(node)]
+	if !exists {
+		link.heardSince = d.clock
+	}
+	link.heardUntil = d.clock + timing.OtherSiteTimeout
+	d.otherSite.standbyLinks[uint32(node)] = link
+}
+
+// recordStandbyDataStall makes node count as unreachable, if it has replied for as long as the data has been unacknowledged.
+func (d *Detector) recordStandbyDataStall(node kv.NodeID) {
+	link, exists := d.otherSite.standbyLinks[uint32(node)]
+	if !exists || d.clock-link.heardSince < timing.CrossSiteAckTimeout {
+		return
+	}
+	if d.clock >= link.stallEndTime {
+		d.env.Logger().Warn("a node of the standby replies but acknowledges no data, and its link is not used; check the MTU of the path", "peer", node)
+	}
+	link.stallEndTime = d.clock + timing.CrossSiteStallHoldTime
+	d.otherSite.standbyLinks[uint32(node)] = link
 }
 
 func (d *Detector) hearsOtherSite() bool { return d.clock < d.otherSite.heardUntil }
 
 func (d *Detector) updateOtherSiteContact() {
 	contact := &d.otherSite
-	maps.DeleteFunc(contact.standbyHeardUntil, func(_ uint32, heardUntil time.Duration) bool { return d.clock >= heardUntil })
-	contact.reachableNodes = slices.Sorted(maps.Keys(contact.standbyHeardUntil))
+	maps.DeleteFunc(contact.standbyLinks, func(_ uint32, link standbyLink) bool { return d.clock >= link.heardUntil })
+	isStalled := func(node uint32) bool { return d.clock < contact.standbyLinks[node].stallEndTime }
+	contact.reachableNodes = slices.DeleteFunc(slices.Sorted(maps.Keys(contact.standbyLinks)), isStalled)
 	if !slices.ContainsFunc(d.peers, d.hasBetterContact) {
 		contact.unsuspectedAt = d.clock
 	}

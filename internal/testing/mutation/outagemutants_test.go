@@ -75,9 +75,14 @@ var outageMutants = []mutant{
 		replacement: `true || !m.holdsRefillsWithoutCut()`,
 	},
 	{
-		name: "P6 a node without a link keeps its streams", test: "TestWritesOutlastStandbyFault",
+		name: "P6 a node without a link keeps its streams", test: "TestOutageLogsOutlastPrimaryRestart",
 		original:    `leader == 0 || m.needsLogForLink(leader) {`,
 		replacement: `leader == 0 {`,
+	},
+	{
+		name: "P6 a data stall between the sites is ignored", test: "TestWritesOutlastDataStallBetweenSites",
+		original:    `d.recordStandbyDataStall(node)`,
+		replacement: ``,
 	},
 	{
 		name: "P6 a route to the primary is no contact", test: "TestStandbyBehindRoutesNeedsNoOutageLog",
@@ -90,7 +95,7 @@ var outageMutants = []mutant{
 		replacement: ``,
 	},
 	{
-		name: "O3 a node without a link is logged during a challenge", test: "TestWritesOutlastStandbyFaultAtPrimaryRestart",
+		name: "O3 a node without a link is logged during a challenge", test: "TestRunningReplicaAnswersChallengeForEmptyOutageLog",
 		original:    `(!m.hasPrimaryChallenge() || !m.state.Allows(version.V5))`,
 		replacement: `true`,
 	},

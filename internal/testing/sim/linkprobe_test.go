@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -59,5 +60,31 @@ func TestStandbyBehindRoutesNeedsNoOutageLog(t *testing.T) {
 			o.fail(promotableCutCheck, "the standby has the outage logs %v, expected none beside working routes", o.getState().OutageLogs)
 		}
 		o.requireProcedure(o.process, o.listMachines(east)[0], pb.ProcedureKind_SWITCHOVER)
+	})
+}
+
+// One pair of nodes passes only control messages, as across an MTU black hole. The sender gets the kernel's timeouts.
+func TestWritesOutlastDataStallBetweenSites(t *testing.T) {
+	runOutageScript(t, Options{standbyShapes: []siteShape{{3, 1}, {2, 1}, {3, 3}}}, func(o standbyOutage) {
+		var sender, receiver *machine
+		isTimeoutPending := false
+		o.faults.undos = append(o.faults.undos, o.dropMessages(func(from, to *machine, message wire.Message) bool {
+			if sender == nil && isBetweenSites(from, to, message) && isMessageOfType[*wire.ChangeBatch](message) && message.(*wire.ChangeBatch).UpTo != 0 {
+				sender, receiver = from, to
+			}
+			isDropped := from == sender && to == receiver && wire.GetLane(message) == wire.DataLane
+			if isDropped && !isTimeoutPending {
+				isTimeoutPending = true
+				o.startProcess(func(p *process) {
+					if p.sleep(timing.CrossSiteAckTimeout); sender.instance != nil {
+						sender.instance.deliver(sender.settings.ID, &wire.ConnectionLost{Node: uint32(receiver.settings.ID), IsDataStall: true})
+					}
+					isTimeoutPending = false
+				})
+			}
+			return isDropped
+		}))
+		o.process.sleep(timing.CrossSiteAckTimeout)
+		o.requireCommitsForLagLimits()
 	})
 }

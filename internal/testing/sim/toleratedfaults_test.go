@@ -134,6 +134,16 @@ func TestWritesOutlastStandbyFaultAtRestartOfBothSites(t *testing.T) {
 	})
 }
 
+func TestRunningReplicaAnswersChallengeForEmptyOutageLog(t *testing.T) {
+	runToleratedFaults(t, runningNodeFaults, func(o standbyOutage, inject func()) {
+		allowStart := o.dropMessages(isOutageLogStart)
+		inject()
+		o.getHolder()
+		restartAfter(o.process, 0, o.listMachines(east)...)
+		allowStart()
+	})
+}
+
 // These are the remaining cases of the two tests above. Only the stopped node could show that the primary's disks were not reverted (O3).
 func TestWritesOutlastStoppedStandbyNodeAtPrimaryRestart(t *testing.T) {
 	t.Parallel()
