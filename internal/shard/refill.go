@@ -186,7 +186,9 @@ func (l *standbyLeader) describeRefill(report *wire.ShardReport, c *catchUp) {
 	if report.Refill == wire.Refill_REFILL_STAGED {
 		report.RefillDigest = c.sourceHistory.GetEndDigest()
 	}
-	report.CheckedTimestamp, report.IsReadingOutageLog = uint64(l.getCheckedTimestamp()), l.hasOutageLogs() && !l.outage.hasGap && c == nil
+	// The cut waits for a reading replica, and one without disk space would hold it until an operator acts.
+	isReading := l.hasOutageLogs() && !l.outage.hasGap && c == nil && l.budgets.hasSpaceForStream(l.site.SiteState)
+	report.CheckedTimestamp, report.IsReadingOutageLog = uint64(l.getCheckedTimestamp()), isReading
 	report.HasDamagedOutageLog, report.LastIncarnationId = l.hasDamagedOutageLog(), l.state.GetLastIncarnationID()
 	report.AppliedEarliestWallTime = l.state.GetEarliestWallTime(l.state.Applied())
 	report.IsStreaming = report.Refill == wire.Refill_REFILL_NONE && l.isReceiving() && l.getFreeBacklogBytes() > 0 && l.budgets.hasSpaceForStream(l.site.SiteState)

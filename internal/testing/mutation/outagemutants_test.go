@@ -85,6 +85,11 @@ var outageMutants = []mutant{
 		replacement: ``,
 	},
 	{
+		name: "P6 the cut waits for a returned replica without disk space", test: "TestWritesOutlastReturnedNodeWithoutSpace",
+		original:    `c == nil && l.budgets.hasSpaceForStream(l.site.SiteState)`,
+		replacement: `c == nil`,
+	},
+	{
 		name: "P6 a route to the primary is no contact", test: "TestStandbyBehindRoutesNeedsNoOutageLog",
 		original:    `a.detector.RecordReverseRoute(from, intermediate); isStandby(a.state)`,
 		replacement: `a.detector.RecordReverseRoute(from, intermediate); false`,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 func (s *simulation) setStandbyDiskSpaceLow(isLow bool) {
@@ -52,5 +53,19 @@ func TestSuspensionOutlastsLowStandbyDisk(t *testing.T) {
 		p.sleep(5 * time.Second)
 		s.requireLimitLifted(true, "after an outage of the link")
 		s.requireLimitLiftedUntilSpaceIsFree(p)
+	})
+}
+
+func TestWritesOutlastReturnedNodeWithoutSpace(t *testing.T) {
+	runOutageScript(t, Options{}, func(o standbyOutage) {
+		o.failed.crash(false)
+		o.waitForOutageLogs()
+		stats := &o.failed.disk.Stats
+		stats.LowSpace, stats.CriticalSpace = true, true
+		o.failed.start()
+		o.process.sleep(timing.SnapshotLifetime + timing.CheckpointInterval)
+		o.requireCommitsForLagLimits()
+		stats.LowSpace, stats.CriticalSpace = false, false
+		o.waitForCatchUp()
 	})
 }
