@@ -48,10 +48,11 @@ func AreSitesArbiters(state *wire.SiteState) bool {
 }
 
 // ReplaceInstance makes state that of a new instance. The claim and the proposal stay with the old one, which may still be running.
-func ReplaceInstance(state *wire.SiteState, instanceID uint64) {
+// If succession is nil, an earlier one stays, because it is a fact about its predecessor.
+func ReplaceInstance(state *wire.SiteState, instanceID uint64, succession *wire.Succession) {
 	if state.InstanceId = instanceID; state.Arbitration != nil {
 		site := state.Arbitration
-		site.ClaimId, site.Proposal, site.RestoreClaim, site.Succession = 0, nil, nil, nil
+		site.ClaimId, site.Proposal, site.RestoreClaim, site.Succession = 0, nil, nil, cmp.Or(succession, site.Succession)
 	}
 }
 

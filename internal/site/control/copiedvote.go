@@ -1,9 +1,6 @@
 package control
 
 import (
-	"slices"
-
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
@@ -24,23 +21,6 @@ func (n *nodeView) markCopiedVote(record *wire.ControlRecord) {
 	default:
 		record.MarksRecovery = true
 	}
-}
-
-// mayLostVotersBePromoted reports whether the voters that this standby is about to give up could take over without the surviving nodes.
-func (a *Agent) mayLostVotersBePromoted() bool {
-	now, replica := a.env.Now(), a.lifecycle.group.replica
-	if now < a.recoveryOverrideExpiry || !replica.AreLostVotersMajority() {
-		return false
-	}
-	// They could have moved the survivors' shards, but only with the primary, which would then know a later summary.
-	isStateCurrent := a.link.hasRecordedNoLaterSummary(a.state, now)
-	hasOwnDisk := slices.Contains(replica.AppliedPosition().Voters, replica.ID()) && !replica.IsSuspect()
-	// An initialized node has the mark of a replacement only once it has the state.
-	isNeededPeer := func(node kv.NodeID, last *wire.Heartbeat) bool {
-		return last.GetStateVersion() == a.state.Version && !a.detector.IsDead(node) && !a.restore.HasUncheckedDisk(node) && a.hasOnlyReplica(node)
-	}
-	hasNeededNode := hasOwnDisk && a.isNeededForPromotion() || a.detector.HasMatchingPeer(isNeededPeer)
-	return !isStateCurrent || !hasNeededNode
 }
 
 // isOfOtherInstance reports whether the group has never held the vote of state, which it has from a node outside the group.
@@ -92,11 +72,8 @@ func (l *leader) maybeProposeVoteChange() {
 // recordRestoredVote precedes the proposal of next, so a restored group casts no vote that passes for that of its originals.
 func (l *leader) recordRestoredVote(next *wire.SiteState) {
 	if l.needsNewInstance(next) {
-		arbiter.ReplaceInstance(next, l.env.Random()|1)
-		next.InstanceProcessIds, l.neededNodeDeadline = l.restore.ListRestoredProcessIDs(), 0
-		if node := l.findNeededNode(); node != 0 {
-			next.Arbitration.Succession = &wire.Succession{PredecessorId: l.state.InstanceId, SummaryVersion: l.state.SummaryVersion, NeededNode: uint32(node)}
-		}
+		arbiter.ReplaceInstance(next, l.env.Random()|1, l.beginSuccession())
+		next.InstanceProcessIds = l.restore.ListRestoredProcessIDs()
 	} else if l.hasNeededNodeFollowed() {
 		next.Arbitration.Succession.NeededNode = 0
 	}

@@ -66,8 +66,6 @@ type leader struct {
 	// announcementID has been the site's wire.Suspension.AnnouncementId since announcementSeenAt.
 	announcementID     uint64
 	announcementSeenAt time.Duration
-	// neededNodeDeadline ends the wait of awaitsNeededNode. It is zero before that wait.
-	neededNodeDeadline time.Duration
 	// revokedClaimID has been the result of failover.GetRevokedClaimID since revocationSeenAt.
 	revokedClaimID   uint64
 	revocationSeenAt time.Duration
@@ -259,7 +257,7 @@ func (l *leader) observe() failover.Observation {
 
 // proposeState replicates next, which may be nil.
 func (l *leader) proposeState(next *wire.SiteState) {
-	if next == nil || l.isUnvouched || l.awaitsNeededNode() {
+	if next == nil || l.isUnvouched {
 		return
 	}
 	if next.InstanceId == 0 {

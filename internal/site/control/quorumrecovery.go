@@ -108,8 +108,10 @@ func (a *Agent) maybeRecoverQuorum() {
 		record.EpochCeiling = uint64(a.findHighestEpoch() + quorumRecoveryEpochGap)
 	} else {
 		record.Cut = a.progress.Cut
-		if a.mayLostVotersBePromoted() {
-			a.markCopiedVote(record)
+		if replica.AreLostVotersMajority() && a.env.Now() >= a.recoveryOverrideExpiry {
+			if a.markCopiedVote(record); record.NewInstanceId != 0 {
+				record.Succession = a.beginSuccession()
+			}
 		}
 	}
 	a.lifecycle.closeGroup()

@@ -4,27 +4,32 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // No promotion can do without the host of a shard's only replica, the needed node. If that has followed a
 // standby's new instance on its own disk, the predecessor can use no vote, and the primary admits the new instance alone.
 
-// listNeededNodes returns the live hosts of only replicas that have their own disks, unless the predecessor may have begun to do without them.
-func (n *nodeView) listNeededNodes() (nodes []kv.NodeID) {
+// beginSuccession returns the proof for the instance that replaces the current one. It is nil if that one is not the
+// record's standby, may have begun to do without its needed nodes, or has left none with its own disk.
+//
+// It never waits for a heartbeat, because the marks of replaced and restored disks end under a working control leader.
+func (n *nodeView) beginSuccession() *wire.Succession {
 	state := n.state
-	if state.Mode.Role != wire.Role_ROLE_STANDBY || wire.IsRunning(state.SiteProcedure) || state.MembershipTarget != nil || state.Arbitration == nil {
+	isIdle := state.Mode.Role == wire.Role_ROLE_STANDBY && !wire.IsRunning(state.SiteProcedure)
+	if !isIdle || state.Arbitration == nil || state.GetArbiterRecord().GetStandbyInstanceId() != state.InstanceId {
 		return nil
 	}
 	for index, shard := range state.Shards {
 		node := kv.NodeID(shard.Nodes[0])
-		isOnlyReplica := isOnlyReplicaOn(shard, node) && len(state.ListOutageLogs(kv.ShardID(index))) == 0
-		if isOnlyReplica && !n.restore.HasUncheckedDisk(node) && !n.detector.IsDead(node) && !slices.Contains(nodes, node) {
-			nodes = append(nodes, node)
+		isOnlyReplica := isOnlyReplicaOn(shard, node) && len(state.ListOutageLogs(kv.ShardID(index))) == 0 &&
+			!slices.Contains(state.MembershipTarget.GetLost(), uint32(node))
+		// A node with a later state may have taken part in a promotion.
+		if isOnlyReplica && !n.restore.HasUncheckedDisk(node) && !n.detector.IsDead(node) && n.findStateVersion(node) == state.Version {
+			return &wire.Succession{PredecessorId: state.InstanceId, SummaryVersion: state.SummaryVersion, NeededNode: uint32(node)}
 		}
 	}
-	return nodes
+	return nil
 }
 
 // findStateVersion returns the version of the newest state that node is known to have.
@@ -33,27 +38,6 @@ func (n *nodeView) findStateVersion(node kv.NodeID) uint64 {
 		return n.state.Version
 	}
 	return n.detector.GetHeartbeat(node).GetStateVersion()
-}
-
-// findNeededNode returns zero, or a needed node with this node's state. One with a later state may have taken part in a promotion.
-func (n *nodeView) findNeededNode() kv.NodeID {
-	for _, node := range n.listNeededNodes() {
-		if n.findStateVersion(node) == n.state.Version {
-			return node
-		}
-	}
-	return 0
-}
-
-// awaitsNeededNode delays a new instance while the heartbeat of a needed node may be on its way.
-func (l *leader) awaitsNeededNode() bool {
-	if !l.needsNewInstance(l.state) || len(l.listNeededNodes()) == 0 || l.findNeededNode() != 0 {
-		return false
-	}
-	if l.neededNodeDeadline == 0 {
-		l.neededNodeDeadline = l.env.Now() + timing.ControlWarmUpTime
-	}
-	return l.env.Now() < l.neededNodeDeadline
 }
 
 // hasNeededNodeFollowed reports whether the state's wire.Succession can be completed.

@@ -66,8 +66,7 @@ func TestPrimaryAdmitsSuccessorOnlyWithCompleteProof(t *testing.T) {
 			succession := &wire.Succession{PredecessorId: standby.state.InstanceId, SummaryVersion: standby.state.SummaryVersion}
 			test.change(succession)
 			next := standby.state.CloneSuccessor()
-			arbiter.ReplaceInstance(next, successorID)
-			next.Arbitration.Succession = succession
+			arbiter.ReplaceInstance(next, successorID, succession)
 			standby.commitState(next)
 			primary.runBoth(time.Second)
 			require.Equal(t, test.isAdmitted, primary.state.GetArbiterRecord().StandbyInstanceId == successorID)

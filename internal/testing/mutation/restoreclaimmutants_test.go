@@ -36,7 +36,7 @@ func init() {
 			name: "A8 any host of a replica is a needed node", test: "TestRestoredStandbyIsAdmittedOnlyBesideNeededNode",
 			original: `node := kv.NodeID(shard.Nodes[0])
 		isOnlyReplica := isOnlyReplicaOn(shard, node) &&`,
-			replacement: `node := kv.NodeID(slices.Max(shard.Nodes))
+			replacement: `node := kv.NodeID(max(shard.Nodes[0], shard.Nodes[len(shard.Nodes)/2], shard.Nodes[len(shard.Nodes)-1]))
 		isOnlyReplica :=`,
 		},
 		{

@@ -19,8 +19,8 @@ func init() {
 		},
 		{
 			name: "A8 a re-formed standby keeps its vote", test: "TestReformedStandbyKeepsOnlyVoteThatLostNodesCannotUse",
-			original:    `if a.mayLostVotersBePromoted() {`,
-			replacement: `if false && a.mayLostVotersBePromoted() {`,
+			original:    `if replica.AreLostVotersMajority() &&`,
+			replacement: `if false && replica.AreLostVotersMajority() &&`,
 		},
 		{
 			name: "A8 an initialized voter counts as its predecessor", test: "TestStandbyOnReplacedDisksHasNoVote",

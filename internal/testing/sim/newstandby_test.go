@@ -68,6 +68,7 @@ func TestReformedStandbyKeepsOnlyVoteThatLostNodesCannotUse(t *testing.T) {
 				require.NoError(t, checkScriptAlone(Options{hasWitness: hasWitness, standbyShapes: []siteShape{shape}}, func(s *simulation, p *process) {
 					s.monitor.arbitration.isAdmissionBlocked, s.faults.hasLostStandbyData = true, true
 					healWitness := s.cutLocations(east, witnessLocation)
+					instanceID := s.monitor.siteStates[west].InstanceId
 					s.wipeDisks(s.listMembers(west)[1:]...)
 					if p.sleep(s.getLeaseExpiryTime() + 5*time.Second); shape == (siteShape{3, 3}) {
 						s.requireNoService(p, east)
@@ -77,6 +78,9 @@ func TestReformedStandbyKeepsOnlyVoteThatLostNodesCannotUse(t *testing.T) {
 						}
 					}
 					s.requireService(p, east)
+					s.waitForEast(p, "a record without the lost nodes, which may be granting leases", func(state *wire.SiteState) bool {
+						return state.GetArbiterRecord().StandbyInstanceId != instanceID
+					})
 				}))
 			})
 		}
