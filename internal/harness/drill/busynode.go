@@ -22,9 +22,6 @@ const (
 	// saturatingCostShare is a request's cost over the time between a shard's commits. A commit makes
 	// several requests, so each shard saturates its worker, whatever their number.
 	saturatingCostShare = 0.5
-	// A node that has led no shard for leadershipLossDuration cannot shed. It gets at most maxOverloadCount overloads per step.
-	leadershipLossDuration = 5 * time.Second
-	maxOverloadCount       = 2
 )
 
 func configureBusyNode(options *localcluster.Options) {
@@ -77,40 +74,20 @@ func (t *trial) saturateNode(node kv.NodeID, overload faults.Set) {
 
 // overloadUntilShedding waits until node leads, and gives it overload until it has shed a leadership.
 func (t *trial) overloadUntilShedding(node kv.NodeID, overload faults.Set) {
-	for range maxOverloadCount {
-		if t.tryOverload(node, overload) {
-			return
-		}
-		t.logf("node %d has lost its leaderships before it has shed one", node)
-		t.setFaults(faults.Set{}, node)
-	}
-	t.fail("node %d has lost its leaderships in %d overloads without shedding one", node, maxOverloadCount)
-}
-
-// tryOverload reports whether node has shed a leadership. It returns false once node has none left to shed, for example after a stall of its machine.
-func (t *trial) tryOverload(node kv.NodeID, overload faults.Set) (hasShed bool) {
 	nodes, primaries := []kv.NodeID{node}, t.listPrimaryNodes()
 	// The previous overload may still be shedding the node's last leadership, and none returns to an overloaded node.
 	t.sleep(2 * time.Second)
 	t.waitUntilLeading(node)
 	shedBefore, waitsBefore := t.fetchMetric(nodes, "shed_leaderships_total"), t.fetchMetric(primaries, "prepare_window_waits_total")
 	t.setFaults(overload, node)
-	lastLeadingTime := t.getTime()
 	t.waitUntil(fmt.Sprintf("node %d to shed a leadership", node), func(context.Context) error {
-		if hasShed = t.fetchMetric(nodes, "shed_leaderships_total") > shedBefore; hasShed {
+		if t.fetchMetric(nodes, "shed_leaderships_total") > shedBefore {
 			return nil
 		}
-		ledCount := countLedShards(t.fetchStatus(node), node)
-		if ledCount > 0 {
-			lastLeadingTime = t.getTime()
-		} else if t.getTime()-lastLeadingTime >= leadershipLossDuration {
-			return nil
-		}
-		return fmt.Errorf("it leads %d shards", ledCount)
+		return fmt.Errorf("it leads %d shards", countLedShards(t.fetchStatus(node), node))
 	})
 	t.report.Details["shed_count"] += t.fetchMetric(nodes, "shed_leaderships_total") - shedBefore
 	t.report.Details["window_wait_count"] += t.fetchMetric(primaries, "prepare_window_waits_total") - waitsBefore
-	return hasShed
 }
 
 // selectFellowVoter returns a random node that shares a shard with node.
