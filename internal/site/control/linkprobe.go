@@ -54,7 +54,8 @@ func (a *Agent) maybeForwardLinkProbe(node kv.NodeID) {
 
 func (a *Agent) receiveLinkProbe(from kv.NodeID, probe *wire.LinkProbe) {
 	if intermediate := kv.NodeID(probe.Intermediate); intermediate != 0 {
-		if remoteNodes := a.state.ListRemoteNodes(); slices.Contains(remoteNodes, from) && slices.Contains(remoteNodes, intermediate) {
+		remoteNodes, isOutranked := a.state.ListRemoteNodes(), !isStandby(a.state) && a.detector.HasPathToStandbyNode(from)
+		if !isOutranked && slices.Contains(remoteNodes, from) && slices.Contains(remoteNodes, intermediate) {
 			// A primary's node selects only an intermediate that gets this node's replies, so the probe proves both directions.
 			if a.detector.RecordReverseRoute(from, intermediate); isStandby(a.state) {
 				a.detector.RecordOtherSite()

@@ -36,6 +36,8 @@ func (d *Detector) updateCrossSiteRoutes() {
 			route, exists := d.crossSiteRoutes[kv.NodeID(node)]
 			if !exists {
 				route = crossSiteRoute{intermediate: p.node, startTime: d.clock + timing.OtherSiteTimeout}
+			} else if !d.IsPeer(route.intermediate) {
+				route.intermediate = p.node
 			}
 			// Another peer takes over only after the intermediate has failed to renew the route, because a change reorders messages.
 			isRenewalOverdue := route.endTime-d.clock <= timing.OtherSiteTimeout-timing.NodeSilenceTimeout
@@ -75,4 +77,10 @@ func (d *Detector) ForwardLinkProbe(node kv.NodeID) (intermediate kv.NodeID, for
 // RecordReverseRoute notes that origin reaches this node through intermediate. Both must be members of the other site.
 func (d *Detector) RecordReverseRoute(origin, intermediate kv.NodeID) {
 	d.crossSiteRoutes[origin] = crossSiteRoute{intermediate: intermediate, endTime: d.clock + timing.OtherSiteTimeout}
+}
+
+// HasPathToStandbyNode reports whether node replies directly, or this node has selected a route to it. Either outranks
+// a route that node has selected, which would keep it from learning that it has contact.
+func (d *Detector) HasPathToStandbyNode(node kv.NodeID) bool {
+	return slices.Contains(d.otherSite.reachableNodes, uint32(node)) || d.IsPeer(d.crossSiteRoutes[node].intermediate)
 }

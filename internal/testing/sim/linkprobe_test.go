@@ -51,7 +51,10 @@ func TestWritesSurviveAnyFailedConnectionBetweenSites(t *testing.T) {
 
 // Each node of the primary loses a different node of the standby, so one of those hears the control leader only through a route.
 func TestStandbyBehindRoutesNeedsNoOutageLog(t *testing.T) {
-	runOutageScript(t, Options{standbyShapes: []siteShape{{3, 1}}}, func(o standbyOutage) {
+	t.Parallel()
+	runSeeds(t, Options{standbyShapes: []siteShape{{3, 1}}}, func(s *simulation, p *process) {
+		p.sleep(3 * time.Second)
+		o := s.newStandbyOutage(p)
 		getIndex := func(m *machine) int { return slices.Index(o.listMachines(m.settings.Site), m) % 3 }
 		o.faults.undos = append(o.faults.undos, o.dropMessages(func(from, to *machine, message wire.Message) bool {
 			return isBetweenSites(from, to, message) && getIndex(from) == getIndex(to)
@@ -60,7 +63,7 @@ func TestStandbyBehindRoutesNeedsNoOutageLog(t *testing.T) {
 			o.fail(promotableCutCheck, "the standby has the outage logs %v, expected none beside working routes", o.getState().OutageLogs)
 		}
 		o.requireProcedure(o.process, o.listMachines(east)[0], pb.ProcedureKind_SWITCHOVER)
-	})
+	}, 10)
 }
 
 // One pair of nodes passes only control messages, as across an MTU black hole. The sender gets the kernel's timeouts.
