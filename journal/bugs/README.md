@@ -3,6 +3,7 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [Clients' connections outlived the node's own certificate](expired-node-certificate-keeps-clients.md)
 - [A gateway read from a shard's rolled-back former majority](gateway-follows-second-majority.md)
 - [`undo` accepted a window that ended at a lost commit](undo-accepts-unlogged-lost-commits.md)
 - [One damaged segment made every earlier window impossible to undo](undo-fails-behind-damaged-segment.md)
