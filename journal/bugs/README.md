@@ -3,6 +3,14 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [A restored primary served beside the machines that it was copied from](restored-primary-serves-beside-originals.md)
+- [Two restored disks of a five-node standby stopped the primary](restored-standby-minority-stops-primary.md)
+- [A restore of both sites left both down if the primary's copy was the older one](older-primary-copy-stops-both-sites.md)
+- [A restart of the primary beside a disconnected standby node stopped all writes](restart-beside-running-standby-node.md)
+- [A second fork beside a dead standby node stopped all writes](second-fork-stops-writes.md)
+- [An unforced removal ended the cut by re-forming the control group](control-recovery-ends-cut.md)
+- [A stalled data path between the sites stopped all writes](data-stall-between-sites.md)
+- [A returning standby node without disk space stopped all writes](returned-node-without-space-stops-writes.md)
 - [Clients' connections outlived the node's own certificate](expired-node-certificate-keeps-clients.md)
 - [A gateway read from a shard's rolled-back former majority](gateway-follows-second-majority.md)
 - [`undo` accepted a window that ended at a lost commit](undo-accepts-unlogged-lost-commits.md)
@@ -20,7 +28,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A replaced standby that hears of no replacement serves its frozen rows](isolated-replaced-standby-serves-reads.md)
 - [An empty standby node granted leases for its predecessor](empty-node-beside-copy-grants-leases.md)
 - [A copy from before a switchover revived a replaced primary](former-primary-copy-revives-primary.md)
-- [A standby node behind a forwarded link blocks promotions](forwarded-standby-never-promotable.md)
+- [A standby node behind a forwarded link blocked promotions](forwarded-standby-never-promotable.md)
 - [Initialized and restored control groups inherited their site's vote](replaced-control-group-inherits-vote.md)
 - [A restored primary passed its history check against an empty outage log](restored-primary-passes-check-against-empty-log.md)
 - [A replica that returns during a second fork skips its outage logs](second-fork-drops-outage-logs.md)
