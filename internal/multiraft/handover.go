@@ -22,6 +22,11 @@ func (s *replicaState) IsOfferedLeadership() bool {
 	return s.offer.isOffered && !s.isRaftLeader() && s.hasLiveLeader()
 }
 
+// FollowsWithoutVote reports whether the replica has a live leader that the other voters have elected.
+func (s *replicaState) FollowsWithoutVote() bool {
+	return s.status.GetVote() == raft.None && s.hasLiveLeader()
+}
+
 // SetDeclinesLeadership sets the answer to the leader's offers. It does not affect elections.
 func (s *replicaState) SetDeclinesLeadership(isDeclined bool) { s.offer.isDeclined = isDeclined }
 

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -37,6 +39,18 @@ func (s *shipper) mayStartOutageLog(ack *wire.StreamAck) bool {
 	isChecked := s.getProgress().Cut != 0 && !s.isShippingHeld()
 	// A promotion decides against whatever else the other site has up to the fork (H4).
 	return isChecked || ack.Received <= s.state.Mode().ForkTimestamp || s.state.MatchesProof(kv.Timestamp(ack.Received), ack.StartProof)
+}
+
+// wouldBlockOutageLog reports whether this replica could not start an outage log as the leader, and another one safely can (O3).
+// That takes a leader whose election owes nothing to this disk, and no silent voter that may know a later one.
+func (r *replica) wouldBlockOutageLog() bool {
+	site := r.site
+	if !site.isProcessUnchecked() || !site.GetMode().GetRole().IsPrimary() || !site.IsLimitEnforced() {
+		return false
+	}
+	hasSilentVoter := slices.ContainsFunc(r.raft.AppliedPosition().Voters, func(voter uint64) bool { return site.isDead(kv.NodeOfReplica(voter)) })
+	r.hasFollowedWithoutVote = r.hasFollowedWithoutVote || r.raft.FollowsWithoutVote()
+	return r.hasFollowedWithoutVote && !hasSilentVoter && wire.IsOutageLogLayout(site.Remote.GetReplicaCount(), len(site.remoteNodes))
 }
 
 // receivePassiveAck checks the history of a replica that needs a refill, and leaves the stream to its subscriber.

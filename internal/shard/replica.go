@@ -47,6 +47,8 @@ type replica struct {
 	isPolled bool
 	// hasRetiredLog is set while a retired replica deletes its log.
 	hasRetiredLog bool
+	// hasFollowedWithoutVote means that the replica has had a leader that the other voters elected, while its process was unchecked.
+	hasFollowedWithoutVote bool
 }
 
 // newReplica connects the parts. It may run outside the loop.

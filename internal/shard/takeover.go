@@ -43,7 +43,7 @@ func (p *takeoverPacer) paceTakeovers(replicas []*replica, now time.Duration) {
 		p.maybeBuildIndex(p.replica)
 	}
 	for _, r := range replicas {
-		r.raft.SetDeclinesLeadership(r.needsPreparation() && (r != p.replica || !r.store.IsIndexed()))
+		r.raft.SetDeclinesLeadership(r.needsPreparation() && (r != p.replica || !r.store.IsIndexed()) || r.wouldBlockOutageLog())
 	}
 }
 

@@ -30,6 +30,11 @@ func (*FormationRequest) Kind() Kind { return 118 }
 // Kind implements Message.
 func (*ReplacementReport) Kind() Kind { return 119 }
 
+// IsOutageLogLayout reports whether a standby of that size keeps outage logs. With fewer than three nodes, its control group has no majority without a dead one.
+func IsOutageLogLayout(replicaCount uint32, nodeCount int) bool {
+	return replicaCount == 1 && nodeCount >= 3
+}
+
 // ListOutageLogs returns the logs of shard, oldest first. Callers must not modify the result.
 func (state *SiteState) ListOutageLogs(shard kv.ShardID) []*OutageLog {
 	logs := state.GetOutageLogs()

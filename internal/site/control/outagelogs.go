@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// With fewer nodes than minOutageLogNodeCount, the control group has no majority without the dead one.
-	minOutageLogNodeCount = 3
 	// maxOutageLogCount bounds the logs of one shard. Each failure of its holder adds one.
 	maxOutageLogCount = 64
 	// liveNodeDelayFactor lets a running node open its replica, or end a small refill, without a log.
@@ -68,7 +66,7 @@ func (l *leader) appendOutageLog(logs []*wire.OutageLog, shard kv.ShardID, holde
 }
 
 func (n *nodeView) hasOutageLogLayout() bool {
-	return n.state.GetEffectiveReplicaCount() == 1 && len(n.localNodes) >= minOutageLogNodeCount
+	return wire.IsOutageLogLayout(n.state.GetEffectiveReplicaCount(), len(n.localNodes))
 }
 
 func (l *leader) mayOpenOutageLogs() bool {

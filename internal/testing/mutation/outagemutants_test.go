@@ -90,6 +90,11 @@ var outageMutants = []mutant{
 		replacement: `c == nil`,
 	},
 	{
+		name: "O3 an unchecked process takes a leadership from a checked one", test: "TestUncheckedNodeLeavesOutageLogToItsLeader",
+		original:    ` || r.wouldBlockOutageLog()`,
+		replacement: ``,
+	},
+	{
 		name: "P6 a route to the primary is no contact", test: "TestStandbyBehindRoutesNeedsNoOutageLog",
 		original:    `a.detector.RecordReverseRoute(from, intermediate); isStandby(a.state)`,
 		replacement: `a.detector.RecordReverseRoute(from, intermediate); false`,

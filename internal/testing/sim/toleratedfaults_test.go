@@ -144,11 +144,27 @@ func TestRunningReplicaAnswersChallengeForEmptyOutageLog(t *testing.T) {
 	})
 }
 
-// These are the remaining cases of the two tests above. Only the stopped node could show that the primary's disks were not reverted (O3).
+// restartBeforeOutageLogs restarts the first restartCount replicas of shard 0 in turn, its leader first, and delays the logs until the leaderships are balanced.
+func (o standbyOutage) restartBeforeOutageLogs(inject func(), restartCount int) {
+	defer o.dropMessages(isOutageLogStart)()
+	inject()
+	leader, followers := o.splitReplicasOfFirstShard()
+	for _, m := range append([]*machine{leader}, followers...)[:restartCount] {
+		restartAfter(o.process, time.Second, m)
+		o.process.sleep(6 * time.Second)
+	}
+}
+
+func TestUncheckedNodeLeavesOutageLogToItsLeader(t *testing.T) {
+	runToleratedFaults(t, stoppedNodeFaults, func(o standbyOutage, inject func()) { o.restartBeforeOutageLogs(inject, 1) })
+}
+
+// These are the remaining cases of the tests above. Only the stopped node could show that the primary's disks were not reverted (O3).
 func TestWritesOutlastStoppedStandbyNodeAtPrimaryRestart(t *testing.T) {
 	t.Parallel()
 	for _, fault := range stoppedNodeFaults {
-		for _, restart := range []func(standbyOutage){standbyOutage.restartPrimary, standbyOutage.restartBothSites} {
+		restartInTurn := func(o standbyOutage) { o.restartBeforeOutageLogs(func() {}, 2) }
+		for _, restart := range []func(standbyOutage){standbyOutage.restartPrimary, standbyOutage.restartBothSites, restartInTurn} {
 			knownissue.RequireFailure(t, "^"+writeProgressCheck+".*ROLE_STANDBY and the outage logs .id", checkSeeds(func(seed uint64) error {
 				return checkScriptAlone(Options{Seed: seed, standbyShapes: outageShapes}, func(s *simulation, p *process) {
 					o := s.newStandbyOutage(p)
