@@ -86,6 +86,9 @@ func (t *requestTable) registerRead(request *shardRequest, read *wire.Read) {
 	read.Timestamp, read.Timeline = uint64(call.timestamp), t.view.getTimeline()
 	read.StrictByteLimit, request.isLarge = true, call.reservation.isLarge()
 	read.Standby, read.Pinned = call.readPoint.GetStandby(), call.readPoint.GetPinned()
+	if read.Range != nil || read.Pinned {
+		read.Caller = call.caller.getNameHash()
+	}
 }
 
 func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {

@@ -41,19 +41,24 @@ func TestLargeConditionLoadsNoValueOfOtherConditions(t *testing.T) {
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(rowCount*valueBytes/4))
 }
 
+// newClusterWithLargeRow returns a leader that runs one scan at a time, and a constructor of such scans.
+func newClusterWithLargeRow(t *testing.T, isPinned bool) (*testCluster, *testNode, func(id uint64) *wire.Read) {
+	c := newClusterWithDurablePins(t)
+	c.commit(newPut("a", "small"), newPut("b", strings.Repeat("x", 1<<20)))
+	leader, pin := c.waitForLeader(c.primary), c.newPin()
+	c.requirePinResult(leader, pin, noFailure)
+	newScan := func(id uint64) *wire.Read {
+		return &wire.Read{RequestId: id, Timestamp: pin.Timestamp, Timeline: pin.Timeline, Pinned: isPinned, Range: &plimsollv1.KeyRange{}, RowLimit: 1}
+	}
+	require.Len(t, c.requestResult(leader, newScan(0)).Rows, 1)
+	return c, leader, newScan
+}
+
 func TestScansThatStopAtLargeRowRunOneAtATime(t *testing.T) {
 	for _, isPinned := range []bool{false, true} {
 		t.Run(fmt.Sprint("pinned=", isPinned), func(t *testing.T) {
 			const scanCount = 40
-			c := newClusterWithDurablePins(t)
-			c.commit(newPut("a", "small"), newPut("b", strings.Repeat("x", 1<<20)))
-			leader, pin := c.waitForLeader(c.primary), c.newPin()
-			c.requirePinResult(leader, pin, noFailure)
-			newScan := func(id uint64) *wire.Read {
-				return &wire.Read{RequestId: id, Timestamp: pin.Timestamp, Timeline: pin.Timeline, Pinned: isPinned, Range: &plimsollv1.KeyRange{}, RowLimit: 1}
-			}
-			require.Len(t, c.requestResult(leader, newScan(0)).Rows, 1)
-
+			c, leader, newScan := newClusterWithLargeRow(t, isPinned)
 			leader.env.HoldsJobs = true
 			for index := range uint64(scanCount) {
 				c.send(leader, newScan(index+1))

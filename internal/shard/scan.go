@@ -18,9 +18,6 @@ const (
 	// rows from each, which costs little more than starting the job.
 	maxShortScanRowCount = 16
 	maxBatchScanCount    = 16
-	// A worker exceeds maxRunningScanJobs by at most one job of short scans per replica.
-	maxRunningScanJobs    = 8
-	maxWaitingScansPerJob = 2048
 	// maxKeyPageScannedBytes ends a page of keys, whose job still decodes the values.
 	maxKeyPageScannedBytes = 4 << 20
 )
@@ -29,23 +26,6 @@ const (
 type pendingScan struct {
 	read *read
 	job  *storage.Scan
-}
-
-// scanQueue bounds the running jobs of a worker's scans. A scan that meets a large row decodes
-// megabytes even if it returns nothing, so a burst of jobs would take the node's memory and cores.
-type scanQueue struct {
-	runningCount, maxRunningCount int
-	// waiting resumes the reads that found the queue saturated.
-	waiting []func()
-}
-
-// scanQueues keeps the scans of replicas that have met large rows from delaying the others.
-// Reads of pinned snapshots have their own queues, so that a backup delays no other scan.
-type scanQueues struct{ smallRows, largeRows, pinnedSmallRows, pinnedLargeRows scanQueue }
-
-func newScanQueues() scanQueues {
-	smallRows, largeRows := scanQueue{maxRunningCount: maxRunningScanJobs}, scanQueue{maxRunningCount: 1}
-	return scanQueues{smallRows: smallRows, largeRows: largeRows, pinnedSmallRows: smallRows, pinnedLargeRows: largeRows}
 }
 
 // scanBatcher runs a replica's scans as background jobs.
@@ -66,20 +46,6 @@ func (s *scanBatcher) getQueue() *scanQueue {
 	return &s.queues.smallRows
 }
 
-func (queue *scanQueue) isSaturated() bool { return queue.runningCount >= queue.maxRunningCount }
-
-func (queue *scanQueue) isFull() bool {
-	return len(queue.waiting) >= queue.maxRunningCount*maxWaitingScansPerJob
-}
-
-func (queue *scanQueue) finishJob() {
-	for queue.runningCount--; !queue.isSaturated() && len(queue.waiting) > 0; {
-		next := queue.waiting[0]
-		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
-		next()
-	}
-}
-
 func (rd *read) scan() {
 	keyRange, at := toRange(rd.request.Range), rd.at
 	rd.markSlow()
@@ -94,12 +60,12 @@ func (rd *read) scan() {
 
 func (s *scanBatcher) addScan(rd *read, keyRange kv.Range) {
 	queue := s.getQueue()
-	if s.jobs.count >= maxJobCount || queue.isFull() {
+	if s.jobs.count >= maxJobCount {
 		rd.fail(wire.Failure_FAILURE_OVERLOADED)
 		return
 	}
 	if queue.isSaturated() {
-		queue.waiting = append(queue.waiting, rd.run)
+		queue.addWaiter(rd, rd.run)
 		return
 	}
 	scan, ok := s.store.NewScan(keyRange, rd.at, int(rd.request.RowLimit), rd.admitRow)
@@ -143,12 +109,8 @@ func (s *scanBatcher) startPinnedRead(rd *read, snapshots *snapshotSet) {
 	if s.hasLargePinnedRows {
 		queue = &s.queues.pinnedLargeRows
 	}
-	if queue.isFull() {
-		rd.fail(wire.Failure_FAILURE_OVERLOADED)
-		return
-	}
 	if queue.isSaturated() {
-		queue.waiting = append(queue.waiting, func() { s.startPinnedRead(rd, snapshots) })
+		queue.addWaiter(rd, func() { s.startPinnedRead(rd, snapshots) })
 		return
 	}
 	failure := snapshots.startJob(rd.request.Timestamp, rd.request.Timeline, rd.readSnapshot, func() {

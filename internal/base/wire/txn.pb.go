@@ -201,7 +201,9 @@ type Read struct {
 	// With range, from version 4: the rows and next_key are in descending key order.
 	Reverse bool `protobuf:"varint,15,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	// With range, from version 4: the rows have no values, and each counts at most the size of the longest key towards byte_limit.
-	KeysOnly      bool `protobuf:"varint,16,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	KeysOnly bool `protobuf:"varint,16,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// With range or pinned: as Lock.caller. A worker serves the callers' waiting reads round-robin.
+	Caller        uint64 `protobuf:"fixed64,211,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,13 @@ func (x *Read) GetKeysOnly() bool {
 		return x.KeysOnly
 	}
 	return false
+}
+
+func (x *Read) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
+	}
+	return 0
 }
 
 // ReadNotice announces the bound reads that will follow an epoch fetch, so that
@@ -2107,7 +2116,7 @@ var File_internal_base_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/base/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\x1a\x1cinternal/base/wire/pin.proto\"\xd5\x04\n" +
+	"\x1cinternal/base/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\x1a\x1cinternal/base/wire/pin.proto\"\xee\x04\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -2129,7 +2138,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x11strict_byte_limit\x18\x0e \x01(\bR\x0fstrictByteLimit\x12-\n" +
 	"\x05check\x18\xd2\x01 \x01(\v2\x16.plimsoll.wire.PrepareR\x05check\x12\x18\n" +
 	"\areverse\x18\x0f \x01(\bR\areverse\x12\x1b\n" +
-	"\tkeys_only\x18\x10 \x01(\bR\bkeysOnly\"I\n" +
+	"\tkeys_only\x18\x10 \x01(\bR\bkeysOnly\x12\x17\n" +
+	"\x06caller\x18\xd3\x01 \x01(\x06R\x06caller\"I\n" +
 	"\n" +
 	"ReadNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
