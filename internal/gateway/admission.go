@@ -127,7 +127,7 @@ func (a *admissionControl) checkLag() *pb.Error {
 }
 
 // admitCommit returns an error if missing replicas, the standby's lag, or a participant's capacity or backlog forbid the commit.
-func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) *pb.Error {
+func (a *admissionControl) admitCommit(caller *Caller, prepares []wire.Prepare, routes []route) *pb.Error {
 	if err := a.checkPromotionWaits(); err != nil {
 		return err
 	}
@@ -153,7 +153,8 @@ func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) 
 				shard, a.backlog.trends[shard].node, wire.StandbyLagRemedy)
 		}
 	}
-	if isOversized && !a.oversized.tryAdmit(prepares[0].Priority, transactionBytes, a.env.Now()) {
+	if isOversized && !a.oversized.tryAdmitImmediately(caller, prepares[0].Priority, transactionBytes, a.env.Now()) &&
+		!a.oversized.tryAdmit(prepares[0].Priority, transactionBytes, a.env.Now()) {
 		a.stats.OverloadRefusalCount.Add(1)
 		return convertFailure(wire.Failure_FAILURE_OVERLOADED, nil)
 	}

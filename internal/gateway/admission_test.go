@@ -244,7 +244,7 @@ func TestAdmissionEndsBeforeAcknowledgmentsDo(t *testing.T) {
 	a.lag.addSample(epochSample{epoch: cut.Epoch()})
 	a.setProgress(&wire.SiteProgress{Cut: uint64(cut), VisibleCut: uint64(cut)})
 	for _, env.Clock = range []time.Duration{7 * time.Second, 9 * time.Second, 11 * time.Second} {
-		requireEqual(t, "admitted", a.admitCommit(make([]wire.Prepare, 1), make([]route, 1)) == nil, env.Clock < 8*time.Second)
+		requireEqual(t, "admitted", a.admitCommit(nil, make([]wire.Prepare, 1), make([]route, 1)) == nil, env.Clock < 8*time.Second)
 		requireEqual(t, "acknowledged above the cut", a.mayAcknowledge(cut+1), env.Clock < 10*time.Second)
 		requireEqual(t, "acknowledged at the cut", a.mayAcknowledge(cut), true)
 	}

@@ -122,7 +122,7 @@ func (commit *commitOperation) prepare(s *services, call *Call) {
 			err = s.abortRecords.chargeCommit(call, t, s.env.Now())
 		}
 		if err == nil {
-			err = s.admission.admitCommit(commit.prepares, s.router.routes)
+			err = s.admission.admitCommit(call.caller, commit.prepares, s.router.routes)
 		}
 		if err != nil {
 			s.calls.finishCall(call, err)

@@ -19,6 +19,8 @@ const (
 	oversizedInterval = timing.SnapshotLifetime
 	// Beyond maxOversizedCommitCount, the youngest commits are not recorded.
 	maxOversizedCommitCount = 256
+	// maxImmediateBytes bounds a caller's debt in immediateQuota, plus half of the other callers' debts.
+	maxImmediateBytes = 2 << 20
 )
 
 // oversizedReservation admits the commits above a leader's wire.Leaders.MaxWriteBytes at a bounded rate. Smaller writes
@@ -30,6 +32,36 @@ type oversizedReservation struct {
 	// Tags count granted bytes. finishTags is indexed by size class.
 	lastStartTag int64
 	finishTags   [bits.UintSize + 1]int64
+	immediate    immediateQuota
+}
+
+// immediateQuota admits a few oversized commits of each caller without a refusal, so that a caller
+// that writes little does not wait for the memory that another one has filled.
+// The callers with a debt get equal shares of half of the oversizedReservation's rate.
+type immediateQuota struct {
+	debtBytes     map[*Caller]int
+	repaymentTime time.Duration
+}
+
+func (q *immediateQuota) tryAcquire(caller *Caller, byteCount int, now time.Duration) bool {
+	repaidBytes := int(min(now-q.repaymentTime, oversizedInterval)*kv.MaxTransactionBytes/oversizedInterval) / 2 / max(len(q.debtBytes), 1)
+	q.repaymentTime = now
+	otherBytes := 0
+	for debtor, debtBytes := range q.debtBytes {
+		if debtBytes -= repaidBytes; debtBytes <= 0 {
+			delete(q.debtBytes, debtor)
+		} else if q.debtBytes[debtor] = debtBytes; debtor != caller {
+			otherBytes += debtBytes
+		}
+	}
+	if q.debtBytes[caller]+byteCount+otherBytes/2 > maxImmediateBytes {
+		return false
+	}
+	if q.debtBytes == nil {
+		q.debtBytes = make(map[*Caller]int)
+	}
+	q.debtBytes[caller] += byteCount
+	return true
 }
 
 // oversizedCommit is a refused commit whose client retries it.
@@ -51,13 +83,30 @@ func (r *oversizedReservation) findCommit(priority uint64) (index int, isFound b
 	return slices.BinarySearchFunc(r.commits, priority, func(commit oversizedCommit, priority uint64) int { return cmp.Compare(commit.priority, priority) })
 }
 
+func (r *oversizedReservation) removeAbandonedCommits(now time.Duration) {
+	r.commits = slices.DeleteFunc(r.commits, func(commit oversizedCommit) bool { return now-commit.lastRefusal > oversizedRetryTimeout })
+}
+
+// tryAdmitImmediately reports whether caller, which may be nil, has quota for byteCount bytes. Those delay the next grant, so the total rate stays the same.
+func (r *oversizedReservation) tryAdmitImmediately(caller *Caller, priority uint64, byteCount int, now time.Duration) bool {
+	if caller == nil || !r.immediate.tryAcquire(caller, byteCount, now) {
+		return false
+	}
+	r.removeCommit(priority, byteCount)
+	r.removeAbandonedCommits(now)
+	// A due grant goes first, or immediate commits could precede every retry.
+	r.grantNext(now)
+	r.nextGrant = max(r.nextGrant, now) + computeGrantInterval(byteCount)
+	return true
+}
+
 // tryAdmit reports whether the commit with priority may write byteCount bytes now, and otherwise records its refusal.
 func (r *oversizedReservation) tryAdmit(priority uint64, byteCount int, now time.Duration) bool {
 	if priority == 0 {
 		// The attempts of such a commit cannot be told from new commits.
 		return false
 	}
-	r.commits = slices.DeleteFunc(r.commits, func(commit oversizedCommit) bool { return now-commit.lastRefusal > oversizedRetryTimeout })
+	r.removeAbandonedCommits(now)
 	index, isFound := r.findCommit(priority)
 	if !isFound {
 		r.commits = slices.Insert(r.commits, index, oversizedCommit{priority: priority, firstRefusal: now})
@@ -98,7 +147,7 @@ func (r *oversizedReservation) getStartTag(commit *oversizedCommit) int64 {
 	return max(r.finishTags[commit.getSizeClass()], r.lastStartTag)
 }
 
-// removeCommit takes a commit that was admitted within the leaders' limits, so that no grant is spent on it.
+// removeCommit takes a commit that was admitted without a grant, so that no grant is spent on it.
 func (r *oversizedReservation) removeCommit(priority uint64, byteCount int) {
 	if index, isFound := r.findCommit(priority); isFound && r.commits[index].byteCount == byteCount {
 		r.commits = slices.Delete(r.commits, index, index+1)

@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -64,4 +67,45 @@ func TestOversizedCommitWaitsOnlyForOlderOnesOfItsSizeClass(t *testing.T) {
 			t.Errorf("a commit of %d bytes was refused for %v", byteCount, deadline)
 		}
 	}
+}
+
+func TestCallerThatWritesLittleIsNotRefusedForAnotherCallersMemory(t *testing.T) {
+	const step = 50 * time.Millisecond
+	for _, heavyBytes := range []int{20_000, 1 << 20} {
+		h := newHarness(t)
+		submit := func(name string, byteCount int) *reply {
+			h.deliver(2, &wire.Leaders{Shards: []uint32{0}, Terms: []uint64{1}, MaxWriteBytes: maxSmallCallBytes})
+			return h.submitWithOptions(h.newSizedCommit(byteCount), CallOptions{Caller: h.gateway.GetCallers().GetCaller(name)})
+		}
+		for range 10 {
+			for attempt := 0; submit("heavy", heavyBytes).Response == nil; attempt++ {
+				require.Less(t, attempt*heavyBytes, maxImmediateBytes, "the heavy caller is not refused")
+			}
+			h.requirePending(submit("light", 20_000))
+			h.advance(step)
+		}
+	}
+}
+
+func TestImmediateCommitsShareRateWithGrants(t *testing.T) {
+	const duration, step, floodBytes, lightBytes, grantBytes = time.Minute, 10 * time.Millisecond, 20_000, 2000, kv.MaxTransactionBytes
+	const rateBytes = int(duration / oversizedInterval * kv.MaxTransactionBytes)
+	var reservation oversizedReservation
+	var callers CallerTable
+	immediateBytes, grantedBytes := 0, 0
+	for now := step; now <= duration; now += step {
+		for index := range 4 {
+			for reservation.tryAdmitImmediately(callers.GetCaller(fmt.Sprint("flood", index)), 0, floodBytes, now) {
+				immediateBytes += floodBytes
+			}
+		}
+		require.True(t, reservation.tryAdmitImmediately(callers.GetCaller("light"), 0, lightBytes, now), "at %v", now)
+		immediateBytes += lightBytes
+		if now%time.Second == 0 && reservation.tryAdmit(1, grantBytes, now) {
+			grantedBytes += grantBytes
+		}
+	}
+	require.LessOrEqual(t, immediateBytes, rateBytes/2+2*maxImmediateBytes)
+	require.LessOrEqual(t, immediateBytes+grantedBytes, rateBytes+grantBytes+2*maxImmediateBytes)
+	require.GreaterOrEqual(t, grantedBytes, rateBytes/4)
 }
