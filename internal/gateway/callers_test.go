@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -87,4 +89,34 @@ func TestSnapshotRenewalsAddNoDebt(t *testing.T) {
 	point := &pb.ReadPoint{Timestamp: uint64(h.epoch.Timestamp()), Timeline: testTimeline, Pinned: true, PinId: 1}
 	h.requirePending(h.submitWithOptions(&pb.Request{PinSnapshot: &pb.PinSnapshotRequest{ReadPoint: point, TtlMs: 60_000}}, options))
 	h.requirePending(h.submitWithOptions(&pb.Request{Get: &pb.GetRequest{Keys: [][]byte{findKey(0)}, ReadPoint: point}}, options))
+}
+
+func TestRangeDeleteBelowFairShareGrowsBeyondByteLimit(t *testing.T) {
+	const limitBytes = 4 * maxSmallCallBytes
+	for _, name := range []string{"customs", "billing"} {
+		h := newHarness(t, withDeploymentVersion(version.V4), func(config *Config, _ *wire.SiteState) { config.MaxInFlightBytes = limitBytes })
+		callers := h.gateway.GetCallers()
+		h.requirePending(h.submitWithOptions(h.newSizedCommit(limitBytes), CallOptions{Caller: callers.GetCaller("customs")}))
+		result := h.submitWithOptions(h.newRangeDeleteCommit("{a}0", "{a}9"), CallOptions{Caller: callers.GetCaller(name)})
+		h.answerKeyPage(newKeyPage(2 * maxSmallCallBytes / kv.MaxKeyBytes))
+		if name == "customs" {
+			require.Equal(t, errTooManyBytes, result.GetError())
+		} else {
+			h.requirePending(result)
+		}
+	}
+}
+
+func TestQueuedReadsIdentifyTheirCaller(t *testing.T) {
+	h := newHarness(t, withDeploymentVersion(version.V4))
+	options := CallOptions{Caller: h.gateway.GetCallers().GetCaller("billing")}
+	pinned := &pb.ReadPoint{Timestamp: uint64(h.epoch.Timestamp()), Timeline: h.gateway.getTimeline(), Pinned: true}
+	for _, request := range []*pb.Request{
+		{Scan: &pb.ScanRequest{Range: &pb.KeyRange{Shard: new(uint32(0))}}},
+		{Get: &pb.GetRequest{Keys: [][]byte{findKey(0)}, ReadPoint: pinned}},
+		h.newRangeDeleteCommit("{a}0", "{a}9"),
+	} {
+		h.requirePending(h.submitWithOptions(request, options))
+		requireEqual(t, "Read.Caller", takeMessages[*wire.Read](h, 1)[0].Message.Caller, options.Caller.nameHash)
+	}
 }

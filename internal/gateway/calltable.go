@@ -136,7 +136,8 @@ func (t *callTable) recordLatency(call *Call, histogram *stagetime.Histogram, in
 // growCall adds the byteCount that a commit also writes to its memory and to its caller's rates,
 // unless a request of the resulting size would be refused.
 func (t *callTable) growCall(call *Call, byteCount int) *pb.Error {
-	if _, byteLimit := t.overload.getLimits(call.priority); byteCount > maxSmallCallBytes && t.overload.byteCount-call.byteCount >= byteLimit {
+	callLimit, byteLimit := t.overload.getLimits(call.priority)
+	if byteCount > maxSmallCallBytes && t.overload.byteCount-call.byteCount >= byteLimit && !t.overload.isBelowFairShare(call.caller, callLimit, byteLimit) {
 		t.stats.OverloadRefusalCount.Add(1)
 		return errTooManyBytes
 	}

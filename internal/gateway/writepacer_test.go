@@ -70,6 +70,15 @@ func TestPacingQuotaFollowsSlowdown(t *testing.T) {
 	}
 }
 
+// newKeyPage returns rowCount keys of the maximum length.
+func newKeyPage(rowCount int) *wire.ReadResult {
+	page := &wire.ReadResult{}
+	for index := range rowCount {
+		page.Rows = append(page.Rows, &pb.Row{Key: fmt.Appendf(nil, "{a}%0*d", kv.MaxKeyBytes-3, index)})
+	}
+	return page
+}
+
 func TestRangeDeletesArePacedByTheirKeys(t *testing.T) {
 	h := newHarness(t)
 	options := CallOptions{Caller: h.gateway.GetCallers().GetCaller("customs")}
@@ -78,11 +87,7 @@ func TestRangeDeletesArePacedByTheirKeys(t *testing.T) {
 	// deleteRows returns the commit's prepare, or nil if it is paced.
 	deleteRows := func(rowCount int) *wire.Prepare {
 		h.requirePending(h.submitWithOptions(h.newRangeDeleteCommit("{a}0", "{a}9"), options))
-		page := &wire.ReadResult{}
-		for index := range rowCount {
-			page.Rows = append(page.Rows, &pb.Row{Key: fmt.Appendf(nil, "{a}%0*d", kv.MaxKeyBytes-3, index)})
-		}
-		h.answerKeyPage(page)
+		h.answerKeyPage(newKeyPage(rowCount))
 		if prepares := actortest.Take[*wire.Prepare](h.env); len(prepares) > 0 {
 			return prepares[0].Message
 		}

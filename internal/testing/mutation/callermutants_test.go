@@ -54,4 +54,29 @@ var callerMutants = []mutant{
 		original:    `b.unsentBytes.Load() + b.getCallerBytes(usage).Load() +`,
 		replacement: `2*b.unsentBytes.Load() +`,
 	},
+	{
+		name: "all callers' scans wait in one queue", test: "TestScanFloodDelaysOtherCallerByOneScan",
+		original:    `caller := rd.request.Caller`,
+		replacement: `caller := uint64(0)`,
+	},
+	{
+		name: "a scan runs after its call has timed out", test: "TestWaitingScanIsRefusedAfterItsCallHasTimedOut",
+		original:    `next.read.server.env.Now() < next.expiry {`,
+		replacement: `next.expiry > 0 {`,
+	},
+	{
+		name: "a scan does not identify its caller", test: "TestQueuedReadsIdentifyTheirCaller",
+		original:    `read.Caller = call.caller.getNameHash()`,
+		replacement: `read.Caller = 0`,
+	},
+	{
+		name: "every oversized commit waits for a grant", test: "TestCallerThatWritesLittleIsNotRefusedForAnotherCallersMemory",
+		original:    `admitCommit(call.caller, commit.prepares`,
+		replacement: `admitCommit(nil, commit.prepares`,
+	},
+	{
+		name: "immediate commits do not delay grants", test: "TestImmediateCommitsShareRateWithGrants",
+		original:    `r.nextGrant = max(r.nextGrant, now) + computeGrantInterval(byteCount)`,
+		replacement: `r.nextGrant = max(r.nextGrant, now)`,
+	},
 }
