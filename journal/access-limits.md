@@ -15,7 +15,7 @@ Latency and CPU are within the noise. The 163 misses, of 4.5 million, were not t
 ## Memory
 
 [Floods](bugs/any-request-exceeds-memory.md) of every method and route stay within a budget of 1 GiB. The budgets have minimums, which together take most of a smaller one:
-with 512 MiB, single floods peaked at up to 544 MiB, and with 768 MiB, all floods in a row at 844 MiB, on an overloaded machine. Several callers, and several kinds of flood at once, were not tried.
+with 512 MiB, single floods peaked at up to 544 MiB, and with 768 MiB, all floods in a row at 844 MiB, on an overloaded machine. [Several callers](bugs/small-budget-exceeded-by-several-callers.md) exceed 512 MiB further.
 
 ## Verdicts
 
