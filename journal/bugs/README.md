@@ -76,6 +76,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A Java client with a short timeout could not open beside one silent node](java-open-fails-beside-silent-node.md)
 - [A Java client's standby reads waited for good after a revert of both sites](java-standby-reads-wait-after-rollback.md)
 - [A large read never finished behind a router with a deep queue](large-read-fails-behind-router-queue.md)
+- [One caller's large commits got another caller's commits of 20 kB refused](large-writer-stops-medium-commits.md)
 - [Late heartbeats and reports renewed the history lease without a bound](late-heartbeats-renew-history-lease.md)
 - [Calls that waited for a lock or a shard blocked their caller's other reads](lock-waiters-block-reads.md)
 - [A merged lock range covered only the first write prefix](merged-lock-covers-one-prefix.md)
@@ -97,6 +98,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A Python call with a timeout of 10^10 s never returned](python-long-timeout-hangs.md)
 - [Python's large requests failed after the certificate authority was replaced](python-upload-keeps-old-authority.md)
 - [Many small one-shots expired on a slow link in Java and Python](queued-one-shots-expire.md)
+- [Another caller's requests got a large range delete refused](range-delete-ignores-fair-share.md)
 - [A lost range delete did not cover an insert that only the standby had](range-delete-misses-other-history.md)
 - [A range delete within its limits timed out through a follower](range-delete-times-out.md)
 - [Held locks and the copies of a read for each shard were in no budget](range-locks-exceed-memory.md)
@@ -112,12 +114,14 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [After a rolling restart behind a cut link, the primary refused writes far below the lag limit](restarted-primary-refuses-writes.md)
 - [A primary with a restored majority served before the standby had checked it](restored-majority-serves-unchecked.md)
 - [A returned standby node never caught up](returned-node-never-catches-up.md)
+- [One caller's scans excluded another caller's scans and range deletes](scan-flood-excludes-other-caller.md)
 - [A second clean restart of the witness stopped a primary without a standby](second-witness-restart-stops-primary.md)
 - [A lower replica count kept dead replicas in place of live ones](shrink-keeps-dead-replicas.md)
 - [A whole site that restarted behind a cut link elected no leader](site-restarts-behind-cut-link.md)
 - [A slow follower filled the disks of the healthy nodes](slow-follower-fills-peers-disks.md)
 - [The Java and Python clients never finished a large transfer on a slow link](slow-link-counts-as-silence.md)
 - [A node or connection with little bandwidth kept transactions in doubt](slow-node-blocks-resolution.md)
+- [Several callers take a node beyond a memory budget of 512 MiB](small-budget-exceeded-by-several-callers.md)
 - [A small range delete was paced like a large commit](small-range-delete-is-paced.md)
 - [A split vote disarmed automatic failover](split-vote-disarms-failover.md)
 - [One slow write moved all leaderships, although every commit needed that disk](stall-moves-all-leaderships.md)
