@@ -114,6 +114,10 @@ func (s *simulation) checkCommittedEntry(m *machine, state wal.GroupState, index
 		entry = &committedEntry{term: term, previousTerm: findTerm(state, index-1)}
 		c.entries[position] = append(c.entries[position], entry)
 	}
+	// A standby continues without the voters that it has lost, whatever the backups of its other replicas still have.
+	if isFirstSync && len(entry.holders) > 0 && !slices.ContainsFunc(entry.holders, s.isIntact) && s.monitor.siteStates[m.settings.Site].GetMode().GetRole().IsStandby() {
+		return
+	}
 	for _, other := range c.entries[position] {
 		// Entries that follow different ones have branched at a lower index.
 		if other == entry || other.previousTerm != entry.previousTerm {

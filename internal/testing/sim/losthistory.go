@@ -307,8 +307,12 @@ func (s *simulation) waitUntilSoleAwaitedObserver(p *process, observer *machine)
 			return node.Id == uint32(m.settings.ID) && slices.Equal(node.AwaitedObservers, []uint32{uint32(observer.settings.ID)})
 		})
 	}
-	for s.now < s.scenario.faultTime || slices.ContainsFunc(s.listMachines(west), isUnblocked) {
+	// A node also names a silent observer while the others' replies are in flight, so the wait must outlast the last fault.
+	for sampleCount := 0; sampleCount < 2; {
 		p.sleep(5 * time.Second)
+		if sampleCount++; s.now < s.scenario.faultTime || slices.ContainsFunc(s.listMachines(west), isUnblocked) {
+			sampleCount = 0
+		}
 	}
 	for _, m := range s.listMachines(west) {
 		if other := s.findExternalObserverWithStamp(m, observer); other != nil {
