@@ -91,11 +91,11 @@ With a rollback that is hidden from the observers, the sweeps checked more than 
 
 A model traced four later seeds with such a rollback. All pass at 1a45bcf9, which proves nothing, because a seed's schedule changes with the code.
 
-- `TestLostHistory/rolled-back_majority`, seed 100201 at ac7b72b6 (P6), is **an open checker bug**. The copies are from epoch 636, and the standby had later epochs only of shards 1 and 2.
+- `TestLostHistory/rolled-back_majority`, seed 100201 at ac7b72b6 (P6), was **a checker bug**, [since corrected](simulator-exemptions.md#errors-of-the-checker). The copies are from epoch 636, and the standby had later epochs only of shards 1 and 2.
   An intact node won both elections, so the standby had a prefix of both histories, and its cut was 7 epochs behind the commit.
   `isStandbyPrefix` assumes that every shard is rolled back, so `checkLag` dated that cut by the original history. With the flag forced, the seed passes every check.
-- `TestLostHistory/rolled-back_majority_from_a_stopped_copy`, seed 100194 at ac7b72b6, is **a checker bug**. A stopped copy held an uncertain vote of a transaction that committed after the copy.
-  P8 allows its incomplete entry with an unknown outcome. The chunk stores no vote, which the exception of fd403373 requires, so the check can still fail.
+- `TestLostHistory/rolled-back_majority_from_a_stopped_copy`, seed 100194 at ac7b72b6, was **a checker bug** too. A stopped copy held an uncertain vote of a transaction that committed after the copy.
+  P8 allows its incomplete entry with an unknown outcome. The chunk stores no vote, which the exception of fd403373 requires, so the check failed.
 - `TestShardThatMovedInALostHistoryKeepsBothMajorities`, seed 150051 at 357811f8, is [**a fixed bug**](bugs/pending-write-gives-up-majority.md). It passes with only 1a81d8f4 applied.
 - Seed 130264 of that test at bf50dbfc is **the unnoticed revert**. The rolled-back nodes were the former majority of the control group and of shard 1, and elected leaders for both.
   One then answered `Resolve` with an abort. Their observers knew later stamps, so they ran only because the simulator hid the rollback.

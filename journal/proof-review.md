@@ -123,7 +123,7 @@ A fourth model compared these checks with those of 2587ef16 and with the guarant
 | A standby's override beside a witness set `mayExceedLagLimit`. | A false one is in the failure model. In a run with an upgrade, a true or ignored one excused the window's end too. | Only a false one does |
 | `checkLag` skips the first lag limit after a switchover. | Sound. The other site lacks only commits of the new timeline, which span less than the limit. | Unchanged |
 | A witness crash that closes connections first seals. | Looser: a plain SIGKILL remained only beside a pause or a slow disk. | Odd seeds never seal. |
-| `waitUntilSoleAwaitedObserver` | Looser in availability only: one isolated node may block the other site's restart. That needs its peers to have lost their stamps, so only it could show a revert. The script does not check that they have. | Open |
+| `waitUntilSoleAwaitedObserver` | Looser in availability only: one isolated node may block the other site's restart. That needs its peers to have lost their stamps, so only it could show a revert. The script did not check that they have. | [It does now.](simulator-exemptions.md) |
 | The check of outage logs reads a replaced disk again. | Sound. Only contiguous batches on a holder's disk advance the end. | Unchanged |
 | False overrides pass `--endpoints`. | Equal: both sites still serve. `override-beside-answering-primary` covers the new refusal. | Unchanged |
 | `two-standbys-pass-status-check` passes the override. | Looser: so did its control run, which needs none. | The control run passes none, and the other first requires the refusal. |
