@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/admin/health"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
@@ -20,22 +23,45 @@ func (r *recoverCommand) planCut(ctx context.Context, survivors []adminclient.Re
 		return "", nil
 	}
 	const consequence = ", and all shards go back to one cut and move their later commits to the reconciliation log"
-	if site.OtherSite != "" {
-		// The standby may have what the survivors lack.
-		return consequence, nil
+	replicas, err := r.fetchSurvivingReplicas(ctx, survivors)
+	if err != nil {
+		return "", err
 	}
-	var replicas []*pb.SurvivingReplica
-	for _, survivor := range survivors {
-		response, err := adminclient.SendQuorumRecoveryOrder(ctx, r.clientConfig, survivor.Endpoint, r.newOrder(true))
-		if err != nil {
-			return "", err
-		}
-		replicas = append(replicas, response.Replicas...)
-	}
-	if obstacle := describeCutObstacle(replicas); obstacle != "" {
+	// A standby may have what the survivors lack.
+	if obstacle := describeCutObstacle(replicas); obstacle != "" && site.OtherSite == "" {
 		return "", errors.New(failover.DescribeRecoveryRefusal(obstacle, false))
 	}
 	return consequence, nil
+}
+
+// fetchSurvivingReplicas returns an error if a shard has only empty replicas. It asks again first, because a node may have just started.
+func (r *recoverCommand) fetchSurvivingReplicas(ctx context.Context, survivors []adminclient.Reply) ([]*pb.SurvivingReplica, error) {
+	for deadline := time.Now().Add(timing.ProcedureReadinessTimeout); ; time.Sleep(timing.NodeRecoveryPollInterval) {
+		var replicas []*pb.SurvivingReplica
+		for _, survivor := range survivors {
+			response, err := r.fetchPlan(ctx, survivor.Endpoint)
+			if err != nil {
+				return nil, err
+			}
+			replicas = append(replicas, response.Replicas...)
+		}
+		emptyShards := listEmptyShards(replicas)
+		if len(emptyShards) == 0 {
+			return replicas, nil
+		} else if time.Now().After(deadline) {
+			return nil, fmt.Errorf("every running replica of %s is empty: unless a node is still starting, promote the standby or restore a backup", health.FormatShardList(emptyShards))
+		}
+	}
+}
+
+// listEmptyShards returns the shards that have replicas, of which none has a timestamp.
+func listEmptyShards(replicas []*pb.SurvivingReplica) []uint32 {
+	hasRows := map[uint32]bool{}
+	for _, replica := range replicas {
+		hasRows[replica.Shard] = hasRows[replica.Shard] || replica.CompleteTimestamp > 0
+	}
+	maps.DeleteFunc(hasRows, func(_ uint32, isTrue bool) bool { return isTrue })
+	return slices.Sorted(maps.Keys(hasRows))
 }
 
 // describeCutObstacle returns "" unless the tables of one of replicas have commits that the best replica of another shard clearly predates.

@@ -132,10 +132,6 @@ func newRecoveryTimeoutError(site *plimsollv1.SiteStatus, lostNodes []uint32) er
 			deadNodes = append(deadNodes, node.Id)
 		}
 	}
-	if shards := FindLeaderlessShards(site); len(deadNodes) == 0 && len(shards) > 0 && site.Role != plimsollv1.SiteRole_STANDBY {
-		return fmt.Errorf("the shards %v have no leader after %v, although every remaining node answers: if all of their disks were emptied, "+
-			"promote the standby or restore a backup", shards, timing.NodeRecoveryTimeout)
-	}
 	if len(deadNodes) == 0 {
 		return fmt.Errorf("the site is still unavailable after %v: see `plimsoll status`", timing.NodeRecoveryTimeout)
 	}
