@@ -8,7 +8,7 @@
 The refused caller backed off, and then sent too few requests for the [pacer](../fairness-between-callers.md#large-writes) to protect it.
 
 **Fix.** Half of a gateway's rate for such exceptions, 1.6 MiB/s, is divided equally among the authenticated callers that use it, and needs no refusal first. The total rate is unchanged.
-In the tester's script, the small caller kept 459 of 481 commits, and 158 of 482 without the fix (one run each on a busy machine).
+In the tester's script, the small caller kept 459 of 481 and 338 of 562 commits in two runs on a busy machine, and 158 of 482 without the fix.
 
 **Cost.** With TLS, a gateway can admit up to 4 MiB at once when memory becomes short, and commits above 2 MiB can be left with half of the rate. Commits within the write limit run no new code.
 

@@ -8,7 +8,7 @@
 Its wait exceeded the gateway's timeout, and it still ran the scans whose calls had timed out.
 
 **Fix.** A scan or pinned read carries a hash of its caller's name, as a lock request does. A worker resumes the callers' waiting reads round-robin, bounds them per caller,
-and refuses those that have waited for the gateway's timeout. In the tester's script, the second caller's 26 scans then all succeeded, with a median of 321 ms (one run on a busy machine).
+and refuses those that have waited for the gateway's timeout. In the tester's script, all of the second caller's scans then succeeded, with medians of 321 and 700 ms in two runs on a busy machine.
 
 **Cost.** Such a read has 10 more bytes with TLS, and several callers can queue up to twice as many. A node of an earlier release neither sends nor uses the hash, so it keeps the fault during an upgrade.
 
